@@ -1,0 +1,5 @@
+//! Shreds.
+
+mod ids;
+
+pub use ids::{BadHex, BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
