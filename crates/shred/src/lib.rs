@@ -1,5 +1,44 @@
-//! Shreds.
+//! Shreds: how a block becomes packets, and how packets become a block again.
+//!
+//! A [`Shredder`] cuts a block into [`Set`]s. Each set gets Reed-Solomon recovery shreds, a Merkle
+//! tree over all its shreds, and a signed [`Header`] that links it to the set before. Every
+//! [`Shred`] carries that header and its own Merkle path, so it can be checked alone. Any large
+//! enough subset of a set's shreds rebuilds all of them ([`CodedSet::rebuild`]), and two shreds
+//! that cannot lie on one chain are a [`Proof`] of equivocation.
+//!
+//! The crate is pure: it reads no clock and does no I/O. `docs/protocol.md` specifies its formats.
+//!
+//! ```
+//! use kestrel_shred::{ClusterId, CodedSet, CodingRule, SecretKey, Shred, Shredder, Slot};
+//!
+//! let (cluster, leader) = (ClusterId([1; 32]), SecretKey::from_seed([2; 32]));
+//! let mut shredder = Shredder::new(cluster, leader.clone(), CodingRule::default(), Slot(7), None);
+//! let sent = shredder.next_set(b"a small block");
+//!
+//! // Only one recovery shred arrives.
+//! let shred = Shred::parse(sent.shred(5).as_bytes())?;
+//! let header = shred.signed_header().verify(cluster, &leader.public())?;
+//! let rebuilt = CodedSet::rebuild(&header, &Vec::from_iter(header.admit(shred)))?;
+//! assert_eq!(rebuilt.set().data().as_ref(), b"a small block");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
+mod coding;
+mod hash;
+mod header;
 mod ids;
+mod keys;
+mod merkle;
+mod proof;
+mod set;
+mod shred;
+mod shredder;
 
+pub use coding::{BadRule, CodingRule, MAX_SHREDS, PAYLOAD_BYTES, Shape};
+pub use header::{Conflict, Header, SignedHeader, VerifiedHeader};
 pub use ids::{BadHex, BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
+pub use keys::{BadSignature, SecretKey, Signature};
+pub use proof::{BadProof, Proof};
+pub use set::{BadCode, CodedSet, Set};
+pub use shred::{Malformed, Shred, VerifiedShred};
+pub use shredder::Shredder;

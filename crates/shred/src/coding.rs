@@ -1,0 +1,202 @@
+//! The coding rule, which fixes the shape of every set, and the Reed-Solomon code itself.
+
+use std::cell::RefCell;
+
+use commonware_cryptography::reed_solomon::{Decoder, Encoder};
+use serde::{Deserialize, Serialize};
+
+use crate::Header;
+
+/// The block bytes, or the parity, in one shred.
+pub const PAYLOAD_BYTES: usize = 1024;
+
+/// The most shreds in a set, data and recovery together.
+pub const MAX_SHREDS: usize = 256;
+
+/// The parity that a set of no length would get. Short sets need far more than their share: luck
+/// evens out over 256 shreds, but not over 2.
+const LEAST_RECOVERY: usize = 20;
+
+pub(crate) type Payload = [u8; PAYLOAD_BYTES];
+
+/// How many data and recovery shreds a set has: at least 1 of each, and at most [`MAX_SHREDS`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Shape {
+    data: u8,
+    recovery: u8,
+}
+
+impl Shape {
+    /// The shape with these counts, if there can be one.
+    pub fn new(data: usize, recovery: usize) -> Option<Self> {
+        let possible = data > 0 && recovery > 0 && data.checked_add(recovery)? <= MAX_SHREDS;
+        possible.then_some(Self { data: data as u8, recovery: recovery as u8 })
+    }
+
+    /// The number of data shreds, which is also how many shreds of any kind rebuild the set.
+    pub fn data(self) -> usize {
+        self.data.into()
+    }
+
+    /// The number of recovery shreds. They are numbered after the data shreds.
+    pub fn recovery(self) -> usize {
+        self.recovery.into()
+    }
+
+    /// The number of shreds.
+    pub fn total(self) -> usize {
+        self.data() + self.recovery()
+    }
+
+    /// Every shred's index.
+    pub fn indices(self) -> impl DoubleEndedIterator<Item = u8> {
+        0..=(self.total() - 1) as u8
+    }
+}
+
+/// The shape of a full set, from which all others follow. Written as `"128:128"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct CodingRule(Shape);
+
+/// Text or counts that are no coding rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a coding rule is DATA:RECOVERY, each at least 1 and together at most {MAX_SHREDS}")]
+pub struct BadRule;
+
+impl CodingRule {
+    /// The rule whose full sets have these counts.
+    pub fn new(data: usize, recovery: usize) -> Result<Self, BadRule> {
+        Shape::new(data, recovery).map(Self).ok_or(BadRule)
+    }
+
+    /// The shape of every set but a block's last.
+    pub fn full(self) -> Shape {
+        self.0
+    }
+
+    /// The block bytes in every set but a block's last, which has fewer, and may have none.
+    pub fn set_bytes(self) -> usize {
+        self.0.data() * PAYLOAD_BYTES
+    }
+
+    /// The number of sets in a block of `len` bytes.
+    pub fn sets(self, len: usize) -> usize {
+        len / self.set_bytes() + 1
+    }
+
+    /// The shape of a set that holds `len` bytes.
+    pub fn shape(self, len: usize) -> Shape {
+        let (full_data, full_recovery) = (self.0.data(), self.0.recovery());
+        let data = len.div_ceil(PAYLOAD_BYTES).clamp(1, full_data);
+        let least = LEAST_RECOVERY.min(full_recovery);
+        let recovery = least + ((full_recovery - least) * data).div_ceil(full_data);
+        Shape { data: data as u8, recovery: recovery as u8 }
+    }
+
+    /// Whether a leader that follows this rule could have made `header`.
+    pub fn allows(self, header: &Header, max_block_bytes: usize) -> bool {
+        let len = header.len as usize;
+        header.shape == self.shape(len)
+            && header.last == (len < self.set_bytes())
+            && usize::from(header.number) * self.set_bytes() + len <= max_block_bytes
+    }
+}
+
+impl Default for CodingRule {
+    fn default() -> Self {
+        Self(Shape { data: 128, recovery: 128 })
+    }
+}
+
+impl std::fmt::Display for CodingRule {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}:{}", self.0.data, self.0.recovery)
+    }
+}
+
+impl std::str::FromStr for CodingRule {
+    type Err = BadRule;
+
+    fn from_str(text: &str) -> Result<Self, BadRule> {
+        let (data, recovery) = text.split_once(':').ok_or(BadRule)?;
+        Self::new(data.parse().or(Err(BadRule))?, recovery.parse().or(Err(BadRule))?)
+    }
+}
+
+impl TryFrom<String> for CodingRule {
+    type Error = BadRule;
+
+    fn try_from(text: String) -> Result<Self, BadRule> {
+        text.parse()
+    }
+}
+
+impl From<CodingRule> for String {
+    fn from(rule: CodingRule) -> String {
+        rule.to_string()
+    }
+}
+
+const SUPPORTED: &str = "every `Shape` is within the code's range";
+const DISTINCT: &str = "the caller gives enough payloads, each once";
+
+thread_local! {
+    // The coders keep their working memory from one set to the next.
+    static ENCODER: RefCell<Encoder> =
+        RefCell::new(Encoder::new(1, 1, PAYLOAD_BYTES).expect(SUPPORTED));
+    static DECODER: RefCell<Decoder> =
+        RefCell::new(Decoder::new(1, 1, PAYLOAD_BYTES).expect(SUPPORTED));
+}
+
+/// Every payload of a set, end to end: `data` padded with zeros, then its parity.
+pub(crate) fn encode(shape: Shape, data: &[u8]) -> Vec<u8> {
+    let mut payloads = Vec::with_capacity(shape.total() * PAYLOAD_BYTES);
+    payloads.extend_from_slice(data);
+    payloads.resize(shape.data() * PAYLOAD_BYTES, 0);
+    append_parity(shape, &mut payloads);
+    payloads
+}
+
+fn append_parity(shape: Shape, payloads: &mut Vec<u8>) {
+    ENCODER.with_borrow_mut(|encoder| {
+        encoder.reset(shape.data(), shape.recovery(), PAYLOAD_BYTES).expect(SUPPORTED);
+        for payload in payloads.chunks(PAYLOAD_BYTES) {
+            encoder.add_original_shard(payload).expect(DISTINCT);
+        }
+        let parity = encoder.encode().expect(DISTINCT);
+        parity.recovery_iter().for_each(|payload| payloads.extend_from_slice(payload));
+    });
+}
+
+/// Every payload of a set, end to end, from exactly `shape.data()` of them, listed by index.
+pub(crate) fn decode(shape: Shape, held: &[Option<&Payload>]) -> Vec<u8> {
+    let data = shape.data();
+    let mut payloads = Vec::with_capacity(shape.total() * PAYLOAD_BYTES);
+    if held[..data].iter().all(Option::is_some) {
+        held.iter().flatten().for_each(|payload| payloads.extend_from_slice(*payload));
+        append_parity(shape, &mut payloads);
+        return payloads;
+    }
+    DECODER.with_borrow_mut(|decoder| {
+        decoder.reset(data, shape.recovery(), PAYLOAD_BYTES).expect(SUPPORTED);
+        for (index, payload) in held.iter().enumerate() {
+            match payload {
+                Some(payload) if index < data => decoder.add_original_shard(index, payload),
+                Some(payload) => decoder.add_recovery_shard(index - data, payload),
+                None => Ok(()),
+            }
+            .expect(DISTINCT);
+        }
+        let rebuilt = decoder.decode_with_recovery().expect(DISTINCT).expect("data is missing");
+        for (index, payload) in held.iter().enumerate() {
+            let payload = match payload {
+                Some(payload) => Some(payload.as_slice()),
+                None if index < data => rebuilt.original(index),
+                None => rebuilt.recovery(index - data),
+            };
+            payloads.extend_from_slice(payload.expect("what was not given is rebuilt"));
+        }
+    });
+    payloads
+}

@@ -1,0 +1,207 @@
+//! A set's header: what the leader signs, and the link in the chain that makes a block.
+
+use std::ops::Deref;
+
+use bytes::{Buf, BufMut};
+
+use crate::hash::{self, Hash, padded};
+use crate::{
+    BadSignature, BlockId, BlockRef, ClusterId, Malformed, PAYLOAD_BYTES, PublicKey, SecretKey,
+    SetId, Shape, Signature, Slot,
+};
+
+/// Stands for genesis where a parent's slot is written.
+const NO_SLOT: u64 = u64::MAX;
+
+/// Describes one set, and commits to its shreds and to everything before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// The block's slot.
+    pub slot: Slot,
+    /// The slot of the block's parent; `None` for genesis.
+    pub parent_slot: Option<Slot>,
+    /// The set's place in the block, from 0.
+    pub number: u16,
+    /// Its counts of shreds.
+    pub shape: Shape,
+    /// The block bytes that it holds.
+    pub len: u32,
+    /// Whether it ends the block.
+    pub last: bool,
+    /// The set before it. For set 0, that is the parent's last set, or all zeros for genesis.
+    pub previous: SetId,
+    /// The root of the Merkle tree over its payloads.
+    pub merkle_root: [u8; 32],
+}
+
+/// Why two headers of one slot cannot both be part of one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Conflict {
+    /// They differ, and have the same number.
+    #[error("two different sets in one place")]
+    SamePlace,
+    /// They name different parent slots.
+    #[error("two parents")]
+    TwoParents,
+    /// One is the last set, and the other comes later.
+    #[error("a set after the last")]
+    AfterLast,
+    /// They are neighbours, and the later does not name the earlier.
+    #[error("a broken link between neighbouring sets")]
+    BrokenLink,
+}
+
+impl Header {
+    /// The length of a header's encoding.
+    pub const BYTES: usize = 89;
+
+    /// The hash of the header.
+    pub fn id(&self) -> SetId {
+        SetId(hash::HEADER.hash(&self.hash_input()))
+    }
+
+    /// The block that this header ends, if it is the last.
+    pub fn block(&self) -> Option<BlockRef> {
+        self.last.then(|| BlockRef { slot: self.slot, id: BlockId(self.id().0) })
+    }
+
+    /// The block's parent; `None` for genesis. Only set 0 knows it.
+    pub fn parent(&self) -> Option<BlockRef> {
+        assert_eq!(self.number, 0, "only the first set names the parent");
+        self.parent_slot.map(|slot| BlockRef { slot, id: BlockId(self.previous.0) })
+    }
+
+    /// The slot and id of the set before this one, in this block or its parent.
+    pub fn predecessor(&self) -> Option<(Slot, SetId)> {
+        let slot = if self.number == 0 { self.parent_slot? } else { self.slot };
+        Some((slot, self.previous))
+    }
+
+    /// Why no honest leader would sign both headers, if that is so.
+    pub fn conflict(&self, other: &Self) -> Option<Conflict> {
+        let (early, late) = if self.number <= other.number { (self, other) } else { (other, self) };
+        if early.slot != late.slot || early == late {
+            None
+        } else if early.number == late.number {
+            Some(Conflict::SamePlace)
+        } else if early.parent_slot != late.parent_slot {
+            Some(Conflict::TwoParents)
+        } else if early.last {
+            Some(Conflict::AfterLast)
+        } else {
+            let neighbours = early.number + 1 == late.number;
+            (neighbours && late.previous != early.id()).then_some(Conflict::BrokenLink)
+        }
+    }
+
+    /// Signs the header for one cluster.
+    pub fn sign(self, cluster: ClusterId, leader: &SecretKey) -> VerifiedHeader {
+        let id = self.id();
+        let signature = leader.sign(&signed_message(cluster, id));
+        VerifiedHeader(SignedHeader { header: self, id, signature })
+    }
+
+    /// The header's encoding.
+    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        let mut out = bytes.as_mut_slice();
+        out.put_u64_le(self.slot.0);
+        out.put_u64_le(self.parent_slot.map_or(NO_SLOT, |slot| slot.0));
+        out.put_u16_le(self.number);
+        out.put_u8(self.shape.data() as u8);
+        out.put_u8(self.shape.recovery() as u8);
+        out.put_u32_le(self.len);
+        out.put_u8(self.last.into());
+        out.put_slice(&self.previous.0);
+        out.put_slice(&self.merkle_root);
+        bytes
+    }
+
+    /// Reads a header. Each has exactly one encoding.
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Result<Self, Malformed> {
+        let mut rest = bytes.as_slice();
+        let mut header = Self {
+            slot: Slot(rest.get_u64_le()),
+            parent_slot: Some(rest.get_u64_le()).filter(|&slot| slot != NO_SLOT).map(Slot),
+            number: rest.get_u16_le(),
+            shape: Shape::new(rest.get_u8().into(), rest.get_u8().into()).ok_or(Malformed)?,
+            len: rest.get_u32_le(),
+            last: match rest.get_u8() {
+                0 => false,
+                1 => true,
+                _ => return Err(Malformed),
+            },
+            previous: SetId::default(),
+            merkle_root: Hash::default(),
+        };
+        rest.copy_to_slice(&mut header.previous.0);
+        rest.copy_to_slice(&mut header.merkle_root);
+        let sound = header.parent_slot < Some(header.slot)
+            && header.len as usize <= header.shape.data() * PAYLOAD_BYTES
+            && (header.predecessor().is_some() || header.previous == SetId::default());
+        if sound { Ok(header) } else { Err(Malformed) }
+    }
+
+    pub(crate) fn hash_input(&self) -> [u8; 128] {
+        padded(&[&self.to_bytes()])
+    }
+}
+
+fn signed_message(cluster: ClusterId, id: SetId) -> [u8; 80] {
+    padded(&[b"kestrel v1 set..", &cluster.0, &id.0])
+}
+
+/// A header with a signature that may or may not be its leader's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SignedHeader {
+    pub(crate) header: Header,
+    pub(crate) id: SetId,
+    pub(crate) signature: Signature,
+}
+
+impl SignedHeader {
+    /// Pairs a header with a signature, and checks nothing.
+    pub fn new(header: Header, signature: Signature) -> Self {
+        Self { header, id: header.id(), signature }
+    }
+
+    /// The hash of the header, which leaves the signature out.
+    pub fn id(&self) -> SetId {
+        self.id
+    }
+
+    /// The signature.
+    pub fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    /// Checks that `leader` signed the header for `cluster`.
+    pub fn verify(
+        &self,
+        cluster: ClusterId,
+        leader: &PublicKey,
+    ) -> Result<VerifiedHeader, BadSignature> {
+        leader.verify(&signed_message(cluster, self.id), &self.signature)?;
+        Ok(VerifiedHeader(*self))
+    }
+}
+
+impl Deref for SignedHeader {
+    type Target = Header;
+
+    fn deref(&self) -> &Header {
+        &self.header
+    }
+}
+
+/// A header whose signature has been checked. It [admits](Self::admit) the shreds of its set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VerifiedHeader(pub(crate) SignedHeader);
+
+impl Deref for VerifiedHeader {
+    type Target = SignedHeader;
+
+    fn deref(&self) -> &SignedHeader {
+        &self.0
+    }
+}

@@ -1,0 +1,70 @@
+//! A validator's Ed25519 identity: it signs, and agrees on a secret with each peer.
+
+use std::fmt;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+
+use crate::PublicKey;
+
+/// An Ed25519 signature.
+pub type Signature = [u8; 64];
+
+/// A signature that the expected key did not make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the signature is not the leader's")]
+pub struct BadSignature;
+
+/// A validator's secret key.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    /// The key with this 32-byte seed, which must be random and kept secret.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    /// The seed, for writing to a key file.
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// The key that the validator file lists.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// Signs `message`, which must start with a label that says what it is.
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        self.0.sign(message).to_bytes()
+    }
+
+    /// The X25519 secret that only this key and `peer` can compute; `None` if `peer` is unusable.
+    pub fn agree(&self, peer: &PublicKey) -> Option<[u8; 32]> {
+        Some(peer.point()?.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(for {:.8})", self.public())
+    }
+}
+
+impl PublicKey {
+    /// Whether these bytes are a curve point for which signatures cannot be forged.
+    pub fn is_usable(&self) -> bool {
+        self.point().is_some()
+    }
+
+    /// Checks a signature by the strict rules, on which all implementations can agree.
+    pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), BadSignature> {
+        let signature = ed25519_dalek::Signature::from_bytes(signature);
+        let key = self.point().ok_or(BadSignature)?;
+        key.verify_strict(message, &signature).map_err(|_| BadSignature)
+    }
+
+    fn point(&self) -> Option<VerifyingKey> {
+        VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
+    }
+}

@@ -1,0 +1,146 @@
+//! A whole set: as it is stored ([`Set`]), and with its parity and Merkle tree ([`CodedSet`]).
+
+use std::fmt;
+
+use bytes::Bytes;
+
+use crate::coding::{self, Payload};
+use crate::hash::{self, Hash};
+use crate::merkle::Tree;
+use crate::{
+    ClusterId, Header, Malformed, PAYLOAD_BYTES, SecretKey, Shred, SignedHeader, VerifiedHeader,
+    VerifiedShred,
+};
+
+/// The signed shreds are not the coding of any data. Every subset of them shows this alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the set's shreds do not match its signed Merkle root")]
+pub struct BadCode;
+
+/// A set's signed header and its share of the block's bytes. Clones share the bytes.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Set {
+    header: SignedHeader,
+    data: Bytes,
+}
+
+impl Set {
+    /// A set that was verified before it was stored, and has since passed the store's checksum.
+    pub fn from_storage(header: SignedHeader, data: Bytes) -> Result<Self, Malformed> {
+        if data.len() == header.len as usize { Ok(Self { header, data }) } else { Err(Malformed) }
+    }
+
+    /// The header.
+    pub fn header(&self) -> &SignedHeader {
+        &self.header
+    }
+
+    /// The block bytes.
+    pub fn data(&self) -> &Bytes {
+        &self.data
+    }
+}
+
+impl fmt::Debug for Set {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Set({}/{} of {:.8})", self.header.slot, self.header.number, self.header.id)
+    }
+}
+
+/// A set with everything needed to make any of its shreds.
+pub struct CodedSet {
+    header: SignedHeader,
+    payloads: Bytes,
+    tree: Tree,
+}
+
+impl CodedSet {
+    /// Signs `payloads`, given end to end, under `header`, whose Merkle root is filled in here.
+    pub fn sign(header: Header, payloads: Vec<u8>, cluster: ClusterId, leader: &SecretKey) -> Self {
+        assert_eq!(payloads.len(), header.shape.total() * PAYLOAD_BYTES);
+        let tree = tree_over(&payloads);
+        let header = *Header { merkle_root: tree.root(), ..header }.sign(cluster, leader);
+        Self { header, payloads: payloads.into(), tree }
+    }
+
+    /// Computes a stored set's parity again.
+    pub fn encode(set: &Set) -> Result<Self, BadCode> {
+        let payloads = coding::encode(set.header.shape, &set.data);
+        let tree = tree_over(&payloads);
+        Self::checked(set.header, payloads, tree)
+    }
+
+    /// Rebuilds every shred of a set, and checks them all against the signed Merkle root.
+    ///
+    /// # Panics
+    /// Unless `shreds` holds at least `header.shape.data()` distinct shreds, all of this set.
+    pub fn rebuild(header: &VerifiedHeader, shreds: &[VerifiedShred]) -> Result<Self, BadCode> {
+        let shape = header.shape;
+        let mut held: Vec<Option<&VerifiedShred>> = vec![None; shape.total()];
+        // With no shred to spare there is exactly one codeword through them, so if it has the
+        // signed root, every other subset gives it too.
+        for shred in &shreds[..shape.data()] {
+            assert_eq!(shred.signed_header().id, header.id, "versions are never combined");
+            held[usize::from(shred.index())] = Some(shred);
+        }
+        let given: Vec<_> = held.iter().map(|shred| shred.map(|shred| shred.payload())).collect();
+        let payloads = coding::decode(shape, &given);
+
+        let rebuilt = split(&payloads).iter().zip(&held).filter(|(_, shred)| shred.is_none());
+        let mut new_leaves = hash::LEAF.hash_each(rebuilt.map(|(payload, _)| payload)).into_iter();
+        let leaves: Vec<Hash> = held
+            .iter()
+            .filter_map(|shred| shred.map(|shred| shred.leaf()).or_else(|| new_leaves.next()))
+            .collect();
+        Self::checked(**header, payloads, Tree::new(leaves))
+    }
+
+    fn checked(header: SignedHeader, payloads: Vec<u8>, tree: Tree) -> Result<Self, BadCode> {
+        // Only the data is stored, so anything else in the padding could never be served again.
+        let padding = &payloads[header.len as usize..header.shape.data() * PAYLOAD_BYTES];
+        if tree.root() != header.merkle_root || padding.iter().any(|&byte| byte != 0) {
+            return Err(BadCode);
+        }
+        Ok(Self { header, payloads: payloads.into(), tree })
+    }
+
+    /// The header.
+    pub fn header(&self) -> &SignedHeader {
+        &self.header
+    }
+
+    /// The part that is worth storing.
+    pub fn set(&self) -> Set {
+        Set { header: self.header, data: self.payloads.slice(..self.header.len as usize) }
+    }
+
+    /// Every payload, end to end: the data, padded with zeros, then the parity.
+    pub fn payloads(&self) -> &[u8] {
+        &self.payloads
+    }
+
+    /// The shred at `index`, which must be one of the shape's indices.
+    pub fn shred(&self, index: u8) -> VerifiedShred {
+        let payload = &split(&self.payloads)[usize::from(index)];
+        Shred::assemble(&self.header, index, &self.tree, payload)
+    }
+
+    /// Every shred, in order.
+    pub fn shreds(&self) -> impl Iterator<Item = VerifiedShred> {
+        self.header.shape.indices().map(|index| self.shred(index))
+    }
+}
+
+impl fmt::Debug for CodedSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Coded{:?}", self.set())
+    }
+}
+
+fn split(payloads: &[u8]) -> &[Payload] {
+    payloads.as_chunks().0
+}
+
+fn tree_over(payloads: &[u8]) -> Tree {
+    Tree::new(hash::LEAF.hash_each(split(payloads)))
+}
