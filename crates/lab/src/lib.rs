@@ -1,0 +1,12 @@
+//! The test bench: it runs nodes through a scenario, and checks that they keep their promises.
+//!
+//! A [`scenario::Scenario`] and its seed fix a [`plan::Plan`]: the nodes, the faults, the blocks
+//! and what consensus does with them. A runner acts the plan out and notes what happens in a
+//! [`record::Record`], which is all that the checker sees.
+
+pub mod dice;
+pub mod plan;
+pub mod record;
+pub mod scenario;
+pub mod time;
+pub mod world;

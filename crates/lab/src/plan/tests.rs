@@ -1,0 +1,143 @@
+use super::*;
+use crate::scenario::{FaultKind, How};
+
+fn plan(text: &str) -> Plan {
+    let text = format!("slots = 40\nblocks.size = '2kB'\n{text}");
+    Plan::new(Scenario::parse(&text).unwrap(), 2).unwrap()
+}
+
+fn chain_slots(plan: &Plan) -> Vec<u64> {
+    plan.chain.iter().map(|block| block.slot.0).collect()
+}
+
+#[test]
+fn one_seed_gives_one_plan_and_another_seed_another() {
+    assert_eq!(plan("seed = 1\n[[fault]]"), plan("seed = 1\n[[fault]]"));
+    let (one, two) = (plan("seed = 1\n[[fault]]"), plan("seed = 2\n[[fault]]"));
+    assert_ne!(one.faults, two.faults);
+    assert_ne!(one.slots[0].versions[0].digest, two.slots[0].versions[0].digest);
+    assert!(!one.is_same_run(&two));
+}
+
+#[test]
+fn without_faults_every_block_is_rooted_a_few_slots_after_its_own() {
+    let plan = plan("");
+    assert_eq!(chain_slots(&plan), Vec::from_iter(0..40));
+    assert_eq!(plan.root_at(plan.time_of(4.9)), None);
+    assert_eq!(plan.root_at(plan.time_of(5.0)), Some(plan.chain[0]));
+    assert_eq!(plan.root_at(plan.earliest_end()), Some(plan.chain[39]));
+}
+
+#[test]
+fn a_stream_is_fed_evenly_and_ends_with_the_slot() {
+    let mut plan = plan("");
+    for len in [0, 1, 65_536, 8_000_000] {
+        plan.slots[1].len = len;
+        let pieces = Vec::from_iter(plan.feed(&plan.slots[1]));
+        assert_eq!(pieces.iter().map(|(_, piece)| piece.len()).sum::<usize>(), len);
+        assert_eq!(pieces.last().unwrap().0, 800_000);
+        assert!(pieces.iter().all(|(at, piece)| (*at >= 600_000) == (piece.end >= len / 2)));
+    }
+}
+
+#[test]
+fn picks_pass_over_faulty_nodes_and_spare_the_leader_in_flight() {
+    let plan = plan(
+        "[[fault]]\nfrom_slot = 3.5\nshare = 1.0\n[[fault]]\nkind = 'cut'\npick = 'top-stake'",
+    );
+    assert_eq!((plan.faults[0].kind, &plan.faults[0].nodes), (FaultKind::Cut {}, &vec![0, 1]));
+    let spared = |node: &usize| *node < 2 || *node == plan.slots[3].leader;
+    assert_eq!(plan.faults[1].nodes, Vec::from_iter((0..20).filter(|node| !spared(node))));
+}
+
+#[test]
+fn a_pick_by_stake_comes_near_its_share_without_passing_it() {
+    let plan = plan("validators.count = 200\n[[fault]]\nkind = 'withhold'\nstake = 0.3");
+    let stake: u64 = plan.faults[0].nodes.iter().map(|&node| plan.world.nodes[node].stake).sum();
+    assert!((0.299..=0.3).contains(&(stake as f64 / plan.world.total_stake() as f64)));
+}
+
+#[test]
+fn consensus_skips_a_leader_that_is_faulty_about_to_be_or_just_back() {
+    for kind in ["crash", "pause", "cut", "partition", "disk-full", "slow", "withhold"] {
+        let fault = "pick = 'nodes:0'\nfrom_slot = 14\nuntil_slot = 20";
+        let plan = plan(&format!("[[fault]]\nkind = '{kind}'\n{fault}"));
+        for slot in &plan.slots {
+            let doubtful = slot.leader == 0 && (6..28).contains(&slot.slot.0);
+            let sure = slot.leader != 0 || !(6..31).contains(&slot.slot.0);
+            let rooted = plan.on_chain(slot.block());
+            assert!(if rooted { !doubtful } else { !sure }, "{kind}, slot {}", slot.slot);
+        }
+    }
+}
+
+#[test]
+fn an_external_fault_is_kept_clear_of_by_its_margin_and_never_applied() {
+    let fault = "pick = 'hosts:0'\nfrom_slot = 30\nexternal = true\nmargin_ms = 4000";
+    let plan = plan(&format!("[[fault]]\n{fault}"));
+    for slot in &plan.slots {
+        assert_eq!(plan.on_chain(slot.block()), slot.leader % 2 == 1 || slot.slot.0 < 12);
+    }
+    assert!(plan.agenda(0).iter().all(|(_, cue)| !matches!(cue, Cue::BeginFault(_))));
+}
+
+#[test]
+fn nothing_is_rooted_that_every_node_will_lose() {
+    let plan = plan("[[fault]]\nshare = 1.0\nfrom_slot = 15\nuntil_slot = 16\ndisk = 'empty'");
+    assert!(chain_slots(&plan).iter().all(|&slot| slot > 16));
+    assert!(!plan.chain.is_empty());
+}
+
+#[test]
+fn broken_blocks_are_never_built_on_and_the_finalized_version_is() {
+    let plan = plan(
+        "fault = [{ kind = 'bad-code', from_slot = 1, until_slot = 2 },
+                  { kind = 'truncate', from_slot = 2, until_slot = 3 },
+                  { kind = 'equivocate', from_slot = 3, until_slot = 4, how = 'tail', finalize = 'last' }]",
+    );
+    assert_eq!(chain_slots(&plan)[..3], [0, 3, 4]);
+    let slot = &plan.slots[3];
+    assert_eq!(slot.equivocation(), Some(How::Tail));
+    assert_eq!(plan.slots[4].parent, Some(slot.versions[1].block));
+    let (first, second) = (plan.contents(slot, 0), plan.contents(slot, 1));
+    assert_eq!(first[..1990], second[..1990]);
+    assert_ne!(first, second);
+}
+
+#[test]
+fn forks_compete_while_the_root_stands_still() {
+    let plan = plan("[[fault]]\nkind = 'fork'\nfrom_slot = 10\nuntil_slot = 17\nforks = 5");
+    let parents: Vec<_> = plan.slots[10..18].iter().map(|s| s.parent.unwrap().slot.0).collect();
+    assert_eq!(parents, [9, 9, 9, 9, 9, 10, 11, 16]);
+    assert_eq!(chain_slots(&plan)[9..13], [9, 11, 16, 17]);
+    assert_eq!(plan.root_at(plan.time_of(20.9)), plan.root_at(plan.time_of(10.0)));
+}
+
+#[test]
+fn the_root_reaches_the_tip_even_if_forks_last_to_the_end() {
+    for trail in [0, 1, 4] {
+        let plan = plan(&format!("blocks.finalize_after = {trail}\n[[fault]]\nkind = 'fork'"));
+        assert_eq!(plan.root_at(plan.earliest_end()), Some(plan.slots[39].block()));
+    }
+}
+
+#[test]
+fn a_paused_node_gets_no_calls_and_is_told_the_root_when_it_wakes() {
+    let plan =
+        plan("[[fault]]\nkind = 'pause'\npick = 'nodes:0'\nfrom_slot = 8\nuntil_slot = 20.5");
+    let (from, until) = (plan.time_of(8.0), plan.time_of(20.5));
+    let mut cues = plan.agenda(0);
+    cues.retain(|(at, _)| (from..=until).contains(at));
+    let root = Cue::SetRoot(plan.root_at(until).unwrap());
+    assert_eq!(cues, [(from, Cue::BeginFault(0)), (until, Cue::EndFault(0)), (until, root)]);
+}
+
+#[test]
+fn only_honest_nodes_that_are_up_at_the_end_must_catch_up() {
+    let plan = plan(
+        "fault = [{ kind = 'cut', pick = 'nodes:1' }, { kind = 'garble', pick = 'nodes:2' },
+                  { kind = 'cut', pick = 'nodes:3', until_slot = 60 }]",
+    );
+    assert_eq!([0, 1, 2, 3].map(|node| plan.must_catch_up(node)), [true, false, false, true]);
+    assert!(plan.earliest_end() > plan.time_of(60.0));
+}

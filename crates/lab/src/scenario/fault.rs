@@ -1,0 +1,339 @@
+//! A scenario's `[[fault]]` tables.
+//!
+//! A table mixes the keys that all faults have with those of its kind. A key of another kind is
+//! as much an error as an unknown one.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Pick, within};
+
+/// Something that goes wrong for a while.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Written", into = "Written")]
+pub struct Fault {
+    /// What happens.
+    pub kind: FaultKind,
+    /// When it begins; 4.5 is the middle of slot 4.
+    pub from_slot: f64,
+    /// When it ends; `None` is never.
+    pub until_slot: Option<f64>,
+    /// Whom it happens to. Kinds that [act on leaders](FaultKind::acts_on_leaders) ignore it.
+    pub pick: Pick,
+    /// How many of them. `None` is a tenth of the nodes for the picks `random` and `top-stake`,
+    /// and all that match for the others.
+    pub amount: Option<Amount>,
+    /// Set if somebody else applies the fault, within this many milliseconds of the stated times.
+    pub external_margin_ms: Option<f64>,
+}
+
+/// How many nodes a fault picks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Amount {
+    /// This share of all nodes.
+    Share(f64),
+    /// This many.
+    Count(usize),
+    /// As near as possible to this share of the stake, without passing it.
+    Stake(f64),
+}
+
+/// What a fault does.
+//
+// The variants without fields keep their braces, or serde would let unknown keys through.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum FaultKind {
+    /// Killed, and restarted when the fault ends.
+    Crash {
+        /// What the node finds when it is back.
+        #[serde(default)]
+        disk: Disk,
+    },
+    /// Frozen, then woken.
+    Pause {},
+    /// Each cut off from everyone.
+    Cut {},
+    /// They reach each other but not the rest.
+    Partition {
+        /// They still hear the rest.
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// Worse links.
+    Slow {
+        /// Added to the one-way time.
+        #[serde(default)]
+        delay_ms: f64,
+        /// Loss on top of the network's.
+        #[serde(default)]
+        loss: f64,
+        /// Replaces the node's capacity, unless it is 0.
+        #[serde(default)]
+        link_mbit: u32,
+    },
+    /// Writes fail.
+    DiskFull {},
+    /// They look alive, relay nothing and serve no repair.
+    Withhold {},
+    /// They relay and serve altered shreds.
+    Garble {},
+    /// They resend old and duplicate shreds.
+    Replay {
+        /// Packets a second, in all, from each picked node.
+        #[serde(default = "default_pps")]
+        pps: u32,
+    },
+    /// They send junk, forged shreds and repair requests to everyone.
+    Flood {
+        /// Packets a second, in all, from each picked node.
+        #[serde(default = "default_pps")]
+        pps: u32,
+        /// From a key that is no validator's.
+        #[serde(default)]
+        outsider: bool,
+    },
+    /// The leader signs several versions.
+    Equivocate(Equivocation),
+    /// The leader signs recovery shreds that do not match the data.
+    BadCode {},
+    /// The leader stops half way through the block.
+    Truncate {},
+    /// The leader builds on a competing tip, while the root stands still.
+    Fork {
+        /// How many tips compete.
+        #[serde(default = "default_forks")]
+        forks: usize,
+    },
+}
+
+fn default_pps() -> u32 {
+    10_000
+}
+
+fn default_forks() -> usize {
+    20
+}
+
+/// The disk that a crashed node comes back to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disk {
+    /// All that it had synced.
+    #[default]
+    Kept,
+    /// Nothing.
+    Empty,
+    /// As it was at half the node's uptime.
+    Old,
+    /// With flipped bits in a stored block.
+    Corrupt,
+}
+
+/// How a leader equivocates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Equivocation {
+    /// How many versions it signs.
+    pub versions: usize,
+    /// Who gets which.
+    pub how: How,
+    /// Which one consensus takes.
+    pub finalize: Finalize,
+}
+
+impl Default for Equivocation {
+    fn default() -> Self {
+        Self { versions: 2, how: How::Split, finalize: Finalize::First }
+    }
+}
+
+/// Who gets which version of an equivocated slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum How {
+    /// Each goes to a part of the relays.
+    Split,
+    /// They differ only at the end.
+    Tail,
+    /// Their sets alternate.
+    Interleave,
+    /// The second goes straight to one live honest node.
+    Victim,
+    /// The second follows 2 s later.
+    Late,
+}
+
+/// The version of an equivocated slot that consensus takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Finalize {
+    /// The first.
+    First,
+    /// The last.
+    Last,
+}
+
+impl FaultKind {
+    /// The kind as a scenario writes it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Crash { .. } => "crash",
+            Self::Pause {} => "pause",
+            Self::Cut {} => "cut",
+            Self::Partition { .. } => "partition",
+            Self::Slow { .. } => "slow",
+            Self::DiskFull {} => "disk-full",
+            Self::Withhold {} => "withhold",
+            Self::Garble {} => "garble",
+            Self::Replay { .. } => "replay",
+            Self::Flood { .. } => "flood",
+            Self::Equivocate(_) => "equivocate",
+            Self::BadCode {} => "bad-code",
+            Self::Truncate {} => "truncate",
+            Self::Fork { .. } => "fork",
+        }
+    }
+
+    /// Whether it acts on the leader of each of its slots, and picks no nodes.
+    pub fn acts_on_leaders(self) -> bool {
+        matches!(
+            self,
+            Self::Equivocate(_) | Self::BadCode {} | Self::Truncate {} | Self::Fork { .. }
+        )
+    }
+
+    /// Whether the picked nodes are dishonest, not just unlucky.
+    pub fn is_dishonest(self) -> bool {
+        matches!(
+            self,
+            Self::Withhold {} | Self::Garble {} | Self::Replay { .. } | Self::Flood { .. }
+        )
+    }
+
+    /// Whether the picked nodes do not run at all.
+    pub fn stops_node(self) -> bool {
+        matches!(self, Self::Crash { .. } | Self::Pause {})
+    }
+
+    /// Whether the picked nodes are unable to fetch and keep a block.
+    pub fn disables_node(self) -> bool {
+        self.stops_node()
+            || matches!(self, Self::Cut {} | Self::Partition { .. } | Self::DiskFull {})
+    }
+
+    /// Whether the picked nodes come back without some of what they had stored.
+    pub fn loses_data(self) -> bool {
+        matches!(self, Self::Crash { disk } if disk != Disk::Kept)
+    }
+}
+
+impl Fault {
+    pub(super) fn check_ranges(&self) -> Result<(), String> {
+        within("from_slot", self.from_slot, 0.0..=1e7)?;
+        if let Some(until) = self.until_slot {
+            within("until_slot", until, 0.0..=1e7)?;
+            if until <= self.from_slot {
+                return Err(format!("`until_slot` is {until}, but must be after `from_slot`"));
+            }
+        }
+        match self.amount {
+            Some(Amount::Share(share)) => within("share", share, 0.0..=1.0)?,
+            Some(Amount::Stake(stake)) => within("stake", stake, 0.0..=1.0)?,
+            Some(Amount::Count(_)) | None => {}
+        }
+        within("margin_ms", self.external_margin_ms.unwrap_or(0.0), 0.0..=3_600_000.0)?;
+        match self.kind {
+            FaultKind::Slow { delay_ms, loss, .. } => {
+                within("delay_ms", delay_ms, 0.0..=60_000.0)?;
+                within("loss", loss, 0.0..=1.0)
+            }
+            FaultKind::Replay { pps } | FaultKind::Flood { pps, .. } => {
+                within("pps", pps, 1..=10_000_000)
+            }
+            FaultKind::Equivocate(how) => within("versions", how.versions, 2..=64),
+            FaultKind::Fork { forks } => within("forks", forks, 1..=10_000),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The margin of an external fault that states none.
+const DEFAULT_MARGIN_MS: f64 = 1_000.0;
+
+/// A fault as the file has it.
+#[derive(Serialize, Deserialize)]
+struct Written {
+    /// `kind`, and every key that is not named below.
+    #[serde(flatten)]
+    rest: toml::Table,
+    #[serde(default)]
+    from_slot: f64,
+    until_slot: Option<f64>,
+    pick: Option<Pick>,
+    share: Option<f64>,
+    count: Option<usize>,
+    stake: Option<f64>,
+    external: Option<bool>,
+    margin_ms: Option<f64>,
+}
+
+impl TryFrom<Written> for Fault {
+    type Error = String;
+
+    fn try_from(mut written: Written) -> Result<Self, String> {
+        written.rest.entry("kind").or_insert("crash".into());
+        let kind: FaultKind = written.rest.try_into().map_err(|e| e.to_string())?;
+        let amounts = [
+            written.share.map(Amount::Share),
+            written.count.map(Amount::Count),
+            written.stake.map(Amount::Stake),
+        ];
+        let mut amounts = amounts.into_iter().flatten();
+        let amount = amounts.next();
+        if amounts.next().is_some() {
+            return Err("give only one of `share`, `count` and `stake`".into());
+        }
+        let name = kind.name();
+        if kind.acts_on_leaders() && (written.pick.is_some() || amount.is_some()) {
+            return Err(format!("`{name}` takes no `pick`, `share`, `count` or `stake`"));
+        }
+        let external = written.external.unwrap_or(false);
+        if external && (kind.acts_on_leaders() || kind.is_dishonest()) {
+            return Err(format!("`{name}` cannot be `external`"));
+        }
+        if !external && written.margin_ms.is_some() {
+            return Err("`margin_ms` needs `external = true`".into());
+        }
+        Ok(Self {
+            kind,
+            from_slot: written.from_slot,
+            until_slot: written.until_slot,
+            pick: written.pick.unwrap_or_default(),
+            amount,
+            external_margin_ms: external.then(|| written.margin_ms.unwrap_or(DEFAULT_MARGIN_MS)),
+        })
+    }
+}
+
+impl From<Fault> for Written {
+    fn from(fault: Fault) -> Self {
+        let picks = !fault.kind.acts_on_leaders();
+        let (share, count, stake) = match fault.amount.filter(|_| picks) {
+            Some(Amount::Share(share)) => (Some(share), None, None),
+            Some(Amount::Count(count)) => (None, Some(count), None),
+            Some(Amount::Stake(stake)) => (None, None, Some(stake)),
+            None => (None, None, None),
+        };
+        Self {
+            rest: toml::Table::try_from(fault.kind).expect("a kind is a table of plain values"),
+            from_slot: fault.from_slot,
+            until_slot: fault.until_slot,
+            pick: picks.then_some(fault.pick),
+            share,
+            count,
+            stake,
+            external: fault.external_margin_ms.map(|_| true),
+            margin_ms: fault.external_margin_ms,
+        }
+    }
+}

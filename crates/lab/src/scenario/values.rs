@@ -1,0 +1,260 @@
+//! The values that a scenario writes as short strings, such as `"8MB"` and `"zipf:1.2"`.
+//!
+//! Each one prints as the text that it parses from.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::time::{self, Micros};
+
+/// Makes serde read and write a type through its `FromStr` and `Display`.
+macro_rules! serde_as_text {
+    ($($name:ty),*) => {$(
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+            }
+        }
+    )*};
+}
+
+serde_as_text!(Size, Stake, Latency, Region, Pick);
+
+/// Reads a number with one of `units` after it, and gives it in the smallest unit.
+fn quantity(text: &str, units: &[(&str, f64)]) -> Option<f64> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let (_, scale) = units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit))?;
+    let number: f64 = number.trim().parse().ok()?;
+    (number >= 0.0).then_some((number * scale).round())
+}
+
+/// A number of bytes. `kB` and `MB` are decimal; `KiB` and `MiB` are binary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size(pub u64);
+
+impl FromStr for Size {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let units =
+            [("", 1.0), ("B", 1.0), ("kB", 1e3), ("MB", 1e6), ("KiB", 1024.0), ("MiB", 1048576.0)];
+        quantity(text, &units)
+            .map(|bytes| Self(bytes as u64))
+            .ok_or_else(|| format!("`{text}` is not a size such as 0B, 50kB, 8MB, 64KiB or 1MiB"))
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (scale, unit) = [(1_000_000, "MB"), (1_000, "kB")]
+            .into_iter()
+            .find(|&(scale, _)| self.0 > 0 && self.0.is_multiple_of(scale))
+            .unwrap_or((1, "B"));
+        f.pad(&format!("{}{unit}", self.0 / scale))
+    }
+}
+
+/// One size, or a list to draw from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(transparent)]
+pub struct Sizes(pub Vec<Size>);
+
+impl<'de> Deserialize<'de> for Sizes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged, expecting = "expected a size such as \"8MB\", or a list of them")]
+        enum Written {
+            One(String),
+            Many(Vec<String>),
+        }
+        let texts = match Written::deserialize(deserializer)? {
+            Written::One(text) => vec![text],
+            Written::Many(texts) => texts,
+        };
+        let sizes: Result<_, _> = texts.iter().map(|text| text.parse()).collect();
+        sizes.map(Self).map_err(de::Error::custom)
+    }
+}
+
+/// How stake is spread over the nodes.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Stake {
+    /// Like a large public ledger's: a tenth of the nodes hold 69%.
+    Mainnet,
+    /// The same for all.
+    Equal,
+    /// The `k`th node's stake is in proportion to `k` to the minus this power.
+    Zipf(f64),
+    /// From a CSV file with the columns `stake` and, optionally, `city` and `region`.
+    File(PathBuf),
+}
+
+impl FromStr for Stake {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once(':') {
+            None if text == "mainnet" => Ok(Self::Mainnet),
+            None if text == "equal" => Ok(Self::Equal),
+            Some(("file", path)) => Ok(Self::File(path.into())),
+            Some(("zipf", exponent)) => match exponent.parse() {
+                Ok(exponent @ 0.0..=10.0) => Ok(Self::Zipf(exponent)),
+                _ => Err(format!("the exponent in `{text}` must be a number from 0 to 10")),
+            },
+            _ => Err(format!("`{text}` is not mainnet, equal, zipf:EXPONENT or file:PATH")),
+        }
+    }
+}
+
+impl fmt::Display for Stake {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Mainnet => f.write_str("mainnet"),
+            Self::Equal => f.write_str("equal"),
+            Self::Zipf(exponent) => write!(f, "zipf:{exponent}"),
+            Self::File(path) => write!(f, "file:{}", path.display()),
+        }
+    }
+}
+
+/// How long a packet takes from one node to another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Latency {
+    /// By the distance between their cities.
+    World,
+    /// From a CSV file with the columns `from`, `to` and `rtt_ms`.
+    File(PathBuf),
+    /// The same one-way time between any two.
+    Fixed(Micros),
+}
+
+impl FromStr for Latency {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once(':') {
+            None if text == "world" => Ok(Self::World),
+            Some(("file", path)) => Ok(Self::File(path.into())),
+            _ => match quantity(text, &[("us", 1.0), ("ms", 1e3), ("s", 1e6)]) {
+                Some(micros @ ..=60e6) => Ok(Self::Fixed(micros as Micros)),
+                _ => Err(format!("`{text}` is not world, file:PATH or a time such as 40ms")),
+            },
+        }
+    }
+}
+
+impl fmt::Display for Latency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::World => f.write_str("world"),
+            Self::File(path) => write!(f, "file:{}", path.display()),
+            Self::Fixed(micros) => write!(f, "{}ms", time::to_ms(*micros)),
+        }
+    }
+}
+
+/// A part of the world.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub enum Region {
+    Europe,
+    NorthAmerica,
+    Asia,
+    SouthAmerica,
+    Africa,
+}
+
+impl Region {
+    /// Every region.
+    pub const ALL: [Self; 5] =
+        [Self::Europe, Self::NorthAmerica, Self::Asia, Self::SouthAmerica, Self::Africa];
+    const NAMES: [&str; 5] = ["europe", "north-america", "asia", "south-america", "africa"];
+}
+
+impl FromStr for Region {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let index = Self::NAMES.iter().position(|&name| name == text);
+        let unknown = || format!("`{text}` is not one of the regions {}", Self::NAMES.join(", "));
+        index.map(|index| Self::ALL[index]).ok_or_else(unknown)
+    }
+}
+
+impl fmt::Display for Region {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(Self::NAMES[*self as usize])
+    }
+}
+
+/// Which nodes a fault chooses from, and in what order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Pick {
+    /// Any.
+    #[default]
+    Random,
+    /// Those with most stake first.
+    TopStake,
+    /// Whoever leads the slot in which the fault begins.
+    Leader,
+    /// Those in one region.
+    Region(Region),
+    /// These nodes. Node 0 has most stake.
+    Nodes(Vec<usize>),
+    /// The nodes of these hosts.
+    Hosts(Vec<usize>),
+}
+
+impl FromStr for Pick {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let list = |text: &str| {
+            indices(text).ok_or_else(|| format!("`{text}` is not a list such as 0,3,7-9"))
+        };
+        match text.split_once(':') {
+            None if text == "random" => Ok(Self::Random),
+            None if text == "top-stake" => Ok(Self::TopStake),
+            None if text == "leader" => Ok(Self::Leader),
+            Some(("region", name)) => name.parse().map(Self::Region),
+            Some(("nodes", text)) => list(text).map(Self::Nodes),
+            Some(("hosts", text)) => list(text).map(Self::Hosts),
+            _ => Err(format!(
+                "`{text}` is not random, top-stake, leader, region:NAME, nodes:LIST or hosts:LIST"
+            )),
+        }
+    }
+}
+
+fn indices(list: &str) -> Option<Vec<usize>> {
+    let mut all = Vec::new();
+    for item in list.split(',') {
+        let (first, last) = item.split_once('-').unwrap_or((item, item));
+        let (first, last): (u16, u16) = (first.trim().parse().ok()?, last.trim().parse().ok()?);
+        all.extend((first <= last).then_some(first..=last)?.map(usize::from));
+    }
+    Some(all)
+}
+
+impl fmt::Display for Pick {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = |all: &[usize]| all.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+        match self {
+            Self::Random => f.write_str("random"),
+            Self::TopStake => f.write_str("top-stake"),
+            Self::Leader => f.write_str("leader"),
+            Self::Region(region) => write!(f, "region:{region}"),
+            Self::Nodes(nodes) => write!(f, "nodes:{}", list(nodes)),
+            Self::Hosts(hosts) => write!(f, "hosts:{}", list(hosts)),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+use super::*;
+
+fn world(text: &str) -> World {
+    World::new(&Scenario::parse(text).unwrap(), 1).unwrap()
+}
+
+fn stake_share<'a>(world: &World, nodes: impl IntoIterator<Item = &'a Node>) -> f64 {
+    nodes.into_iter().map(|node| node.stake).sum::<u64>() as f64 / world.total_stake() as f64
+}
+
+#[test]
+fn each_share_of_mainnet_nodes_holds_its_share_of_the_stake() {
+    let world = world("validators.count = 2000");
+    for (nodes, stake) in stake::MAINNET {
+        let held = stake_share(&world, &world.nodes[..(nodes * 2000.0) as usize]);
+        assert!((held - stake).abs() < 0.005, "{nodes} of the nodes hold {held}");
+    }
+}
+
+#[test]
+fn the_built_in_world_has_the_real_ones_regions() {
+    let world = world("validators.count = 2000");
+    let expected = [(0.675, 0.735), (0.225, 0.165), (0.066, 0.092), (0.018, 0.003), (0.016, 0.005)];
+    for (region, (nodes, stake)) in Region::ALL.into_iter().zip(expected) {
+        let there = world.nodes.iter().filter(|node| node.region == Some(region));
+        assert!((there.clone().count() as f64 / 2000.0 - nodes).abs() < 0.01, "{region}");
+        assert!((stake_share(&world, there) - stake).abs() < 0.03, "{region}");
+    }
+}
+
+#[test]
+fn the_built_in_world_has_the_real_ones_latencies() {
+    let world = world("validators.count = 1000");
+    let pairs = (0..1000).flat_map(|leader| (0..1000).map(move |node| (leader, node)));
+    let mut times: Vec<_> =
+        pairs.map(|(l, n)| (world.one_way(l, n), world.nodes[l].stake)).collect();
+    times.sort();
+    let quantile = |q: f64| {
+        let mut left = q * 1000.0 * world.total_stake() as f64;
+        let reached = times.iter().find(|&&(_, stake)| {
+            left -= stake as f64;
+            left < 0.0
+        });
+        time::to_ms(reached.unwrap().0)
+    };
+    assert!((quantile(0.5) - 26.0).abs() < 8.0, "the median is {}", quantile(0.5));
+    assert!((quantile(0.99) - 136.0).abs() < 8.0, "the p99 is {}", quantile(0.99));
+}
+
+#[test]
+fn resampling_keeps_shares_of_stake_and_where_they_are() {
+    let folder = tempfile::tempdir().unwrap();
+    let (stakes, times) = (folder.path().join("stakes.csv"), folder.path().join("rtt.csv"));
+    std::fs::write(&stakes, "stake,city,region\n10,Here,europe\n90,There,asia\n").unwrap();
+    std::fs::write(&times, "from,to,rtt_ms\nHere,There,80\n").unwrap();
+    let text = format!("validators = {{ count = 10, stake = 'file:{}' }}", stakes.display());
+
+    let with_times = world(&format!("{text}\nnetwork.latency = 'file:{}'", times.display()));
+    assert_eq!((with_times.one_way(0, 9), with_times.one_way(9, 0)), (40_000, 40_000));
+    for world in [with_times, world(&text)] {
+        let in_asia = world.nodes.iter().filter(|node| node.region == Some(Region::Asia));
+        assert_eq!(in_asia.clone().count(), 5);
+        assert!((stake_share(&world, in_asia) - 0.9).abs() < 1e-9);
+    }
+}
+
+#[test]
+fn the_top_tenth_get_the_top_links_and_clocks_are_off_within_the_bound() {
+    let world = world("network = { link_mbit = 100, top_link_mbit = 900, clock_skew_ms = 50 }");
+    let links: Vec<_> = world.nodes.iter().map(|node| node.link_mbit).collect();
+    assert_eq!(links, [[900; 2].as_slice(), &[100; 18]].concat());
+    assert!(world.nodes.iter().all(|node| node.clock_skew.abs() <= 50_000));
+    assert!(world.nodes.iter().any(|node| node.clock_skew < 0));
+}
+
+#[test]
+fn sites_put_each_host_in_its_city() {
+    let scenario = Scenario::parse("network.sites = ['Tokyo', 'Paris']").unwrap();
+    let world = World::new(&scenario, 3).unwrap();
+    for (host, city) in ["Tokyo", "Paris", "Tokyo"].into_iter().enumerate() {
+        assert!(world.nodes_on(host).all(|node| world.cities[world.nodes[node].city] == city));
+    }
+}
