@@ -5,6 +5,7 @@
 //! [`record::Record`], which is all that the checker sees.
 
 pub mod dice;
+pub mod link;
 pub mod plan;
 pub mod record;
 pub mod scenario;

@@ -1,0 +1,221 @@
+//! What the network does to packets: delay, loss, damage, finite capacity and partitions.
+//!
+//! The model is pure and seeded, and both modes share it. A runner makes one [`Network`], and a
+//! [`Link`] for each node. It calls [`Link::send`] for each datagram that leaves the node, and
+//! [`Link::receive`] for each [`Arrival`] as it reaches the other end. Whether two nodes can reach
+//! each other is decided when a packet is sent.
+
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use self::queue::Queue;
+use crate::dice::{self, Rng};
+use crate::plan::Plan;
+use crate::record::Counters;
+use crate::scenario::{self, FaultKind};
+use crate::time::{self, Micros, Span};
+
+/// Everything about the links that follows from the plan.
+#[derive(Debug)]
+pub struct Network {
+    plan: Arc<Plan>,
+    /// By node: the faults that act on its link.
+    troubles: Vec<Box<[Trouble]>>,
+    jitter: Micros,
+    /// The chance of losing a packet after one that got through, and after one that was lost.
+    loss_after: [f64; 2],
+}
+
+/// One fault on one node's link.
+#[derive(Clone, Copy, Debug)]
+struct Trouble {
+    /// Its place in [`Plan::faults`].
+    fault: usize,
+    kind: FaultKind,
+    span: Span,
+}
+
+/// What the faults add to the way from one node to another.
+#[derive(Clone, Copy, Debug, Default)]
+struct Detour {
+    delay: Micros,
+    loss: f64,
+}
+
+impl Network {
+    /// The links of `plan`. Faults that are applied from outside are left out.
+    pub fn new(plan: Arc<Plan>) -> Arc<Self> {
+        let troubles_of = |node| {
+            let injected = plan.faults_of(node).filter(|(_, f)| f.external_margin.is_none());
+            let troubles = injected.map(|(fault, f)| Trouble { fault, kind: f.kind, span: f.span });
+            troubles.filter(Trouble::acts_on_link).collect()
+        };
+        Arc::new(Self {
+            troubles: (0..plan.world.nodes.len()).map(troubles_of).collect(),
+            jitter: time::from_ms(plan.scenario.network.jitter_ms),
+            loss_after: loss_after(&plan.scenario.network),
+            plan,
+        })
+    }
+
+    fn troubles(&self, node: usize, now: Micros) -> impl Iterator<Item = &Trouble> {
+        self.troubles[node].iter().filter(move |trouble| trouble.span.contains(now))
+    }
+
+    /// `None` if `from` cannot reach `to`.
+    fn detour(&self, from: usize, to: usize, now: Micros) -> Option<Detour> {
+        let mut detour = Detour::default();
+        for (end, other) in [(from, to), (to, from)] {
+            for trouble in self.troubles(end, now) {
+                match trouble.kind {
+                    FaultKind::Slow { delay_ms, loss, .. } => {
+                        detour.delay += time::from_ms(delay_ms);
+                        detour.loss += (1.0 - detour.loss) * loss;
+                    }
+                    FaultKind::Partition { one_way }
+                        if (one_way && end == to)
+                            || self.plan.faults[trouble.fault].picks(other) => {}
+                    _ => return None,
+                }
+            }
+        }
+        Some(detour)
+    }
+
+    /// The capacity of a node's link, each way; 0 is unlimited.
+    fn mbit(&self, node: usize, now: Micros) -> u32 {
+        let slowed = self.troubles(node, now).filter_map(|trouble| match trouble.kind {
+            FaultKind::Slow { link_mbit: mbit @ 1.., .. } => Some(mbit),
+            _ => None,
+        });
+        let external = self.plan.scenario.network.external;
+        slowed.min().unwrap_or(if external { 0 } else { self.plan.world.nodes[node].link_mbit })
+    }
+}
+
+impl Trouble {
+    fn acts_on_link(&self) -> bool {
+        use FaultKind::{Cut, Partition, Slow};
+        matches!(self.kind, Cut {} | Partition { .. } | Slow { .. })
+    }
+}
+
+/// A two-state chain with the scenario's loss and mean run of losses. Runs are never made shorter
+/// than independent losses would give, so `loss_burst = 1` is independent loss.
+fn loss_after(network: &scenario::Network) -> [f64; 2] {
+    let again = (1.0 - 1.0 / network.loss_burst).max(network.loss);
+    let first = if again < 1.0 { network.loss * (1.0 - again) / (1.0 - network.loss) } else { 1.0 };
+    [first, again]
+}
+
+/// One copy of a datagram that reaches the far end of its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// When, before the receiver's own queue.
+    pub at: Micros,
+    /// What must be done to its bytes, if it is damaged on the way.
+    pub damage: Option<Damage>,
+}
+
+/// A few flipped bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Damage(u64);
+
+impl Damage {
+    /// Flips one to three bits of `datagram`.
+    pub fn apply(self, datagram: &mut [u8]) {
+        let mut rng = Rng::with_seed(self.0);
+        if !datagram.is_empty() {
+            for bit in 0..rng.u8(1..=3) {
+                datagram[rng.usize(..datagram.len())] ^= 1 << ((self.0 as u8 % 6) + bit);
+            }
+        }
+    }
+}
+
+/// One node's end of the network.
+#[derive(Debug)]
+pub struct Link {
+    network: Arc<Network>,
+    node: usize,
+    rng: Rng,
+    lost_last: bool,
+    egress: Queue,
+    ingress: Queue,
+    counters: Counters,
+}
+
+impl Link {
+    /// The link of `node`.
+    pub fn new(network: Arc<Network>, node: usize) -> Self {
+        let rng = dice::rng(network.plan.scenario.seed, "link", node as u64);
+        let (egress, ingress) = (Queue::default(), Queue::default());
+        Self {
+            network,
+            node,
+            rng,
+            lost_last: false,
+            egress,
+            ingress,
+            counters: Counters::default(),
+        }
+    }
+
+    /// Sends a datagram with `len` bytes of UDP payload, and gives the copies that arrive: none,
+    /// one or two.
+    pub fn send(
+        &mut self,
+        now: Micros,
+        to: usize,
+        len: usize,
+    ) -> impl Iterator<Item = Arrival> + use<> {
+        self.counters.bytes_sent += len as u64;
+        let earliest = self.travel(now, to, len);
+        let first = earliest.map(|at| self.arrival(at));
+        let second = earliest.filter(|_| self.happens(|network| network.duplicate));
+        first.into_iter().chain(second.map(|at| self.arrival(at)))
+    }
+
+    /// Takes a datagram that arrived `at`, and says when the node gets it; `None` if the queue is
+    /// full. Arrivals must be given in about the order of their times.
+    pub fn receive(&mut self, at: Micros, len: usize) -> Option<Micros> {
+        self.ingress.pass(at, len, self.network.mbit(self.node, at))
+    }
+
+    /// What this link has sent and lost. Only the runner can add up the bytes addressed to a node.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// When the datagram arrives, before jitter.
+    fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
+        let left = self.egress.pass(now, len, self.network.mbit(self.node, now))?;
+        let detour = self.network.detour(self.node, to, now)?;
+        let loss = self.network.loss_after[usize::from(self.lost_last)];
+        self.lost_last = self.happens(|_| loss);
+        let lost = self.lost_last || (detour.loss > 0.0 && self.rng.f64() < detour.loss);
+        self.counters.link_packets += 1;
+        self.counters.link_losses += u64::from(lost);
+        let plan = &self.network.plan;
+        let distance =
+            if plan.scenario.network.external { 0 } else { plan.world.one_way(self.node, to) };
+        (!lost).then_some(left + distance + detour.delay)
+    }
+
+    fn arrival(&mut self, earliest: Micros) -> Arrival {
+        let external = self.network.plan.scenario.network.external;
+        let jitter = if external { 0 } else { self.rng.i64(0..=self.network.jitter) };
+        let damaged = self.happens(|network| network.corrupt);
+        Arrival { at: earliest + jitter, damage: damaged.then(|| Damage(self.rng.u64(..))) }
+    }
+
+    /// Draws one of the `[network]` table's chances, unless a real network sees to them.
+    fn happens(&mut self, chance: impl FnOnce(&scenario::Network) -> f64) -> bool {
+        let network = &self.network.plan.scenario.network;
+        let chance = chance(network);
+        chance > 0.0 && !network.external && self.rng.f64() < chance
+    }
+}

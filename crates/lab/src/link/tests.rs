@@ -1,0 +1,94 @@
+use super::*;
+use crate::scenario::Scenario;
+use crate::time::{MILLI, SECOND};
+
+/// Four nodes, 10 ms apart, with `rest` after the `[network]` table's first key.
+fn links(rest: &str) -> Vec<Link> {
+    let text = format!(
+        "slots = 1\nslot_ms = 1000\nvalidators.count = 4\nblocks.size = '0B'\n\
+         [network]\nlatency = '10ms'\n{rest}"
+    );
+    let network = Network::new(Arc::new(Plan::new(Scenario::parse(&text).unwrap(), 1).unwrap()));
+    (0..4).map(|node| Link::new(network.clone(), node)).collect()
+}
+
+fn arrival(links: &mut [Link], now: Micros, from: usize, to: usize) -> Option<Micros> {
+    links[from].send(now, to, 100).next().map(|arrival| arrival.at)
+}
+
+/// The share of packets lost, and the mean length of a run of them.
+fn losses(link: &mut Link) -> (f64, f64) {
+    let lost: Vec<_> = (0..200_000).map(|_| link.send(0, 1, 100).next().is_none()).collect();
+    let runs = lost.windows(2).filter(|pair| pair[1] && !pair[0]).count();
+    let Counters { link_packets, link_losses, .. } = link.counters();
+    assert_eq!(link_losses as usize, lost.iter().filter(|&&lost| lost).count());
+    (link_losses as f64 / link_packets as f64, link_losses as f64 / runs as f64)
+}
+
+#[test]
+fn losses_are_independent_unless_bursts_are_asked_for() {
+    let (share, run) = losses(&mut links("loss = 0.2")[0]);
+    assert!((share - 0.2).abs() < 0.01 && (run - 1.25).abs() < 0.05, "{share} {run}");
+    let (share, run) = losses(&mut links("loss = 0.2\nloss_burst = 8")[0]);
+    assert!((share - 0.2).abs() < 0.02 && (run - 8.0).abs() < 0.5, "{share} {run}");
+}
+
+#[test]
+fn packets_are_delayed_duplicated_and_damaged_as_the_scenario_says() {
+    let link = &mut links("jitter_ms = 5\nduplicate = 0.1\ncorrupt = 0.05")[0];
+    let arrivals: Vec<_> = (0..20_000).flat_map(|_| link.send(0, 1, 100)).collect();
+    assert!((21_700..22_300).contains(&arrivals.len()));
+    assert!(arrivals.iter().all(|arrival| (10 * MILLI..=15 * MILLI).contains(&arrival.at)));
+    assert!(arrivals.iter().any(|arrival| arrival.at > 14 * MILLI));
+    let damages: Vec<_> = arrivals.iter().filter_map(|arrival| arrival.damage).collect();
+    assert!((950..1_250).contains(&damages.len()));
+    for damage in damages {
+        let mut datagram = [0; 1];
+        damage.apply(&mut datagram);
+        assert_ne!(datagram, [0]);
+    }
+}
+
+#[test]
+fn a_full_link_queues_for_100_ms_and_then_drops_each_way() {
+    // With its headers, each packet takes 1 ms.
+    let link = &mut links("link_mbit = 8")[0];
+    let sent: Vec<_> = (0..200).flat_map(|_| link.send(0, 1, 972)).collect();
+    assert_eq!((sent.len(), sent[100].at), (101, 111 * MILLI));
+    assert_eq!(link.counters().link_losses, 0);
+    assert_eq!((0..200).filter_map(|_| link.receive(0, 972)).last(), Some(101 * MILLI));
+    assert_eq!(link.receive(SECOND, 972), Some(SECOND + MILLI));
+}
+
+#[test]
+fn a_cut_parts_the_picked_nodes_from_each_other_too_while_it_lasts() {
+    let links = &mut links("[[fault]]\nkind = 'cut'\npick = 'nodes:0,1'\nuntil_slot = 1");
+    let reach = [(0, 1), (0, 2), (2, 0), (2, 3)].map(|(a, b)| arrival(links, 0, a, b).is_some());
+    assert_eq!(reach, [false, false, false, true]);
+    assert!(arrival(links, SECOND, 0, 1).is_some());
+}
+
+#[test]
+fn a_one_way_partition_still_hears_the_rest() {
+    for one_way in [false, true] {
+        let fault =
+            format!("[[fault]]\nkind = 'partition'\npick = 'nodes:0,1'\none_way = {one_way}");
+        let links = &mut links(&fault);
+        let reach =
+            [(0, 1), (0, 2), (2, 0), (2, 3)].map(|(a, b)| arrival(links, 0, a, b).is_some());
+        assert_eq!(reach, [true, false, one_way, true]);
+    }
+}
+
+#[test]
+fn a_slow_node_is_slow_both_ways() {
+    let links = &mut links("[[fault]]\nkind = 'slow'\npick = 'nodes:0'\ndelay_ms = 30");
+    let times = [(0, 1), (1, 0), (1, 2)].map(|(a, b)| arrival(links, 0, a, b).unwrap() / MILLI);
+    assert_eq!(times, [40, 40, 10]);
+}
+
+#[test]
+fn nothing_is_injected_into_an_external_network() {
+    let links = &mut links("external = true\nloss = 1.0\njitter_ms = 5\nlink_mbit = 1");
+    assert_eq!(arrival(links, 7, 0, 1), Some(7));
+}
