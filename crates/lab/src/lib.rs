@@ -2,12 +2,14 @@
 //!
 //! A [`scenario::Scenario`] and its seed fix a [`plan::Plan`]: the nodes, the faults, the blocks
 //! and what consensus does with them. A runner acts the plan out and notes what happens in a
-//! [`record::Record`], which is all that the checker sees.
+//! [`record::Record`]. From that alone, [`check::check`] makes a [`report::Report`].
 
+pub mod check;
 pub mod dice;
 pub mod link;
 pub mod plan;
 pub mod record;
+pub mod report;
 pub mod scenario;
 pub mod time;
 pub mod world;

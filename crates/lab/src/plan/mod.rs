@@ -73,6 +73,10 @@ impl Plan {
         let leaders = plan.leaders()?;
         plan.faults = faults::pick(&plan, &leaders)?;
         consensus::play(&mut plan, &leaders);
+        // A run does not wait for such a fault, so it must not excuse anyone.
+        let (script_end, deadline) = (plan.script_end(), plan.deadline());
+        plan.faults
+            .retain(|fault| fault.reach().from < script_end || fault.reach().until < deadline);
         Ok(plan)
     }
 

@@ -136,7 +136,8 @@ fn a_paused_node_gets_no_calls_and_is_told_the_root_when_it_wakes() {
 fn only_honest_nodes_that_are_up_at_the_end_must_catch_up() {
     let plan = plan(
         "fault = [{ kind = 'cut', pick = 'nodes:1' }, { kind = 'garble', pick = 'nodes:2' },
-                  { kind = 'cut', pick = 'nodes:3', until_slot = 60 }]",
+                  { kind = 'cut', pick = 'nodes:3', until_slot = 60 },
+                  { kind = 'cut', pick = 'nodes:0', from_slot = 70 }]",
     );
     assert_eq!([0, 1, 2, 3].map(|node| plan.must_catch_up(node)), [true, false, false, true]);
     assert!(plan.earliest_end() > plan.time_of(60.0));

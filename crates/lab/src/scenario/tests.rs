@@ -101,3 +101,13 @@ fn paths_are_relative_to_the_scenario_file() {
     let stake = Scenario::load(&path).unwrap().validators.stake;
     assert_eq!(stake, Stake::File(folder.path().join("data/s.csv")));
 }
+
+#[test]
+fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        let scenario = Scenario::load(&path).unwrap();
+        assert_eq!(path.file_stem().unwrap(), scenario.name.as_str());
+        assert_eq!(scenario.validators.stake, Stake::Mainnet);
+    }
+}

@@ -1,0 +1,135 @@
+//! Durability: rooted blocks survive restarts, are never pruned, and reach every node in the end.
+
+use std::collections::BTreeSet;
+use std::iter::successors;
+
+use kestrel_shred::BlockRef;
+
+use super::Findings;
+use super::history::{History, Run};
+use crate::plan::Plan;
+use crate::record::{Digest, Occasion, What};
+use crate::report::Concern::{self, Durability};
+use crate::scenario::FaultKind;
+use crate::time::{Micros, NEVER};
+
+/// Whether `block` can never be rooted, once `root` is.
+pub(super) fn has_lost(plan: &Plan, block: BlockRef, root: Option<BlockRef>) -> bool {
+    let Some(root) = root else { return false };
+    let mut ancestry = successors(Some(block), |block| plan.slot(block.slot)?.parent);
+    !plan.on_chain(block) && ancestry.find(|block| block.slot <= root.slot) != Some(root)
+}
+
+fn is_right(plan: &Plan, block: BlockRef, hash: Option<Digest>) -> bool {
+    plan.version(block).is_some_and(|version| Some(version.digest) == hash)
+}
+
+pub(super) fn lost_rooted_blocks(run: &Run, findings: &mut Findings) -> usize {
+    let mut count = 0;
+    for (node, history) in run.histories() {
+        let mut disk_since = -NEVER;
+        for touch in &history.touches {
+            let Some(restarted) = touch.restarted else { continue };
+            if touch.kind.loses_data() {
+                disk_since = restarted;
+                continue;
+            }
+            let before = history.since(disk_since).iter().take_while(|&&(at, _)| at < restarted);
+            let owed = before.filter_map(|(_, what)| match what {
+                What::Complete { block, .. } if run.plan.on_chain(*block) => Some(*block),
+                _ => None,
+            });
+            count += lost_at_restart(run.plan, node, history, restarted, owed.collect(), findings);
+        }
+    }
+    count
+}
+
+/// The first that is heard of each owed block must be a read that returns it.
+fn lost_at_restart(
+    plan: &Plan,
+    node: usize,
+    history: &History,
+    restarted: Micros,
+    mut owed: BTreeSet<BlockRef>,
+    findings: &mut Findings,
+) -> usize {
+    let later = history.touches.iter().filter(|touch| touch.span.from >= restarted);
+    let mut stops = later.filter(|touch| touch.kind.stops_node());
+    let next_crash = stops.clone().find(|touch| matches!(touch.kind, FaultKind::Crash { .. }));
+    let until = next_crash.map_or(NEVER, |touch| touch.span.from);
+    let mut count = 0;
+    for (_, what) in history.since(restarted).iter().take_while(|&&(at, _)| at < until) {
+        let (block, why) = match **what {
+            What::Read { block, hash, .. } if is_right(plan, block, hash) => (block, None),
+            What::Read { block, .. } => (block, Some("did not have it after a restart")),
+            What::Complete { block, .. } => (block, Some("had to fetch it again after a restart")),
+            _ => continue,
+        };
+        if let (true, Some(why)) = (owed.remove(&block), why) {
+            count += 1;
+            findings.add(Durability, node, block.slot, format!("completed the block, but {why}"));
+        }
+    }
+    if let (Some(block), None) = (owed.first(), stops.next()) {
+        let why = format!("{} rooted blocks were never read back after its restart", owed.len());
+        findings.add(Concern::Run, node, block.slot, why);
+    }
+    count
+}
+
+pub(super) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
+    let mut count = 0;
+    for (node, history) in run.histories() {
+        let mut told = None;
+        for (_, what) in &history.entries {
+            match **what {
+                What::SetRoot { root } => told = told.max(Some(root)),
+                What::Pruned { block } if !has_lost(run.plan, block, told) => {
+                    count += 1;
+                    let why = match run.plan.on_chain(block) {
+                        true => "pruned a block of the rooted chain",
+                        false => "pruned a fork before the root had passed it over",
+                    };
+                    findings.add(Durability, node, block.slot, why);
+                }
+                What::Rooted { root } if !run.plan.on_chain(root) || Some(root) > told => {
+                    findings.add(Durability, node, root.slot, "rooted a block unasked");
+                }
+                _ => {}
+            }
+        }
+    }
+    count
+}
+
+pub(super) fn not_caught_up(run: &Run, findings: &mut Findings) -> usize {
+    let plan = run.plan;
+    for slot in plan.chain.iter().filter_map(|block| plan.slot(block.slot)) {
+        let said = run.nodes[slot.leader].said(slot.slot);
+        if said.sent.or(said.cheated).is_none() {
+            let why = "consensus relied on this leader's block, but it was never sent whole";
+            findings.add(Durability, slot.leader, slot.slot, why);
+        }
+    }
+    let mut count = 0;
+    for (node, history) in run.histories().filter(|&(node, _)| plan.must_catch_up(node)) {
+        let mut held = BTreeSet::new();
+        for (_, what) in &history.entries {
+            if let What::Read { block, hash, occasion: Occasion::Final } = **what {
+                _ = if is_right(plan, block, hash) {
+                    held.insert(block)
+                } else {
+                    held.remove(&block)
+                };
+            }
+        }
+        let mut lacking = plan.chain.iter().filter(|block| !held.contains(block));
+        if let Some(first) = lacking.next() {
+            count += 1;
+            let why = format!("lacked this rooted block at the end, and {} more", lacking.count());
+            findings.add(Durability, node, first.slot, why);
+        }
+    }
+    count
+}

@@ -1,0 +1,96 @@
+//! Equivocation: every honest node proves it in time, and no honest leader is accused.
+
+use std::collections::{BTreeMap, HashMap};
+
+use kestrel_shred::{Proof, Slot};
+
+use super::Findings;
+use super::history::Run;
+use crate::plan::{ANSWER_TIME, ON_TIME, PlannedSlot};
+use crate::record::{Digest, What};
+use crate::report::Concern::Equivocation;
+use crate::report::Equivocations;
+use crate::scenario::FaultKind;
+use crate::time::{self, Micros, Span};
+
+/// When each node first gave a valid proof for each slot.
+type Proved = BTreeMap<(Slot, usize), Micros>;
+
+pub(super) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
+    let mut counts = Equivocations::default();
+    let mut verdicts = HashMap::new();
+    let mut proved = Proved::new();
+    for (node, history) in run.histories() {
+        for &(at, what) in &history.entries {
+            let &What::Equivocation { slot, proof } = what else { continue };
+            match verdicts.entry((slot, proof)).or_insert_with(|| verify(run, slot, proof)) {
+                Ok(()) => _ = proved.entry((slot, node)).or_insert(at),
+                Err(why) => {
+                    counts.false_reports += 1;
+                    findings.add(Equivocation, node, slot, why);
+                }
+            }
+        }
+    }
+    for slot in run.plan.slots.iter().filter(|slot| slot.equivocation().is_some()) {
+        let leader = &run.nodes[slot.leader];
+        let start = run.plan.span_of(slot.slot).from;
+        // The versions of a leader that was itself faulty may have reached nobody.
+        let sent = leader.said(slot.slot).cheated;
+        if let Some(sent) = sent.filter(|&sent| leader.untouched(Span::new(start, sent + ON_TIME)))
+        {
+            counts.slots += 1;
+            let waiting = Span::new(start, sent + ANSWER_TIME);
+            counts.unreported_pairs += unreported(run, slot, waiting, &proved, findings);
+        }
+    }
+    counts
+}
+
+fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
+    let bad = |cause: &dyn std::fmt::Display| format!("reported equivocation, but {cause}");
+    let planned = run.plan.slot(slot).ok_or_else(|| bad(&"the slot had no block"))?;
+    let bytes = run.record.proofs.get(&digest).ok_or_else(|| bad(&"no proof is on record"))?;
+    let proof = Proof::from_bytes(bytes).map_err(|error| bad(&error))?;
+    if proof.slot() != slot {
+        return Err(bad(&"the proof is for another slot"));
+    }
+    let leader = run.plan.test_key(planned.leader).public();
+    proof.verify(run.plan.cluster, &leader).map_err(|error| bad(&error))?;
+    match planned.equivocation() {
+        Some(_) => Ok(()),
+        None => {
+            Err(format!("proved that node {}, told to sign once, signed twice", planned.leader))
+        }
+    }
+}
+
+/// A node that a fault touched meanwhile has until the end of the run, if it is up by then.
+fn unreported(
+    run: &Run,
+    slot: &PlannedSlot,
+    waiting: Span,
+    proved: &Proved,
+    findings: &mut Findings,
+) -> usize {
+    let mut count = 0;
+    for (node, history) in run.histories() {
+        if node == slot.leader || history.touched_by(waiting, FaultKind::is_dishonest) {
+            continue;
+        }
+        let why = match (proved.get(&(slot.slot, node)), history.untouched(waiting)) {
+            (Some(&at), true) if at > waiting.until => {
+                let ms = time::to_ms(at - waiting.until);
+                format!("proved the equivocation {ms:.0} ms past its 3 s")
+            }
+            (None, true) => "never proved the equivocation".into(),
+            (None, false) if run.plan.must_catch_up(node) => {
+                "was away for the equivocation, and had not learnt of it by the end".into()
+            }
+            _ => continue,
+        };
+        count += 1;
+        findings.add(Equivocation, node, slot.slot, why);
+    }
+    count
+}

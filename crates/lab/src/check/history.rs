@@ -1,0 +1,159 @@
+//! A record sorted by node, with the times at which faults touched each one.
+
+use std::collections::BTreeMap;
+
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::plan::{Plan, PlannedFault, RESTART_TIME};
+use crate::record::{Counters, Record, What};
+use crate::scenario::FaultKind;
+use crate::time::{Micros, NEVER, Span};
+
+/// A record, ready for questions.
+pub(crate) struct Run<'a> {
+    pub record: &'a Record,
+    pub plan: &'a Plan,
+    pub nodes: Vec<History<'a>>,
+}
+
+/// All that happened to one node.
+#[derive(Default)]
+pub(crate) struct History<'a> {
+    /// In order of true time.
+    pub entries: Vec<(Micros, &'a What)>,
+    pub touches: Vec<Touch>,
+    pub counters: Counters,
+    slots: BTreeMap<Slot, Said>,
+}
+
+/// One fault's hold on one node.
+#[derive(Clone, Copy)]
+pub(crate) struct Touch {
+    pub kind: FaultKind,
+    pub span: Span,
+    /// For a crash, when the next process was started, if one was.
+    pub restarted: Option<Micros>,
+}
+
+/// When a node first said each thing about one slot.
+#[derive(Default)]
+pub(crate) struct Said {
+    pub completions: Vec<Completion>,
+    pub missing: Option<Micros>,
+    pub invalid: Option<Micros>,
+    pub sent: Option<Micros>,
+    pub cheated: Option<Micros>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Completion {
+    pub at: Micros,
+    pub block: BlockRef,
+    pub repaired: bool,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(record: &'a Record) -> Self {
+        let plan = &*record.plan;
+        let mut nodes: Vec<History> = plan.world.nodes.iter().map(|_| History::default()).collect();
+        for part in &record.parts {
+            for entry in &part.entries {
+                if let Some(history) = nodes.get_mut(entry.node) {
+                    history.entries.push((entry.at - part.clock_offset.unwrap_or(0), &entry.what));
+                }
+            }
+        }
+        for (node, history) in nodes.iter_mut().enumerate() {
+            history.entries.sort_by_key(|&(at, _)| at);
+            history.index();
+            history.touches =
+                plan.faults_of(node).map(|(index, fault)| history.touch(index, fault)).collect();
+        }
+        Self { record, plan, nodes }
+    }
+
+    /// Each node's number and history.
+    pub fn histories(&self) -> impl Iterator<Item = (usize, &History<'a>)> {
+        self.nodes.iter().enumerate()
+    }
+}
+
+impl History<'_> {
+    fn index(&mut self) {
+        for &(at, what) in &self.entries {
+            let first = match *what {
+                What::Missing { slot } => &mut self.slots.entry(slot).or_default().missing,
+                What::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
+                What::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
+                What::Cheated { slot } => &mut self.slots.entry(slot).or_default().cheated,
+                What::Complete { block, repaired, .. } => {
+                    let said = self.slots.entry(block.slot).or_default();
+                    said.completions.push(Completion { at, block, repaired });
+                    continue;
+                }
+                What::Counters(counters) => {
+                    self.counters += counters;
+                    continue;
+                }
+                _ => continue,
+            };
+            first.get_or_insert(at);
+        }
+    }
+
+    /// A fault ends when the record says so, and a crash when the API answers. A runner that is
+    /// slow about either does not excuse the node for longer than a restart may take.
+    fn touch(&self, index: usize, fault: &PlannedFault) -> Touch {
+        let (kind, reach) = (fault.kind, fault.reach());
+        let is_crash = matches!(kind, FaultKind::Crash { .. });
+        let (lifted, latest) = match fault.external_margin {
+            None => {
+                let lifted = self.first(reach.from, &What::FaultEnded { fault: index });
+                (lifted, (fault.span.until + RESTART_TIME).min(NEVER))
+            }
+            Some(margin) if is_crash => {
+                let soonest = (fault.span.until - margin).max(reach.from).max(0);
+                (self.first(soonest, &What::Up), reach.until)
+            }
+            Some(_) => (None, reach.until),
+        };
+        let over = if is_crash { lifted.and_then(|at| self.first(at, &What::Up)) } else { lifted };
+        let span = Span::new(reach.from, over.unwrap_or(NEVER).min(latest));
+        Touch { kind, span, restarted: lifted.filter(|_| is_crash) }
+    }
+
+    /// The entries at or after `from`.
+    pub fn since(&self, from: Micros) -> &[(Micros, &What)] {
+        &self.entries[self.entries.partition_point(|&(at, _)| at < from)..]
+    }
+
+    /// When `what` first happened, at or after `from`.
+    pub fn first(&self, from: Micros, what: &What) -> Option<Micros> {
+        self.since(from).iter().find(|(_, entry)| *entry == what).map(|&(at, _)| at)
+    }
+
+    pub fn said(&self, slot: Slot) -> &Said {
+        static NOTHING: Said = Said {
+            completions: Vec::new(),
+            missing: None,
+            invalid: None,
+            sent: None,
+            cheated: None,
+        };
+        self.slots.get(&slot).unwrap_or(&NOTHING)
+    }
+
+    /// The first time that it completed `block`.
+    pub fn completion(&self, block: BlockRef) -> Option<Completion> {
+        self.said(block.slot).completions.iter().copied().find(|it| it.block == block)
+    }
+
+    /// Whether a fault of a kind that `counts` touched it during `span`.
+    pub fn touched_by(&self, span: Span, counts: impl Fn(FaultKind) -> bool) -> bool {
+        self.touches.iter().any(|touch| touch.span.overlaps(span) && counts(touch.kind))
+    }
+
+    pub fn untouched(&self, span: Span) -> bool {
+        !self.touched_by(span, |_| true)
+    }
+}

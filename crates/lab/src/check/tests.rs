@@ -1,0 +1,422 @@
+//! Each test spoils an ideal record in one way, and expects exactly the right promises to break.
+
+use kestrel_shred::{BlockId, BlockRef, Slot};
+
+use super::ideal::{self, SENDING};
+use super::*;
+use crate::record::{Digest, Entry, Mode, Occasion, Recorder, What};
+use crate::time::{MILLI, Micros, SECOND};
+
+const QUIET: &str = "
+    slots = 30
+    validators = { count = 50, stake = 'equal' }
+    blocks.size = '1kB'
+    network.latency = '40ms'
+";
+
+fn quiet() -> Record {
+    ideal::record(QUIET)
+}
+
+fn with_fault(fault: &str) -> Record {
+    ideal::record(&format!("{QUIET}fault = [{fault}]"))
+}
+
+/// A node that leads no slot, so that spoiling its record has no side effects.
+fn bystander(record: &Record) -> usize {
+    (0..).find(|&node| record.plan.slots.iter().all(|slot| slot.leader != node)).unwrap()
+}
+
+/// The bystander suffers `fault`, given without its braces and pick.
+fn bystander_suffers(fault: &str) -> Record {
+    with_fault(&format!("{{ pick = 'nodes:{}', {fault} }}", bystander(&quiet())))
+}
+
+fn block(record: &Record, slot: usize) -> BlockRef {
+    record.plan.slots[slot].block()
+}
+
+fn add(record: &mut Record, at: Micros, what: What) {
+    let node = bystander(record);
+    record.parts[0].entries.push(Entry { at, node, what });
+}
+
+/// The bystander's first entry that `matches`.
+fn entry(record: &mut Record, matches: impl Fn(&What) -> bool) -> &mut Entry {
+    let node = bystander(record);
+    record.parts[0].entries.iter_mut().find(|it| it.node == node && matches(&it.what)).unwrap()
+}
+
+fn completes(slot: u64) -> impl Fn(&What) -> bool {
+    move |what| matches!(what, What::Complete { block, .. } if block.slot.0 == slot)
+}
+
+fn reads(why: Occasion) -> impl Fn(&What) -> bool {
+    move |what| matches!(what, What::Read { occasion, .. } if *occasion == why)
+}
+
+fn spoil_read(record: &mut Record, why: Occasion, returned: Option<Digest>) {
+    if let What::Read { hash, .. } = &mut entry(record, reads(why)).what {
+        *hash = returned;
+    }
+}
+
+/// Leaves something harmless in place of the bystander's first entry that `matches`.
+fn erase(record: &mut Record, matches: impl Fn(&What) -> bool) {
+    entry(record, matches).what = What::DiskFault;
+}
+
+#[track_caller]
+fn expect(record: &Record, broken: &[Concern]) -> Report {
+    let report = check(record);
+    let found = report.finding_counts.keys().copied().filter(|&it| it != Concern::Note);
+    assert_eq!(Vec::from_iter(found), broken, "{report}");
+    assert_eq!(report.exit_code(), u8::from(!broken.is_empty()), "{report}");
+    let promises = serde_json::to_value(report.promises).unwrap();
+    for promise in Concern::PROMISES {
+        let held = !broken.contains(&promise) && !broken.contains(&Concern::Run);
+        assert_eq!(promises[promise.name()], held);
+    }
+    report
+}
+
+#[test]
+fn an_ideal_run_passes_with_the_figures_that_it_was_made_with() {
+    let report = expect(&quiet(), &[]);
+    assert_eq!((report.blocks, report.pairs), (30, 30 * 49));
+    assert_eq!(report.direct_ms.p99, Some(40.0));
+    assert_eq!(report.after_last_shred_ms.p99, Some(80.0));
+    assert_eq!(report.after_last_byte_ms.p50, Some(90.0));
+    assert_eq!(report.two_thirds_stake_ms.max, Some(90.0));
+    assert_eq!((report.worst_block_on_time, report.worst_node_on_time), (1.0, 1.0));
+    assert_eq!(report.costs.measured_loss, Some(0.15));
+    assert_eq!(report.costs.wire_bytes_per_block_byte, Some(3.0));
+    assert_eq!(report.costs.max_egress_per_block_byte, Some(10.0));
+}
+
+#[test]
+fn a_run_without_a_pair_fails() {
+    let report = check(&with_fault("{ kind = 'crash', share = 1.0 }"));
+    assert_eq!((report.pairs, report.exit_code()), (0, 1));
+}
+
+mod integrity {
+    use super::*;
+
+    #[test]
+    fn bytes_that_the_leader_did_not_sign_break_it() {
+        let mut record = quiet();
+        spoil_read(&mut record, Occasion::Completed, Some(Digest::of(b"forged")));
+        let report = expect(&record, &[Concern::Integrity]);
+        assert_eq!(report.wrong_blocks, 1);
+        let named = format!("node {}, slot 0: returned bytes", bystander(&record));
+        assert!(report.to_string().contains(&named), "{report}");
+    }
+
+    #[test]
+    fn a_completion_without_the_bytes_breaks_it() {
+        let mut record = quiet();
+        spoil_read(&mut record, Occasion::Completed, None);
+        expect(&record, &[Concern::Integrity]);
+    }
+
+    #[test]
+    fn completing_an_unknown_or_broken_block_breaks_it() {
+        let honest = quiet();
+        let unknown = BlockRef { slot: Slot(3), id: BlockId([7; 32]) };
+        let truncated = with_fault("{ kind = 'truncate', from_slot = 3, until_slot = 4 }");
+        for (block, mut record) in [(unknown, honest), (block(&truncated, 3), truncated)] {
+            expect(&record, &[]);
+            let (parent, len) = (record.plan.slots[3].parent, record.plan.slots[3].len as u64);
+            add(&mut record, 2 * SECOND, What::Complete { block, parent, len, repaired: false });
+            expect(&record, &[Concern::Integrity]);
+        }
+    }
+}
+
+mod immutability {
+    use super::*;
+
+    #[test]
+    fn a_block_that_changes_after_it_was_right_breaks_it() {
+        let mut record = quiet();
+        let (block, hash) = (block(&record, 0), Some(Digest::of(b"changed")));
+        add(&mut record, 5 * SECOND, What::Read { block, hash, occasion: Occasion::Completed });
+        assert_eq!(expect(&record, &[Concern::Immutability]).wrong_blocks, 1);
+    }
+}
+
+mod equivocation {
+    use super::*;
+
+    const CHEAT: &str = "{ kind = 'equivocate', from_slot = 2, until_slot = 3 }";
+
+    fn proves(what: &What) -> bool {
+        matches!(what, What::Equivocation { .. })
+    }
+
+    #[test]
+    fn a_proof_is_due_three_seconds_after_the_last_version() {
+        let mut record = with_fault(CHEAT);
+        entry(&mut record, proves).at = 1200 * MILLI + SENDING + 3 * SECOND;
+        assert_eq!(expect(&record, &[]).equivocations.slots, 1);
+        entry(&mut record, proves).at += 1;
+        assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.unreported_pairs, 1);
+        erase(&mut record, proves);
+        expect(&record, &[Concern::Equivocation]);
+    }
+
+    #[test]
+    fn a_node_that_was_away_must_learn_of_it_by_the_end() {
+        let away =
+            format!("{{ kind = 'cut', pick = 'nodes:{}', until_slot = 20 }}", bystander(&quiet()));
+        let mut record = with_fault(&format!("{CHEAT}, {away}"));
+        entry(&mut record, proves).at = 9 * SECOND;
+        expect(&record, &[]);
+        erase(&mut record, proves);
+        expect(&record, &[Concern::Equivocation]);
+    }
+
+    #[test]
+    fn a_bad_proof_or_an_accused_honest_leader_breaks_it() {
+        let record = with_fault(CHEAT);
+        let (plan, slots) = (&record.plan, &record.plan.slots);
+        let wrong_signer =
+            crate::plan::PlannedSlot { leader: bystander(&record), ..slots[2].clone() };
+        for (slot, proof) in [
+            (2, b"junk".to_vec()),
+            (2, ideal::proof(plan, &wrong_signer)),
+            (5, ideal::proof(plan, &slots[2])),
+            (5, ideal::proof(plan, &slots[5])),
+        ] {
+            let (mut record, digest) = (record.clone(), Digest::of(&proof));
+            record.proofs.insert(digest, proof);
+            add(&mut record, SECOND, What::Equivocation { slot: Slot(slot), proof: digest });
+            assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.false_reports, 1);
+        }
+    }
+}
+
+mod timeliness {
+    use super::*;
+
+    fn delay_slot_0(record: &mut Record, after_last_shred: Micros) {
+        entry(record, completes(0)).at = 400 * MILLI + SENDING + after_last_shred;
+    }
+
+    #[test]
+    fn a_block_is_due_one_second_after_its_last_shred() {
+        let mut record = quiet();
+        delay_slot_0(&mut record, SECOND);
+        expect(&record, &[]);
+        delay_slot_0(&mut record, SECOND + 1);
+        assert_eq!(expect(&record, &[Concern::Timeliness]).worst_block_on_time, 48.0 / 49.0);
+    }
+
+    #[test]
+    fn one_node_in_a_hundred_may_be_late() {
+        for (count, broken) in [(101, &[][..]), (100, &[Concern::Timeliness])] {
+            let mut record = ideal::record(&QUIET.replace("50", &count.to_string()));
+            delay_slot_0(&mut record, 2 * SECOND);
+            expect(&record, broken);
+        }
+    }
+
+    #[test]
+    fn a_repaired_block_is_never_on_time() {
+        let mut record = quiet();
+        if let What::Complete { repaired, .. } = &mut entry(&mut record, completes(0)).what {
+            *repaired = true;
+        }
+        assert_eq!(expect(&record, &[Concern::Timeliness]).repaired, 1);
+    }
+
+    #[test]
+    fn lateness_is_forgiven_only_beyond_the_promised_bounds() {
+        for (conditions, within) in [
+            ("network.loss = 0.15", true),
+            ("network.loss = 0.16", false),
+            ("fault = [{ kind = 'cut', pick = 'nodes:45-49' }]", true),
+            ("fault = [{ kind = 'cut', pick = 'nodes:44-49' }]", false),
+        ] {
+            let mut record = ideal::record(&format!("{QUIET}{conditions}"));
+            entry(&mut record, completes(1)).at += 2 * SECOND;
+            entry(&mut record, completes(0)).at += 2 * SECOND;
+            expect(&record, if within { &[Concern::Timeliness] } else { &[] });
+        }
+    }
+
+    #[test]
+    fn withholders_count_by_their_stake_and_the_crashed_do_not() {
+        for (kind, within) in [("withhold", false), ("garble", false), ("crash", true)] {
+            let fault = format!("fault = [{{ kind = '{kind}', pick = 'top-stake', count = 1 }}]");
+            let report = check(&ideal::record(&(QUIET.replace("equal", "mainnet") + &fault)));
+            assert!(report.per_block.iter().all(|block| block.within_bounds == within));
+        }
+    }
+
+    #[test]
+    fn reporting_a_timely_block_missing_breaks_it() {
+        let mut record = quiet();
+        add(&mut record, 3 * SECOND, What::Missing { slot: Slot(0) });
+        assert_eq!(expect(&record, &[Concern::Timeliness]).reported_missing, 1);
+    }
+
+    #[test]
+    fn only_a_crash_or_a_pause_excuses_silence() {
+        for (kind, silent) in [("crash", 0), ("pause", 0), ("cut", 1), ("disk-full", 1)] {
+            let mut record = bystander_suffers(&format!("kind = '{kind}'"));
+            erase(&mut record, |what| matches!(what, What::Missing { .. }));
+            assert_eq!(expect(&record, &[Concern::Timeliness][..silent]).silent, silent);
+        }
+    }
+
+    #[test]
+    fn a_slow_restart_is_excused_for_one_second_only() {
+        let mut record = bystander_suffers("until_slot = 5");
+        let (node, entries) = (bystander(&record), &mut record.parts[0].entries);
+        entries.retain(|it| it.node != node || it.what != What::Up);
+        erase(&mut record, completes(7));
+        expect(&record, &[]);
+        erase(&mut record, completes(8));
+        expect(&record, &[Concern::Timeliness]);
+    }
+
+    #[test]
+    fn a_fit_leader_that_sends_nothing_makes_all_its_pairs_late() {
+        let mut record = quiet();
+        for entry in &mut record.parts[0].entries {
+            if completes(4)(&entry.what) || entry.what == (What::Sent { slot: Slot(4) }) {
+                entry.what = What::Missing { slot: Slot(4) };
+            }
+        }
+        let report = expect(&record, &[Concern::Timeliness, Concern::Durability]);
+        assert_eq!((report.per_block[4].pairs, report.per_block[4].on_time), (49, 0.0));
+        assert_eq!(
+            (report.after_last_byte_ms.p50, report.after_last_byte_ms.p99),
+            (Some(90.0), None)
+        );
+    }
+}
+
+mod durability {
+    use super::*;
+
+    #[test]
+    fn a_rooted_block_that_is_gone_after_a_restart_breaks_it_only_on_a_kept_disk() {
+        for (disk, lost) in [("kept", 1), ("empty", 0), ("old", 0), ("corrupt", 0)] {
+            let mut record =
+                bystander_suffers(&format!("from_slot = 10, until_slot = 12, disk = '{disk}'"));
+            expect(&record, &[]);
+            spoil_read(&mut record, Occasion::Restarted, None);
+            assert_eq!(expect(&record, &[Concern::Durability][..lost]).lost_rooted_blocks, lost);
+        }
+    }
+
+    #[test]
+    fn repair_does_not_hide_a_lost_block() {
+        let mut record = bystander_suffers("from_slot = 10, until_slot = 12");
+        let again = entry(&mut record, completes(0)).what.clone();
+        add(&mut record, 4850 * MILLI, again);
+        assert_eq!(expect(&record, &[Concern::Durability]).lost_rooted_blocks, 1);
+    }
+
+    #[test]
+    fn only_a_fork_that_the_root_has_passed_over_may_be_pruned() {
+        let record = with_fault("{ kind = 'fork', from_slot = 10, until_slot = 13 }");
+        let (loser, winner) = (block(&record, 10), block(&record, 12));
+        let &(passed, _) = record.plan.roots.iter().find(|(_, root)| *root == winner).unwrap();
+        for (at, block, unsafe_prunes) in
+            [(passed + 1, loser, 0), (passed - 1, loser, 1), (passed + 9 * SECOND, winner, 1)]
+        {
+            let mut record = record.clone();
+            add(&mut record, at, What::Pruned { block });
+            let report = expect(&record, &[Concern::Durability][..unsafe_prunes]);
+            assert_eq!(report.unsafe_prunes, unsafe_prunes);
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_not_shown_to_hold_the_chain_at_the_end_breaks_it() {
+        let (mut lacking, mut unread) = (quiet(), quiet());
+        spoil_read(&mut lacking, Occasion::Final, None);
+        erase(&mut unread, reads(Occasion::Final));
+        for record in [lacking, unread] {
+            assert_eq!(expect(&record, &[Concern::Durability]).not_caught_up, 1);
+        }
+    }
+}
+
+mod wholeness {
+    use super::*;
+
+    #[test]
+    fn a_death_or_a_fault_that_was_left_out_proves_nothing() {
+        let mut died = quiet();
+        add(&mut died, 30 * SECOND, What::Died { error: "signal 11".into() });
+        let mut spared = bystander_suffers("kind = 'cut'");
+        erase(&mut spared, |what| matches!(what, What::FaultBegan { .. }));
+        let mut honest = with_fault("{ kind = 'bad-code', until_slot = 1 }");
+        honest.parts[0].entries.retain(|it| !matches!(it.what, What::Cheated { .. }));
+        for record in [died, spared, honest] {
+            expect(&record, &[Concern::Run]);
+        }
+    }
+
+    /// Writes the records of two hosts, lets `spoil` change the second's text, and reads them.
+    fn two_hosts(fault: &str, spoil: impl Fn(String) -> String) -> Record {
+        let plan = ideal::plan(&format!("{QUIET}fault = [{fault}]"), 2);
+        let folder = tempfile::tempdir().unwrap();
+        let path = |host| folder.path().join(format!("{host}.jsonl"));
+        for host in 0..2 {
+            let recorder = Recorder::new(Mode::Cluster, plan.clone(), host).writing(&path(host));
+            ideal::act(&plan, host, recorder.unwrap()).finish(plan.deadline()).unwrap();
+        }
+        std::fs::write(path(1), spoil(std::fs::read_to_string(path(1)).unwrap())).unwrap();
+        Record::read(&[folder.path()]).unwrap()
+    }
+
+    fn tear(mut text: String) -> String {
+        text.truncate(text.len() - 5);
+        text
+    }
+
+    #[test]
+    fn the_records_of_several_hosts_merge_into_one_report() {
+        let cheat = "{ kind = 'equivocate', until_slot = 1 }";
+        let (merged, single) =
+            (expect(&two_hosts(cheat, |text| text), &[]), check(&with_fault(cheat)));
+        assert_eq!(
+            (merged.per_block, merged.equivocations),
+            (single.per_block, single.equivocations)
+        );
+    }
+
+    #[test]
+    fn a_record_that_is_missing_torn_or_short_of_a_line_proves_nothing() {
+        expect(&two_hosts("", tear), &[Concern::Run]);
+        expect(
+            &two_hosts("", |text| text.replacen("set_root", "set_r\0\0t", 1)),
+            &[Concern::Run, Concern::Durability],
+        );
+        let report = check(&two_hosts("", |_| String::new()));
+        assert!(!report.whole && report.to_string().contains("host 1 has no record"));
+    }
+
+    #[test]
+    fn a_host_that_the_scenario_kills_for_good_may_break_off() {
+        let killed = "{ pick = 'hosts:1', external = true, from_slot = 25";
+        let report = expect(&two_hosts(&format!("{killed} }}"), tear), &[]);
+        assert!(report.to_string().contains("host 1 has a record that is cut short"));
+        expect(&two_hosts(&format!("{killed}, until_slot = 28 }}"), tear), &[Concern::Run]);
+    }
+
+    #[test]
+    fn a_hosts_clock_offset_is_taken_off_its_times() {
+        let mut record = two_hosts("", |text| text);
+        record.parts[1].entries.iter_mut().for_each(|entry| entry.at += 2 * SECOND);
+        expect(&record, &[Concern::Timeliness]);
+        record.parts[1].clock_offset = Some(2 * SECOND);
+        assert_eq!(expect(&record, &[]).clock_offsets_ms[&1], 2000.0);
+    }
+}

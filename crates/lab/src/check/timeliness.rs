@@ -1,0 +1,64 @@
+//! Timeliness: blocks arrive on time, and a node that lacks one says so.
+
+use super::Findings;
+use super::history::Run;
+use super::pairs::{Measured, Pair};
+use crate::plan::{ANSWER_TIME, Cheat, PlannedSlot};
+use crate::report::Concern::Timeliness;
+use crate::time::{self, Span};
+
+/// Returns how often a node was silent.
+pub(super) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> usize {
+    for block in blocks {
+        let (late, all) = (block.late_pairs().count(), block.pairs.len());
+        if block.within_bounds && late * 100 > all {
+            let why = format!("{late} of {all} nodes were not on time: {}", explain(block));
+            findings.add(Timeliness, None, block.slot.slot, why);
+        }
+    }
+    for block in blocks {
+        for pair in block.pairs.iter().filter(|pair| pair.on_time() && pair.reported_missing) {
+            let why = "was on time, and yet reported the slot missing";
+            findings.add(Timeliness, pair.node, block.slot.slot, why);
+        }
+    }
+    run.plan.slots.iter().map(|slot| silent_nodes(run, slot, findings)).sum()
+}
+
+fn explain(block: &Measured) -> String {
+    if block.last_shred.is_none() {
+        return format!("its leader, node {}, never finished sending it", block.slot.leader);
+    }
+    let example = |pair: &Pair| match pair.after_last_shred.map(time::to_ms) {
+        None => format!("node {} never completed it", pair.node),
+        Some(ms) if pair.repaired => format!("node {} needed repair ({ms:.0} ms)", pair.node),
+        Some(ms) => format!("node {} took {ms:.0} ms", pair.node),
+    };
+    block.late_pairs().take(3).map(example).collect::<Vec<_>>().join(", ")
+}
+
+fn silent_nodes(run: &Run, slot: &PlannedSlot, findings: &mut Findings) -> usize {
+    let span = run.plan.span_of(slot.slot);
+    let leader = run.nodes[slot.leader].said(slot.slot);
+    let last_shred = leader.sent.or(leader.cheated).filter(|_| slot.cheat != Some(Cheat::Truncate));
+    let deadline = last_shred.unwrap_or(span.until) + ANSWER_TIME;
+    let mut silent = 0;
+    for (node, history) in run.histories() {
+        let said = history.said(slot.slot);
+        let completed = said.completions.first().map(|done| done.at);
+        let answered = [completed, said.missing, said.invalid].into_iter().flatten().min();
+        let waiting = Span::new(span.from, deadline);
+        let excused = history.touched_by(waiting, |kind| kind.stops_node() || kind.is_dishonest())
+            || (node == slot.leader && slot.cheat.is_some());
+        if excused || answered.is_some_and(|at| at <= deadline) {
+            continue;
+        }
+        silent += 1;
+        let why = match answered.map(|at| time::to_ms(at - deadline)) {
+            Some(ms) => format!("was silent until {ms:.0} ms past its 3 s"),
+            None => "never completed the slot, nor reported it missing or invalid".into(),
+        };
+        findings.add(Timeliness, node, slot.slot, why);
+    }
+    silent
+}

@@ -1,0 +1,128 @@
+//! The report as a person reads it in a terminal.
+
+use std::fmt::{Display, Formatter, Result};
+
+use super::{Concern, Costs, Finding, Percentiles, Report};
+use crate::record::Mode;
+
+/// The findings of one concern that the summary lists. The JSON report has more.
+const LISTED: usize = 5;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { name, seed, nodes, slots, blocks, pairs, .. } = self;
+        let kind = if self.mode == Mode::Sim { "simulated nodes" } else { "node processes" };
+        writeln!(f, "{name} (seed {seed}): {nodes} {kind}, {slots} slots")?;
+        writeln!(f, "measured {blocks} blocks, {pairs} pairs of a block and a node\n")?;
+        if *pairs > 0 {
+            self.write_waits(f)?;
+        }
+        self.write_figures(f)?;
+        self.write_findings(f)?;
+        match (self.passed(), self.whole, pairs) {
+            (true, ..) => write!(f, "\nPASSED: all five promises held"),
+            (_, false, _) => write!(f, "\nFAILED: the run or its record is not whole"),
+            (_, _, 0) => write!(f, "\nFAILED: no pair was measured"),
+            _ => write!(f, "\nFAILED: a promise was broken"),
+        }
+    }
+}
+
+impl Report {
+    fn write_waits(&self, f: &mut Formatter<'_>) -> Result {
+        writeln!(f, "{:<26}{:>8}{:>8}{:>8}{:>8}", "wait in ms", "p50", "p99", "p99.9", "max")?;
+        for (label, Percentiles { p50, p99, p999, max }) in [
+            ("after the last byte", self.after_last_byte_ms),
+            ("after the last shred", self.after_last_shred_ms),
+            ("for 2/3 of the stake", self.two_thirds_stake_ms),
+            ("the limit: one packet", self.direct_ms),
+        ] {
+            write!(f, "  {label:<24}")?;
+            for wait in [p50, p99, p999, max] {
+                write!(f, "{:>8}", wait.map_or("never".into(), |ms| format!("{ms:.0}")))?;
+            }
+            writeln!(f)?;
+        }
+        writeln!(
+            f,
+            "\non time       {} for the worst block, {} for the worst node",
+            percent(self.worst_block_on_time),
+            percent(self.worst_node_on_time),
+        )?;
+        let Self { repaired, reported_missing, .. } = self;
+        writeln!(f, "fallbacks     {repaired} pairs repaired, {reported_missing} reported missing")
+    }
+
+    fn write_figures(&self, f: &mut Formatter<'_>) -> Result {
+        let Costs { measured_loss, cpu_ms_per_node_per_mb, max_rss_mb, uninjected_drops, .. } =
+            self.costs;
+        let (wire, egress) =
+            (self.costs.wire_bytes_per_block_byte, self.costs.max_egress_per_block_byte);
+        let traffic = [
+            wire.map(|bytes| format!("{bytes:.2} bytes to a node for each block byte")),
+            egress.map(|bytes| format!("{bytes:.2} from the busiest")),
+            measured_loss.map(|loss| format!("{:.1}% lost", loss * 100.0)),
+        ];
+        let processes = [
+            cpu_ms_per_node_per_mb.map(|ms| format!("{ms:.1} ms of CPU for each MB")),
+            max_rss_mb.map(|mb| format!("at most {mb:.0} MB resident")),
+            uninjected_drops.map(|drops| format!("{drops} packets overflowed")),
+        ];
+        let offsets = self.clock_offsets_ms.values().copied();
+        let range = offsets.clone().reduce(f64::min).zip(offsets.reduce(f64::max));
+        let clocks = [range.map(|(least, most)| format!("hosts {least:.1} to {most:.1} ms ahead"))];
+        for (label, parts) in
+            [("traffic", &traffic[..]), ("processes", &processes), ("clocks", &clocks)]
+        {
+            let parts: Vec<&str> = parts.iter().flatten().map(String::as_str).collect();
+            if !parts.is_empty() {
+                writeln!(f, "{label:<14}{}", parts.join(", "))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_findings(&self, f: &mut Formatter<'_>) -> Result {
+        writeln!(f)?;
+        for promise in Concern::PROMISES {
+            let verdict = self.verdict(promise);
+            let verdict = if verdict == "held" { verdict.into() } else { verdict.to_uppercase() };
+            writeln!(f, "{:<14}{verdict}", promise.name())?;
+            self.list(promise, f)?;
+        }
+        for (concern, heading) in [(Concern::Run, "gaps in the run"), (Concern::Note, "notes")] {
+            if self.finding_counts.contains_key(&concern) {
+                writeln!(f, "\n{heading}")?;
+                self.list(concern, f)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list(&self, concern: Concern, f: &mut Formatter<'_>) -> Result {
+        for finding in self.findings.iter().filter(|it| it.concern == concern).take(LISTED) {
+            writeln!(f, "  - {finding}")?;
+        }
+        match self.finding_counts.get(&concern) {
+            Some(&count) if count > LISTED => writeln!(f, "  - and {} more", count - LISTED),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Display for Finding {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        match (self.node, self.slot) {
+            (Some(node), Some(slot)) => write!(f, "node {node}, slot {slot}: ")?,
+            (Some(node), None) => write!(f, "node {node}: ")?,
+            (None, Some(slot)) => write!(f, "slot {slot}: ")?,
+            (None, None) => {}
+        }
+        f.write_str(&self.why)
+    }
+}
+
+/// Rounded down, so that only all of them read as 100%.
+fn percent(share: f64) -> String {
+    format!("{}%", (share * 10_000.0 + 1e-9).floor() / 100.0)
+}
