@@ -52,7 +52,7 @@ impl<'a> Fields<'a> {
         let (path, payload) = rest.split_last_chunk()?;
         let total = header.shape.total();
         let fits = usize::from(index) < total && bytes.len() == Shred::len_in_set_of(total);
-        fits.then(|| Self { header, signature, index, path: path.as_chunks().0, payload, bytes })
+        fits.then_some(Self { header, signature, index, path: path.as_chunks().0, payload, bytes })
     }
 }
 

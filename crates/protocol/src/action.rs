@@ -1,0 +1,75 @@
+//! What the protocol asks of its driver, and what it tells its client.
+
+use kestrel_shred::{BlockRef, Proof, SetId, Slot};
+
+use crate::{BlockInfo, Packet, PublishError, Query, ValidatorIndex, Write};
+
+/// A packet to send now. The protocol has already paced it.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    /// The receiver; [`Cluster::address`](crate::Cluster::address) says where it is.
+    pub to: ValidatorIndex,
+    /// The datagram.
+    pub packet: Packet,
+}
+
+/// Anything else that the driver must do.
+#[derive(Debug)]
+pub enum Action {
+    /// Tell the client.
+    Event(Event),
+    /// Apply this to the store, off the packet path and after all earlier writes. Then hand it
+    /// back to [`Protocol::written`](crate::Protocol::written), in the same order.
+    Write(Write),
+    /// Run [`Query::answer`] against the store, off the packet path, and hand the answer to
+    /// [`Protocol::answered`](crate::Protocol::answered). Queries may be answered in any order, but each must be.
+    Query(Query),
+}
+
+/// Something that the client may act on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// One more set of a version is verified and readable, as are all the sets before it.
+    /// The version may yet prove invalid, or never be finished.
+    Extended {
+        /// The slot.
+        slot: Slot,
+        /// The set's place in the block.
+        number: u16,
+        /// The set. It names the version, as far as it goes.
+        set: SetId,
+    },
+    /// The node holds exactly the bytes that the leader signed, synced to disk.
+    Complete {
+        /// The block.
+        info: BlockInfo,
+        /// Whether any shred that it was built from came in answer to a request.
+        repaired: bool,
+    },
+    /// The block and all its ancestors back to the root are held. Parents are told of first.
+    Connected(BlockRef),
+    /// No block of the slot was completed here in time. `Complete` may still follow.
+    Missing(Slot),
+    /// A version of the slot is badly coded, and no node will ever complete that version.
+    Invalid(Slot),
+    /// The slot's leader signed two versions. Told once for each slot.
+    Equivocation(Proof),
+    /// The block is durably on the rooted chain. Told for each block, oldest first.
+    Rooted(BlockRef),
+    /// A root that was asked for, and had to be fetched first, is not on the rooted chain.
+    RootRefused(BlockRef),
+    /// The block lost to the root, and is gone from memory and disk.
+    Pruned(BlockRef),
+    /// This node, as leader, has sent every shred of its block once.
+    Sent(BlockRef),
+    /// This node's block, which had been accepted, will not be finished.
+    PublishFailed(Slot, PublishError),
+    /// The node has caught up with its peers. Told once.
+    Ready,
+    /// The epoch that starts at this slot is on disk and in force.
+    EpochAdded(Slot),
+    /// Writes have begun to fail. The node goes on relaying, and claims nothing that it loses.
+    DiskFault,
+    /// Writes work again.
+    DiskRecovered,
+}

@@ -1,0 +1,283 @@
+//! Turns verified shreds into sets, and sets into blocks.
+//!
+//! Everything is keyed by set id, so versions of a slot are never combined. A set's shreds are kept
+//! only until it is rebuilt; after that its bytes live in the store, and one shred stays here as a
+//! witness against any conflicting version. What may enter is decided, and bounded, by the caller.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_shred::{
+    BlockRef, CodedSet, Header, SetId, Shred, Slot, VerifiedHeader, VerifiedShred,
+};
+
+use crate::context::Context;
+use crate::time::ms;
+use crate::{BlockInfo, Counter, Event, Indices, Time, Write};
+
+/// How long an unfinished block that is being repaired is kept without a new shred.
+const PATIENCE: std::time::Duration = ms(10_000);
+
+/// What a shred did for its set.
+pub(crate) enum Gathered {
+    /// Nothing.
+    Spare,
+    /// It counts, and more are needed.
+    New,
+    /// It was the last one needed.
+    Rebuilt(Arc<CodedSet>),
+    /// It was the last one needed, and the set is badly coded.
+    Invalid,
+}
+
+/// How far a set has got.
+pub(crate) enum Stage {
+    Gathering {
+        held: Indices,
+        shreds: Vec<VerifiedShred>,
+    },
+    /// Rebuilt, and handed to the store.
+    Writing,
+    Stored,
+    /// Stored along with all the sets before it, and the client has been told.
+    Extended,
+    Invalid,
+}
+
+impl Stage {
+    const EMPTY: Self = Self::Gathering { held: Indices([0; 32]), shreds: Vec::new() };
+
+    fn is_whole(&self) -> bool {
+        matches!(self, Self::Writing | Self::Stored | Self::Extended)
+    }
+}
+
+pub(crate) struct SetState {
+    pub(crate) header: VerifiedHeader,
+    pub(crate) stage: Stage,
+    witness: VerifiedShred,
+    repaired: bool,
+    /// Whether a block that has been handed to the store includes it.
+    claimed: bool,
+}
+
+#[derive(Default)]
+struct SlotState {
+    /// By set number, the versions of that set. There is one, unless the leader equivocated.
+    places: Vec<Vec<SetState>>,
+    /// When the last useful shred came.
+    touched: Time,
+    /// When the last useful shred came down a tree.
+    fed_by_tree: Time,
+}
+
+impl SlotState {
+    fn sets(&self) -> impl DoubleEndedIterator<Item = &SetState> {
+        self.places.iter().flatten()
+    }
+
+    fn get(&self, number: u16, id: SetId) -> Option<&SetState> {
+        self.places.get(usize::from(number))?.iter().find(|set| set.header.id() == id)
+    }
+
+    fn get_mut(&mut self, number: u16, id: SetId) -> Option<&mut SetState> {
+        self.places.get_mut(usize::from(number))?.iter_mut().find(|set| set.header.id() == id)
+    }
+
+    fn entry(&mut self, shred: &VerifiedShred) -> &mut SetState {
+        let (number, id) = (usize::from(shred.signed_header().number), shred.signed_header().id());
+        if self.places.len() <= number {
+            self.places.resize_with(number + 1, Vec::new);
+        }
+        let versions = &mut self.places[number];
+        let at = versions.iter().position(|set| set.header.id() == id).unwrap_or_else(|| {
+            versions.reserve_exact(1);
+            versions.push(SetState {
+                header: shred.header(),
+                stage: Stage::EMPTY,
+                witness: shred.clone(),
+                repaired: false,
+                claimed: false,
+            });
+            versions.len() - 1
+        });
+        &mut versions[at]
+    }
+
+    /// The set that `set` follows in its block, if it is known and may be followed by it.
+    fn before(&self, set: &SetState) -> Option<&SetState> {
+        let earlier = self.get(set.header.number.checked_sub(1)?, set.header.previous)?;
+        let sound = !earlier.header.last && earlier.header.parent_slot == set.header.parent_slot;
+        sound.then_some(earlier)
+    }
+
+    /// `last` and the sets before it, backwards, as far as they are known.
+    fn chain<'a>(&'a self, last: &'a SetState) -> impl Iterator<Item = &'a SetState> {
+        std::iter::successors(Some(last), |set| self.before(set))
+    }
+
+    /// The block that ends in `last`, if all its sets are whole.
+    fn block(&self, last: &SetState) -> Option<(BlockInfo, Vec<SetId>)> {
+        let chain = Vec::from_iter(self.chain(last).take_while(|set| set.stage.is_whole()));
+        let first = chain.last().filter(|set| set.header.number == 0)?;
+        let len = chain.iter().map(|set| set.header.len).sum();
+        let info = BlockInfo { block: last.header.block()?, parent: first.header.parent(), len };
+        Some((info, chain.iter().rev().map(|set| set.header.id()).collect()))
+    }
+}
+
+/// The slots that are live, and those that are being repaired.
+#[derive(Default)]
+pub(crate) struct Assembly {
+    slots: BTreeMap<Slot, SlotState>,
+}
+
+impl Assembly {
+    /// The checked header of the set that `shred` claims to be of, if that set is known.
+    pub(crate) fn header_of(&self, shred: &Shred) -> Option<&VerifiedHeader> {
+        let header = shred.signed_header();
+        Some(&self.slots.get(&header.slot)?.get(header.number, header.id())?.header)
+    }
+
+    /// A known shred that conflicts with `header`.
+    pub(crate) fn conflict(&self, header: &Header) -> Option<&VerifiedShred> {
+        let mut sets = self.sets(header.slot);
+        sets.find(|set| set.header.conflict(header).is_some()).map(|set| &set.witness)
+    }
+
+    /// The known sets of `slot`, in order.
+    pub(crate) fn sets(&self, slot: Slot) -> impl DoubleEndedIterator<Item = &SetState> {
+        self.slots.get(&slot).into_iter().flat_map(SlotState::sets)
+    }
+
+    /// A known set. Giving its number makes the search quick.
+    pub(crate) fn find(&self, slot: Slot, number: Option<u16>, id: SetId) -> Option<&SetState> {
+        match number {
+            Some(number) => self.slots.get(&slot)?.get(number, id),
+            None => self.sets(slot).rfind(|set| set.header.id() == id),
+        }
+    }
+
+    /// When a tree last brought a useful shred of `slot`.
+    pub(crate) fn fed_by_tree(&self, slot: Slot) -> Time {
+        self.slots.get(&slot).map_or(Time(0), |state| state.fed_by_tree)
+    }
+
+    /// Adds a shred to its set, and rebuilds the set if that was the last one needed.
+    pub(crate) fn gather(
+        &mut self,
+        cx: &mut Context,
+        shred: VerifiedShred,
+        repaired: bool,
+    ) -> Gathered {
+        let state = self.slots.entry(shred.signed_header().slot).or_default();
+        let set = state.entry(&shred);
+        let Stage::Gathering { held, shreds } = &mut set.stage else { return Gathered::Spare };
+        if !held.insert(shred.index()) {
+            return Gathered::Spare;
+        }
+        set.repaired |= repaired;
+        shreds.push(shred);
+        let mut gathered = Gathered::New;
+        if shreds.len() == set.header.shape.data() {
+            cx.count(Counter::RebuiltSets);
+            (set.stage, gathered) = match cx.compute.rebuild(&set.header, shreds) {
+                Ok(coded) => (Stage::Writing, Gathered::Rebuilt(coded)),
+                Err(_) => (Stage::Invalid, Gathered::Invalid),
+            };
+        }
+        state.touched = cx.now;
+        if !repaired {
+            state.fed_by_tree = cx.now;
+        }
+        gathered
+    }
+
+    /// Takes in a set that this node made as leader.
+    pub(crate) fn adopt(&mut self, coded: &CodedSet) {
+        let state = self.slots.entry(coded.header().slot).or_default();
+        state.entry(&coded.shred(0)).stage = Stage::Writing;
+    }
+
+    /// Hands to the store each block of `slot` that has become whole, if it is `welcome`.
+    pub(crate) fn commit(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        welcome: impl Fn(BlockRef) -> bool,
+    ) {
+        let Some(state) = self.slots.get_mut(&slot) else { return };
+        let ends = state.sets().filter(|set| set.header.last && !set.claimed);
+        for (info, sets) in Vec::from_iter(ends.filter_map(|last| state.block(last))) {
+            if welcome(info.block) {
+                for (number, &id) in (0..).zip(&sets) {
+                    state.get_mut(number, id).expect("the block was made of these").claimed = true;
+                }
+                cx.write(Write::Block(info, sets));
+            }
+        }
+    }
+
+    /// Whether any shred that a block was built from had been asked for.
+    pub(crate) fn was_repaired(&self, block: BlockRef) -> bool {
+        let last = self.find(block.slot, None, block.id.into());
+        last.is_none_or(|last| self.slots[&block.slot].chain(last).any(|set| set.repaired))
+    }
+
+    /// Notes that the store has a set, and tells the client how far its version now reaches.
+    pub(crate) fn stored(&mut self, cx: &mut Context, header: &Header, id: SetId) {
+        let slot = header.slot;
+        let Some(state) = self.slots.get_mut(&slot) else { return };
+        if let Some(set) = state.get_mut(header.number, id).filter(|set| set.stage.is_whole()) {
+            set.stage = Stage::Stored;
+        }
+        for number in header.number..state.places.len() as u16 {
+            let follows_on = |set: &&SetState| {
+                let reached = |earlier: &SetState| matches!(earlier.stage, Stage::Extended);
+                matches!(set.stage, Stage::Stored)
+                    && (number == 0 || state.before(set).is_some_and(reached))
+            };
+            let versions = state.places[usize::from(number)].iter();
+            let ids = Vec::from_iter(versions.filter(follows_on).map(|set| set.header.id()));
+            if ids.is_empty() {
+                return;
+            }
+            for set in ids {
+                state.get_mut(number, set).expect("it was just found").stage = Stage::Extended;
+                cx.emit(Event::Extended { slot, number, set });
+            }
+        }
+    }
+
+    /// Starts a set afresh, since the store does not have it after all.
+    pub(crate) fn lose(&mut self, slot: Slot, number: u16, id: SetId) {
+        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.get_mut(number, id)) {
+            (set.stage, set.claimed) = (Stage::EMPTY, false);
+        }
+    }
+
+    /// Forgets the slots that `doomed` picks, and has the store drop what no block claimed.
+    pub(crate) fn forget(&mut self, cx: &mut Context, doomed: impl Fn(Slot) -> bool) {
+        for (slot, state) in self.slots.extract_if(.., |&slot, _| doomed(slot)) {
+            discard(cx, slot, &state);
+        }
+    }
+
+    /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
+    pub(crate) fn sweep(&mut self, cx: &mut Context) {
+        let (now, clock) = (cx.now, cx.clock());
+        let over = |&slot: &Slot, state: &mut SlotState| {
+            let finished = || state.sets().all(|set| set.claimed) && now > state.touched + ms(1000);
+            now > clock.live(slot).end && (now > state.touched + PATIENCE || finished())
+        };
+        for (slot, state) in self.slots.extract_if(.., over) {
+            discard(cx, slot, &state);
+        }
+    }
+}
+
+fn discard(cx: &mut Context, slot: Slot, state: &SlotState) {
+    if state.sets().any(|set| !set.claimed) {
+        cx.write(Write::Discard(slot));
+    }
+}

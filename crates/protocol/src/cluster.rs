@@ -1,0 +1,260 @@
+//! What all nodes agree on: the validator file, and the epochs that have been added to it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use kestrel_shred::{ClusterId, PublicKey, Slot};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use crate::time::ms;
+use crate::{
+    BadSettings, Epoch, EpochSpec, KeyPrefix, Settings, SlotClock, Time, Validator, ValidatorIndex,
+};
+
+/// The largest block that any cluster may allow.
+pub const MAX_BLOCK_BYTES: usize = 32 << 20;
+
+/// The most members of one epoch, followers included.
+pub const MAX_VALIDATORS: usize = 1 << 16;
+
+/// How long a validator that has left is still heard, so that its last blocks can be finished.
+const FAREWELL: std::time::Duration = ms(60_000);
+
+/// The file that defines a cluster. Every node must be given the same one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorFile {
+    /// Tells this cluster from all others.
+    pub cluster: ClusterId,
+    /// When slot 0 starts, in milliseconds since the Unix epoch.
+    pub genesis_unix_ms: u64,
+    /// The length of a slot.
+    #[serde(default = "ValidatorFile::default_slot_ms")]
+    pub slot_ms: u32,
+    /// The largest block, up to [`MAX_BLOCK_BYTES`].
+    #[serde(default = "ValidatorFile::default_max_block_bytes")]
+    pub max_block_bytes: usize,
+    /// Who leads each slot, repeated; if empty, leaders are drawn by stake.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaders: Vec<PublicKey>,
+    /// The fanout, the coding rule and the rest.
+    #[serde(default, deserialize_with = "Settings::deserialize_table")]
+    pub protocol: Settings,
+    /// The first validator set.
+    #[serde(rename = "validator")]
+    pub validators: Vec<Validator>,
+}
+
+impl ValidatorFile {
+    /// A file with the default slot length, block size and settings.
+    pub fn new(cluster: ClusterId, genesis_unix_ms: u64, validators: Vec<Validator>) -> Self {
+        Self {
+            cluster,
+            genesis_unix_ms,
+            slot_ms: Self::default_slot_ms(),
+            max_block_bytes: Self::default_max_block_bytes(),
+            leaders: Vec::new(),
+            protocol: Settings::default(),
+            validators,
+        }
+    }
+
+    fn default_slot_ms() -> u32 {
+        400
+    }
+
+    fn default_max_block_bytes() -> usize {
+        8_000_000
+    }
+}
+
+/// Why a validator file or an epoch cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum BadCluster {
+    #[error(transparent)]
+    Settings(#[from] BadSettings),
+    #[error("slot_ms is {0}, and must be at least 10")]
+    SlotLength(u32),
+    #[error("max_block_bytes is {0}, and must be 1 to {MAX_BLOCK_BYTES}")]
+    BlockSize(usize),
+    #[error("no validator has any stake")]
+    NoStake,
+    #[error("there are {0} validators, and at most {MAX_VALIDATORS} are allowed")]
+    TooMany(usize),
+    #[error("the key {0} is listed twice, or starts with the same 8 bytes as another")]
+    RepeatedKey(PublicKey),
+    #[error("the address {0} is listed twice")]
+    RepeatedAddress(SocketAddr),
+    #[error("{0} is not a usable Ed25519 public key")]
+    UnusableKey(PublicKey),
+    #[error("the leader {0} is not a validator with stake")]
+    UnknownLeader(PublicKey),
+    #[error("a new epoch must start after slot {0}, where the latest one does")]
+    EpochOutOfOrder(Slot),
+}
+
+/// A checked validator file with its epochs. It never changes, so it can be shared.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    id: ClusterId,
+    clock: SlotClock,
+    max_block_bytes: usize,
+    settings: Settings,
+    /// In order; the first starts at slot 0.
+    epochs: Vec<Arc<Epoch>>,
+    /// Of everyone who was ever a member, by validator index.
+    keys: Vec<PublicKey>,
+    /// For each of them: its index, and until when it is heard.
+    senders: FxHashMap<KeyPrefix, (ValidatorIndex, Time)>,
+}
+
+impl Cluster {
+    /// Checks a validator file.
+    pub fn new(file: ValidatorFile) -> Result<Self, BadCluster> {
+        file.protocol.check()?;
+        if file.slot_ms < 10 {
+            return Err(BadCluster::SlotLength(file.slot_ms));
+        }
+        if !(1..=MAX_BLOCK_BYTES).contains(&file.max_block_bytes) {
+            return Err(BadCluster::BlockSize(file.max_block_bytes));
+        }
+        let genesis = Time::from_unix_ms(file.genesis_unix_ms);
+        let empty = Self {
+            id: file.cluster,
+            clock: SlotClock { genesis, slot_len: ms(file.slot_ms.into()) },
+            max_block_bytes: file.max_block_bytes,
+            settings: file.protocol,
+            epochs: Vec::new(),
+            keys: Vec::new(),
+            senders: FxHashMap::default(),
+        };
+        let ValidatorFile { validators, leaders, .. } = file;
+        empty.with_epoch(EpochSpec { first_slot: Slot(0), validators, leaders })
+    }
+
+    /// This cluster with one more epoch. Giving a known epoch again changes nothing.
+    pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
+        let mut next = self.clone();
+        if self.epochs.iter().any(|epoch| *epoch.spec() == spec) {
+            return Ok(next);
+        }
+        let latest = self.epochs.last().map(|epoch| epoch.spec().first_slot);
+        if let Some(latest) = latest.filter(|&latest| latest >= spec.first_slot) {
+            return Err(BadCluster::EpochOutOfOrder(latest));
+        }
+        check(&spec)?;
+        let farewell = self.clock.start(spec.first_slot) + FAREWELL;
+        next.senders.values_mut().for_each(|(_, until)| *until = farewell.min(*until));
+        for validator in &spec.validators {
+            next.enrol(validator.key)?;
+        }
+        let epoch = Epoch::new(spec, |key| next.senders[&key.into()].0);
+        next.epochs.push(Arc::new(epoch));
+        Ok(next)
+    }
+
+    fn enrol(&mut self, key: PublicKey) -> Result<(), BadCluster> {
+        let index = match self.senders.get(&(&key).into()) {
+            Some(&(index, _)) if self.keys[index.get()] == key => index,
+            Some(_) => return Err(BadCluster::RepeatedKey(key)),
+            None if !key.is_usable() => return Err(BadCluster::UnusableKey(key)),
+            None => {
+                self.keys.push(key);
+                ValidatorIndex(self.keys.len() as u32 - 1)
+            }
+        };
+        self.senders.insert((&key).into(), (index, Time::NEVER));
+        Ok(())
+    }
+
+    /// The cluster's id.
+    pub fn id(&self) -> ClusterId {
+        self.id
+    }
+
+    /// The slot clock.
+    pub fn clock(&self) -> &SlotClock {
+        &self.clock
+    }
+
+    /// The largest block.
+    pub fn max_block_bytes(&self) -> usize {
+        self.max_block_bytes
+    }
+
+    /// The protocol's settings.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Every epoch, in order.
+    pub fn epochs(&self) -> &[Arc<Epoch>] {
+        &self.epochs
+    }
+
+    /// The epoch that governs `slot`.
+    pub fn epoch(&self, slot: Slot) -> &Arc<Epoch> {
+        &self.epochs[self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot) - 1]
+    }
+
+    /// The epoch that governs the slot running at `now`.
+    pub fn epoch_at(&self, now: Time) -> &Arc<Epoch> {
+        self.epoch(self.clock.slot_at(now).unwrap_or_default())
+    }
+
+    /// The leader of `slot`.
+    pub fn leader(&self, slot: Slot) -> ValidatorIndex {
+        self.epoch(slot).leader(self.id, slot)
+    }
+
+    /// The keys of everyone who is or was a member, or will be, by validator index.
+    pub fn keys(&self) -> &[PublicKey] {
+        &self.keys
+    }
+
+    /// The key of `validator`.
+    pub fn key(&self, validator: ValidatorIndex) -> &PublicKey {
+        &self.keys[validator.get()]
+    }
+
+    /// The index of the validator with `key`.
+    pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        let &(index, _) = self.senders.get(&key.into())?;
+        (self.key(index) == key).then_some(index)
+    }
+
+    /// Where to reach `validator`: by the current epoch, or else by the latest that lists it.
+    pub fn address(&self, validator: ValidatorIndex, now: Time) -> SocketAddr {
+        let mut epochs = [self.epoch_at(now)].into_iter().chain(self.epochs.iter().rev());
+        epochs.find_map(|epoch| epoch.member(validator)).expect("an index has an epoch").address
+    }
+
+    /// Who a packet claims to be from, unless that is a stranger or left long ago.
+    pub(crate) fn sender(&self, prefix: KeyPrefix, now: Time) -> Option<ValidatorIndex> {
+        self.senders.get(&prefix).filter(|(_, until)| now < *until).map(|&(index, _)| index)
+    }
+}
+
+fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
+    if spec.validators.len() > MAX_VALIDATORS {
+        return Err(BadCluster::TooMany(spec.validators.len()));
+    }
+    let (mut stakes, mut addresses) = (FxHashMap::default(), FxHashSet::default());
+    for validator in &spec.validators {
+        if stakes.insert(validator.key, validator.stake).is_some() {
+            return Err(BadCluster::RepeatedKey(validator.key));
+        }
+        if !addresses.insert(validator.address) {
+            return Err(BadCluster::RepeatedAddress(validator.address));
+        }
+    }
+    if stakes.values().all(|&stake| stake == 0) {
+        return Err(BadCluster::NoStake);
+    }
+    match spec.leaders.iter().find(|key| stakes.get(key).is_none_or(|&stake| stake == 0)) {
+        Some(&key) => Err(BadCluster::UnknownLeader(key)),
+        None => Ok(()),
+    }
+}

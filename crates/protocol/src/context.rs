@@ -1,0 +1,164 @@
+//! What every part of the protocol shares: who this node is, the time, and the way out.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{BadSignature, SecretKey, SignedHeader, VerifiedHeader};
+
+use crate::meter::{Meter, PeerMeters, Rate};
+use crate::time::ms;
+use crate::{
+    Action, Authenticator, Body, Cluster, Compute, Counter, Counters, Event, Message, Nonce,
+    SlotClock, Time, Transmit, ValidatorIndex, Write,
+};
+
+/// What IPv4 and UDP add to each datagram.
+pub(crate) const IP_UDP_BYTES: usize = 28;
+
+/// The speed assumed of a link that is declared unlimited.
+const FAST_LINK: Rate = Rate::mbit(10_000);
+
+/// An honest peer never passes on a bad signature, so a peer may waste only ten checks a second.
+const FORGERY_COST: Duration = ms(100);
+const FORGERY_BURST: Duration = ms(1000);
+
+pub(crate) struct Context {
+    pub(crate) now: Time,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) key: SecretKey,
+    /// `None` until an epoch lists this node.
+    pub(crate) me: Option<ValidatorIndex>,
+    pub(crate) compute: Arc<dyn Compute>,
+    pub(crate) auth: Authenticator,
+    pub(crate) rng: fastrand::Rng,
+    pub(crate) counters: Counters,
+    /// The driver drains these two after each batch of inputs, which bounds them.
+    pub(crate) transmits: VecDeque<Transmit>,
+    pub(crate) actions: VecDeque<Action>,
+    /// This node's link, as everything sent so far has filled it.
+    pub(crate) link: Meter,
+    pub(crate) link_rate: Rate,
+    forgeries: PeerMeters,
+    last_nonce: Nonce,
+}
+
+impl Context {
+    pub(crate) fn new(
+        now: Time,
+        cluster: Arc<Cluster>,
+        key: SecretKey,
+        seed: u64,
+        compute: Arc<dyn Compute>,
+    ) -> Self {
+        let mut cx = Self {
+            now,
+            me: cluster.index_of(&key.public()),
+            auth: Authenticator::new(&cluster, &key, &*compute),
+            cluster,
+            key,
+            compute,
+            rng: fastrand::Rng::with_seed(seed),
+            counters: Counters::default(),
+            transmits: VecDeque::new(),
+            actions: VecDeque::new(),
+            link: Meter::default(),
+            link_rate: FAST_LINK,
+            forgeries: PeerMeters::default(),
+            last_nonce: now,
+        };
+        cx.follow_epoch();
+        cx
+    }
+
+    /// Switches to the same cluster with more epochs.
+    pub(crate) fn set_cluster(&mut self, cluster: Cluster) {
+        self.me = cluster.index_of(&self.key.public());
+        self.auth = self.auth.extended(&cluster, &self.key, &*self.compute);
+        self.cluster = Arc::new(cluster);
+    }
+
+    /// Takes this node's link capacity from the epoch that is running.
+    pub(crate) fn follow_epoch(&mut self) {
+        let member = self.me.and_then(|me| self.cluster.epoch_at(self.now).member(me));
+        let declared = member.map(|member| member.link_mbit).filter(|&mbit| mbit > 0);
+        self.link_rate = declared.map_or(FAST_LINK, |mbit| Rate::mbit(mbit.into()));
+    }
+
+    pub(crate) fn clock(&self) -> SlotClock {
+        *self.cluster.clock()
+    }
+
+    pub(crate) fn count(&mut self, counter: Counter) {
+        self.counters.add(counter, 1);
+    }
+
+    pub(crate) fn send(&mut self, to: ValidatorIndex, body: Body) {
+        let packet = self.auth.seal(to, body);
+        self.link.charge(self.now, self.link_rate.time_for(packet.wire_len() + IP_UDP_BYTES));
+        self.count(Counter::SentPackets);
+        self.counters.add(Counter::SentBytes, packet.wire_len());
+        self.transmits.push_back(Transmit { to, packet });
+    }
+
+    pub(crate) fn tell(&mut self, to: ValidatorIndex, message: &Message) {
+        self.send(to, message.encode());
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.actions.push_back(Action::Event(event));
+    }
+
+    pub(crate) fn write(&mut self, write: Write) {
+        self.actions.push_back(Action::Write(write));
+    }
+
+    /// A nonce that this node has not used, in this life or, as clocks go forward, an earlier one.
+    pub(crate) fn nonce(&mut self) -> Nonce {
+        self.last_nonce = self.now.max(Time(self.last_nonce.0 + 1));
+        self.last_nonce
+    }
+
+    /// Another member of the running epoch that has stake, each as likely as the next.
+    pub(crate) fn any_peer(&mut self) -> Option<ValidatorIndex> {
+        let staked = self.cluster.epoch_at(self.now).staked();
+        let draw = self.rng.usize(..staked.len());
+        let mut candidates =
+            [draw, (draw + 1) % staked.len()].map(|at| staked[at].index).into_iter();
+        candidates.find(|&peer| Some(peer) != self.me)
+    }
+
+    /// Another member of the running epoch, drawn by stake, which cheap identities cannot sway.
+    pub(crate) fn peer_by_stake(&mut self) -> Option<ValidatorIndex> {
+        let peer = self.cluster.epoch_at(self.now).by_stake(self.rng.u128(..));
+        if Some(peer) == self.me { self.any_peer() } else { Some(peer) }
+    }
+
+    /// Checks the leader's signature on a header that `from` sent, at the risk of its budget.
+    pub(crate) fn verify(
+        &mut self,
+        from: ValidatorIndex,
+        header: &SignedHeader,
+    ) -> Result<VerifiedHeader, Counter> {
+        self.check_signature(from, |cx| {
+            let leader = cx.cluster.key(cx.cluster.leader(header.slot));
+            cx.compute.verify(header, cx.cluster.id(), leader)
+        })
+    }
+
+    /// Runs `check` if `from` has not sent too many forgeries, and charges it for a failure.
+    pub(crate) fn check_signature<T>(
+        &mut self,
+        from: ValidatorIndex,
+        check: impl FnOnce(&Self) -> Result<T, BadSignature>,
+    ) -> Result<T, Counter> {
+        if self.forgeries.get(&from).is_some_and(|spent| spent.backlog(self.now) > FORGERY_BURST) {
+            return Err(Counter::PacketOverBudget);
+        }
+        self.count(Counter::SignatureChecks);
+        check(self).map_err(|BadSignature| {
+            self.forgeries.entry(from).or_default().charge(self.now, FORGERY_COST);
+            Counter::PacketBadSignature
+        })
+    }
+}

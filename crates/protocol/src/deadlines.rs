@@ -1,0 +1,56 @@
+//! Reports each slot missing that is not settled in time. It runs by the slot clock alone, so it
+//! works for skipped slots, and on a node that hears nothing.
+
+use std::collections::BTreeSet;
+
+use kestrel_shred::Slot;
+
+use crate::context::Context;
+use crate::{Event, SlotClock, Time};
+
+/// After a long pause or a clock step, the overdue slots are reported this many at a time.
+const REPORTS_PER_TICK: usize = 1024;
+
+pub(crate) struct Deadlines {
+    /// The first slot whose deadline has not passed.
+    next: Slot,
+    /// The live slots that are complete or invalid.
+    settled: BTreeSet<Slot>,
+}
+
+impl Deadlines {
+    /// Answers for the slots after `root` whose deadlines are still to come.
+    pub(crate) fn new(cx: &Context, root: Option<Slot>) -> Self {
+        let clock = cx.clock();
+        let allowance = clock.missing_at(Slot(0)) - clock.genesis;
+        let next = clock.next_after(cx.now - allowance).max(root.map_or(Slot(0), Slot::next));
+        Self { next, settled: BTreeSet::new() }
+    }
+
+    /// Returns whether the slot was unsettled until now.
+    pub(crate) fn settle(&mut self, slot: Slot) -> bool {
+        self.settled.insert(slot)
+    }
+
+    pub(crate) fn is_settled(&self, slot: Slot) -> bool {
+        self.settled.contains(&slot)
+    }
+
+    pub(crate) fn wake_at(&self, clock: &SlotClock) -> Time {
+        clock.missing_at(self.next)
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        let (now, clock) = (cx.now, cx.clock());
+        for _ in 0..REPORTS_PER_TICK {
+            if now < self.wake_at(&clock) {
+                break;
+            }
+            if !self.is_settled(self.next) {
+                cx.emit(Event::Missing(self.next));
+            }
+            self.next = self.next.next();
+        }
+        self.settled.retain(|&slot| slot >= self.next || now < clock.live(slot).end);
+    }
+}

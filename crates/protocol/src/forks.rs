@@ -1,0 +1,143 @@
+//! The tree of completed blocks above the root. Their bytes are on disk, not here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_shred::{BlockId, BlockRef, Slot};
+
+use crate::BlockInfo;
+
+/// Where following a block's parents leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trace {
+    /// To the root.
+    Connected,
+    /// To a block that is not held.
+    Lacks(BlockRef),
+    /// Past the root: the block can never be rooted.
+    Lost,
+}
+
+struct Entry {
+    info: BlockInfo,
+    connected: bool,
+}
+
+/// Holds a few versions of each slot above the root, so moving the root is what bounds it.
+pub(crate) struct Forks {
+    root: Option<BlockRef>,
+    /// In slot order, so every parent comes before its children.
+    blocks: BTreeMap<BlockRef, Entry>,
+    /// Blocks that were pruned although their slots are above the root.
+    losers: BTreeSet<BlockRef>,
+}
+
+impl Forks {
+    pub(crate) fn new(root: Option<BlockRef>, blocks: &[BlockInfo]) -> Self {
+        let entries = blocks.iter().map(|&info| (info.block, Entry { info, connected: false }));
+        let mut forks = Self { root, blocks: entries.collect(), losers: BTreeSet::new() };
+        forks.connect_from(Slot(0));
+        forks
+    }
+
+    pub(crate) fn root(&self) -> Option<BlockRef> {
+        self.root
+    }
+
+    /// Whether the root has reached `slot`, so that no further block of it can matter.
+    pub(crate) fn is_final(&self, slot: Slot) -> bool {
+        self.root.is_some_and(|root| slot <= root.slot)
+    }
+
+    /// The latest connected block.
+    pub(crate) fn tip(&self) -> Option<BlockRef> {
+        self.iter().rfind(|(_, connected)| *connected).map(|(info, _)| info.block).or(self.root)
+    }
+
+    /// Every block, and whether it is connected.
+    pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (BlockInfo, bool)> {
+        self.blocks.values().map(|entry| (entry.info, entry.connected))
+    }
+
+    pub(crate) fn holds(&self, block: BlockRef) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
+    /// Whether `block` is not held, and might yet be rooted.
+    pub(crate) fn lacks(&self, block: BlockRef) -> bool {
+        !(self.holds(block) || self.is_final(block.slot) || self.losers.contains(&block))
+    }
+
+    /// How many versions of `slot` are held.
+    pub(crate) fn versions(&self, slot: Slot) -> usize {
+        self.blocks.range(first_of(slot)..).take_while(|(block, _)| block.slot == slot).count()
+    }
+
+    pub(crate) fn is_connected(&self, block: Option<BlockRef>) -> bool {
+        block == self.root || block.and_then(|b| self.blocks.get(&b)).is_some_and(|e| e.connected)
+    }
+
+    pub(crate) fn trace(&self, block: BlockRef) -> Trace {
+        let mut reached = Some(block);
+        while !self.is_connected(reached) {
+            let Some(block) = reached else { return Trace::Lost };
+            match self.blocks.get(&block) {
+                Some(entry) => reached = entry.info.parent,
+                None if self.lacks(block) => return Trace::Lacks(block),
+                None => return Trace::Lost,
+            }
+        }
+        Trace::Connected
+    }
+
+    /// The blocks from just above the root up to a connected `block`.
+    pub(crate) fn path_to(&self, block: BlockRef) -> Vec<BlockRef> {
+        let parent = |entry: &&Entry| self.blocks.get(&entry.info.parent?);
+        let entries = std::iter::successors(self.blocks.get(&block), parent);
+        let mut path = Vec::from_iter(entries.map(|entry| entry.info.block));
+        path.reverse();
+        path
+    }
+
+    /// Adds a block, and returns those that it connects, parents first.
+    pub(crate) fn insert(&mut self, info: BlockInfo) -> Vec<BlockRef> {
+        self.blocks.insert(info.block, Entry { info, connected: false });
+        if self.is_connected(info.parent) { self.connect_from(info.block.slot) } else { Vec::new() }
+    }
+
+    fn connect_from(&mut self, slot: Slot) -> Vec<BlockRef> {
+        let entries = self.blocks.range(first_of(slot)..).map(|(_, entry)| entry);
+        let mut loose = Vec::from_iter(entries.filter(|e| !e.connected).map(|entry| entry.info));
+        loose.retain(|info| {
+            let connected = self.is_connected(info.parent);
+            self.blocks.insert(info.block, Entry { info: *info, connected });
+            connected
+        });
+        loose.into_iter().map(|info| info.block).collect()
+    }
+
+    /// Moves the root along `path`, which may be empty, and removes and returns the losers.
+    pub(crate) fn advance(&mut self, path: &[BlockRef]) -> Vec<BlockRef> {
+        for block in path {
+            self.blocks.remove(block);
+            self.root = Some(*block);
+        }
+        let Some(root) = self.root else { return Vec::new() };
+        let mut pruned = Vec::new();
+        self.blocks.retain(|&block, entry| {
+            let viable =
+                |parent: BlockRef| parent.slot > root.slot && !self.losers.contains(&parent);
+            let survives = entry.info.parent.is_some_and(|parent| parent == root || viable(parent));
+            if !survives {
+                self.losers.insert(block);
+                pruned.push(block);
+            }
+            survives
+        });
+        self.losers.retain(|block| block.slot > root.slot);
+        pruned
+    }
+}
+
+fn first_of(slot: Slot) -> BlockRef {
+    BlockRef { slot, id: BlockId::default() }
+}

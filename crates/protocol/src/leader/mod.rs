@@ -1,0 +1,250 @@
+//! Leading: taking a block from the client, and signing and sending each set as its bytes arrive.
+//!
+//! An honest leader must never sign a slot twice. So a slot is recorded on disk before anything is
+//! signed, is never signed before it starts, and is never signed if it began before this process
+//! did. The last two hold even on an empty disk, unless the clock is stepped back across a restart.
+
+mod outflow;
+mod probes;
+mod scout;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
+
+use self::outflow::{Outflow, Trees};
+use self::scout::Scout;
+use crate::context::Context;
+use crate::meter::Meter;
+use crate::time::ms;
+use crate::{
+    Counter, Event, Nonce, PublishError, Time, ValidatorIndex, View, ViewNumber, Write, WriteFailed,
+};
+
+/// How long after its slot a block may still be begun, and by when it must have been sent.
+const BEGIN_BY: Duration = ms(1000);
+const SEND_BY: Duration = ms(2500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Feed {
+    /// The client may add more bytes.
+    Open,
+    /// The client has given them all.
+    Closed,
+    /// The last set has been signed.
+    Signed(BlockRef),
+    /// The block has been sent, or given up.
+    Over,
+}
+
+struct Publication {
+    shredder: Shredder,
+    feed: Feed,
+    /// The bytes that are not yet in a set; the limit on block size bounds them.
+    unsigned: BytesMut,
+    len: usize,
+    recorded: bool,
+    trees: Trees,
+    outflow: Outflow,
+}
+
+impl Publication {
+    fn has_signed(&self) -> bool {
+        self.len > self.unsigned.len() || matches!(self.feed, Feed::Signed(_) | Feed::Over)
+    }
+
+    fn sign_next(&mut self, cx: &mut Context) -> Option<Arc<CodedSet>> {
+        let full = cx.cluster.settings().coding.set_bytes();
+        let len = match self.feed {
+            Feed::Open if self.unsigned.len() >= full => full,
+            Feed::Closed => self.unsigned.len().min(full),
+            _ => return None,
+        };
+        let coded = self.shredder.next_set(&self.unsigned[..len]);
+        self.unsigned.advance(len);
+        if let Some(block) = coded.header().block() {
+            (self.feed, self.unsigned) = (Feed::Signed(block), BytesMut::new());
+        }
+        cx.count(Counter::SignedSets);
+        Some(Arc::new(coded))
+    }
+
+    /// Signs and sends what it can, and adds the new sets to `signed`. Returns when to go on.
+    fn pump(
+        &mut self,
+        cx: &mut Context,
+        pace: &mut Meter,
+        signed: &mut Vec<Arc<CodedSet>>,
+    ) -> Option<Time> {
+        let mut blocked = self.outflow.send_first(cx, pace);
+        while self.outflow.is_drained()
+            && let Some(coded) = self.sign_next(cx)
+        {
+            self.outflow.start(cx.now, coded.clone(), &self.trees);
+            signed.push(coded);
+            blocked = self.outflow.send_first(cx, pace);
+        }
+        if let Feed::Signed(block) = self.feed
+            && self.outflow.is_drained()
+        {
+            self.feed = Feed::Over;
+            cx.emit(Event::Sent(block));
+        }
+        blocked.into_iter().chain(self.outflow.send_rest(cx, pace)).min()
+    }
+}
+
+pub(crate) struct Leader {
+    started: Time,
+    /// The latest slot that an earlier process may have signed.
+    led_before: Option<Slot>,
+    /// A slot stays here until it is too late to begin it again.
+    publications: BTreeMap<Slot, Publication>,
+    pace: Meter,
+    scout: Scout,
+    send_at: Time,
+}
+
+impl Leader {
+    pub(crate) fn new(cx: &Context, led_before: Option<Slot>) -> Self {
+        Self {
+            started: cx.now,
+            led_before,
+            publications: BTreeMap::new(),
+            pace: Meter::default(),
+            scout: Scout::new(cx),
+            send_at: Time::NEVER,
+        }
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        self.send_at.min(self.scout.wake_at)
+    }
+
+    pub(crate) fn begin(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<(), PublishError> {
+        let clock = cx.clock();
+        if self.publications.contains_key(&slot) || Some(slot) <= self.led_before {
+            return Err(PublishError::AlreadySigned(slot));
+        } else if cx.now < clock.live(slot).start {
+            return Err(PublishError::TooEarly(slot));
+        } else if cx.now > clock.end(slot) + BEGIN_BY {
+            return Err(PublishError::TooLate(slot));
+        } else if clock.start(slot) <= self.started {
+            return Err(PublishError::BeforeStart(slot));
+        }
+        let rule = cx.cluster.settings().coding;
+        let unviewed = || Trees::new(cx, slot, ViewNumber::default(), &View::default());
+        let publication = Publication {
+            shredder: Shredder::new(cx.cluster.id(), cx.key.clone(), rule, slot, parent),
+            feed: Feed::Open,
+            unsigned: BytesMut::new(),
+            len: 0,
+            recorded: false,
+            trees: self.scout.trees(slot).cloned().unwrap_or_else(unviewed),
+            outflow: Outflow::default(),
+        };
+        self.publications.insert(slot, publication);
+        cx.write(Write::Lead(slot));
+        Ok(())
+    }
+
+    fn open(&mut self, cx: &Context, slot: Slot) -> Result<&mut Publication, PublishError> {
+        self.send_at = cx.now;
+        let publication = self.publications.get_mut(&slot).filter(|p| p.feed == Feed::Open);
+        publication.ok_or(PublishError::NotOpen(slot))
+    }
+
+    pub(crate) fn append(
+        &mut self,
+        cx: &Context,
+        slot: Slot,
+        bytes: &[u8],
+    ) -> Result<(), PublishError> {
+        let (publication, limit) = (self.open(cx, slot)?, cx.cluster.max_block_bytes());
+        if publication.len + bytes.len() > limit {
+            self.abort(slot);
+            return Err(PublishError::TooLarge(limit));
+        }
+        publication.len += bytes.len();
+        publication.unsigned.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    pub(crate) fn finish(&mut self, cx: &Context, slot: Slot) -> Result<(), PublishError> {
+        self.open(cx, slot).map(|publication| publication.feed = Feed::Closed)
+    }
+
+    /// Gives up a block that is still open. If nothing was signed, the slot is free again.
+    pub(crate) fn abort(&mut self, slot: Slot) {
+        match self.publications.get_mut(&slot).filter(|p| p.feed == Feed::Open) {
+            Some(open) if open.has_signed() => {
+                (open.feed, open.unsigned) = (Feed::Over, BytesMut::new())
+            }
+            Some(_) => drop(self.publications.remove(&slot)),
+            None => {}
+        }
+    }
+
+    pub(crate) fn recorded(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        result: Result<(), WriteFailed>,
+    ) {
+        let Some(publication) = self.publications.get_mut(&slot).filter(|p| !p.recorded) else {
+            return;
+        };
+        publication.recorded = true;
+        self.send_at = cx.now;
+        if result.is_err() {
+            self.publications.remove(&slot);
+            cx.emit(Event::PublishFailed(slot, PublishError::DiskFault));
+        }
+    }
+
+    pub(crate) fn probe_answered(&mut self, now: Time, from: ValidatorIndex, asked: Nonce) {
+        self.scout.answered(now, from, asked);
+    }
+
+    /// A new epoch governs the slots from `first` on.
+    pub(crate) fn reschedule(&mut self, first: Slot) {
+        self.scout.reschedule(first);
+    }
+
+    /// Probes, signs and sends whatever is due. Returns the sets that it signed.
+    pub(crate) fn tick(&mut self, cx: &mut Context) -> Vec<Arc<CodedSet>> {
+        let (now, clock) = (cx.now, cx.clock());
+        let alarmed = if now >= self.scout.wake_at { self.scout.tick(cx) } else { Vec::new() };
+        let expired = |&slot: &Slot, _: &mut _| now >= clock.end(slot) + SEND_BY;
+        for (slot, publication) in self.publications.extract_if(.., expired) {
+            if publication.feed != Feed::Over {
+                cx.emit(Event::PublishFailed(slot, PublishError::TooLate(slot)));
+            }
+        }
+        let mut signed = Vec::new();
+        self.send_at = Time::NEVER;
+        for (&slot, publication) in &mut self.publications {
+            if let Some(trees) = self.scout.trees(slot) {
+                publication.trees = trees.clone();
+            }
+            if alarmed.contains(&slot) {
+                publication.outflow.resend(cx, &publication.trees);
+            }
+            let go_on = match publication.recorded {
+                false => None,
+                true if now < clock.start(slot) => Some(clock.start(slot)),
+                true => publication.pump(cx, &mut self.pace, &mut signed),
+            };
+            self.send_at = self.send_at.min(go_on.unwrap_or(clock.end(slot) + SEND_BY));
+        }
+        signed
+    }
+}

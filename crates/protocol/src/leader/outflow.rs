@@ -1,0 +1,165 @@
+//! Sending one block's shreds to the heads of their trees.
+//!
+//! Shreds that start a tree are paced, since everyone downstream must carry them. Second copies
+//! stop at the head, so they only need room on the leader's own link; the latest sets go first,
+//! since they are the ones that everyone waits for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{CodedSet, Slot};
+
+use crate::context::Context;
+use crate::duty::{self, ONE};
+use crate::meter::{Meter, Rate};
+use crate::relay::send_down;
+use crate::time::ms;
+use crate::{Counter, Forest, MAX_DATAGRAM_BYTES, Time, View, ViewNumber};
+
+/// The packets that may leave at once, ahead of the pace: a full set and a short one.
+const BURST_PACKETS: usize = 320;
+
+/// How much may be queued on the link before first copies wait, and before second copies do.
+const FIRST_BACKLOG: Duration = ms(30);
+const SECOND_BACKLOG: Duration = ms(2);
+
+/// By this age a set has been rebuilt by most relays, and a second copy is of no use.
+const SECOND_COPY_AGE: Duration = ms(200);
+
+/// By the time that an alarm is raised, sets older than this had got through.
+const RESEND_AGE: Duration = ms(650);
+
+/// A slot's trees under one view, and how fast they can carry shreds.
+#[derive(Clone)]
+pub(super) struct Trees {
+    pub(super) view: ViewNumber,
+    pub(super) forest: Arc<Forest>,
+    pace: Rate,
+}
+
+impl Trees {
+    pub(super) fn new(cx: &Context, slot: Slot, number: ViewNumber, view: &View) -> Self {
+        let forest = cx.compute.forest(&cx.cluster, slot, view);
+        let full_blocks = Rate(duty::stream_bits_per_slot(&cx.cluster))
+            .times(1.0 / cx.clock().slot_len.as_secs_f64());
+        let members = cx.cluster.epoch(slot).members().iter().enumerate();
+        let limits = members.filter(|(_, member)| member.link_mbit > 0).map(|(rank, member)| {
+            let copies = (forest.duty().load(rank) as f64 / ONE as f64).max(1.0);
+            Rate::mbit(member.link_mbit.into()).times(0.9 / copies)
+        });
+        // As fast as the tightest link allows, but one slow node must not hold up the chain.
+        let fastest = full_blocks.times(2.0).max(Rate::mbit(1000));
+        let pace = limits.fold(fastest, Rate::min).max(full_blocks.times(1.25));
+        Self { view: number, forest, pace }
+    }
+}
+
+/// One sending of one set.
+struct Pass {
+    coded: Arc<CodedSet>,
+    trees: Trees,
+    sent: usize,
+    began: Time,
+}
+
+impl Pass {
+    fn is_done(&self) -> bool {
+        self.sent == self.coded.header().shape.total()
+    }
+
+    fn send_next(&mut self, cx: &mut Context) {
+        let (index, leader) = (self.sent as u8, self.trees.forest.leader());
+        let tree = self.trees.forest.tree(self.coded.header().number, index);
+        send_down(cx, &tree, leader, self.trees.view, &self.coded.shred(index));
+        self.sent += 1;
+    }
+}
+
+/// Holds one block's sets at most.
+#[derive(Default)]
+pub(super) struct Outflow {
+    /// The set that is being sent for the first time.
+    first: Option<Pass>,
+    /// Those that have been, and when.
+    sent: Vec<(Arc<CodedSet>, Time)>,
+    /// These two are stacks, with the latest set on top.
+    resends: Vec<Pass>,
+    second_copies: Vec<Pass>,
+}
+
+impl Outflow {
+    /// Whether every set given so far has been sent once.
+    pub(super) fn is_drained(&self) -> bool {
+        self.first.is_none()
+    }
+
+    pub(super) fn start(&mut self, now: Time, coded: Arc<CodedSet>, trees: &Trees) {
+        self.first = Some(Pass { coded, trees: trees.clone(), sent: 0, began: now });
+    }
+
+    /// Queues the recent sets to be sent again, down other trees.
+    pub(super) fn resend(&mut self, cx: &mut Context, trees: &Trees) {
+        let now = cx.now;
+        let recent = self.sent.iter().filter(|(_, at)| now < *at + RESEND_AGE).map(|(set, _)| set);
+        let sets = recent.chain(self.first.as_ref().map(|pass| &pass.coded));
+        let pass = |coded| Pass { coded, trees: trees.clone(), sent: 0, began: now };
+        self.resends = sets.cloned().map(pass).collect();
+        self.second_copies.clear();
+        cx.counters.add(Counter::ResentSets, self.resends.len());
+    }
+
+    /// Sends the current set as far as the pace allows. Returns when to go on, if it is not done.
+    pub(super) fn send_first(&mut self, cx: &mut Context, pace: &mut Meter) -> Option<Time> {
+        let blocked = send_paced(cx, pace, self.first.as_mut()?);
+        if let Some(pass) = self.first.take_if(|pass| pass.is_done()) {
+            self.sent.push((pass.coded.clone(), cx.now));
+            self.repeat(cx, pass);
+        }
+        blocked
+    }
+
+    /// Sends resends, then second copies. Returns when to go on, if any are left.
+    pub(super) fn send_rest(&mut self, cx: &mut Context, pace: &mut Meter) -> Option<Time> {
+        let mut wake_at = None;
+        while let Some(mut pass) = self.resends.pop() {
+            wake_at = send_paced(cx, pace, &mut pass);
+            if wake_at.is_some() {
+                self.resends.push(pass);
+                break;
+            }
+            self.repeat(cx, pass);
+        }
+        self.second_copies.retain(|pass| cx.now < pass.began + SECOND_COPY_AGE);
+        while let Some(pass) = self.second_copies.last_mut() {
+            if cx.link.backlog(cx.now) > SECOND_BACKLOG {
+                let room_at = cx.link.drains_to(SECOND_BACKLOG / 2);
+                return Some(wake_at.map_or(room_at, |at: Time| at.min(room_at)));
+            }
+            pass.send_next(cx);
+            self.second_copies.pop_if(|pass| pass.is_done());
+        }
+        wake_at
+    }
+
+    fn repeat(&mut self, cx: &Context, pass: Pass) {
+        if cx.cluster.settings().second_copy {
+            self.second_copies.push(Pass { sent: 0, began: cx.now, ..pass });
+        }
+    }
+}
+
+/// Returns when to go on, if the pass is not done.
+fn send_paced(cx: &mut Context, pace: &mut Meter, pass: &mut Pass) -> Option<Time> {
+    let cost = pass.trees.pace.time_for(MAX_DATAGRAM_BYTES);
+    let burst = cost * BURST_PACKETS as u32;
+    while !pass.is_done() {
+        if cx.link.backlog(cx.now) > FIRST_BACKLOG {
+            return Some(cx.link.drains_to(FIRST_BACKLOG - ms(2)));
+        }
+        if !pace.admit(cx.now, cost, burst) {
+            return Some(pace.drains_to(burst * 3 / 4));
+        }
+        pass.send_next(cx);
+    }
+    None
+}

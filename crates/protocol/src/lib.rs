@@ -1,0 +1,65 @@
+//! Kestrel Turbine's protocol core: packets and time in, actions out.
+//!
+//! [`Protocol`] is one validator with no sockets, threads, disk or clock, so the real node and the
+//! simulator drive the very same code. `docs/protocol.md` specifies what it does.
+//!
+//! | to follow | read |
+//! | --- | --- |
+//! | a shred from the socket | `packet`, `auth`, `protocol/intake`, `relay`, `assembly` |
+//! | a block to the disk and the root | `protocol/keeping`, `storage`, `forks`, `finality` |
+//! | a block from its leader | `leader`, `leader/outflow`, `leader/scout` |
+//! | who relays what | `epoch`, `view`, `duty`, `tree` |
+//! | what happens when that fails | `repair`, `serve`, `query`, `gossip`, `deadlines` |
+//! | a cheating leader | `evidence` |
+
+mod action;
+mod assembly;
+mod auth;
+mod bits;
+mod cluster;
+mod compute;
+mod context;
+mod counters;
+mod deadlines;
+mod disk;
+pub mod duty;
+mod epoch;
+mod errors;
+mod evidence;
+mod finality;
+mod forks;
+mod gossip;
+mod leader;
+mod message;
+mod meter;
+mod packet;
+mod protocol;
+mod query;
+mod relay;
+mod repair;
+mod serve;
+mod settings;
+mod storage;
+mod time;
+mod tree;
+mod view;
+
+pub use action::{Action, Event, Transmit};
+pub use auth::{Authenticator, PairKey, pair_key};
+pub use bits::Indices;
+pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
+pub use compute::{Compute, Direct};
+pub use counters::{Counter, Counters};
+pub use epoch::{Epoch, EpochSpec, Member, Validator, ValidatorIndex};
+pub use errors::{PublishError, RootError, RootStatus, StartError};
+pub use message::{Ask, Message, Nonce};
+pub use packet::{
+    BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,
+};
+pub use protocol::{Identity, Protocol};
+pub use query::{Answer, Query};
+pub use settings::{BadSettings, Settings};
+pub use storage::{BlockInfo, Recovered, Shelf, Write, WriteFailed};
+pub use time::{SlotClock, Time};
+pub use tree::{Forest, Tree};
+pub use view::{SignedView, View, ViewNumber};

@@ -1,0 +1,175 @@
+//! The way of a packet: authenticate the hop, verify the shred, relay it, and add it to its set.
+
+use kestrel_shred::{BlockRef, Proof, Shred, VerifiedShred};
+
+use super::Protocol;
+use crate::assembly::Gathered;
+use crate::query::Found;
+use crate::repair::Reason;
+use crate::time::ms;
+use crate::{
+    Answer, BadPacket, Body, Counter, Event, Message, Nonce, Packet, Route, Time, ValidatorIndex,
+};
+
+/// How long a peer's tip is worth chasing.
+const HINT_LIFETIME: std::time::Duration = ms(5000);
+
+impl Protocol {
+    /// Takes one packet from the network.
+    pub fn receive(&mut self, now: Time, packet: Packet) {
+        self.cx.now = now;
+        let outcome = match (self.cx.auth.open(&self.cx.cluster, now, &packet), packet.body) {
+            (None, _) => Err(Counter::PacketUnauthenticated),
+            (Some(from), Body::Message(bytes)) => {
+                self.take_message(from, &bytes).map(|()| Counter::PacketMessage)
+            }
+            (Some(from), Body::Shred(Route::Evidence, half)) => {
+                self.evidence.take_half(&mut self.cx, from, half).map(|()| Counter::PacketEvidence)
+            }
+            (Some(from), Body::Shred(route, shred)) => self.take_shred(from, route, shred),
+        };
+        let (Ok(outcome) | Err(outcome)) = outcome;
+        self.cx.count(outcome);
+    }
+
+    /// Counts a datagram that was not a packet.
+    pub fn count_bad_packet(&mut self, why: BadPacket) {
+        self.cx.count(match why {
+            BadPacket::UnknownVersion(_) => Counter::PacketUnknownVersion,
+            BadPacket::Malformed => Counter::PacketMalformed,
+        });
+    }
+
+    fn take_shred(
+        &mut self,
+        from: ValidatorIndex,
+        route: Route,
+        shred: Shred,
+    ) -> Result<Counter, Counter> {
+        let repaired = route == Route::Repair;
+        if repaired && !self.repair.expects(shred.signed_header()) {
+            return Err(Counter::PacketShredSpare);
+        }
+        let shred = match self.assembly.header_of(&shred) {
+            Some(header) => header.admit(shred).expect("it was found by its id"),
+            None => self.admit_new_set(from, shred)?,
+        };
+        if let Route::Tree(view) = route {
+            self.relay.pass_on(&mut self.cx, from, view, &shred);
+        }
+        let header = *shred.signed_header();
+        let gathered = self.assembly.gather(&mut self.cx, shred, repaired);
+        if repaired && !matches!(gathered, Gathered::Spare) {
+            self.repair.got_shred(&self.cx, from, &header);
+        }
+        match gathered {
+            Gathered::Spare => return Err(Counter::PacketShredSpare),
+            Gathered::New => {}
+            Gathered::Rebuilt(coded) => {
+                if self.cx.cluster.settings().relay_rebuilt {
+                    self.relay.settle_debts(&mut self.cx, &coded);
+                }
+                self.repair.got_set(&self.cx, &header);
+                self.keep(&coded);
+            }
+            Gathered::Invalid => {
+                self.repair.got_set(&self.cx, &header);
+                if self.deadlines.settle(header.slot) {
+                    self.cx.emit(Event::Invalid(header.slot));
+                }
+            }
+        }
+        Ok(if repaired { Counter::PacketShredRepaired } else { Counter::PacketShredNew })
+    }
+
+    /// Decides on the first shred of a set. Unasked, a node takes only sets of live slots that fit
+    /// with those it has, which bounds both its memory and its signature checks.
+    fn admit_new_set(
+        &mut self,
+        from: ValidatorIndex,
+        shred: Shred,
+    ) -> Result<VerifiedShred, Counter> {
+        let header = *shred.signed_header();
+        let (slot, cluster) = (header.slot, &self.cx.cluster);
+        let live = cluster.clock().live(slot);
+        if self.cx.now < live.start {
+            return Err(Counter::PacketEarly);
+        }
+        // A set outside the rule can still convict its leader, so look for a conflict first.
+        let allowed = cluster.settings().coding.allows(&header, cluster.max_block_bytes());
+        let rival = self.assembly.conflict(&header).cloned();
+        let stored = self.forks.is_final(slot) || self.forks.versions(slot) > 0;
+        match rival.clone().and_then(|rival| Proof::new(rival.into(), shred.clone())) {
+            Some(proof) => self.evidence.consider(&mut self.cx, from, proof)?,
+            None if stored && !self.evidence.has(slot) => {
+                self.server.compare_with_store(&mut self.cx, from, &shred);
+            }
+            None => {}
+        }
+
+        let under_way = !stored || self.assembly.sets(slot).next().is_some();
+        if !allowed {
+            return Err(Counter::PacketShredOutsideRule);
+        } else if self.repair.is_fetching(&header) {
+            // Its id was known beforehand.
+        } else if rival.is_some() {
+            return Err(Counter::PacketShredOtherVersion);
+        } else if self.cx.now >= live.end || !under_way {
+            return Err(Counter::PacketShredLate);
+        }
+        Ok(self.cx.verify(from, &header)?.admit(shred).expect("the header is the shred's own"))
+    }
+
+    fn take_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {
+        let cx = &mut self.cx;
+        match Message::parse(bytes).or(Err(Counter::PacketMalformed))? {
+            Message::Probe(nonce) => self.server.take_probe(cx, from, nonce)?,
+            Message::Alive(nonce) => self.leader.probe_answered(cx.now, from, nonce),
+            Message::View(view) => self.relay.learn_view(cx, from, view)?,
+            Message::Request(nonce, ask) => {
+                self.server.take_request(cx, (&self.forks, &self.evidence), from, nonce, ask)?;
+            }
+            Message::Nothing(nonce) => self.repair.got_nothing(cx, from, nonce)?,
+            Message::Headers(nonce, headers) => {
+                self.repair.got_headers(cx, from, nonce, headers)?
+            }
+            Message::Tip(nonce, tip) => self.take_tip(from, nonce, tip)?,
+        }
+        Ok(())
+    }
+
+    fn take_tip(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        tip: Option<BlockRef>,
+    ) -> Result<(), Counter> {
+        let (now, clock) = (self.cx.now, self.cx.clock());
+        if !self.gossip.take_tip(&self.cx, from, nonce, tip) {
+            return Err(Counter::PacketUnsolicited);
+        }
+        self.repair.timed(from, now - nonce);
+        let own = self.forks.tip();
+        self.gossip.check_ready(&mut self.cx, || own);
+        let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
+        if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
+            self.repair.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
+            self.repair.stir(now);
+        }
+        Ok(())
+    }
+
+    /// Takes the answer to an [`Action::Query`](crate::Action::Query).
+    pub fn answered(&mut self, now: Time, answer: Answer) {
+        self.cx.now = now;
+        self.server.answered();
+        match answer.found {
+            Found::Reply(bodies) => bodies.into_iter().for_each(|b| self.cx.send(answer.peer, b)),
+            // The packet has had its outcome counted, and a forgery is charged to the peer.
+            Found::Conflict(Some(proof)) => {
+                _ = self.evidence.consider(&mut self.cx, answer.peer, proof)
+            }
+            Found::Conflict(None) => {}
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The way to the disk and back. Nothing is told to the client until the store has confirmed it.
+
+use kestrel_shred::{BlockRef, CodedSet};
+
+use super::Protocol;
+use crate::forks::Trace;
+use crate::repair::Reason;
+use crate::{BlockInfo, Counter, EpochSpec, Event, Time, Write, WriteFailed};
+
+impl Protocol {
+    /// Stores a whole set and, right behind it, any block that it finishes.
+    pub(super) fn keep(&mut self, coded: &CodedSet) {
+        let header = coded.header();
+        if !self.disk.offer(&mut self.cx, coded.set()) {
+            self.cx.count(Counter::UnstoredSets);
+            return self.assembly.lose(header.slot, header.number, header.id());
+        }
+        self.assembly.commit(&mut self.cx, header.slot, |block| {
+            let needed = self.forks.lacks(block) && !self.finality.is_closing(block.slot);
+            needed || self.repair.wants.reason(block) == Some(Reason::Damaged)
+        });
+    }
+
+    /// Takes the result of an [`Action::Write`](crate::Action::Write).
+    pub fn written(&mut self, now: Time, write: Write, result: Result<(), WriteFailed>) {
+        self.cx.now = now;
+        let cx = &mut self.cx;
+        self.disk.written(cx, &write, result);
+        match (write, result) {
+            (Write::Set(set), Ok(())) => self.assembly.stored(cx, set.header(), set.header().id()),
+            (Write::Set(set), Err(_)) => {
+                let header = set.header();
+                cx.count(Counter::UnstoredSets);
+                self.assembly.lose(header.slot, header.number, header.id());
+            }
+            (Write::Block(info, _), Ok(())) => self.completed(info),
+            (Write::Block(info, sets), Err(_)) => {
+                (0..).zip(sets).for_each(|(n, id)| self.assembly.lose(info.block.slot, n, id));
+                self.repair.wants.chain(&self.forks, info.block, Reason::Ancestor);
+            }
+            (Write::Root(path), Ok(())) => self.finality.rooted(cx, &mut self.forks, &path),
+            (Write::Root(_), Err(_)) => self.finality.root_failed(),
+            (Write::Prune(losers), Ok(())) => {
+                for block in losers {
+                    self.repair.wants.remove(block);
+                    cx.emit(Event::Pruned(block));
+                }
+            }
+            (Write::Prune(losers), Err(_)) => self.finality.prune_failed(losers),
+            (Write::Proof(proof), _) => {
+                self.evidence.written(cx, proof, result);
+                self.repair.stir(now);
+            }
+            (Write::Lead(slot), _) => self.leader.recorded(cx, slot, result),
+            (Write::Epoch(spec), Ok(())) => self.enter_epoch(spec),
+            // What a failed discard leaves behind goes when the store is next opened.
+            (Write::Epoch(_) | Write::Discard(_), _) => {}
+        }
+    }
+
+    fn completed(&mut self, info: BlockInfo) {
+        let (block, cx) = (info.block, &mut self.cx);
+        let reason = self.repair.wants.remove(block);
+        if reason == Some(Reason::Damaged) || self.forks.holds(block) {
+            return;
+        }
+        if !self.forks.lacks(block) {
+            // It was pruned while it was being mended.
+            return cx.write(Write::Prune(vec![block]));
+        }
+        self.deadlines.settle(block.slot);
+        cx.emit(Event::Complete { info, repaired: self.assembly.was_repaired(block) });
+        self.forks.insert(info).into_iter().for_each(|block| cx.emit(Event::Connected(block)));
+
+        let inherited = reason.map_or(Reason::Ancestor, |reason| reason.max(Reason::Ancestor));
+        match self.repair.wants.chain(&self.forks, block, inherited) {
+            Trace::Connected => {
+                self.finality.write_next(cx, &self.forks);
+                self.gossip.check_ready(cx, || self.forks.tip());
+            }
+            Trace::Lacks(_) => self.repair.stir(cx.now),
+            Trace::Lost => self.finality.refuse_lost(cx, &self.forks),
+        }
+    }
+
+    fn enter_epoch(&mut self, spec: EpochSpec) {
+        let (first, known) = (spec.first_slot, self.cx.cluster.epochs().len());
+        let cluster = self.cx.cluster.with_epoch(spec).expect("it was checked when it was given");
+        if cluster.epochs().len() > known {
+            self.cx.set_cluster(cluster);
+            // Whatever was taken for these slots was judged by the wrong schedule.
+            self.relay.forget(|slot| slot >= first);
+            self.assembly.forget(&mut self.cx, |slot| slot >= first);
+            self.leader.reschedule(first);
+        }
+        self.cx.emit(Event::EpochAdded(first));
+    }
+
+    /// Fetches a held block again, since the store has found it damaged. The client is not told
+    /// of it a second time.
+    pub fn damaged(&mut self, now: Time, block: BlockRef) {
+        self.cx.now = now;
+        let held = self.forks.holds(block) || self.forks.is_final(block.slot);
+        if held && self.repair.wants.add(block, Reason::Damaged) {
+            self.assembly.forget(&mut self.cx, |slot| slot == block.slot);
+            self.repair.stir(now);
+        }
+    }
+}

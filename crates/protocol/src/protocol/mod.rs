@@ -1,0 +1,280 @@
+//! The whole protocol as one state machine: it composes the parts, and holds no logic of its own
+//! beyond what one part tells another. [`intake`] follows a packet; [`keeping`] follows a write.
+
+mod intake;
+mod keeping;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_shred::{BlockRef, SecretKey, Slot};
+
+use crate::assembly::Assembly;
+use crate::context::Context;
+use crate::deadlines::Deadlines;
+use crate::disk::Disk;
+use crate::evidence::Evidence;
+use crate::finality::Finality;
+use crate::forks::Forks;
+use crate::gossip::Gossip;
+use crate::leader::Leader;
+use crate::relay::Relay;
+use crate::repair::{Holdings, Reason, Repair};
+use crate::serve::Server;
+use crate::time::ms;
+use crate::{
+    Action, Authenticator, BadCluster, BlockInfo, Cluster, Compute, Counters, EpochSpec,
+    PublishError, Recovered, RootError, RootStatus, StartError, Time, Transmit, ValidatorIndex,
+};
+
+/// How often old state is dropped, and failed writes are tried again.
+const SWEEP_PERIOD: Duration = ms(500);
+
+/// Who a node is.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// Its key. If no epoch lists the key yet, the node waits for one that does.
+    pub key: SecretKey,
+    /// Seeds its choices of peers, which others should not be able to predict.
+    pub seed: u64,
+}
+
+/// One validator, without sockets, threads, disk or clock.
+///
+/// Give it packets, ticks, and the results of its writes and queries, each with a time that never
+/// goes backwards. After each batch, drain [`poll_transmit`](Self::poll_transmit) and
+/// [`poll_action`](Self::poll_action), and call [`tick`](Self::tick) again by
+/// [`next_deadline`](Self::next_deadline).
+pub struct Protocol {
+    cx: Context,
+    leader: Leader,
+    relay: Relay,
+    assembly: Assembly,
+    disk: Disk,
+    deadlines: Deadlines,
+    forks: Forks,
+    finality: Finality,
+    evidence: Evidence,
+    repair: Repair,
+    server: Server,
+    gossip: Gossip,
+    sweep_at: Time,
+}
+
+impl Protocol {
+    /// Starts from what the store holds.
+    pub fn new(
+        mut cluster: Arc<Cluster>,
+        identity: Identity,
+        recovered: Recovered,
+        compute: Arc<dyn Compute>,
+        now: Time,
+    ) -> Result<Self, StartError> {
+        for spec in recovered.epochs {
+            cluster = Arc::new(cluster.with_epoch(spec)?);
+        }
+        let mut cx = Context::new(now, cluster, identity.key, identity.seed, compute);
+        let mut this = Self {
+            leader: Leader::new(&cx, recovered.last_led),
+            relay: Relay::default(),
+            assembly: Assembly::default(),
+            disk: Disk::default(),
+            deadlines: Deadlines::new(&cx, recovered.root.map(|root| root.slot)),
+            forks: Forks::new(recovered.root, &recovered.blocks),
+            finality: Finality::default(),
+            evidence: Evidence::new(recovered.proofs),
+            repair: Repair::default(),
+            server: Server::default(),
+            gossip: Gossip::new(&mut cx),
+            sweep_at: now,
+            cx,
+        };
+        // A crash may have come between moving the root and dropping the losers.
+        this.finality.rooted(&mut this.cx, &mut this.forks, &[]);
+        for (info, _) in this.forks.iter() {
+            this.deadlines.settle(info.block.slot);
+            if let Some(parent) = info.parent.filter(|&parent| this.forks.lacks(parent)) {
+                this.repair.wants.add(parent, Reason::Ancestor);
+            }
+        }
+        Ok(this)
+    }
+
+    /// Does whatever has become due. Calling it early is harmless.
+    pub fn tick(&mut self, now: Time) {
+        self.cx.now = now;
+        if now >= self.leader.wake_at() {
+            for coded in self.leader.tick(&mut self.cx) {
+                self.assembly.adopt(&coded);
+                self.keep(&coded);
+            }
+        }
+        if now >= self.deadlines.wake_at(self.cx.cluster.clock()) {
+            self.deadlines.tick(&mut self.cx);
+        }
+        if now >= self.gossip.wake_at {
+            self.gossip.tick(&mut self.cx, &self.evidence);
+            self.gossip.check_ready(&mut self.cx, || self.forks.tip());
+        }
+        if now >= self.repair.wake_at {
+            self.repair_round();
+        }
+        if now >= self.sweep_at {
+            self.sweep();
+        }
+    }
+
+    fn repair_round(&mut self) {
+        if self.cx.cluster.settings().repair && self.disk.has_room(self.cx.now) {
+            let Self { assembly, forks, deadlines, evidence, .. } = self;
+            self.repair.tick(&mut self.cx, Holdings { assembly, forks, deadlines, evidence });
+        } else {
+            self.repair.rest(self.cx.now, &self.forks);
+        }
+    }
+
+    fn sweep(&mut self) {
+        let (now, clock) = (self.cx.now, self.cx.clock());
+        self.sweep_at = now + SWEEP_PERIOD;
+        self.cx.follow_epoch();
+        self.relay.forget(|slot| now >= clock.live(slot).end);
+        self.assembly.sweep(&mut self.cx);
+        self.evidence.sweep(&mut self.cx);
+        self.server.sweep(&self.cx);
+        self.finality.retry(&mut self.cx, &self.forks);
+    }
+
+    /// When [`tick`](Self::tick) is next needed.
+    pub fn next_deadline(&self) -> Time {
+        let missing_at = self.deadlines.wake_at(self.cx.cluster.clock());
+        let peers_at = self.gossip.wake_at.min(self.repair.wake_at);
+        self.leader.wake_at().min(missing_at).min(peers_at).min(self.sweep_at)
+    }
+
+    /// The next packet to send.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.cx.transmits.pop_front()
+    }
+
+    /// The next event, write or query.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.cx.actions.pop_front()
+    }
+
+    /// Opens this node's block for `slot`, up to 1.5 s early; its bytes wait for the slot to start.
+    /// In the end comes [`Event::Sent`](crate::Event::Sent) or
+    /// [`Event::PublishFailed`](crate::Event::PublishFailed), unless the block is aborted.
+    pub fn begin_block(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<(), PublishError> {
+        self.cx.now = now;
+        let leader = self.cx.cluster.leader(slot);
+        let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
+        if Some(leader) != self.cx.me {
+            Err(PublishError::NotLeader { slot, leader: *self.cx.cluster.key(leader) })
+        } else if !self.is_ready() {
+            Err(PublishError::NotReady)
+        } else if !(root_slot..Some(slot)).contains(&parent_slot) {
+            Err(PublishError::BadParent)
+        } else if self.assembly.sets(slot).next().is_some() {
+            // Perhaps by another process with this key, such as a hot spare.
+            Err(PublishError::AlreadySigned(slot))
+        } else {
+            self.leader.begin(&mut self.cx, slot, parent)
+        }
+    }
+
+    /// Adds bytes to an open block. Going over the limit on its size aborts it.
+    pub fn append_block(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        bytes: Bytes,
+    ) -> Result<(), PublishError> {
+        self.cx.now = now;
+        self.leader.append(&self.cx, slot, &bytes).map(|()| self.tick(now))
+    }
+
+    /// Ends an open block.
+    pub fn finish_block(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
+        self.cx.now = now;
+        self.leader.finish(&self.cx, slot).map(|()| self.tick(now))
+    }
+
+    /// Gives up an open block. If none of it was signed yet, the slot may be begun again.
+    pub fn abort_block(&mut self, slot: Slot) {
+        self.leader.abort(slot);
+    }
+
+    /// Finalizes `block`, after fetching it and its ancestors if need be.
+    pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
+        self.cx.now = now;
+        let status = self.finality.set_root(&mut self.cx, &self.forks, block)?;
+        if status == RootStatus::Fetching {
+            self.fetch(now, block);
+        }
+        Ok(status)
+    }
+
+    /// Gets this version and its ancestors, however many other versions of their slots are held.
+    pub fn fetch(&mut self, now: Time, block: BlockRef) {
+        self.repair.wants.chain(&self.forks, block, Reason::Asked);
+        self.repair.stir(now);
+    }
+
+    /// Adds a validator set. It is in force once [`Event::EpochAdded`](crate::Event::EpochAdded)
+    /// says that it is on disk.
+    pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
+        self.cx.now = now;
+        self.disk.offer_epoch(&mut self.cx, spec)
+    }
+
+    /// The validator file, with every epoch that has been added.
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.cx.cluster
+    }
+
+    /// This node's index, once an epoch lists it.
+    pub fn me(&self) -> Option<ValidatorIndex> {
+        self.cx.me
+    }
+
+    /// The keys that this node shares with its peers.
+    pub fn authenticator(&self) -> &Authenticator {
+        &self.cx.auth
+    }
+
+    /// Whether the node has caught up since it started.
+    pub fn is_ready(&self) -> bool {
+        self.gossip.is_ready()
+    }
+
+    /// Whether writes are failing.
+    pub fn has_disk_fault(&self) -> bool {
+        self.disk.has_fault()
+    }
+
+    /// The durable root.
+    pub fn root(&self) -> Option<BlockRef> {
+        self.forks.root()
+    }
+
+    /// The latest connected block.
+    pub fn tip(&self) -> Option<BlockRef> {
+        self.forks.tip()
+    }
+
+    /// The completed blocks above the root, in slot order, and whether each is connected.
+    pub fn forks(&self) -> impl Iterator<Item = (BlockInfo, bool)> {
+        self.forks.iter()
+    }
+
+    /// What has been counted.
+    pub fn counters(&self) -> &Counters {
+        &self.cx.counters
+    }
+}

@@ -1,0 +1,138 @@
+//! Work that reads the store, and so is done off the packet path.
+
+use kestrel_shred::{Header, Proof, SetId, Shred, SignedHeader, Slot};
+
+use crate::message::HEADERS_PER_MESSAGE;
+use crate::{Body, Compute, Indices, Message, Nonce, Route, Shelf, ValidatorIndex};
+
+/// The most headers in the answer to one request: enough for the largest block.
+pub(crate) const HEADERS_PER_ANSWER: usize = 16 * HEADERS_PER_MESSAGE;
+
+/// A question for the store.
+#[derive(Debug)]
+pub struct Query {
+    pub(crate) peer: ValidatorIndex,
+    pub(crate) lookup: Lookup,
+}
+
+#[derive(Debug)]
+pub(crate) enum Lookup {
+    Shreds {
+        nonce: Nonce,
+        slot: Slot,
+        set: SetId,
+        held: Indices,
+        count: u8,
+    },
+    Headers {
+        nonce: Nonce,
+        slot: Slot,
+        set: SetId,
+        oldest: Slot,
+    },
+    Tail {
+        nonce: Nonce,
+        slot: Slot,
+    },
+    Proof(Slot),
+    /// Does this shred, whose signature is unchecked, conflict with a stored block?
+    Conflict(Shred),
+}
+
+/// What a [`Query`] found.
+#[derive(Debug)]
+pub struct Answer {
+    pub(crate) peer: ValidatorIndex,
+    pub(crate) found: Found,
+}
+
+#[derive(Debug)]
+pub(crate) enum Found {
+    Reply(Vec<Body>),
+    /// The signatures are unchecked.
+    Conflict(Option<Proof>),
+}
+
+impl Query {
+    /// Looks up the answer. It reads and codes at most one set.
+    pub fn answer(self, shelf: &mut dyn Shelf, compute: &dyn Compute) -> Answer {
+        let mut reader = Reader { shelf, compute };
+        let reply = |nonce, bodies: Vec<Body>| {
+            let nothing = bodies.is_empty().then(|| Message::Nothing(nonce).encode());
+            Found::Reply(bodies.into_iter().chain(nothing).collect())
+        };
+        let repair = |shreds: Vec<Shred>| {
+            shreds.into_iter().map(|shred| Body::Shred(Route::Repair, shred)).collect()
+        };
+        let found = match self.lookup {
+            Lookup::Shreds { nonce, slot, set, held, count } => {
+                reply(nonce, repair(reader.shreds(slot, set, held, count)))
+            }
+            Lookup::Tail { nonce, slot } => {
+                let last = reader.shelf.blocks(slot).first().copied();
+                let shred = last.and_then(|id| reader.any_shred(slot, id.into()));
+                reply(nonce, repair(Vec::from_iter(shred)))
+            }
+            Lookup::Headers { nonce, slot, set, oldest } => {
+                let chain = reader.chain(slot, set, oldest).take(HEADERS_PER_ANSWER);
+                let headers: Vec<Header> = chain.map(|header| *header).collect();
+                let parts = headers.chunks(HEADERS_PER_MESSAGE);
+                reply(
+                    nonce,
+                    parts.map(|part| Message::Headers(nonce, part.into()).encode()).collect(),
+                )
+            }
+            Lookup::Proof(slot) => {
+                Found::Reply(reader.shelf.proof(slot).iter().flat_map(halves).collect())
+            }
+            Lookup::Conflict(shred) => Found::Conflict(reader.conflict(shred)),
+        };
+        Answer { peer: self.peer, found }
+    }
+}
+
+/// A proof as it travels: two shreds exceed one datagram.
+pub(crate) fn halves(proof: &Proof) -> [Body; 2] {
+    proof.shreds().clone().map(|shred| Body::Shred(Route::Evidence, shred))
+}
+
+struct Reader<'a> {
+    shelf: &'a mut dyn Shelf,
+    compute: &'a dyn Compute,
+}
+
+impl Reader<'_> {
+    fn shreds(&mut self, slot: Slot, set: SetId, held: Indices, count: u8) -> Vec<Shred> {
+        // Coding checks the data against the signed Merkle root, so damage is never served.
+        let coded = self.shelf.set(slot, set).and_then(|set| self.compute.encode(&set).ok());
+        let Some(coded) = coded else { return Vec::new() };
+        let lacking = coded.header().shape.indices().filter(|&index| !held.contains(index));
+        lacking.take(count.into()).map(|index| coded.shred(index).into()).collect()
+    }
+
+    fn any_shred(&mut self, slot: Slot, set: SetId) -> Option<Shred> {
+        self.shreds(slot, set, Indices::default(), 1).pop()
+    }
+
+    /// The stored headers from `set` backwards.
+    fn chain(
+        &mut self,
+        slot: Slot,
+        set: SetId,
+        oldest: Slot,
+    ) -> impl Iterator<Item = SignedHeader> {
+        std::iter::successors(self.shelf.header(slot, set), move |header| {
+            let (slot, set) = header.predecessor().filter(|&(slot, _)| slot >= oldest)?;
+            self.shelf.header(slot, set)
+        })
+    }
+
+    fn conflict(&mut self, shred: Shred) -> Option<Proof> {
+        let slot = shred.signed_header().slot;
+        let stored = self.shelf.blocks(slot).into_iter().find_map(|block| {
+            let mut chain = self.chain(slot, block.into(), slot);
+            chain.find(|header| header.conflict(shred.signed_header()).is_some())
+        })?;
+        Proof::new(self.any_shred(slot, stored.id())?, shred)
+    }
+}

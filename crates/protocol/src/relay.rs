@@ -1,0 +1,161 @@
+//! Sending shreds on down their trees.
+//!
+//! A shred is relayed at most once under each view, whichever version of the slot it is of, and
+//! only when it comes from its parent in the tree or is rebuilt here. So nobody can make this node
+//! send more than its duty, or send in a loop.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_shred::{CodedSet, Shred, Slot, VerifiedShred};
+
+use crate::context::Context;
+use crate::{
+    Body, Counter, Forest, Indices, Route, SignedView, Tree, ValidatorIndex, View, ViewNumber,
+};
+
+/// One slot's trees under one view.
+enum Trees {
+    /// The view is known. Its trees are laid out when a shred first names it.
+    Announced(View),
+    LaidOut(Arc<Forest>),
+}
+
+/// One set number under one view.
+#[derive(Clone, Copy, Default)]
+struct Passage {
+    relayed: Indices,
+    arrived: Indices,
+}
+
+struct SlotRelay {
+    views: [Option<Trees>; ViewNumber::COUNT],
+    /// By set number. The coding rule bounds it.
+    passages: Vec<[Passage; ViewNumber::COUNT]>,
+}
+
+impl Default for SlotRelay {
+    fn default() -> Self {
+        let empty_first = |number| (number == 0).then(|| Trees::Announced(View::default()));
+        Self { views: std::array::from_fn(empty_first), passages: Vec::new() }
+    }
+}
+
+impl SlotRelay {
+    /// The trees of a view, if it is known, and what has passed down them in one set.
+    fn under(
+        &mut self,
+        cx: &Context,
+        slot: Slot,
+        number: u16,
+        view: usize,
+    ) -> (Option<&Forest>, &mut Passage) {
+        if self.passages.len() <= number.into() {
+            self.passages.resize_with(usize::from(number) + 1, Default::default);
+        }
+        let trees = &mut self.views[view];
+        if let Some(Trees::Announced(view)) = trees {
+            *trees = Some(Trees::LaidOut(cx.compute.forest(&cx.cluster, slot, view)));
+        }
+        let forest = match trees {
+            Some(Trees::LaidOut(forest)) => Some(&**forest),
+            _ => None,
+        };
+        (forest, &mut self.passages[usize::from(number)][view])
+    }
+}
+
+/// The live slots' trees, and what has been sent down them.
+#[derive(Default)]
+pub(crate) struct Relay {
+    slots: BTreeMap<Slot, SlotRelay>,
+}
+
+impl Relay {
+    /// Takes a view from its leader. The first under each number stands.
+    pub(crate) fn learn_view(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorIndex,
+        signed: SignedView,
+    ) -> Result<(), Counter> {
+        let live = cx.clock().live(signed.slot);
+        if cx.now < live.start {
+            return Err(Counter::PacketEarly);
+        }
+        if cx.now >= live.end || from != cx.cluster.leader(signed.slot) {
+            return Err(Counter::PacketUnsolicited);
+        }
+        let known = &mut self.slots.entry(signed.slot).or_default().views[signed.number.get()];
+        if known.is_none() {
+            cx.check_signature(from, |cx| signed.verify(cx.cluster.id(), cx.cluster.key(from)))?;
+            *known = Some(Trees::Announced(signed.view));
+        }
+        Ok(())
+    }
+
+    /// Sends on a shred that has just come from `from`, if this node owes it to anyone.
+    pub(crate) fn pass_on(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorIndex,
+        view: ViewNumber,
+        shred: &VerifiedShred,
+    ) {
+        let (header, index) = (shred.signed_header(), shred.index());
+        let Some(me) = cx.me.filter(|_| cx.clock().live(header.slot).contains(&cx.now)) else {
+            return;
+        };
+        let relay = self.slots.entry(header.slot).or_default();
+        let (forest, passage) = relay.under(cx, header.slot, header.number, view.get());
+        passage.arrived.insert(index);
+        let Some(forest) = forest else { return cx.count(Counter::UnknownViewShreds) };
+        let tree = forest.tree(header.number, index);
+        if tree.has_duty(me) && tree.parent(me) == Some(from) && passage.relayed.insert(index) {
+            cx.count(Counter::RelayedShreds);
+            send_down(cx, &tree, me, view, shred);
+        }
+    }
+
+    /// Sends the shreds of a rebuilt set that this node owed and never got. This is what stops
+    /// loss from compounding with depth.
+    pub(crate) fn settle_debts(&mut self, cx: &mut Context, coded: &CodedSet) {
+        let header = coded.header();
+        let (Some(me), Some(relay)) = (cx.me, self.slots.get_mut(&header.slot)) else { return };
+        let Some(passages) = relay.passages.get(usize::from(header.number)) else { return };
+        // Only the view that most shreds named: a few mislabelled ones must not double the traffic.
+        let arrivals = |view: &ViewNumber| passages[view.get()].arrived.count();
+        let busiest = ViewNumber::all().max_by_key(arrivals).filter(|view| arrivals(view) > 0);
+        let Some(view) = busiest else { return };
+        let (Some(forest), passage) = relay.under(cx, header.slot, header.number, view.get())
+        else {
+            return;
+        };
+        for index in header.shape.indices() {
+            let tree = forest.tree(header.number, index);
+            let owes = tree.has_duty(me) && passage.relayed.insert(index);
+            if owes && tree.children(me).next().is_some() {
+                cx.count(Counter::RelayedRebuiltShreds);
+                send_down(cx, &tree, me, view, &coded.shred(index));
+            }
+        }
+    }
+
+    /// Forgets the slots that `doomed` picks.
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.slots.retain(|&slot, _| !doomed(slot));
+    }
+}
+
+/// Sends `shred` to the children of `me`.
+pub(crate) fn send_down(
+    cx: &mut Context,
+    tree: &Tree,
+    me: ValidatorIndex,
+    view: ViewNumber,
+    shred: &Shred,
+) {
+    for child in tree.children(me) {
+        cx.send(child, Body::Shred(Route::Tree(view), shred.clone()));
+    }
+}

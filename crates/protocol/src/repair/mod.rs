@@ -1,0 +1,307 @@
+//! Asking peers for what the trees did not bring.
+//!
+//! Every set names the one before it, and a block's id names its last set. So repair is a *walk*
+//! backwards from a known id, which asks for the shreds of each set that is not whole, and for
+//! headers where it cannot see further. Walks start from wanted blocks, and from whatever is known
+//! of a recent slot that is overdue. Everything that comes back is checked against an id that was
+//! known beforehand, so a lying peer costs only time.
+
+mod peers;
+mod requests;
+mod wants;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
+
+use self::requests::{Need, Requests};
+pub(crate) use self::wants::{Reason, Wants};
+use crate::assembly::{Assembly, Stage};
+use crate::context::Context;
+use crate::deadlines::Deadlines;
+use crate::evidence::Evidence;
+use crate::forks::Forks;
+use crate::time::ms;
+use crate::{Ask, Counter, Indices, Nonce, Time, ValidatorIndex};
+
+/// The sets that may be on their way at once: enough to fill a link across the world.
+const WINDOW: usize = 192;
+
+/// How far one walk looks ahead, and how far all the walks of one round go together.
+const STEPS_PER_WALK: usize = 512;
+const STEPS_PER_ROUND: usize = 4096;
+
+/// Headers that peers have sent, ahead of their shreds.
+const CATALOGUE_SIZE: usize = 4096;
+
+/// The versions of a slot that are fetched without consensus having asked for them.
+const MAX_VERSIONS: usize = 4;
+
+/// A slot of which nothing was seen counts as skipped once this many peers have nothing either.
+const REFUSALS_FOR_SKIPPED: u32 = 6;
+
+/// Answers come in bursts, so the round that follows one waits this long for the rest.
+const SOON: Duration = ms(3);
+
+/// What repair looks at to find out what is lacking.
+#[derive(Clone, Copy)]
+pub(crate) struct Holdings<'a> {
+    pub(crate) assembly: &'a Assembly,
+    pub(crate) forks: &'a Forks,
+    pub(crate) deadlines: &'a Deadlines,
+    pub(crate) evidence: &'a Evidence,
+}
+
+#[derive(Default)]
+pub(crate) struct Repair {
+    pub(crate) wake_at: Time,
+    pub(crate) wants: Wants,
+    requests: Requests,
+    /// Keyed by their hashes, so whoever sent them need not be trusted.
+    catalogue: BTreeMap<SetId, Header>,
+    catalogue_order: VecDeque<SetId>,
+}
+
+impl Repair {
+    /// Has a round start shortly, since something has changed.
+    pub(crate) fn stir(&mut self, now: Time) {
+        self.wake_at = self.wake_at.min(now + SOON);
+    }
+
+    /// Whether this very set is being asked for.
+    pub(crate) fn is_fetching(&self, header: &SignedHeader) -> bool {
+        self.requests.is_open(Need::Shreds(header.slot, header.id()))
+    }
+
+    /// Whether a shred with this header could be the answer to an open request.
+    pub(crate) fn expects(&self, header: &SignedHeader) -> bool {
+        self.is_fetching(header) || (header.last && self.requests.is_open(Need::Tail(header.slot)))
+    }
+
+    /// Notes a useful shred that `from` sent in answer.
+    pub(crate) fn got_shred(&mut self, cx: &Context, from: ValidatorIndex, header: &SignedHeader) {
+        match self.requests.got(cx, from, Need::Shreds(header.slot, header.id())) {
+            Some(due) => self.wake_at = self.wake_at.min(due),
+            None => {
+                self.requests.got(cx, from, Need::Tail(header.slot));
+                self.stir(cx.now);
+            }
+        }
+    }
+
+    /// Notes that a set needs no more shreds.
+    pub(crate) fn got_set(&mut self, cx: &Context, header: &SignedHeader) {
+        if self.is_fetching(header) {
+            self.requests.met(Need::Shreds(header.slot, header.id()));
+            self.stir(cx.now);
+        }
+    }
+
+    pub(crate) fn got_headers(
+        &mut self,
+        cx: &Context,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        headers: Vec<Header>,
+    ) -> Result<(), Counter> {
+        let need =
+            self.requests.asked(from, nonce).filter(|need| matches!(need, Need::Headers(..)));
+        self.requests.got(cx, from, need.ok_or(Counter::PacketUnsolicited)?);
+        for header in headers {
+            let id = header.id();
+            if self.catalogue.insert(id, header).is_none() {
+                self.catalogue_order.push_back(id);
+            }
+        }
+        let excess = self.catalogue_order.len().saturating_sub(CATALOGUE_SIZE);
+        for id in self.catalogue_order.drain(..excess) {
+            self.catalogue.remove(&id);
+        }
+        self.stir(cx.now);
+        Ok(())
+    }
+
+    pub(crate) fn got_nothing(
+        &mut self,
+        cx: &Context,
+        from: ValidatorIndex,
+        nonce: Nonce,
+    ) -> Result<(), Counter> {
+        let need = self.requests.asked(from, nonce);
+        let due = need.and_then(|need| self.requests.refused(cx, from, need));
+        self.wake_at = self.wake_at.min(due.ok_or(Counter::PacketUnsolicited)?.max(cx.now + SOON));
+        Ok(())
+    }
+
+    /// Notes a round trip that was measured for another purpose.
+    pub(crate) fn timed(&mut self, peer: ValidatorIndex, round_trip: Duration) {
+        self.requests.peers.answered(peer, round_trip);
+    }
+
+    /// Skips a round, since repair is off or the disk could not take what it would bring.
+    pub(crate) fn rest(&mut self, now: Time, forks: &Forks) {
+        self.wants.sweep(now, forks);
+        self.wake_at = now + ms(100);
+    }
+
+    /// One round: finds what is lacking, most important first, and asks for what is due.
+    pub(crate) fn tick(&mut self, cx: &mut Context, held: Holdings) {
+        self.wants.sweep(cx.now, held.forks);
+        self.requests.sweep(cx.now);
+        let (clock, now) = (cx.clock(), cx.now);
+        let delay = ms(cx.cluster.settings().repair_delay_ms.into());
+        let running = clock.slot_at(now - delay).unwrap_or_default();
+        let mut round = Round {
+            cx,
+            held,
+            delay,
+            wants: &self.wants,
+            catalogue: &self.catalogue,
+            requests: &mut self.requests,
+            window: WINDOW,
+            steps: STEPS_PER_ROUND,
+            wake_at: clock.end(running) + delay,
+        };
+        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason >= Reason::Asked) {
+            round.block(block, reason);
+        }
+        let ended = (0..running.0).rev().map(Slot);
+        ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| round.slot(slot));
+        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason < Reason::Asked) {
+            round.block(block, reason);
+        }
+        self.wake_at = round.wake_at.max(now + SOON);
+    }
+}
+
+/// A set to look at: its slot, its number if that is known, and its id.
+type Step = (Slot, Option<u16>, SetId);
+
+struct Round<'a> {
+    cx: &'a mut Context,
+    held: Holdings<'a>,
+    delay: Duration,
+    wants: &'a Wants,
+    catalogue: &'a BTreeMap<SetId, Header>,
+    requests: &'a mut Requests,
+    window: usize,
+    steps: usize,
+    wake_at: Time,
+}
+
+impl Round<'_> {
+    /// Whether the trees of `slot` are unlikely to bring more. If not, comes back when they are.
+    fn trees_are_done(&mut self, slot: Slot) -> bool {
+        let due = self.cx.clock().end(slot) + self.delay;
+        let quiet = (self.held.assembly.fed_by_tree(slot) + ms(150)).clamp(due, due + ms(400));
+        let done = self.cx.now >= quiet || self.held.evidence.has(slot);
+        if !done {
+            self.wake_at = self.wake_at.min(quiet);
+        }
+        done
+    }
+
+    /// Repairs a recent slot from what is known of it. Of an equivocated one, only the versions
+    /// that the chain needs are worth fetching.
+    fn slot(&mut self, slot: Slot) {
+        let Holdings { assembly, forks, deadlines, evidence } = self.held;
+        let pointless = deadlines.is_settled(slot) || forks.is_final(slot) || evidence.has(slot);
+        if pointless || !self.trees_are_done(slot) {
+            return;
+        }
+        let latest = assembly.sets(slot).next_back().map(|set| set.header);
+        let skipped = || self.requests.refusals(Need::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
+        if latest.map_or(!skipped(), |header| !header.last) {
+            self.pursue(Need::Tail(slot), Ask::Tail(slot));
+        }
+        let mut unvisited = u16::MAX;
+        for header in assembly.sets(slot).rev().map(|set| set.header) {
+            if header.number < unvisited {
+                let start = (slot, Some(header.number), header.id());
+                unvisited = self.walk(start, slot, |_, _| false).unwrap_or(0).min(header.number);
+            }
+        }
+    }
+
+    /// Repairs a wanted block and, so as not to pay a round trip for each, its lacking ancestors.
+    fn block(&mut self, block: BlockRef, reason: Reason) {
+        let forks = self.held.forks;
+        let room = |slot| reason >= Reason::Asked || forks.versions(slot) < MAX_VERSIONS;
+        let start = (block.slot, None, block.id.into());
+        if reason == Reason::Damaged {
+            self.walk(start, block.slot, |_, _| false);
+        } else if room(block.slot) && self.trees_are_done(block.slot) {
+            let oldest = forks.root().map_or(Slot(0), |root| root.slot.next());
+            self.walk(start, oldest, |round, parent| {
+                let is_new = forks.lacks(parent) && round.wants.reason(parent) < Some(reason);
+                is_new && room(parent.slot) && round.trees_are_done(parent.slot)
+            });
+        }
+    }
+
+    /// Walks back from `start`, into each parent that `enter` allows. Returns the number of the
+    /// last set that it could see.
+    fn walk(
+        &mut self,
+        start: Step,
+        oldest: Slot,
+        enter: impl Fn(&mut Self, BlockRef) -> bool,
+    ) -> Option<u16> {
+        let (mut step, mut reached) = (start, None);
+        for _ in 0..STEPS_PER_WALK.min(self.steps) {
+            self.steps -= 1;
+            let Some(header) = self.visit(step, oldest) else { break };
+            reached = Some(header.number);
+            step = match header.number.checked_sub(1) {
+                Some(number) => (header.slot, Some(number), header.previous),
+                None => match header.parent().filter(|&parent| enter(self, parent)) {
+                    Some(parent) => (parent.slot, None, parent.id.into()),
+                    None => break,
+                },
+            };
+        }
+        reached
+    }
+
+    /// Asks for what one set lacks. Returns its header, if there is any use in going on.
+    fn visit(&mut self, (slot, number, set): Step, oldest: Slot) -> Option<Header> {
+        let known = self.held.assembly.find(slot, number, set);
+        let Some(header) = known.map(|known| **known.header).or(self.catalogue.get(&set).copied())
+        else {
+            self.pursue(Need::Headers(slot, set), Ask::Headers { slot, set, oldest });
+            return None;
+        };
+        let cluster = &self.cx.cluster;
+        let in_place = header.slot == slot && number.map_or(header.last, |n| n == header.number);
+        if !in_place || !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
+            return None;
+        }
+        match known.map(|known| &known.stage) {
+            None => self.fetch(&header, set, Indices::default()),
+            Some(Stage::Gathering { held, .. }) => self.fetch(&header, set, *held),
+            Some(Stage::Invalid) => return None,
+            Some(_) => {}
+        }
+        Some(header)
+    }
+
+    fn fetch(&mut self, header: &Header, set: SetId, held: Indices) {
+        if self.window == 0 {
+            return;
+        }
+        let (slot, have) = (header.slot, held.count());
+        let enough = self.requests.allow_for_loss(header.shape.data() - have);
+        let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
+        let need = Need::Shreds(slot, set);
+        self.pursue(need, Ask::Shreds { slot, set, held, count });
+        // A set that nobody seems to have takes no room, or it could block those behind it.
+        if have > 0 || self.requests.is_awaited(need) {
+            self.window -= 1;
+        }
+    }
+
+    fn pursue(&mut self, need: Need, ask: Ask) {
+        self.wake_at = self.wake_at.min(self.requests.pursue(self.cx, need, ask));
+    }
+}

@@ -1,0 +1,69 @@
+//! Whom to ask: mostly peers that have lately answered quickly, and now and then someone new.
+
+use std::time::Duration;
+
+use crate::ValidatorIndex;
+use crate::context::Context;
+use crate::time::ms;
+
+const REMEMBERED: usize = 32;
+
+/// The round trip assumed of a peer that has never answered.
+const UNKNOWN_ROUND_TRIP: Duration = ms(200);
+
+struct Known {
+    peer: ValidatorIndex,
+    round_trip: Duration,
+    /// Requests in a row that brought nothing.
+    misses: u32,
+}
+
+impl Known {
+    /// Loss alone causes a miss or two. A run of them is a dead or useless peer.
+    fn cost(&self) -> Duration {
+        (self.round_trip + ms(10)) * (1 + self.misses * self.misses)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Peers {
+    known: Vec<Known>,
+}
+
+impl Peers {
+    /// The better of two known peers; or, one time in `explore`, anyone.
+    pub(super) fn choose(&self, cx: &mut Context, explore: u32) -> Option<ValidatorIndex> {
+        // A short list is mostly luck, and would put all the load on a few.
+        let short = cx.rng.usize(..REMEMBERED / 2) >= self.known.len();
+        if short || cx.rng.u32(..explore) == 0 {
+            return if cx.rng.bool() { cx.any_peer() } else { cx.peer_by_stake() };
+        }
+        let two = [(); 2].map(|()| &self.known[cx.rng.usize(..self.known.len())]);
+        two.into_iter().min_by_key(|known| known.cost()).map(|known| known.peer)
+    }
+
+    /// How long to wait for `peer` to answer.
+    pub(super) fn timeout(&self, peer: ValidatorIndex) -> Duration {
+        let known = self.known.iter().find(|known| known.peer == peer);
+        known.map_or(UNKNOWN_ROUND_TRIP, |known| known.round_trip) * 5 / 4 + ms(40)
+    }
+
+    pub(super) fn answered(&mut self, peer: ValidatorIndex, round_trip: Duration) {
+        let fresh = Known { peer, round_trip: round_trip.min(ms(2000)), misses: 0 };
+        if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
+            *known = Known { round_trip: (known.round_trip + fresh.round_trip) / 2, ..fresh };
+        } else if self.known.len() < REMEMBERED {
+            self.known.push(fresh);
+        } else if let Some(worst) = self.known.iter_mut().max_by_key(|known| known.cost())
+            && fresh.cost() < worst.cost()
+        {
+            *worst = fresh;
+        }
+    }
+
+    pub(super) fn missed(&mut self, peer: ValidatorIndex) {
+        if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
+            known.misses = (known.misses + 1).min(16);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The requests that are out: pacing them, timing them out, and trying someone else.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_shred::{SetId, Slot};
+
+use super::peers::Peers;
+use crate::context::Context;
+use crate::meter::{Meter, Rate};
+use crate::time::ms;
+use crate::{Ask, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Time, ValidatorIndex};
+
+/// Answers are asked for at this rate at most, and at half the link, so that they neither overflow
+/// the socket nor crowd out the trees.
+const MAX_RATE: Rate = Rate::mbit(1000);
+const BURST: Duration = ms(15);
+
+/// A request for a few packets goes to several peers at once, since a timeout costs far more.
+const HEDGE: usize = 3;
+
+/// An answer's packets come together, so after one of them the rest are not long.
+const STRAGGLERS: Duration = ms(25);
+
+/// Something that is lacking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    Shreds(Slot, SetId),
+    Headers(Slot, SetId),
+    Tail(Slot),
+}
+
+/// The latest try at one need.
+#[derive(Default)]
+struct Attempt {
+    nonce: Nonce,
+    /// Those who were asked, and have not answered.
+    awaited: Vec<ValidatorIndex>,
+    asked: Vec<ValidatorIndex>,
+    retry_at: Time,
+    /// Tries in a row that brought nothing, and how many peers in them said that they had nothing.
+    failures: u32,
+    refusals: u32,
+    packets_asked: usize,
+    packets_got: usize,
+}
+
+impl Attempt {
+    /// What nobody has is asked for ever more rarely.
+    fn backoff(&self) -> Duration {
+        (ms(5) * self.failures).min(ms(200))
+            + (ms(100) * self.failures.saturating_sub(40)).min(ms(2000))
+    }
+}
+
+pub(super) struct Requests {
+    /// One for each need of the last two seconds; the walk that finds needs is bounded.
+    attempts: BTreeMap<Need, Attempt>,
+    pub(super) peers: Peers,
+    pace: Meter,
+    /// The share of the packets asked for that arrive, when any do.
+    delivery: f64,
+}
+
+impl Default for Requests {
+    fn default() -> Self {
+        let (attempts, peers, pace) = Default::default();
+        Self { attempts, peers, pace, delivery: 0.9 }
+    }
+}
+
+impl Requests {
+    pub(super) fn is_open(&self, need: Need) -> bool {
+        self.attempts.contains_key(&need)
+    }
+
+    /// Whether an answer may be on its way.
+    pub(super) fn is_awaited(&self, need: Need) -> bool {
+        self.attempts.get(&need).is_some_and(|attempt| !attempt.awaited.is_empty())
+    }
+
+    pub(super) fn refusals(&self, need: Need) -> u32 {
+        self.attempts.get(&need).map_or(0, |attempt| attempt.refusals)
+    }
+
+    /// How many shreds to ask for so that `lacking` arrive.
+    pub(super) fn allow_for_loss(&self, lacking: usize) -> usize {
+        (lacking as f64 / self.delivery).ceil() as usize
+    }
+
+    /// Asks for `need` if it is time to, and returns when to call again.
+    pub(super) fn pursue(&mut self, cx: &mut Context, need: Need, ask: Ask) -> Time {
+        if let Some(attempt) = self.attempts.get(&need).filter(|attempt| cx.now < attempt.retry_at)
+        {
+            return attempt.retry_at;
+        }
+        let (slot, packets, hedge) = match ask {
+            Ask::Shreds { slot, count, .. } => (slot, count.into(), if count < 4 { 2 } else { 1 }),
+            Ask::Headers { slot, .. } => (slot, 16, HEDGE),
+            Ask::Tail(slot) | Ask::Status { from: slot, .. } => (slot, 1, HEDGE),
+        };
+        let rate = cx.link_rate.times(0.5).min(MAX_RATE);
+        if !self.pace.admit(cx.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
+            return self.pace.drains_to(BURST / 2);
+        }
+        let mut attempt = self.attempts.remove(&need).unwrap_or_default();
+        self.close(cx, need, &mut attempt);
+
+        let mut asked = Vec::from_iter((0..hedge).filter_map(|_| self.choose(cx, slot, &attempt)));
+        asked.sort();
+        asked.dedup();
+        let wait = asked.iter().map(|&peer| self.peers.timeout(peer)).max().unwrap_or(ms(1000));
+        let (nonce, retry_at) = (cx.nonce(), cx.now + wait + attempt.backoff());
+        let request = Message::Request(nonce, ask).encode();
+        asked.iter().for_each(|&peer| cx.send(peer, request.clone()));
+        cx.counters.add(Counter::RepairRequests, asked.len());
+        let awaited = asked.clone();
+        let (packets_asked, packets_got) = (packets, 0);
+        let next =
+            Attempt { nonce, awaited, asked, retry_at, packets_asked, packets_got, ..attempt };
+        self.attempts.insert(need, next);
+        retry_at
+    }
+
+    /// Learns what there is to learn from a try that did not meet its need.
+    fn close(&mut self, cx: &mut Context, need: Need, attempt: &mut Attempt) {
+        for &peer in &attempt.awaited {
+            cx.count(Counter::RepairTimeouts);
+            self.peers.missed(peer);
+        }
+        if matches!(need, Need::Shreds(..)) && attempt.packets_got > 0 {
+            let share = attempt.packets_got as f64 / attempt.packets_asked as f64;
+            self.delivery = (0.8 * self.delivery + 0.2 * share).clamp(0.5, 1.0);
+            (attempt.failures, attempt.refusals) = (0, 0);
+        } else if !attempt.asked.is_empty() {
+            attempt.failures += 1;
+        }
+    }
+
+    /// After a refusal the block may be rare, so look further afield, and to its leader, though
+    /// not so often that a large cluster would swamp it.
+    fn choose(&self, cx: &mut Context, slot: Slot, attempt: &Attempt) -> Option<ValidatorIndex> {
+        if attempt.refusals == 0 {
+            return self.peers.choose(cx, 8);
+        }
+        let leader = cx.cluster.leader(slot);
+        let one_in = (cx.cluster.epoch(slot).members().len() / 32).max(4);
+        if Some(leader) != cx.me && cx.rng.usize(..one_in) == 0 {
+            return Some(leader);
+        }
+        self.peers.choose(cx, 2)
+    }
+
+    /// Notes one packet of an answer. Returns when the need is next due, if it is open.
+    pub(super) fn got(&mut self, cx: &Context, from: ValidatorIndex, need: Need) -> Option<Time> {
+        let attempt = self.attempts.get_mut(&need)?;
+        if let Some(at) = attempt.awaited.iter().position(|&peer| peer == from) {
+            attempt.awaited.swap_remove(at);
+            self.peers.answered(from, cx.now - attempt.nonce);
+        }
+        if attempt.asked.contains(&from) {
+            attempt.packets_got += 1;
+            // A peer that drips out an answer must not hold up the next try for long.
+            attempt.retry_at = (cx.now + STRAGGLERS).min(attempt.nonce + ms(1000));
+        }
+        Some(attempt.retry_at)
+    }
+
+    /// The need that `from` was asked about under `nonce`, unless its answer is over-long.
+    pub(super) fn asked(&self, from: ValidatorIndex, nonce: Nonce) -> Option<Need> {
+        let (&need, attempt) = self.attempts.iter().find(|(_, attempt)| attempt.nonce == nonce)?;
+        let within = attempt.packets_got < attempt.asked.len() * attempt.packets_asked;
+        (within && attempt.asked.contains(&from)).then_some(need)
+    }
+
+    /// Notes that `from` has nothing. Returns when the need is next due.
+    pub(super) fn refused(
+        &mut self,
+        cx: &Context,
+        from: ValidatorIndex,
+        need: Need,
+    ) -> Option<Time> {
+        let attempt = self.attempts.get_mut(&need)?;
+        let at = attempt.awaited.iter().position(|&peer| peer == from)?;
+        attempt.awaited.swap_remove(at);
+        attempt.refusals += 1;
+        self.peers.missed(from);
+        if attempt.awaited.is_empty() {
+            attempt.retry_at = cx.now + attempt.backoff();
+        }
+        Some(attempt.retry_at)
+    }
+
+    /// A set is whole. If it had a shred to spare, fewer extras will do.
+    pub(super) fn met(&mut self, need: Need) {
+        if self.attempts.remove(&need).is_some_and(|a| a.packets_got < a.packets_asked) {
+            self.delivery = (self.delivery + 0.005).min(1.0);
+        }
+    }
+
+    /// Forgets what has not been pursued lately.
+    pub(super) fn sweep(&mut self, now: Time) {
+        self.attempts.retain(|_, attempt| now < attempt.retry_at + ms(2000));
+    }
+}

@@ -1,0 +1,78 @@
+//! The blocks that are wanted by id. Each entry is the first block lacking on some chain, and
+//! moves on to an ancestor as blocks arrive.
+
+use std::collections::BTreeMap;
+
+use kestrel_shred::BlockRef;
+
+use crate::Time;
+use crate::forks::{Forks, Trace};
+
+const MAX_HINTS: usize = 8;
+const MAX_ASKED: usize = 1024;
+
+/// Why a block is wanted, from the weakest reason up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reason {
+    /// A peer gave it as its tip. It may not exist, so it is wanted only until this time.
+    Hint(Time),
+    /// A held block descends from it. There is at most one of these for each held block.
+    Ancestor,
+    /// Consensus asked for it, or for a descendant.
+    Asked,
+    /// It is held, and damaged.
+    Damaged,
+}
+
+#[derive(Default)]
+pub(crate) struct Wants(BTreeMap<BlockRef, Reason>);
+
+impl Wants {
+    /// Wants the first block that is lacking on the way from `block` to the root.
+    pub(crate) fn chain(&mut self, forks: &Forks, block: BlockRef, reason: Reason) -> Trace {
+        let trace = forks.trace(block);
+        if let Trace::Lacks(lacking) = trace {
+            self.add(lacking, reason);
+        }
+        trace
+    }
+
+    /// Wants `block` itself. Returns whether that reason for it is new.
+    pub(crate) fn add(&mut self, block: BlockRef, reason: Reason) -> bool {
+        let (alike, most): (fn(&Reason) -> bool, _) = match reason {
+            Reason::Hint(_) => (|reason| matches!(reason, Reason::Hint(_)), MAX_HINTS),
+            Reason::Asked => (|reason| *reason == Reason::Asked, MAX_ASKED),
+            Reason::Ancestor | Reason::Damaged => (|_| false, usize::MAX),
+        };
+        if self.0.get(&block).is_some_and(|known| *known >= reason) {
+            return false;
+        }
+        self.0.insert(block, reason);
+        if let Some((&oldest, _)) = self.0.iter().rev().filter(|(_, r)| alike(r)).nth(most) {
+            self.0.remove(&oldest);
+        }
+        true
+    }
+
+    pub(crate) fn reason(&self, block: BlockRef) -> Option<Reason> {
+        self.0.get(&block).copied()
+    }
+
+    pub(crate) fn remove(&mut self, block: BlockRef) -> Option<Reason> {
+        self.0.remove(&block)
+    }
+
+    /// Drops the hints that have run out, and whatever the root has made pointless.
+    pub(super) fn sweep(&mut self, now: Time, forks: &Forks) {
+        self.0.retain(|&block, reason| match *reason {
+            Reason::Hint(until) if now >= until => false,
+            Reason::Damaged => true,
+            _ => forks.lacks(block),
+        });
+    }
+
+    /// The wants, latest first.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (BlockRef, Reason)> {
+        self.0.iter().rev().map(|(&block, &reason)| (block, reason))
+    }
+}

@@ -1,0 +1,204 @@
+//! Answering peers' requests, within budgets.
+//!
+//! Answers go only to the address that the validator file gives for the authenticated asker, so
+//! they cannot be aimed at a third party. Each peer has its own budget, and all together get a
+//! quarter of the link, so serving never starves relaying.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_shred::{Header, Shred};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::evidence::Evidence;
+use crate::forks::Forks;
+use crate::meter::{Meter, Rate};
+use crate::query::{HEADERS_PER_ANSWER, Lookup};
+use crate::time::ms;
+use crate::{Action, Ask, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Query, ValidatorIndex};
+
+const MAX_RATE: Rate = Rate::mbit(800);
+const BURST: Duration = ms(60);
+
+/// One peer's rate is such that all its peers together could give it this, or else the least.
+const CATCH_UP_RATE: Rate = Rate::mbit(1600);
+const LEAST_PEER_RATE: Rate = Rate::mbit(64);
+const PEER_BURST: Duration = ms(250);
+
+/// What reading and coding a set is charged as, in bytes sent; and what any request is.
+const READ_COST: usize = 32 << 10;
+const REQUEST_COST: usize = 2 << 10;
+
+const MAX_OPEN_QUERIES: usize = 512;
+const PROOFS_PER_STATUS: usize = 4;
+
+/// A request is refused if its nonce is further than this from the clock, and is remembered for
+/// longer, so none is served twice.
+const FRESHNESS: Duration = ms(30_000);
+const NONCES_PER_PEER: usize = 64;
+
+/// Comparing a late shred with the store is allowed twenty times a second for each peer, and at
+/// once for every set of a block.
+const COMPARISON_COST: Duration = ms(50);
+const COMPARISON_BURST: Duration = ms(13_000);
+
+/// A leader probes a validator at most 25 times a second.
+const PROBE_COST: Duration = ms(10);
+const PROBE_BURST: Duration = ms(1000);
+
+#[derive(Default)]
+struct Asker {
+    last_probe: Nonce,
+    probes: Meter,
+    spent: Meter,
+    /// The latest nonces. When there are no free places, older ones count as seen.
+    nonces: BTreeSet<Nonce>,
+    comparisons: Meter,
+    /// The last few sets of its that were compared, by the first bytes of their ids.
+    compared: [u64; 8],
+}
+
+impl Asker {
+    fn is_new(&mut self, nonce: Nonce) -> bool {
+        self.nonces.insert(nonce)
+            && (self.nonces.len() <= NONCES_PER_PEER || self.nonces.pop_first() != Some(nonce))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Server {
+    /// Those who have asked lately; at most one entry for each validator.
+    askers: FxHashMap<ValidatorIndex, Asker>,
+    spent: Meter,
+    open_queries: usize,
+}
+
+impl Server {
+    /// Answers a probe. Old ones cost the prober nothing, or by replaying them anyone could have
+    /// this node taken for dead.
+    pub(crate) fn take_probe(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+    ) -> Result<(), Counter> {
+        let asker = self.askers.entry(peer).or_default();
+        if nonce <= asker.last_probe {
+            return Err(Counter::PacketReplayed);
+        }
+        if !asker.probes.admit(cx.now, PROBE_COST, PROBE_BURST) {
+            return Err(Counter::PacketOverBudget);
+        }
+        asker.last_probe = nonce;
+        cx.tell(peer, &Message::Alive(nonce));
+        Ok(())
+    }
+
+    pub(crate) fn take_request(
+        &mut self,
+        cx: &mut Context,
+        (forks, evidence): (&Forks, &Evidence),
+        peer: ValidatorIndex,
+        nonce: Nonce,
+        ask: Ask,
+    ) -> Result<(), Counter> {
+        let asker = self.askers.entry(peer).or_default();
+        if (nonce - cx.now).max(cx.now - nonce) > FRESHNESS || !asker.is_new(nonce) {
+            return Err(Counter::PacketReplayed);
+        }
+        // Even being told to go elsewhere has a limit.
+        if !asker.spent.admit(cx.now, peer_rate(cx).time_for(REQUEST_COST), 2 * PEER_BURST) {
+            return Err(Counter::PacketOverBudget);
+        }
+        let (lookup, bytes) = match ask {
+            Ask::Shreds { slot, set, held, count } => {
+                let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
+                (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
+            }
+            Ask::Headers { slot, set, oldest } => {
+                (Lookup::Headers { nonce, slot, set, oldest }, HEADERS_PER_ANSWER * Header::BYTES)
+            }
+            Ask::Tail(slot) if forks.is_final(slot) || forks.versions(slot) > 0 => {
+                (Lookup::Tail { nonce, slot }, MAX_DATAGRAM_BYTES)
+            }
+            Ask::Tail(_) => {
+                cx.tell(peer, &Message::Nothing(nonce));
+                return Ok(());
+            }
+            Ask::Status { from, proofs } => {
+                cx.tell(peer, &Message::Tip(nonce, forks.tip()));
+                let mut absent = evidence.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
+                return absent.try_for_each(|slot| self.serve(cx, peer, Lookup::Proof(slot), 0));
+            }
+        };
+        self.serve(cx, peer, lookup, bytes).inspect_err(|_| cx.tell(peer, &Message::Nothing(nonce)))
+    }
+
+    fn serve(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        lookup: Lookup,
+        bytes: usize,
+    ) -> Result<(), Counter> {
+        let (own, bytes) = (&mut self.askers.entry(peer).or_default().spent, bytes.max(READ_COST));
+        // The second half of the common burst is kept for light users, so heavy ones cannot shut
+        // them out.
+        let burst = if own.backlog(cx.now) < PEER_BURST / 8 { BURST } else { BURST / 2 };
+        if own.backlog(cx.now) > PEER_BURST
+            || self.spent.backlog(cx.now) > burst
+            || self.open_queries >= MAX_OPEN_QUERIES
+        {
+            return Err(Counter::PacketOverBudget);
+        }
+        own.charge(cx.now, peer_rate(cx).time_for(bytes));
+        self.spent.charge(cx.now, cx.link_rate.times(0.25).min(MAX_RATE).time_for(bytes));
+        cx.count(Counter::RepairsServed);
+        self.query(cx, peer, lookup);
+        Ok(())
+    }
+
+    /// Has the store look for a completed block that conflicts with a shred from `peer`.
+    pub(crate) fn compare_with_store(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        shred: &Shred,
+    ) {
+        let asker = self.askers.entry(peer).or_default();
+        let header = shred.signed_header();
+        let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
+        let last = &mut asker.compared[usize::from(header.number) % 8];
+        if *last != mark
+            && self.open_queries < MAX_OPEN_QUERIES
+            && asker.comparisons.admit(cx.now, COMPARISON_COST, COMPARISON_BURST)
+        {
+            *last = mark;
+            self.query(cx, peer, Lookup::Conflict(shred.clone()));
+        }
+    }
+
+    fn query(&mut self, cx: &mut Context, peer: ValidatorIndex, lookup: Lookup) {
+        self.open_queries += 1;
+        cx.actions.push_back(Action::Query(Query { peer, lookup }));
+    }
+
+    pub(crate) fn answered(&mut self) {
+        self.open_queries = self.open_queries.saturating_sub(1);
+    }
+
+    /// Forgets the peers whose budgets are full, and whose requests could no longer be replayed.
+    pub(crate) fn sweep(&mut self, cx: &Context) {
+        self.askers.retain(|_, asker| {
+            let meters = [asker.spent, asker.comparisons, asker.probes];
+            asker.nonces.last().is_some_and(|&latest| cx.now <= latest + FRESHNESS)
+                || meters.iter().any(|meter| !meter.backlog(cx.now).is_zero())
+        });
+    }
+}
+
+fn peer_rate(cx: &Context) -> Rate {
+    let peers = cx.cluster.epoch_at(cx.now).members().len().max(2) - 1;
+    Rate(CATCH_UP_RATE.0 / peers as u64).max(LEAST_PEER_RATE)
+}
