@@ -1,0 +1,179 @@
+//! What a node tells a client, in the protocol's own types.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_protocol::{BlockInfo, SlotClock, Time};
+use kestrel_shred::{BlockRef, ClusterId, Proof, PublicKey, SetId, Slot};
+use tonic::Status;
+
+use crate::convert::{name, optional, required};
+use crate::proto::{self, event::Kind};
+
+/// An event, and when it happened.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// By the node's clock; `Time(0)` for a replayed event whose time is no longer known.
+    pub at: Time,
+    /// Whether it happened before the subscription began.
+    pub replayed: bool,
+    /// What happened.
+    pub event: Event,
+}
+
+/// Something that a node reports.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each is the .proto's kind of the same name")]
+pub enum Event {
+    Complete { info: BlockInfo, repaired: bool },
+    Connected(BlockRef),
+    Missing(Slot),
+    Invalid(Slot),
+    Equivocation(Proof),
+    Rooted(BlockRef),
+    RootRefused(BlockRef),
+    Pruned(BlockRef),
+    Sent(BlockRef),
+    PublishFailed(Slot, String),
+    Ready,
+    EpochAdded(Slot),
+    DiskFault,
+    DiskRecovered,
+}
+
+impl TryFrom<Kind> for Event {
+    type Error = Status;
+
+    fn try_from(kind: Kind) -> Result<Self, Status> {
+        Ok(match kind {
+            Kind::Complete(proto::event::Complete { info, repaired }) => {
+                Self::Complete { info: required("info", info)?, repaired }
+            }
+            Kind::Connected(block) => Self::Connected(block.try_into()?),
+            Kind::Missing(slot) => Self::Missing(Slot(slot)),
+            Kind::Invalid(slot) => Self::Invalid(Slot(slot)),
+            Kind::Equivocation(proof) => Self::Equivocation(proof.try_into()?),
+            Kind::Rooted(block) => Self::Rooted(block.try_into()?),
+            Kind::RootRefused(block) => Self::RootRefused(block.try_into()?),
+            Kind::Pruned(block) => Self::Pruned(block.try_into()?),
+            Kind::Sent(block) => Self::Sent(block.try_into()?),
+            Kind::PublishFailed(failed) => Self::PublishFailed(Slot(failed.slot), failed.reason),
+            Kind::Ready(_) => Self::Ready,
+            Kind::EpochAdded(slot) => Self::EpochAdded(Slot(slot)),
+            Kind::DiskFault(_) => Self::DiskFault,
+            Kind::DiskRecovered(_) => Self::DiskRecovered,
+        })
+    }
+}
+
+impl TryFrom<proto::Event> for Notice {
+    type Error = Status;
+
+    fn try_from(proto::Event { unix_nanos, replayed, kind }: proto::Event) -> Result<Self, Status> {
+        Ok(Self { at: Time(unix_nanos), replayed, event: required("kind", kind)? })
+    }
+}
+
+/// The verified bytes of one set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are those of the .proto's `VerifiedBytes`")]
+pub struct Piece {
+    pub at: Time,
+    pub slot: Slot,
+    pub number: u32,
+    pub set: SetId,
+    pub previous: SetId,
+    pub offset: u32,
+    pub last: bool,
+    pub data: Bytes,
+}
+
+impl TryFrom<proto::VerifiedBytes> for Piece {
+    type Error = Status;
+
+    fn try_from(piece: proto::VerifiedBytes) -> Result<Self, Status> {
+        Ok(Self {
+            at: Time(piece.unix_nanos),
+            slot: Slot(piece.slot),
+            number: piece.number,
+            set: SetId(name("set_id", &piece.set_id)?),
+            previous: SetId(name("previous", &piece.previous)?),
+            offset: piece.offset,
+            last: piece.last,
+            data: piece.data,
+        })
+    }
+}
+
+/// The tree of competing blocks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Forks {
+    /// The root; `None` for genesis.
+    pub root: Option<BlockRef>,
+    /// The blocks above it by rising slot, each with whether it is connected.
+    pub blocks: Vec<(BlockInfo, bool)>,
+}
+
+impl TryFrom<proto::ListForksResponse> for Forks {
+    type Error = Status;
+
+    fn try_from(forks: proto::ListForksResponse) -> Result<Self, Status> {
+        let blocks = (forks.blocks.into_iter())
+            .map(|entry| Ok((required("info", entry.info)?, entry.connected)));
+        Ok(Self { root: optional(forks.root)?, blocks: blocks.collect::<Result<_, Status>>()? })
+    }
+}
+
+/// A node at one moment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are those of the .proto's `NodeStatus`")]
+pub struct NodeStatus {
+    pub key: PublicKey,
+    pub address: String,
+    pub cluster: ClusterId,
+    pub version: String,
+    pub now: Time,
+    pub clock: SlotClock,
+    pub max_block_bytes: usize,
+    pub slot: Option<Slot>,
+    pub ready: bool,
+    pub disk_fault: bool,
+    pub root: Option<BlockRef>,
+    pub tip: Option<BlockRef>,
+    pub stake: u64,
+    pub validators: usize,
+    pub epochs: Vec<Slot>,
+    pub next_leader_slots: Vec<Slot>,
+    pub counters: BTreeMap<String, u64>,
+}
+
+impl TryFrom<proto::NodeStatus> for NodeStatus {
+    type Error = Status;
+
+    fn try_from(status: proto::NodeStatus) -> Result<Self, Status> {
+        let clock = SlotClock {
+            genesis: Time::from_unix_ms(status.genesis_unix_ms),
+            slot_len: Duration::from_millis(status.slot_ms.max(1).into()),
+        };
+        Ok(Self {
+            key: PublicKey(name("key", &status.key)?),
+            address: status.address,
+            cluster: ClusterId(name("cluster", &status.cluster)?),
+            version: status.version,
+            now: Time(status.unix_nanos),
+            clock,
+            max_block_bytes: status.max_block_bytes as usize,
+            slot: status.slot.map(Slot),
+            ready: status.ready,
+            disk_fault: status.disk_fault,
+            root: optional(status.root)?,
+            tip: optional(status.tip)?,
+            stake: status.stake,
+            validators: status.validators as usize,
+            epochs: status.epochs.into_iter().map(Slot).collect(),
+            next_leader_slots: status.next_leader_slots.into_iter().map(Slot).collect(),
+            counters: status.counters,
+        })
+    }
+}

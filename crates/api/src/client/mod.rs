@@ -1,0 +1,183 @@
+//! A typed client of one node. The .proto says what each call promises, and how it can fail.
+//!
+//! Every failure is a [`Status`]; a node that cannot be reached is `UNAVAILABLE`. Nothing is
+//! retried and nothing times out, since only the caller knows how long an answer is of use.
+//!
+//! ```no_run
+//! use kestrel_api::client::{Client, Event, Target};
+//!
+//! # async fn follow() -> Result<(), kestrel_api::Status> {
+//! let client = Client::connect(&Target::new("unix:/run/kestrel/api.sock")).await?;
+//! let mut events = client.subscribe(None).await?;
+//! loop {
+//!     if let Event::Connected(block) = events.next().await?.event {
+//!         let bytes = client.block(block.slot, Some(block.id)).await?.read_to_end().await?;
+//!         println!("{block}: {} bytes", bytes.len());
+//!     }
+//! }
+//! # }
+//! ```
+
+mod answers;
+mod streams;
+
+use bytes::Bytes;
+use kestrel_protocol::EpochSpec;
+use kestrel_shred::{BlockId, BlockRef, Proof, PublicKey, Slot};
+use tokio_stream::StreamExt;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::{Request, Status};
+
+pub use self::answers::{Event, Forks, NodeStatus, Notice, Piece};
+pub use self::streams::{BlockReader, ByteStream, Publisher, Subscription};
+use crate::convert::{keys, name_bytes};
+use crate::proto::turbine_client::TurbineClient;
+use crate::{Token, proto};
+
+/// HTTP/2's default of 16 KiB would cost the node sixteen frames for each set of a block.
+const MAX_FRAME_BYTES: u32 = 512 << 10;
+
+/// How to reach a node.
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// `HOST:PORT` or `unix:PATH`.
+    pub address: String,
+    /// Needed over TCP to change the node, and beyond loopback for everything.
+    pub token: Option<Token>,
+    /// The PEM certificate that vouches for the node. With one, the client speaks TLS.
+    pub authority: Option<Vec<u8>>,
+}
+
+impl Target {
+    /// A target with no token and no TLS.
+    pub fn new(address: impl ToString) -> Self {
+        Self { address: address.to_string(), token: None, authority: None }
+    }
+
+    async fn connect(&self) -> Result<Channel, tonic::transport::Error> {
+        let Self { address, authority, .. } = self;
+        let endpoint = match authority {
+            _ if address.starts_with("unix:") => Endpoint::from_shared(address.clone())?,
+            None => Endpoint::from_shared(format!("http://{address}"))?,
+            Some(pem) => Endpoint::from_shared(format!("https://{address}"))?
+                .tls_config(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))?,
+        };
+        endpoint.max_frame_size(MAX_FRAME_BYTES).connect().await
+    }
+}
+
+/// A connection to a node. Clones share it, and it connects again after the node restarts.
+#[derive(Clone, Debug)]
+pub struct Client {
+    channel: Channel,
+    token: Option<Token>,
+}
+
+impl Client {
+    /// Connects, on the current tokio runtime.
+    pub async fn connect(target: &Target) -> Result<Self, Status> {
+        let channel = target.connect().await.map_err(|error| {
+            let error: &dyn std::error::Error = &error;
+            let cause = std::iter::successors(Some(error), |error| error.source()).last();
+            let (address, cause) = (&target.address, cause.unwrap_or(error));
+            Status::unavailable(format!("cannot reach a node at {address}: {cause}"))
+        })?;
+        Ok(Self { channel, token: target.token.clone() })
+    }
+
+    /// The connection itself, for the health and reflection services or the generated stubs.
+    pub fn channel(&self) -> Channel {
+        self.channel.clone()
+    }
+
+    /// Publishes a whole block, and returns once it is sent and stored.
+    pub async fn publish(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<BlockRef, Status> {
+        let mut publisher = self.begin_block(slot, parent);
+        publisher.append(bytes).await?;
+        publisher.finish().await
+    }
+
+    /// Starts to publish a block whose bytes are still to come, up to 1.5 s before its slot.
+    /// A refusal is told by the publisher's calls.
+    pub fn begin_block(&self, slot: Slot, parent: Option<BlockRef>) -> Publisher {
+        Publisher::begin(self, slot, parent)
+    }
+
+    /// Follows the node's events, after a replay from the slot `from`, if one is given.
+    pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Status> {
+        let request = self.request(proto::SubscribeRequest { from_slot: from.map(|slot| slot.0) });
+        Ok(Subscription(self.stub().subscribe(request).await?.into_inner()))
+    }
+
+    /// Follows the verified bytes of blocks as they arrive.
+    pub async fn follow_bytes(&self) -> Result<ByteStream, Status> {
+        let request = self.request(proto::StreamBytesRequest {});
+        Ok(ByteStream(self.stub().stream_bytes(request).await?.into_inner()))
+    }
+
+    /// Opens a completed block. With no id: the slot's rooted block, or else its only one.
+    pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Status> {
+        let id = id.map(|id| name_bytes(id.0)).unwrap_or_default();
+        let request = self.request(proto::GetBlockRequest { slot: slot.0, id });
+        BlockReader::open(self.stub().get_block(request).await?.into_inner()).await
+    }
+
+    /// Finalizes a block. True if it is durably rooted; false if it must be fetched first.
+    pub async fn set_root(&self, block: BlockRef) -> Result<bool, Status> {
+        let request = self.request(proto::SetRootRequest { block: Some(block.into()) });
+        Ok(self.stub().set_root(request).await?.into_inner().rooted)
+    }
+
+    /// Asks the node to get one version from its peers, without rooting it.
+    pub async fn fetch(&self, block: BlockRef) -> Result<(), Status> {
+        let request = self.request(proto::FetchRequest { block: Some(block.into()) });
+        self.stub().fetch(request).await.map(drop)
+    }
+
+    /// The completed blocks above the root.
+    pub async fn forks(&self) -> Result<Forks, Status> {
+        let request = self.request(proto::ListForksRequest {});
+        self.stub().list_forks(request).await?.into_inner().try_into()
+    }
+
+    /// The proofs of equivocation for the slot `from` and later ones.
+    pub async fn proofs(&self, from: Slot) -> Result<Vec<Proof>, Status> {
+        let request = self.request(proto::ListProofsRequest { from_slot: from.0 });
+        let proofs = self.stub().list_proofs(request).await?.into_inner();
+        proofs.map(|proof| proof?.try_into()).collect().await
+    }
+
+    /// Gives the node a coming validator set, and returns once that is on disk.
+    pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Status> {
+        self.stub().add_epoch(self.request(spec.into())).await.map(drop)
+    }
+
+    /// The node as it is now.
+    pub async fn status(&self) -> Result<NodeStatus, Status> {
+        let request = self.request(proto::GetStatusRequest {});
+        self.stub().get_status(request).await?.into_inner().try_into()
+    }
+
+    /// The leaders of `count` slots from `first` on.
+    pub async fn leaders(&self, first: Slot, count: u32) -> Result<Vec<PublicKey>, Status> {
+        let request = self.request(proto::GetLeadersRequest { first_slot: first.0, count });
+        keys("a leader's key", &self.stub().get_leaders(request).await?.into_inner().leaders)
+    }
+
+    fn stub(&self) -> TurbineClient<Channel> {
+        TurbineClient::new(self.channel())
+    }
+
+    fn request<T>(&self, message: T) -> Request<T> {
+        let mut request = Request::new(message);
+        if let Some(token) = &self.token {
+            token.show(request.metadata_mut());
+        }
+        request
+    }
+}

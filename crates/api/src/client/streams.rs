@@ -1,0 +1,151 @@
+//! The client's ends of the streaming calls. Dropping one cancels its call.
+
+use bytes::Bytes;
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{BlockRef, Slot};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio_stream::StreamExt;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Status, Streaming};
+
+use super::{Client, Notice, Piece};
+use crate::convert::required;
+use crate::proto::publish_request::{Begin, Part};
+use crate::proto::{self, PublishRequest};
+
+/// A block is sent in messages of at most this, so that its first sets leave before its last
+/// bytes have reached the node.
+const MESSAGE_BYTES: usize = 128 << 10;
+
+/// How many of those may wait for the connection.
+const WAITING_MESSAGES: usize = 8;
+
+/// A block that is being published. Dropping it abandons the block.
+#[derive(Debug)]
+pub struct Publisher {
+    parts: mpsc::Sender<Part>,
+    /// Holds the one task that makes the call, and aborts it when dropped.
+    call: JoinSet<Result<BlockRef, Status>>,
+}
+
+impl Publisher {
+    pub(super) fn begin(client: &Client, slot: Slot, parent: Option<BlockRef>) -> Self {
+        let (parts, rest) = mpsc::channel(WAITING_MESSAGES);
+        let begin = Part::Begin(Begin { slot: slot.0, parent: parent.map(Into::into) });
+        let all = tokio_stream::once(begin).chain(ReceiverStream::new(rest));
+        let request = client.request(all.map(|part| PublishRequest { part: Some(part) }));
+        let (mut stub, mut call) = (client.stub(), JoinSet::new());
+        call.spawn(
+            async move { required("block", stub.publish(request).await?.into_inner().block) },
+        );
+        Self { parts, call }
+    }
+
+    /// Hands over the next bytes.
+    pub async fn append(&mut self, bytes: impl Into<Bytes>) -> Result<(), Status> {
+        let mut bytes = bytes.into();
+        while !bytes.is_empty() {
+            let part = Part::Data(bytes.split_to(bytes.len().min(MESSAGE_BYTES)));
+            tokio::select! {
+                Ok(()) = self.parts.send(part) => {}
+                refusal = outcome(&mut self.call) => return refusal.map(drop),
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the block, and returns once it is sent and stored.
+    pub async fn finish(self) -> Result<BlockRef, Status> {
+        let Self { parts, mut call } = self;
+        let send = async move {
+            // If the call has already ended, its outcome says why.
+            let _ = parts.send(Part::Finish(proto::Nothing {})).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            never = send => never,
+            outcome = outcome(&mut call) => outcome,
+        }
+    }
+}
+
+async fn outcome(call: &mut JoinSet<Result<BlockRef, Status>>) -> Result<BlockRef, Status> {
+    let outcome = call.join_next().await.and_then(Result::ok);
+    outcome.unwrap_or_else(|| Err(Status::aborted("the block has already been abandoned")))
+}
+
+/// A node's events.
+#[derive(Debug)]
+pub struct Subscription(pub(super) Streaming<proto::Event>);
+
+impl Subscription {
+    /// The next event of a kind that this client knows. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Notice, Status> {
+        loop {
+            let event = self.0.message().await?.ok_or_else(ended)?;
+            if event.kind.is_some() {
+                return event.try_into();
+            }
+        }
+    }
+}
+
+/// The verified bytes of blocks, as they arrive.
+#[derive(Debug)]
+pub struct ByteStream(pub(super) Streaming<proto::VerifiedBytes>);
+
+impl ByteStream {
+    /// The next set's bytes. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Piece, Status> {
+        self.0.message().await?.ok_or_else(ended)?.try_into()
+    }
+}
+
+fn ended() -> Status {
+    Status::unavailable("the node ended the stream")
+}
+
+/// A completed block that is being read.
+#[derive(Debug)]
+pub struct BlockReader {
+    /// The block.
+    pub info: BlockInfo,
+    /// Whether it is on the rooted chain.
+    pub rooted: bool,
+    first: Option<Bytes>,
+    rest: Streaming<proto::GetBlockResponse>,
+    given: usize,
+}
+
+impl BlockReader {
+    pub(super) async fn open(mut rest: Streaming<proto::GetBlockResponse>) -> Result<Self, Status> {
+        let proto::GetBlockResponse { info, data, rooted } =
+            rest.message().await?.ok_or_else(ended)?;
+        let first = (!data.is_empty()).then_some(data);
+        Ok(Self { info: required("info", info)?, rooted, first, rest, given: 0 })
+    }
+
+    /// The next bytes; `None` once the whole block has been given.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Status> {
+        let data = match self.first.take() {
+            Some(data) => Some(data),
+            None => self.rest.message().await?.map(|message| message.data),
+        };
+        match &data {
+            Some(data) => self.given += data.len(),
+            None if self.given != self.info.len as usize => return Err(ended()),
+            None => {}
+        }
+        Ok(data)
+    }
+
+    /// All the bytes that are left.
+    pub async fn read_to_end(mut self) -> Result<Vec<u8>, Status> {
+        let mut block = Vec::new();
+        while let Some(data) = self.next().await? {
+            block.extend_from_slice(&data);
+        }
+        Ok(block)
+    }
+}

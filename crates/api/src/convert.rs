@@ -1,0 +1,127 @@
+//! The protocol's types to and from the .proto's messages, for the service and the client alike.
+//!
+//! A message that does not convert gives `INVALID_ARGUMENT`, and names the field at fault.
+
+use bytes::Bytes;
+use kestrel_protocol::{BlockInfo, EpochSpec, Validator};
+use kestrel_shred::{BlockId, BlockRef, Proof, PublicKey, Slot};
+use tonic::Status;
+
+use crate::proto;
+
+/// A key or an id, for a message.
+pub(crate) fn name_bytes(name: [u8; 32]) -> Bytes {
+    Bytes::copy_from_slice(&name)
+}
+
+/// A key or an id, from a message.
+pub(crate) fn name(field: &str, bytes: &[u8]) -> Result<[u8; 32], Status> {
+    bytes.try_into().map_err(|_| {
+        Status::invalid_argument(format!("{field} must be 32 bytes, and is {}", bytes.len()))
+    })
+}
+
+/// Converts a field that may be unset.
+pub(crate) fn optional<M, T>(message: Option<M>) -> Result<Option<T>, Status>
+where
+    T: TryFrom<M, Error = Status>,
+{
+    message.map(T::try_from).transpose()
+}
+
+/// Converts a field that must be set.
+pub(crate) fn required<M, T>(field: &str, message: Option<M>) -> Result<T, Status>
+where
+    T: TryFrom<M, Error = Status>,
+{
+    optional(message)?.ok_or_else(|| Status::invalid_argument(format!("{field} must be set")))
+}
+
+pub(crate) fn keys(field: &str, keys: &[Bytes]) -> Result<Vec<PublicKey>, Status> {
+    keys.iter().map(|key| name(field, key).map(PublicKey)).collect()
+}
+
+impl From<BlockRef> for proto::BlockRef {
+    fn from(block: BlockRef) -> Self {
+        Self { slot: block.slot.0, id: name_bytes(block.id.0) }
+    }
+}
+
+impl TryFrom<proto::BlockRef> for BlockRef {
+    type Error = Status;
+
+    fn try_from(block: proto::BlockRef) -> Result<Self, Status> {
+        Ok(Self { slot: Slot(block.slot), id: BlockId(name("a block's id", &block.id)?) })
+    }
+}
+
+impl From<BlockInfo> for proto::BlockInfo {
+    fn from(BlockInfo { block, parent, len }: BlockInfo) -> Self {
+        Self { block: Some(block.into()), parent: parent.map(Into::into), length: len }
+    }
+}
+
+impl TryFrom<proto::BlockInfo> for BlockInfo {
+    type Error = Status;
+
+    fn try_from(info: proto::BlockInfo) -> Result<Self, Status> {
+        let block = required("block", info.block)?;
+        Ok(Self { block, parent: optional(info.parent)?, len: info.length })
+    }
+}
+
+impl From<Proof> for proto::Proof {
+    fn from(proof: Proof) -> Self {
+        let conflict = proof.conflict().to_string();
+        Self { slot: proof.slot().0, encoded: proof.to_bytes().into(), conflict }
+    }
+}
+
+impl TryFrom<proto::Proof> for Proof {
+    type Error = Status;
+
+    fn try_from(proof: proto::Proof) -> Result<Self, Status> {
+        Self::from_bytes(&proof.encoded).map_err(|why| Status::invalid_argument(why.to_string()))
+    }
+}
+
+impl From<Validator> for proto::Validator {
+    fn from(Validator { key, stake, address, link_mbit }: Validator) -> Self {
+        Self { key: name_bytes(key.0), stake, address: address.to_string(), link_mbit }
+    }
+}
+
+impl TryFrom<proto::Validator> for Validator {
+    type Error = Status;
+
+    fn try_from(validator: proto::Validator) -> Result<Self, Status> {
+        let proto::Validator { key, stake, address, link_mbit } = validator;
+        let address = address.parse().map_err(|_| {
+            Status::invalid_argument(format!("the address {address:.64} is not IP:PORT"))
+        })?;
+        Ok(Self { key: PublicKey(name("a validator's key", &key)?), stake, address, link_mbit })
+    }
+}
+
+impl From<EpochSpec> for proto::Epoch {
+    fn from(spec: EpochSpec) -> Self {
+        Self {
+            first_slot: spec.first_slot.0,
+            validators: spec.validators.into_iter().map(Into::into).collect(),
+            leaders: spec.leaders.iter().map(|key| name_bytes(key.0)).collect(),
+        }
+    }
+}
+
+impl TryFrom<proto::Epoch> for EpochSpec {
+    type Error = Status;
+
+    fn try_from(epoch: proto::Epoch) -> Result<Self, Status> {
+        let validators = epoch.validators.into_iter().map(Validator::try_from);
+        Ok(Self {
+            first_slot: Slot(epoch.first_slot),
+            validators: validators.collect::<Result<_, _>>()?,
+            leaders: keys("a leader's key", &epoch.leaders)?,
+        })
+    }
+}

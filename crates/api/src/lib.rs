@@ -1,0 +1,17 @@
+//! The gRPC API of a Kestrel Turbine node. `proto/kestrel/v1/turbine.proto` is its contract.
+
+mod address;
+pub mod client;
+mod convert;
+mod token;
+
+pub use address::{Address, BadAddress};
+pub use client::{Client, Target};
+pub use token::{BadToken, Token};
+pub use tonic::{Code, Status};
+
+/// The messages and stubs generated from the .proto.
+#[allow(missing_docs, clippy::doc_overindented_list_items, reason = "generated")]
+pub mod proto {
+    tonic::include_proto!("kestrel.v1");
+}

@@ -1,0 +1,56 @@
+//! The shared secret that a client shows in order to change a node.
+
+use std::fmt;
+use std::str::FromStr;
+
+use subtle::ConstantTimeEq;
+use tonic::metadata::{AsciiMetadataValue, MetadataMap};
+
+const METADATA_KEY: &str = "authorization";
+
+/// Shorter tokens could be guessed, since wrong ones cost the guesser nothing.
+const MIN_LEN: usize = 16;
+
+/// A bearer token. It is never printed.
+#[derive(Clone)]
+pub struct Token(AsciiMetadataValue);
+
+/// Text that cannot serve as a [`Token`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a token must be at least {MIN_LEN} printable ASCII characters, with no spaces")]
+pub struct BadToken;
+
+impl Token {
+    /// Puts the token in a request's metadata.
+    pub fn show(&self, metadata: &mut MetadataMap) {
+        metadata.insert(METADATA_KEY, self.0.clone());
+    }
+
+    /// Whether a request's metadata has this token. The time taken does not tell how near it is.
+    pub fn is_shown(&self, metadata: &MetadataMap) -> bool {
+        let shown = metadata.get(METADATA_KEY);
+        shown.is_some_and(|shown| shown.as_bytes().ct_eq(self.0.as_bytes()).into())
+    }
+}
+
+impl FromStr for Token {
+    type Err = BadToken;
+
+    /// White space around the token, such as a file's last newline, is ignored.
+    fn from_str(text: &str) -> Result<Self, BadToken> {
+        let text = text.trim();
+        if text.len() < MIN_LEN || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(BadToken);
+        }
+        let mut value: AsciiMetadataValue =
+            format!("Bearer {text}").parse().map_err(|_| BadToken)?;
+        value.set_sensitive(true);
+        Ok(Self(value))
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Token(..)")
+    }
+}
