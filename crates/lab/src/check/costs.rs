@@ -7,11 +7,7 @@ use crate::scenario::FaultKind;
 use crate::time::{NEVER, Span};
 
 pub(super) fn measure(run: &Run) -> Costs {
-    let was_sent = |leader: usize, slot| {
-        let said = run.nodes[leader].said(slot);
-        said.sent.or(said.cheated).is_some()
-    };
-    let sent = run.plan.slots.iter().filter(|slot| was_sent(slot.leader, slot.slot));
+    let sent = run.plan.slots.iter().filter(|slot| run.was_sent(slot));
     let block_bytes = sent.map(|slot| slot.len as f64).sum::<f64>();
 
     // A live node is one that no fault ever touched. If all were touched, all count.

@@ -106,8 +106,7 @@ pub(super) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
 pub(super) fn not_caught_up(run: &Run, findings: &mut Findings) -> usize {
     let plan = run.plan;
     for slot in plan.chain.iter().filter_map(|block| plan.slot(block.slot)) {
-        let said = run.nodes[slot.leader].said(slot.slot);
-        if said.sent.or(said.cheated).is_none() {
+        if !run.was_sent(slot) {
             let why = "consensus relied on this leader's block, but it was never sent whole";
             findings.add(Durability, slot.leader, slot.slot, why);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::plan::{Plan, PlannedFault, RESTART_TIME};
+use crate::plan::{Plan, PlannedFault, PlannedSlot, RESTART_TIME};
 use crate::record::{Counters, Record, What};
 use crate::scenario::FaultKind;
 use crate::time::{Micros, NEVER, Span};
@@ -70,6 +70,12 @@ impl<'a> Run<'a> {
                 plan.faults_of(node).map(|(index, fault)| history.touch(index, fault)).collect();
         }
         Self { record, plan, nodes }
+    }
+
+    /// Whether the leader of `slot` sent all that it was to send.
+    pub fn was_sent(&self, slot: &PlannedSlot) -> bool {
+        let said = self.nodes[slot.leader].said(slot.slot);
+        said.sent.or(said.cheated).is_some()
     }
 
     /// Each node's number and history.

@@ -3,6 +3,7 @@
 //! `docs/scenarios.md` defines every figure. A figure is `None`, and `null` in JSON, where there
 //! was nothing to measure or where it lands on a pair that never completed.
 
+pub mod html;
 mod summary;
 
 use std::collections::BTreeMap;
