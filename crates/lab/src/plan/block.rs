@@ -97,7 +97,13 @@ impl Plan {
 
     /// A shredder with the leader's key, set for this slot and its parent.
     pub fn shredder(&self, slot: &PlannedSlot) -> Shredder {
-        Shredder::new(self.cluster, self.test_key(slot.leader), self.coding, slot.slot, slot.parent)
+        Shredder::new(
+            self.cluster,
+            self.test_key(slot.leader),
+            self.settings.coding,
+            slot.slot,
+            slot.parent,
+        )
     }
 
     /// When the leader is asked to publish: when its own clock shows the slot's start.
@@ -126,7 +132,7 @@ impl Plan {
 
     /// A generous guess at when the leader will have sent all its versions.
     pub(super) fn sent_by(&self, slot: &PlannedSlot) -> Micros {
-        let full = self.coding.full();
+        let full = self.settings.coding.full();
         let coded_bits = 8 * slot.len * slot.versions.len().max(1) * full.total() / full.data();
         let link_mbit = self.world.nodes[slot.leader].link_mbit as usize;
         let sending = (coded_bits * 3 / 2).checked_div(link_mbit).unwrap_or(0) as Micros;
@@ -138,7 +144,7 @@ impl Plan {
     pub(super) fn draw_len(&self, slot: Slot, cheat: Option<FaultKind>) -> usize {
         let sizes = &self.scenario.blocks.size.0;
         let drawn = sizes[dice::rng(self.scenario.seed, "size", slot.0).usize(..sizes.len())];
-        let three_sets = 2 * self.coding.set_bytes() + MARK_BYTES;
+        let three_sets = 2 * self.settings.coding.set_bytes() + MARK_BYTES;
         let least = match cheat {
             Some(FaultKind::Truncate {}) => three_sets,
             Some(FaultKind::Equivocate(with)) if with.how == How::Interleave => three_sets,

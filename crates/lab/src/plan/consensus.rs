@@ -108,17 +108,15 @@ fn is_obtainable(plan: &Plan, slot: &PlannedSlot) -> bool {
     };
     // A version that few nodes were sent spreads only by repair.
     let needs_repair = slot.cheat.is_some();
-    let repairs =
-        plan.scenario.protocol.get("repair").and_then(toml::Value::as_bool) != Some(false);
     !slot.is_broken()
-        && (repairs || !needs_repair)
+        && (plan.settings.repair || !needs_repair)
         && is_untouched(plan, slot.leader, span)
-        && plan.faults_of(slot.leader).all(|(_, fault)| has_recovered(plan, slot, fault, repairs))
+        && plan.faults_of(slot.leader).all(|(_, fault)| has_recovered(plan, slot, fault))
         && (0..plan.world.nodes.len()).any(keeps_it)
 }
 
 /// Whether the leader of `slot` has surely fetched what `fault` made it miss.
-fn has_recovered(plan: &Plan, slot: &PlannedSlot, fault: &PlannedFault, repairs: bool) -> bool {
+fn has_recovered(plan: &Plan, slot: &PlannedSlot, fault: &PlannedFault) -> bool {
     let (reach, now) = (fault.reach(), plan.publish_at(slot));
     if now < reach.from {
         return true;
@@ -134,7 +132,7 @@ fn has_recovered(plan: &Plan, slot: &PlannedSlot, fault: &PlannedFault, repairs:
     };
     let mbit = f64::from(link_mbit) * (1.0 - plan.scenario.network.loss);
     let fetching = (8.0 * bytes as f64 / mbit).min(NEVER as f64) as Micros;
-    repairs && reach.until + ANSWER_TIME + fetching <= now
+    plan.settings.repair && reach.until + ANSWER_TIME + fetching <= now
 }
 
 /// `tip` and its ancestors, newest first.

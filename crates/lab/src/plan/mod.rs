@@ -13,7 +13,8 @@ mod faults;
 mod tests;
 mod validators;
 
-use kestrel_shred::{BlockRef, ClusterId, CodingRule, SecretKey, Slot};
+use kestrel_protocol::Settings;
+use kestrel_shred::{BlockRef, ClusterId, SecretKey, Slot};
 use serde::{Deserialize, Serialize};
 
 pub use self::agenda::Cue;
@@ -42,8 +43,8 @@ pub struct Plan {
     pub world: World,
     /// The cluster's id.
     pub cluster: ClusterId,
-    /// The cluster's coding rule.
-    pub coding: CodingRule,
+    /// The protocol's settings.
+    pub settings: Settings,
     /// The faults that pick nodes, earliest first. Those that act on leaders are in `slots`.
     pub faults: Vec<PlannedFault>,
     /// Each slot's block, from slot 0.
@@ -63,7 +64,7 @@ impl Plan {
         let mut plan = Self {
             world: World::new(&scenario, hosts)?,
             cluster: ClusterId(dice::derive(scenario.seed, "cluster", 0)),
-            coding: CodingRule::default(),
+            settings: scenario.settings()?,
             faults: Vec::new(),
             slots: Vec::new(),
             chain: Vec::new(),
@@ -158,7 +159,7 @@ impl Plan {
 
     /// Whether another host's plan is for this run. Only the paths of their files may differ.
     pub fn is_same_run(&self, other: &Self) -> bool {
-        (self.cluster, &self.world, &self.faults, &self.slots, &self.roots)
-            == (other.cluster, &other.world, &other.faults, &other.slots, &other.roots)
+        (&self.settings, &self.world, &self.faults, &self.slots, &self.roots)
+            == (&other.settings, &other.world, &other.faults, &other.slots, &other.roots)
     }
 }

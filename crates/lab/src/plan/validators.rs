@@ -1,20 +1,38 @@
 //! The plan as the nodes see it: the validator file and the leader schedule.
 
+use std::net::{Ipv4Addr, SocketAddr};
+
+use kestrel_protocol::{Cluster, Validator, ValidatorFile};
+use kestrel_shred::Slot;
+
 use super::Plan;
-use crate::dice;
 use crate::scenario::ScenarioError;
 
 impl Plan {
-    /// The leader of each slot.
+    /// The file that every node is given. A node's number is its validator index.
+    pub fn validator_file(
+        &self,
+        genesis_unix_ms: u64,
+        address_of: impl Fn(usize) -> SocketAddr,
+    ) -> ValidatorFile {
+        let validators = self.world.nodes.iter().enumerate().map(|(index, node)| Validator {
+            key: self.test_key(index).public(),
+            stake: node.stake,
+            address: address_of(index),
+            link_mbit: node.link_mbit,
+        });
+        ValidatorFile {
+            slot_ms: self.scenario.slot_ms,
+            max_block_bytes: self.scenario.max_block_len() as usize,
+            protocol: self.settings.clone(),
+            ..ValidatorFile::new(self.cluster, genesis_unix_ms, validators.collect())
+        }
+    }
+
+    /// The leader of each slot. The schedule depends on neither addresses nor the genesis time.
     pub(super) fn leaders(&self) -> Result<Vec<usize>, ScenarioError> {
-        let draw = |slot| {
-            let mut left =
-                dice::rng(self.scenario.seed, "leader", slot).u64(..self.world.total_stake());
-            let passed = |node: &&crate::world::Node| {
-                left.checked_sub(node.stake).map(|rest| left = rest).is_some()
-            };
-            self.world.nodes.iter().take_while(passed).count()
-        };
-        Ok((0..self.scenario.slots).map(draw).collect())
+        let file = self.validator_file(0, |node| (Ipv4Addr::from_bits(node as u32), 1).into());
+        let cluster = Cluster::new(file).map_err(|e| ScenarioError::Invalid(e.to_string()))?;
+        Ok((0..self.scenario.slots).map(|slot| cluster.leader(Slot(slot)).get()).collect())
     }
 }

@@ -13,13 +13,12 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use kestrel_protocol::{MAX_BLOCK_BYTES, Settings};
 use serde::{Deserialize, Serialize};
 
 pub use self::fault::{Amount, Disk, Equivocation, Fault, FaultKind, Finalize, How};
 pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
 
-/// The largest block that a scenario may ask for.
-const LARGEST_BLOCK: u64 = 32 << 20;
 /// A cluster allows blocks of this size even if the scenario makes none so large.
 const LEAST_BLOCK_LIMIT: u64 = 8_000_000;
 
@@ -238,8 +237,15 @@ impl Scenario {
         self.blocks.size.0.iter().map(|size| size.0).fold(LEAST_BLOCK_LIMIT, u64::max)
     }
 
+    /// The `[protocol]` table, as the nodes will read it.
+    pub fn settings(&self) -> Result<Settings, ScenarioError> {
+        Settings::from_table(self.protocol.clone())
+            .map_err(|e| ScenarioError::Invalid(e.to_string()))
+    }
+
     /// Checks that every value is within its range.
     pub fn validate(&self) -> Result<(), ScenarioError> {
+        self.settings()?;
         self.check_ranges().map_err(ScenarioError::Invalid)
     }
 
@@ -254,7 +260,7 @@ impl Scenario {
             return Err("`blocks.size` is an empty list".into());
         }
         for size in &self.blocks.size.0 {
-            within("blocks.size", size.0, 0..=LARGEST_BLOCK)?;
+            within("blocks.size", size.0, 0..=MAX_BLOCK_BYTES as u64)?;
         }
         let network = &self.network;
         within("network.jitter_ms", network.jitter_ms, 0.0..=60_000.0)?;

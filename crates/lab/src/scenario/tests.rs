@@ -59,6 +59,7 @@ fn a_scenario_reads_back_as_it_was_written() {
 fn an_error_names_the_key_or_value_at_fault() {
     for (text, named) in [
         ("slotz = 1", "`slotz`"),
+        ("[protocol]\nfanin = 3", "`fanin`"),
         ("[network]\nlos = 0.1", "`los`"),
         ("[network]\nloss = 1.5", "`network.loss`"),
         ("[network]\nloss = nan", "`network.loss`"),
