@@ -103,7 +103,8 @@ fn is_obtainable(plan: &Plan, slot: &PlannedSlot) -> bool {
         is_untouched(plan, node, span)
             && plan.faults_of(node).all(|(_, fault)| {
                 let reach = fault.reach();
-                reach.until <= span.from || (reach.until < NEVER && !fault.kind.loses_data())
+                reach.until <= span.from
+                    || (reach.until < plan.settled() && !fault.kind.loses_data())
             })
     };
     // A version that few nodes were sent spreads only by repair.

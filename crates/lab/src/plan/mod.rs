@@ -129,8 +129,11 @@ impl Plan {
 
     /// A run ends at this time, whether or not the nodes have caught up.
     pub fn deadline(&self) -> Micros {
-        let settle = time::from_ms(self.scenario.settle_s * 1000.0);
-        self.script_end().max(self.time_of(self.scenario.slots as f64) + settle)
+        self.script_end().max(self.settled())
+    }
+
+    fn settled(&self) -> Micros {
+        self.time_of(self.scenario.slots as f64) + time::from_ms(self.scenario.settle_s * 1000.0)
     }
 
     fn script_end(&self) -> Micros {

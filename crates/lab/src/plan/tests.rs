@@ -89,6 +89,15 @@ fn nothing_is_rooted_that_every_node_will_lose() {
 }
 
 #[test]
+fn nothing_is_rooted_whose_only_holders_stay_away_past_the_end() {
+    let plan = plan(
+        "fault = [{ kind = 'cut', pick = 'nodes:19', until_slot = 45 },
+                  { kind = 'pause', pick = 'nodes:0-18', from_slot = 30, until_slot = 500 }]",
+    );
+    assert_eq!(plan.chain, []);
+}
+
+#[test]
 fn broken_blocks_are_never_built_on_and_the_finalized_version_is() {
     let plan = plan(
         "fault = [{ kind = 'bad-code', from_slot = 1, until_slot = 2 },
