@@ -1,0 +1,26 @@
+# What the checker believes
+
+**The problem.** A checker that only looks for bad events passes an empty record. The likeliest way for a run to go wrong
+unseen is a runner that stops listening, skips a fault or loses a host's file.
+
+**The choice.** The plan goes into the record, so the checker knows what should be there, and absence counts against the
+run: a node lacks every rooted block that was not read back from it, a leader without a last shred makes all its pairs
+late, and a fault that was never applied spoils the run, since it would excuse its nodes for nothing. The other way, with
+runners counting their own failures, would have put one definition in two places and made neither checkable afterwards.
+
+**Where a definition could be read two ways,** the stricter reading won:
+
+- "At most 10% touched" holds at each instant, not over the union of the window. More blocks are then within bounds.
+- Corrupted packets do not count toward the 15% of loss.
+- A leader that is behind after a fault is measured anyway if it sends its block, or if consensus relied on it. Otherwise a
+  node that never says `Ready` would never be measured.
+- A node that was away for an equivocation must have the proof by the end of the run.
+- A second `Complete` for a block, after a restart and before it is read back, is a lost block: repair was quicker than
+  the reader.
+
+Two readings had to be lenient. A node that is cut off or partitioned to the very end is not "up", as it cannot catch up.
+And the record of a host that the scenario kills from outside may break off.
+
+**Cost.** The record is checked in memory. For a made-up run of 10,000 nodes and 10 slots, 493,000 entries, that took
+0.2 s. Its web page is 2.5 MB and drew in 1.0 s in headless Chromium, against 0.7 s for 12 nodes, because the heat map
+shows the worst of each group of nodes and opens a group on a click.
