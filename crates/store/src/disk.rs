@@ -1,0 +1,138 @@
+//! The file operations that the store needs, and the operating system's version of them.
+//!
+//! The store assumes no more than POSIX promises: after a power cut, any part of what was written
+//! since a file's last sync may be lost, as may any name changed since its directory's last sync.
+
+use std::fmt::Debug;
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+/// What a file is opened for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Reading a file that exists.
+    Read,
+    /// Reading and writing. The file is created if it is absent, and is not truncated.
+    Write,
+}
+
+/// A file system. Tests and fault injectors supply their own, or wrap [`OsDisk`].
+///
+/// Files are opened anew for each use, so to refuse [`Access::Write`] is to act as a full disk.
+pub trait Disk: Debug + Send + Sync {
+    /// Opens a file.
+    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>>;
+    /// The names in a directory, in any order.
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
+    /// Creates a directory whose parent exists.
+    fn create_dir(&self, dir: &Path) -> io::Result<()>;
+    /// Makes the names in a directory durable.
+    fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+    /// Atomically replaces `to` with `from`, which is in the same directory.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Removes a file. Those who have it open can go on reading it.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Locks a directory until the result is dropped. Fails with `WouldBlock` if it is locked.
+    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>>;
+}
+
+/// An open file. All offsets, lengths and buffer addresses are multiples of 4,096.
+pub trait DiskFile: Send {
+    /// The length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Fills the whole buffer.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all the bytes. On failure, any part of them may have been written.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Sets the length.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Makes the contents durable. On failure, unsynced writes may be lost whatever happens later.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// The real file system. It bypasses the page cache wherever that is possible.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OsDisk;
+
+impl Disk for OsDisk {
+    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+        let write = access == Access::Write;
+        let mut options = OpenOptions::new();
+        options.read(true).write(write).create(write).truncate(false);
+        Ok(Box::new(match open_direct(options.clone(), path) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                OsFile { file: options.open(path)?, cached: true }
+            }
+            file => OsFile { file: file?, cached: false },
+        }))
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        fs::create_dir(dir)
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        File::open(dir)?.sync_all()
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
+        let dir = File::open(dir)?;
+        dir.try_lock()?;
+        Ok(Box::new(dir))
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct(mut options: OpenOptions, path: &Path) -> io::Result<File> {
+    std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options, libc::O_DIRECT).open(path)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_: OpenOptions, _: &Path) -> io::Result<File> {
+    Err(io::ErrorKind::InvalidInput.into())
+}
+
+struct OsFile {
+    file: File,
+    /// Whether writes go through the page cache.
+    cached: bool,
+}
+
+impl DiskFile for OsFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)?;
+        // Cached bytes would all wait for the block's last sync, and a failure to write them back
+        // can be forgotten once this file is closed.
+        if self.cached { self.sync() } else { Ok(()) }
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}

@@ -1,0 +1,67 @@
+//! What can go wrong with a data folder.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kestrel_shred::{BlockRef, ClusterId};
+
+use crate::FORMAT;
+
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why the store could not do something.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The operating system refused or failed.
+    #[error("{}: {cause}", path.display())]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// What the operating system said. One failed sync can fail several writes.
+        cause: Arc<io::Error>,
+    },
+    /// Another store has the folder open.
+    #[error("the data folder {} is in use by another node", .0.display())]
+    Locked(PathBuf),
+    /// No store was ever made there.
+    #[error("{} is not a data folder: it has no identity file", .0.display())]
+    NoIdentity(PathBuf),
+    /// The folder was made for another cluster.
+    #[error("the data folder belongs to cluster {found}, not to cluster {expected}")]
+    OtherCluster {
+        /// The folder's cluster.
+        found: ClusterId,
+        /// The one that was asked for.
+        expected: ClusterId,
+    },
+    /// The folder was made by another version of this program.
+    #[error("the data folder is in format {0}, and only format {FORMAT} is known")]
+    UnknownFormat(u32),
+    /// A file that cannot be fetched from peers has no copy left that passes its checksum.
+    #[error("{} is damaged beyond repair", .0.display())]
+    DamagedFile(PathBuf),
+    /// The block should be here, but cannot be read. `Reader::take_damaged` gives it too.
+    #[error("block {0} is damaged on disk, and must be fetched again")]
+    Damaged(BlockRef),
+    /// The block, or one of its sets, is not in the store.
+    #[error("block {0} is not held")]
+    NotHeld(BlockRef),
+    /// The block cannot be the next root.
+    #[error("block {0} does not extend the rooted chain")]
+    OffChain(BlockRef),
+    /// The block cannot be pruned.
+    #[error("block {0} is on the rooted chain, and is never pruned")]
+    Rooted(BlockRef),
+}
+
+/// Adds the path to an error of the operating system.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| Error::Io { path: path.into(), cause: cause.into() })
+    }
+}

@@ -1,0 +1,132 @@
+//! Creating, replacing and removing files, and remembering which directories that leaves unsynced.
+//!
+//! Nothing is acknowledged as durable until [`Files::sync_names`] has succeeded.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::error::{At, Result};
+use crate::folder::if_found;
+use crate::page::Pages;
+use crate::{Access, Disk, DiskFile};
+
+/// In any directory, the file that is being built to replace another.
+const SCRATCH: &str = "scratch";
+
+/// The writer's way to the disk.
+#[derive(Debug)]
+pub struct Files {
+    disk: Arc<dyn Disk>,
+    /// Emptied by every durable write, so it holds a handful.
+    unsynced: BTreeSet<PathBuf>,
+}
+
+impl Files {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, unsynced: BTreeSet::new() }
+    }
+
+    pub fn disk(&self) -> &Arc<dyn Disk> {
+        &self.disk
+    }
+
+    /// Takes over a directory from a process that may have died while changing it.
+    pub fn adopt(&mut self, dir: &Path) {
+        // A scratch file that stays only wastes space.
+        let _ = self.disk.remove(&dir.join(SCRATCH));
+        self.unsynced.insert(dir.into());
+    }
+
+    /// Creates a directory and its parents, unless they exist.
+    pub fn create_dir(&mut self, dir: &Path) -> Result<()> {
+        match self.disk.create_dir(dir) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.create_dir(parent(dir))?;
+                self.disk.create_dir(dir).at(dir)?;
+            }
+            result => result.at(dir)?,
+        }
+        self.renamed(dir);
+        Ok(())
+    }
+
+    /// Opens a file to write, and creates it and its directory if need be.
+    pub fn open(&mut self, path: &Path) -> Result<Box<dyn DiskFile>> {
+        let file = match if_found(self.disk.open(path, Access::Write)).at(path)? {
+            Some(file) => file,
+            None => {
+                self.create_dir(parent(path))?;
+                self.disk.open(path, Access::Write).at(path)?
+            }
+        };
+        if file.size().at(path)? == 0 {
+            self.renamed(path);
+        }
+        Ok(file)
+    }
+
+    /// Durably writes pages into a file. Those pages may be torn if it fails.
+    pub fn overwrite(&mut self, path: &Path, pages: &Pages, offset: u64) -> Result<()> {
+        let file = self.open(path)?;
+        file.write_at(pages, offset).and_then(|()| file.sync()).at(path)?;
+        self.sync_names()
+    }
+
+    /// Durably gives a file new contents. A crash leaves the old or the new.
+    pub fn replace(&mut self, path: &Path, pages: &Pages) -> Result<()> {
+        self.prepare(path, |file| file.write_at(pages, 0))?;
+        self.install(path)?;
+        self.sync_names()
+    }
+
+    /// Builds and syncs the file that [`install`](Self::install) will put in the place of `path`.
+    pub fn prepare<T>(
+        &mut self,
+        path: &Path,
+        fill: impl FnOnce(&dyn DiskFile) -> std::io::Result<T>,
+    ) -> Result<T> {
+        let scratch = path.with_file_name(SCRATCH);
+        // Never reused: until its directory is synced, it may also be the file that it replaced.
+        self.remove(&scratch)?;
+        let file = self.open(&scratch)?;
+        let result = fill(&*file).and_then(|filled| file.sync().map(|()| filled));
+        if result.is_err() {
+            let _ = self.remove(&scratch);
+        }
+        result.at(&scratch)
+    }
+
+    /// Puts the prepared file in the place of `path`.
+    pub fn install(&mut self, path: &Path) -> Result<()> {
+        self.renamed(path);
+        self.disk.rename(&path.with_file_name(SCRATCH), path).at(path)
+    }
+
+    /// Removes a file, if it exists.
+    pub fn remove(&mut self, path: &Path) -> Result<()> {
+        if if_found(self.disk.remove(path)).at(path)?.is_some() {
+            self.renamed(path);
+        }
+        Ok(())
+    }
+
+    /// Makes every creation, replacement and removal so far durable.
+    pub fn sync_names(&mut self) -> Result<()> {
+        while let Some(dir) = self.unsynced.last() {
+            if_found(self.disk.sync_dir(dir)).at(dir)?;
+            self.unsynced.pop_last();
+        }
+        Ok(())
+    }
+
+    fn renamed(&mut self, path: &Path) {
+        self.unsynced.insert(parent(path).into());
+    }
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().expect("paths are absolute, and the top directory exists")
+}

@@ -1,0 +1,140 @@
+//! A data folder: where each thing lives in it, and what binds it to a cluster and a format.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_shred::{ClusterId, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{At, Result};
+use crate::files::Files;
+use crate::page::{self, Pages, Salt};
+use crate::{Access, Disk, DiskFile, Error, FORMAT};
+
+pub const IDENTITY: &str = "identity";
+pub const CHAIN: &str = "chain";
+pub const BLOCKS: &str = "blocks";
+pub const PROOFS: &str = "proofs";
+pub const EPOCHS: &str = "epochs";
+
+/// Slots whose files share a directory. Opening lists the root's directory and those after it.
+const BUCKET_SLOTS: u64 = 8192;
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    format: u32,
+    cluster: ClusterId,
+    salt: u64,
+}
+
+/// The part of an [`Identity`] that every format will have.
+#[derive(Deserialize)]
+struct Version {
+    format: u32,
+}
+
+/// A folder whose identity has been read.
+#[derive(Debug)]
+pub struct Folder {
+    pub disk: Arc<dyn Disk>,
+    pub path: PathBuf,
+    pub cluster: ClusterId,
+    pub salt: Salt,
+}
+
+impl Folder {
+    /// Reads the identity of an existing folder.
+    pub fn open(disk: Arc<dyn Disk>, path: &Path) -> Result<Self> {
+        let unsalted =
+            Self { disk, path: path.into(), cluster: ClusterId::default(), salt: Salt::default() };
+        let file = path.join(IDENTITY);
+        let json = unsalted.document(&file)?.ok_or_else(|| Error::NoIdentity(path.into()))?;
+        let damaged = |_| Error::DamagedFile(file.clone());
+        let Version { format } = serde_json::from_slice(&json).map_err(damaged)?;
+        if format != FORMAT {
+            return Err(Error::UnknownFormat(format));
+        }
+        let Identity { cluster, salt, .. } = serde_json::from_slice(&json).map_err(damaged)?;
+        Ok(Self { cluster, salt: Salt(salt), ..unsalted })
+    }
+
+    /// Opens the folder for `cluster`, and gives it an identity if it is new.
+    pub fn open_or_create(files: &mut Files, path: &Path, cluster: ClusterId) -> Result<Self> {
+        let disk = files.disk().clone();
+        // Under a new salt, blocks that are already here would all look like debris.
+        let is_new = || disk.list(&path.join(BLOCKS)).is_err();
+        let folder = match Self::open(disk.clone(), path) {
+            Err(Error::NoIdentity(_)) if is_new() => {
+                let salt = RandomState::new().hash_one(path);
+                let identity = Identity { format: FORMAT, cluster, salt };
+                let json = serde_json::to_vec(&identity).expect("an identity is plain data");
+                files.replace(&path.join(IDENTITY), &Pages::twice(Salt::default(), &json))?;
+                Self::open(disk, path)?
+            }
+            folder => folder?,
+        };
+        if folder.cluster != cluster {
+            return Err(Error::OtherCluster { found: folder.cluster, expected: cluster });
+        }
+        Ok(folder)
+    }
+
+    /// The directory of a slot's file.
+    pub fn bucket(&self, slot: Slot) -> PathBuf {
+        self.numbered(BLOCKS, Slot(slot.0 - slot.0 % BUCKET_SLOTS))
+    }
+
+    /// The file that holds every version of a slot.
+    pub fn slot_file(&self, slot: Slot) -> PathBuf {
+        self.bucket(slot).join(slot.to_string())
+    }
+
+    /// The entry for `slot` in one of the folder's directories.
+    pub fn numbered(&self, dir: &str, slot: Slot) -> PathBuf {
+        self.path.join(dir).join(slot.to_string())
+    }
+
+    /// The slots that have an entry in `dir`, in order.
+    pub fn numbers(&self, dir: impl AsRef<Path>) -> Result<Vec<Slot>> {
+        let dir = self.path.join(dir);
+        let names = if_found(self.disk.list(&dir)).at(&dir)?.unwrap_or_default();
+        let mut slots = Vec::from_iter(names.iter().filter_map(|name| name.parse().ok().map(Slot)));
+        slots.sort();
+        Ok(slots)
+    }
+
+    /// The slots after `root` that have a file.
+    pub fn slots_after(&self, root: Option<Slot>) -> Result<Vec<Slot>> {
+        let mut slots = Vec::new();
+        for first in self.numbers(BLOCKS)? {
+            if Some(Slot(first.0.saturating_add(BUCKET_SLOTS - 1))) > root {
+                let bucket = self.numbers(self.bucket(first))?;
+                slots.extend(bucket.into_iter().filter(|&slot| Some(slot) > root));
+            }
+        }
+        Ok(slots)
+    }
+
+    /// Opens a file to read, if it exists.
+    pub fn file(&self, path: &Path) -> Result<Option<Box<dyn DiskFile>>> {
+        if_found(self.disk.open(path, Access::Read)).at(path)
+    }
+
+    /// The payload of a file that is one record twice over, if the file exists.
+    pub fn document(&self, path: &Path) -> Result<Option<Bytes>> {
+        let Some(file) = self.file(path)? else { return Ok(None) };
+        let record = page::last_record(&*file, self.salt, 0..file.size().at(path)?).at(path)?;
+        Ok(Some(record.ok_or_else(|| Error::DamagedFile(path.into()))?.payload))
+    }
+}
+
+/// Turns "no such file" into `None`.
+pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

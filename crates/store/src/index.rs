@@ -1,0 +1,201 @@
+//! What the writer and its readers share in memory, and the reading of one set.
+//!
+//! Nothing here grows with the rooted chain. The lock is held to load a manifest and to open,
+//! rename or remove a slot's file, so an entry always matches the file opened with it. It is never
+//! held to read a set, to write or to sync.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::chain::Chain;
+use crate::error::Result;
+use crate::folder::Folder;
+use crate::manifest::{Entry, Manifest};
+use crate::{Access, Error};
+
+/// The manifests kept for readers. That of an 8 MB block takes about 25 kB.
+const CACHED_MANIFESTS: usize = 32;
+
+/// The damaged blocks that can wait to be taken. Others are found again by the next read or scrub.
+const MAX_DAMAGED: usize = 1024;
+
+/// Where a set is.
+#[derive(Clone, Debug)]
+pub enum Place {
+    /// In memory, until there is enough for a write.
+    Waiting(Set),
+    /// In its slot's file.
+    Written(Entry),
+}
+
+/// A slot whose file may hold more than its manifest lists.
+#[derive(Debug, Default)]
+pub struct OpenSlot {
+    /// The last manifest that is known to be durable.
+    pub manifest: Arc<Manifest>,
+    /// The sets that no block has claimed yet. They take the place of those in the manifest.
+    pub loose: BTreeMap<SetId, Place>,
+    /// Where the next write goes.
+    pub end: u64,
+}
+
+/// The part of the index that is behind its lock.
+#[derive(Debug, Default)]
+pub struct Tables {
+    pub chain: Arc<Chain>,
+    /// The completed blocks off the rooted chain. The protocol bounds them, and prunes them.
+    pub forks: BTreeMap<BlockRef, BlockInfo>,
+    /// The protocol bounds these too: it ends each slot with a block or a discard.
+    pub open: BTreeMap<Slot, OpenSlot>,
+    /// Pages of the chain that were made again by a process that may not write them back.
+    pub mended: BTreeMap<u64, Vec<BlockInfo>>,
+    /// The manifests of closed slots, the most recently used first.
+    cache: VecDeque<(Slot, Arc<Manifest>)>,
+}
+
+impl Tables {
+    pub fn manifest(&mut self, folder: &Folder, slot: Slot) -> Result<Arc<Manifest>> {
+        if let Some(open) = self.open.get(&slot) {
+            return Ok(open.manifest.clone());
+        }
+        let manifest = match self.uncache(slot) {
+            Some(manifest) => manifest,
+            None => match Manifest::load(folder, slot)? {
+                Some(manifest) => Arc::new(manifest),
+                None => return Ok(Arc::default()),
+            },
+        };
+        self.cache(slot, manifest.clone());
+        Ok(manifest)
+    }
+
+    /// Ends the writing of a slot.
+    pub fn close(&mut self, slot: Slot) {
+        if let Some(open) = self.open.remove(&slot) {
+            self.cache(slot, open.manifest);
+        }
+    }
+
+    fn cache(&mut self, slot: Slot, manifest: Arc<Manifest>) {
+        self.uncache(slot);
+        self.cache.truncate(CACHED_MANIFESTS - 1);
+        self.cache.push_front((slot, manifest));
+    }
+
+    /// Makes the next reader of a closed slot load its manifest from disk.
+    pub fn uncache(&mut self, slot: Slot) -> Option<Arc<Manifest>> {
+        let position = self.cache.iter().position(|&(cached, _)| cached == slot)?;
+        self.cache.remove(position).map(|(_, manifest)| manifest)
+    }
+
+    fn place(&mut self, folder: &Folder, slot: Slot, id: SetId) -> Result<Option<Place>> {
+        match self.open.get(&slot).and_then(|open| open.loose.get(&id)) {
+            Some(place) => Ok(Some(place.clone())),
+            None => Ok(self.manifest(folder, slot)?.sets.get(&id).copied().map(Place::Written)),
+        }
+    }
+}
+
+/// What came of reading a set.
+pub enum Found {
+    Sound(Set),
+    Damaged(Entry),
+    Absent,
+}
+
+#[derive(Debug)]
+pub struct Index {
+    pub folder: Folder,
+    /// Whether this process may change the folder.
+    pub access: Access,
+    tables: Mutex<Tables>,
+    /// Apart from the tables, so that taking them never waits for the disk.
+    damaged: Mutex<BTreeSet<BlockRef>>,
+}
+
+impl Index {
+    pub fn new(folder: Folder, access: Access, chain: Chain) -> Self {
+        let tables = Mutex::new(Tables { chain: Arc::new(chain), ..Tables::default() });
+        Self { folder, access, tables, damaged: Mutex::default() }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Tables> {
+        self.tables.lock()
+    }
+
+    pub fn manifest(&self, slot: Slot) -> Result<Arc<Manifest>> {
+        self.lock().manifest(&self.folder, slot)
+    }
+
+    pub fn chain(&self) -> Arc<Chain> {
+        self.lock().chain.clone()
+    }
+
+    pub fn rooted(&self, slot: Slot) -> Result<Option<BlockInfo>> {
+        Ok(self.chain().range(self, slot..=slot, 1)?.pop())
+    }
+
+    pub fn is_rooted(&self, block: BlockRef) -> Result<bool> {
+        Ok(self.rooted(block.slot)?.is_some_and(|info| info.block == block))
+    }
+
+    /// Whether a held block is certainly off the rooted chain. Only such blocks are ever dropped.
+    pub fn is_fork(&self, block: BlockRef) -> bool {
+        matches!(self.is_rooted(block), Ok(false))
+    }
+
+    pub fn header(&self, slot: Slot, id: SetId) -> Result<Option<SignedHeader>> {
+        Ok(self.lock().place(&self.folder, slot, id)?.map(|place| match place {
+            Place::Waiting(set) => *set.header(),
+            Place::Written(entry) => entry.header,
+        }))
+    }
+
+    /// Reads a set, and tells no one if it is damaged.
+    pub fn find(&self, slot: Slot, id: SetId) -> Result<Found> {
+        let mut tables = self.lock();
+        let entry = match tables.place(&self.folder, slot, id)? {
+            None => return Ok(Found::Absent),
+            Some(Place::Waiting(set)) => return Ok(Found::Sound(set)),
+            Some(Place::Written(entry)) => entry,
+        };
+        let file = self.folder.file(&self.folder.slot_file(slot))?;
+        drop(tables);
+        Ok(file.and_then(|file| entry.read(&*file)).map_or(Found::Damaged(entry), Found::Sound))
+    }
+
+    /// Reads a set. If it is damaged, so is every block that has claimed it.
+    pub fn set(&self, slot: Slot, id: SetId) -> Result<Option<Set>> {
+        let damaged = match self.find(slot, id)? {
+            Found::Sound(set) => return Ok(Some(set)),
+            Found::Absent => return Ok(None),
+            Found::Damaged(entry) => entry,
+        };
+        if let Some(open) = self.lock().open.get_mut(&slot) {
+            open.loose.retain(|_, place| !matches!(place, Place::Written(at) if *at == damaged));
+        }
+        for (info, entries) in self.manifest(slot)?.blocks() {
+            if entries.contains(&&damaged) {
+                self.report(info.block);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Notes that a block is damaged, and gives the error that says so.
+    pub fn report(&self, block: BlockRef) -> Error {
+        let mut damaged = self.damaged.lock();
+        if damaged.len() < MAX_DAMAGED {
+            damaged.insert(block);
+        }
+        Error::Damaged(block)
+    }
+
+    pub fn take_damaged(&self) -> Vec<BlockRef> {
+        Vec::from_iter(std::mem::take(&mut *self.damaged.lock()))
+    }
+}

@@ -1,0 +1,60 @@
+//! Blocks, the root, proofs and validator sets on disk.
+//!
+//! One [`Store`] applies the protocol's [`Write`](kestrel_protocol::Write)s, and any number of
+//! [`Reader`]s read meanwhile. What is acknowledged survives a power cut at any instant. What is
+//! damaged is found by checksum, is never returned, and is [reported](Reader::take_damaged) so that
+//! it can be fetched and written again. The root and its ancestors are never dropped.
+//!
+//! Each slot has one file: the data of its sets, then a manifest. The file system is the only map
+//! from slots to files, so a block costs one sync at its end, and a pruned fork is a removed file.
+//! `docs/storage.md` specifies the format.
+//!
+//! ```
+//! use kestrel_protocol::{BlockInfo, Write};
+//! use kestrel_shred::{ClusterId, CodingRule, SecretKey, Shredder, Slot};
+//! use kestrel_store::Store;
+//!
+//! let (cluster, leader) = (ClusterId([1; 32]), SecretKey::from_seed([2; 32]));
+//! let mut shredder = Shredder::new(cluster, leader, CodingRule::default(), Slot(7), None);
+//! let set = shredder.next_set(b"a block").set();
+//! let block = set.header().block().expect("a short set is the last");
+//! let claim = Write::Block(BlockInfo { block, parent: None, len: 7 }, vec![set.header().id()]);
+//!
+//! let folder = tempfile::tempdir()?;
+//! let (mut store, _) = Store::open(folder.path(), cluster)?;
+//! for result in store.apply(&[Write::Set(set), claim, Write::Root(vec![block])]) {
+//!     result?;
+//! }
+//! drop(store);
+//!
+//! let (store, recovered) = Store::open(folder.path(), cluster)?;
+//! assert_eq!(recovered.root, Some(block));
+//! assert_eq!(store.reader().read_block(block)?, b"a block");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod chain;
+mod disk;
+mod error;
+mod files;
+mod folder;
+mod index;
+mod manifest;
+mod page;
+mod reader;
+mod recovery;
+mod scrub;
+mod slots;
+mod state;
+mod store;
+mod verify;
+
+pub use disk::{Access, Disk, DiskFile, OsDisk};
+pub use error::Error;
+pub use reader::{BlockSets, Reader};
+pub use scrub::Scrubber;
+pub use store::Store;
+pub use verify::{Flaw, Verdict};
+
+/// The version of the disk format that this program reads and writes.
+pub const FORMAT: u32 = 1;

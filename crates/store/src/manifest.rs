@@ -1,0 +1,128 @@
+//! A slot's manifest: the record at the end of its file that says where each claimed set lies.
+//!
+//! It lists only sets that belong to a completed block. The blocks themselves are not listed, since
+//! each follows from its last set by the links in the headers.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, BufMut};
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{BlockRef, Header, Set, SetId, SignedHeader, Slot};
+
+use crate::DiskFile;
+use crate::error::{At, Result};
+use crate::folder::Folder;
+use crate::page::{self, Pages};
+
+/// A header, a signature, an offset and a checksum.
+const ENTRY_BYTES: usize = Header::BYTES + 64 + 8 + 4;
+
+/// A set whose data is in its slot's file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub header: SignedHeader,
+    pub offset: u64,
+    pub checksum: u32,
+}
+
+impl Entry {
+    /// The entry for `set`, once it has been written at `offset`.
+    pub fn new(set: &Set, offset: u64) -> Self {
+        Self { header: *set.header(), offset, checksum: page::checksum(set.data()) }
+    }
+
+    /// The set, unless it is unreadable or fails its checksum.
+    pub fn read(&self, file: &dyn DiskFile) -> Option<Set> {
+        let data = Pages::read(file, self.offset, self.header.len as usize).ok()?;
+        (page::checksum(&data) == self.checksum).then_some(())?;
+        Set::from_storage(self.header, data).ok()
+    }
+
+    /// The bytes of the file that it takes.
+    pub fn space(&self) -> u64 {
+        page::padded(self.header.len as usize)
+    }
+}
+
+/// The completed blocks of one slot. The default is a slot that has none.
+#[derive(Clone, Debug, Default)]
+pub struct Manifest {
+    /// The commit that wrote it. Only the latest commit of a folder can be torn.
+    pub commit: u64,
+    pub sets: BTreeMap<SetId, Entry>,
+    /// Where it ends in its file.
+    pub end: u64,
+}
+
+impl Manifest {
+    /// The last sound manifest in a slot's file; `None` if there is no such file.
+    pub fn load(folder: &Folder, slot: Slot) -> Result<Option<Self>> {
+        let path = folder.slot_file(slot);
+        let Some(file) = folder.file(&path)? else { return Ok(None) };
+        let whole = 0..file.size().at(&path)?;
+        let record = page::last_record(&*file, folder.salt.at(slot.0), whole).at(&path)?;
+        let manifest = record.and_then(|record| Self::decode(&record.payload, record.extent.end));
+        Ok(Some(manifest.unwrap_or_default()))
+    }
+
+    fn decode(mut bytes: &[u8], end: u64) -> Option<Self> {
+        let commit = bytes.try_get_u64_le().ok()?;
+        let sets = bytes.as_chunks::<ENTRY_BYTES>().0.iter().map(|entry| {
+            let (header, rest) = entry.split_first_chunk()?;
+            let (signature, mut rest) = rest.split_first_chunk()?;
+            let header = SignedHeader::new(Header::from_bytes(header).ok()?, *signature);
+            let entry = Entry { header, offset: rest.get_u64_le(), checksum: rest.get_u32_le() };
+            Some((header.id(), entry))
+        });
+        Some(Self { commit, sets: sets.collect::<Option<_>>()?, end })
+    }
+
+    /// Appends the manifest to `pages`, which will be written at `offset`.
+    pub fn push(&mut self, pages: &mut Pages, offset: u64, folder: &Folder, slot: Slot) {
+        let mut bytes = Vec::with_capacity(self.encoded_len());
+        bytes.put_u64_le(self.commit);
+        for entry in self.sets.values() {
+            bytes.put_slice(&entry.header.to_bytes());
+            bytes.put_slice(entry.header.signature());
+            bytes.put_u64_le(entry.offset);
+            bytes.put_u32_le(entry.checksum);
+        }
+        pages.push_record(folder.salt.at(slot.0), &bytes);
+        self.end = offset + pages.len() as u64;
+    }
+
+    fn encoded_len(&self) -> usize {
+        8 + self.sets.len() * ENTRY_BYTES
+    }
+
+    /// The bytes that a file needs to hold the manifest and its sets.
+    pub fn space(&self) -> u64 {
+        self.sets.values().map(Entry::space).sum::<u64>() + page::record_bytes(self.encoded_len())
+    }
+
+    /// A block and its sets, in order, if they are all here.
+    pub fn block(&self, block: BlockRef) -> Option<(BlockInfo, Vec<&Entry>)> {
+        let mut entry = self.sets.get(&block.id.into())?;
+        (entry.header.block() == Some(block)).then_some(())?;
+        let mut entries = vec![entry];
+        while entry.header.number > 0 {
+            entry = self.sets.get(&entry.header.previous)?;
+            entries.push(entry);
+        }
+        entries.reverse();
+        let len = entries.iter().map(|entry| entry.header.len).sum();
+        Some((BlockInfo { block, parent: entry.header.parent(), len }, entries))
+    }
+
+    /// Every block and its sets.
+    pub fn blocks(&self) -> impl Iterator<Item = (BlockInfo, Vec<&Entry>)> {
+        self.sets.values().filter_map(|entry| self.block(entry.header.block()?))
+    }
+
+    /// The manifest that is left when some blocks go. Sets that others share with them stay.
+    pub fn without(&self, gone: &[BlockRef]) -> Self {
+        let kept = self.blocks().filter(|(info, _)| !gone.contains(&info.block));
+        let sets = kept.flat_map(|(_, sets)| sets).map(|entry| (entry.header.id(), *entry));
+        Self { sets: sets.collect(), ..*self }
+    }
+}

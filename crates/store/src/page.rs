@@ -1,0 +1,171 @@
+//! Pages, the unit of all I/O, and records, the checksummed form of all metadata.
+//!
+//! A record fills whole pages and ends in a trailer, so it is found by looking backwards from the
+//! end of its file. Nothing that is durable shares a page with a later write.
+
+use std::io;
+use std::ops::{Deref, Range};
+
+use bytes::{Buf, Bytes};
+use crc_fast::{CrcAlgorithm, Digest};
+
+use crate::DiskFile;
+
+/// What direct I/O needs everything to be aligned to.
+pub const PAGE: usize = 4096;
+
+/// The payload's length, its checksum, and a mark that vouches for the length.
+const TRAILER: usize = 12;
+
+/// The bytes of the whole pages that hold `len` bytes.
+pub fn padded(len: usize) -> u64 {
+    len.next_multiple_of(PAGE) as u64
+}
+
+/// The bytes that a record with a payload of `len` bytes takes.
+pub fn record_bytes(len: usize) -> u64 {
+    padded(len + TRAILER)
+}
+
+/// The CRC-32C of some bytes.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+/// Goes into a record's checksum. It is a folder's secret, or else a leader could fill a block with
+/// bytes that pass for a record.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Salt(pub u64);
+
+impl Salt {
+    /// The salt for a record that is only valid as number `place` of its kind.
+    pub fn at(self, place: u64) -> Self {
+        Self(self.0 ^ place)
+    }
+
+    fn checksum(self, payload: &[u8]) -> u32 {
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        digest.update(&self.0.to_le_bytes());
+        digest.update(payload);
+        digest.finalize() as u32
+    }
+}
+
+/// A whole number of pages, aligned in memory.
+#[derive(Debug, Default)]
+pub struct Pages {
+    buffer: Vec<u8>,
+    /// The first aligned byte of the buffer.
+    start: usize,
+}
+
+impl Pages {
+    /// Reads the pages that hold `len` bytes at `offset`, and gives those bytes.
+    pub fn read(file: &dyn DiskFile, offset: u64, len: usize) -> io::Result<Bytes> {
+        if len == 0 {
+            return Ok(Bytes::new());
+        }
+        let mut pages = Self::default();
+        let whole = padded(len) as usize;
+        pages.reserve(whole);
+        pages.buffer.resize(pages.start + whole, 0);
+        file.read_at(&mut pages.buffer[pages.start..], offset)?;
+        Ok(Bytes::from(pages.buffer).slice(pages.start..pages.start + len))
+    }
+
+    /// A record twice over, so that damage to one copy loses nothing.
+    pub fn twice(salt: Salt, payload: &[u8]) -> Self {
+        let mut pages = Self::default();
+        pages.push_record(salt, payload);
+        pages.push_record(salt, payload);
+        pages
+    }
+
+    /// Empties the buffer, and keeps its memory.
+    pub fn clear(&mut self) {
+        self.buffer.truncate(self.start);
+    }
+
+    /// Appends bytes, and zeros up to the end of their last page.
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.push_parts(bytes, &[]);
+    }
+
+    /// Appends a record. The payload must not be empty.
+    pub fn push_record(&mut self, salt: Salt, payload: &[u8]) {
+        let len = (payload.len() as u32).to_le_bytes();
+        let [sum, mark] = [payload, &len].map(|bytes| salt.checksum(bytes).to_le_bytes());
+        self.push_parts(payload, [len, sum, mark].as_flattened());
+    }
+
+    fn push_parts(&mut self, front: &[u8], back: &[u8]) {
+        let whole = padded(front.len() + back.len()) as usize;
+        self.reserve(whole);
+        let end = self.buffer.len() + whole;
+        self.buffer.extend_from_slice(front);
+        self.buffer.resize(end - back.len(), 0);
+        self.buffer.extend_from_slice(back);
+    }
+
+    /// Grows by hand, since a vector that moved itself would lose its alignment.
+    fn reserve(&mut self, more: usize) {
+        if self.buffer.len() + more > self.buffer.capacity() {
+            let mut buffer: Vec<u8> = Vec::with_capacity(2 * self.len() + more + PAGE);
+            let start = buffer.as_ptr().addr().wrapping_neg() % PAGE;
+            buffer.resize(start, 0);
+            buffer.extend_from_slice(self);
+            *self = Self { buffer, start };
+        }
+    }
+}
+
+impl Deref for Pages {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.buffer[self.start..]
+    }
+}
+
+/// A record that passed its checksum.
+pub struct Record {
+    /// What it says.
+    pub payload: Bytes,
+    /// The bytes of its file that it takes.
+    pub extent: Range<u64>,
+}
+
+/// The last sound record within `range` of a file. Anything else there is passed over.
+pub fn last_record(
+    file: &dyn DiskFile,
+    salt: Salt,
+    range: Range<u64>,
+) -> io::Result<Option<Record>> {
+    let mut high = range.end - range.end % PAGE as u64;
+    // A record nearly always ends the range. Only the search past torn data reads much.
+    let mut window = 4 * PAGE as u64;
+    while high > range.start {
+        let low = high.saturating_sub(window).max(range.start);
+        let pages = Pages::read(file, low, (high - low) as usize)?;
+        for (index, page) in pages.chunks(PAGE).enumerate().rev() {
+            let mut trailer = &page[PAGE - TRAILER..];
+            let expected_mark = salt.checksum(&trailer[..4]);
+            let [len, sum, mark] = [(); 3].map(|()| trailer.get_u32_le());
+            let len = len as usize;
+            let end = low + ((index + 1) * PAGE) as u64;
+            if len == 0 || mark != expected_mark || record_bytes(len) > end - range.start {
+                continue;
+            }
+            let start = end - record_bytes(len);
+            let payload = match start.checked_sub(low) {
+                Some(at) => pages.slice(at as usize..at as usize + len),
+                None => Pages::read(file, start, len)?,
+            };
+            if salt.checksum(&payload) == sum {
+                return Ok(Some(Record { payload, extent: start..end }));
+            }
+        }
+        (high, window) = (low, 64 * PAGE as u64);
+    }
+    Ok(None)
+}

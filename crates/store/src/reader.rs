@@ -1,0 +1,202 @@
+//! Reading a store, from any thread, while it is written.
+//!
+//! Every byte that is given out has just passed its checksum. A block shows here only once it is
+//! durable; a set shows as soon as it is written.
+
+use std::ops::{Bound, Range, RangeBounds};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kestrel_protocol::{BlockInfo, EpochSpec, Shelf};
+use kestrel_shred::{BlockId, BlockRef, ClusterId, Proof, Set, SetId, SignedHeader, Slot};
+
+use crate::error::{At, Result};
+use crate::folder::{Folder, PROOFS};
+use crate::index::Index;
+use crate::recovery::{self, Survey};
+use crate::{Access, Error, OsDisk};
+
+/// The blocks that a walk of the rooted chain reads at a time.
+const WALK_BLOCKS: usize = 1024;
+
+/// A cheap, cloneable handle for reading. Its calls may wait for the disk.
+#[derive(Clone, Debug)]
+pub struct Reader {
+    pub(crate) index: Arc<Index>,
+}
+
+impl Reader {
+    pub(crate) fn new(index: Arc<Index>) -> Self {
+        Self { index }
+    }
+
+    /// Looks at a folder without locking or changing it. If a node is running there, the root and
+    /// the forks stay as they were at this call, and a fork that it prunes will look damaged.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let folder = Folder::open(Arc::new(OsDisk), &std::path::absolute(folder).at(folder)?)?;
+        Ok(Self::new(Survey::take(folder, Access::Read)?.index))
+    }
+
+    /// The cluster that the folder belongs to.
+    pub fn cluster(&self) -> ClusterId {
+        self.index.folder.cluster
+    }
+
+    /// The end of the rooted chain.
+    pub fn root(&self) -> Option<BlockRef> {
+        self.index.chain().root()
+    }
+
+    /// The completed blocks that are not on the rooted chain, by slot.
+    pub fn forks(&self) -> Vec<BlockInfo> {
+        self.index.lock().forks.values().copied().collect()
+    }
+
+    /// The first `limit` blocks of the rooted chain in `slots`, oldest first.
+    pub fn chain(&self, slots: impl RangeBounds<Slot>, limit: usize) -> Result<Vec<BlockInfo>> {
+        self.index.chain().range(&self.index, slots, limit)
+    }
+
+    /// The rooted chain from `first` on, oldest first. It ends after an error.
+    pub fn walk_chain(&self, first: Slot) -> impl Iterator<Item = Result<BlockInfo>> {
+        let batch = |start| self.chain((start, Bound::Unbounded), WALK_BLOCKS);
+        let batches = std::iter::successors(Some(batch(Bound::Included(first))), move |last| {
+            Some(batch(Bound::Excluded(last.as_ref().ok()?.last()?.block.slot)))
+        });
+        batches.flat_map(|batch| match batch {
+            Ok(blocks) => blocks.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        })
+    }
+
+    /// The block of the rooted chain in this slot.
+    pub fn rooted(&self, slot: Slot) -> Result<Option<BlockInfo>> {
+        self.index.rooted(slot)
+    }
+
+    /// The completed blocks of a slot, rooted or not.
+    pub fn blocks_at(&self, slot: Slot) -> Result<Vec<BlockInfo>> {
+        let mut blocks = Vec::from_iter(self.index.manifest(slot)?.blocks().map(|(info, _)| info));
+        if blocks.is_empty() {
+            // Nothing may say that a rooted block does not exist, even if its file is lost.
+            blocks.extend(self.rooted(slot)?);
+        }
+        Ok(blocks)
+    }
+
+    /// A block's sets, read one at a time.
+    pub fn block_sets(&self, block: BlockRef) -> Result<BlockSets> {
+        // Looked up in this order, a block that is being completed or pruned never seems damaged.
+        let was_held = self.holds(block);
+        let manifest = self.index.manifest(block.slot)?;
+        let Some((info, entries)) = manifest.block(block) else {
+            return Err(if was_held? { self.explain_loss(block) } else { Error::NotHeld(block) });
+        };
+        let ids = Vec::from_iter(entries.iter().map(|entry| entry.header.id())).into_iter();
+        Ok(BlockSets { reader: self.clone(), info, ids })
+    }
+
+    /// A whole block's bytes.
+    pub fn read_block(&self, block: BlockRef) -> Result<Vec<u8>> {
+        let sets = self.block_sets(block)?;
+        let mut bytes = Vec::with_capacity(sets.info().len as usize);
+        for set in sets {
+            bytes.extend_from_slice(set?.data());
+        }
+        Ok(bytes)
+    }
+
+    /// A set, whether or not a block has claimed it, unless it is damaged.
+    pub fn read_set(&self, slot: Slot, id: SetId) -> Option<Set> {
+        self.index.set(slot, id).ok()?
+    }
+
+    /// The proof for a slot, unless it is damaged.
+    pub fn read_proof(&self, slot: Slot) -> Option<Proof> {
+        let folder = &self.index.folder;
+        let proof = Proof::from_bytes(&folder.document(&folder.numbered(PROOFS, slot)).ok()??);
+        proof.ok().filter(|proof| proof.slot() == slot)
+    }
+
+    /// The slots that have a proof, in order.
+    pub fn proof_slots(&self) -> Result<Vec<Slot>> {
+        self.index.folder.numbers(PROOFS)
+    }
+
+    /// The validator sets, in order.
+    pub fn epochs(&self) -> Result<Vec<EpochSpec>> {
+        recovery::epochs(&self.index.folder)
+    }
+
+    /// The blocks that any reader has found damaged since the last call, for `Protocol::damaged`.
+    /// This never waits for the disk.
+    pub fn take_damaged(&self) -> Vec<BlockRef> {
+        self.index.take_damaged()
+    }
+
+    /// The file that holds a block, and the ranges of it that are the block's bytes, in order.
+    pub fn locate(&self, block: BlockRef) -> Result<(PathBuf, Vec<Range<u64>>)> {
+        let manifest = self.index.manifest(block.slot)?;
+        let (_, entries) = manifest.block(block).ok_or(Error::NotHeld(block))?;
+        let ranges = entries.iter().map(|set| set.offset..set.offset + u64::from(set.header.len));
+        let ranges = ranges.filter(|range| !range.is_empty()).collect();
+        Ok((self.index.folder.slot_file(block.slot), ranges))
+    }
+
+    fn holds(&self, block: BlockRef) -> Result<bool> {
+        let is_fork = self.index.lock().forks.contains_key(&block);
+        Ok(is_fork || self.index.is_rooted(block)?)
+    }
+
+    /// Why part of a block that was held cannot be read.
+    fn explain_loss(&self, block: BlockRef) -> Error {
+        match self.holds(block) {
+            Ok(false) => Error::NotHeld(block),
+            _ => self.index.report(block),
+        }
+    }
+}
+
+impl Shelf for Reader {
+    fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
+        self.read_set(slot, id)
+    }
+
+    fn header(&mut self, slot: Slot, id: SetId) -> Option<SignedHeader> {
+        self.index.header(slot, id).ok()?
+    }
+
+    fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
+        let manifest = self.index.manifest(slot).unwrap_or_default();
+        manifest.blocks().map(|(info, _)| info.block.id).collect()
+    }
+
+    fn proof(&mut self, slot: Slot) -> Option<Proof> {
+        self.read_proof(slot)
+    }
+}
+
+/// The sets of a block, in order. It holds no lock and no file, so it may be kept for long.
+#[derive(Debug)]
+pub struct BlockSets {
+    reader: Reader,
+    info: BlockInfo,
+    ids: std::vec::IntoIter<SetId>,
+}
+
+impl BlockSets {
+    /// The block.
+    pub fn info(&self) -> BlockInfo {
+        self.info
+    }
+}
+
+impl Iterator for BlockSets {
+    type Item = Result<Set>;
+
+    fn next(&mut self) -> Option<Result<Set>> {
+        let block = self.info.block;
+        let set = self.reader.index.set(block.slot, self.ids.next()?);
+        Some(set.and_then(|set| set.ok_or_else(|| self.reader.explain_loss(block))))
+    }
+}

@@ -1,0 +1,50 @@
+//! Reading everything back in the background, so that damage is found before a block is needed.
+
+use kestrel_protocol::BlockInfo;
+
+use crate::Reader;
+use crate::page::PAGE;
+
+/// Goes round the store for ever: the forks, then the rooted chain from the root back.
+///
+/// What it finds goes to [`Reader::take_damaged`]. It mends the chain's index as it passes.
+#[derive(Debug)]
+pub struct Scrubber {
+    reader: Reader,
+    /// The forks, or one page of the chain. The last is next.
+    queue: Vec<BlockInfo>,
+    /// The pages of the chain that this round has yet to queue.
+    pages_left: u64,
+}
+
+impl Scrubber {
+    /// Starts with the newest blocks, which are the likeliest to be asked for.
+    pub fn new(reader: Reader) -> Self {
+        Self { reader, queue: Vec::new(), pages_left: 0 }
+    }
+
+    /// Checks one block. Gives about how many bytes that read, never 0, for the caller to pace by.
+    pub fn step(&mut self) -> u64 {
+        if self.queue.is_empty() {
+            self.refill();
+        }
+        let Some(info) = self.queue.pop() else { return PAGE as u64 };
+        // The manifest on disk is to be checked too.
+        self.reader.index.lock().uncache(info.block.slot);
+        if let Ok(mut sets) = self.reader.block_sets(info.block) {
+            sets.find(Result::is_err);
+        }
+        u64::from(info.len) + PAGE as u64
+    }
+
+    fn refill(&mut self) {
+        let chain = self.reader.index.chain();
+        if self.pages_left == 0 {
+            self.pages_left = chain.pages;
+            self.queue = [chain.recent.clone(), self.reader.forks()].concat();
+        } else {
+            self.pages_left -= 1;
+            self.queue = chain.page(&self.reader.index, self.pages_left).unwrap_or_default();
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Writing slot files: sets are appended as they come, and a manifest after them makes a block.
+//!
+//! Until a manifest is synced, readers see the one before. Whatever a failed write or sync leaves
+//! in doubt is cut off and forgotten, never synced again. Space comes back by removing the file,
+//! or, where another version of the slot lives on, by copying what is left to a new one.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{BlockRef, Set, SetId, Slot};
+use parking_lot::{MappedMutexGuard, MutexGuard};
+
+use crate::error::{At, Result};
+use crate::files::Files;
+use crate::index::{Found, Index, OpenSlot, Place};
+use crate::manifest::{Entry, Manifest};
+use crate::page::{self, Pages};
+use crate::{DiskFile, Error};
+
+/// Sets wait in memory until they come to this much, since a write costs more than its bytes do.
+const WRITE_BYTES: u64 = 512 << 10;
+
+/// A file is copied once more than one part in this many of it is waste.
+const WASTE_SHARE: u64 = 8;
+
+/// A block that has been written, and awaits [`Slots::sync`].
+pub struct Sealed {
+    info: BlockInfo,
+    manifest: Manifest,
+    file: Box<dyn DiskFile>,
+}
+
+/// The writer of all slot files.
+#[derive(Debug)]
+pub struct Slots {
+    pub index: Arc<Index>,
+    pub files: Files,
+    /// The sets that are only in memory: under [`WRITE_BYTES`] between calls.
+    waiting: Vec<Set>,
+    buffer: Pages,
+    /// After a failure no set waits, so that a set's success means that the disk works again.
+    failing: bool,
+}
+
+impl Slots {
+    pub fn new(index: Arc<Index>, files: Files) -> Self {
+        Self { index, files, waiting: Vec::new(), buffer: Pages::default(), failing: false }
+    }
+
+    /// Starts writing a slot, unless that has been done.
+    pub fn open(&self, slot: Slot) -> Result<()> {
+        let (folder, mut tables) = (&self.index.folder, self.index.lock());
+        if !tables.open.contains_key(&slot) {
+            let manifest = tables.manifest(folder, slot)?;
+            let path = folder.slot_file(slot);
+            let size = folder.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path)?;
+            let end = page::padded(size as usize).max(manifest.end);
+            tables.open.insert(slot, OpenSlot { manifest, loose: BTreeMap::new(), end });
+        }
+        Ok(())
+    }
+
+    /// Keeps a set of an open slot, in place of any other copy.
+    pub fn put(&mut self, set: &Set) -> Result<()> {
+        let (slot, id) = (set.header().slot, set.header().id());
+        self.slot(slot).loose.insert(id, Place::Waiting(set.clone()));
+        self.waiting.push(set.clone());
+        let bytes: u64 = self.waiting.iter().map(|set| page::padded(set.data().len() + 1)).sum();
+        if bytes < WRITE_BYTES && !self.failing {
+            return Ok(());
+        }
+        self.write_waiting().inspect_err(|_| {
+            self.waiting.retain(|set| set.header().id() != id);
+            self.slot(slot).loose.remove(&id);
+        })
+    }
+
+    fn write_waiting(&mut self) -> Result<()> {
+        while let Some(slot) = self.waiting.first().map(|set| set.header().slot) {
+            let entries = self.stage(slot);
+            self.append(slot, entries)?;
+        }
+        // Done now, a new file's name is not something that its block has to wait for.
+        self.files.sync_names()
+    }
+
+    /// Fills the buffer with a slot's waiting sets, and says where they will be.
+    fn stage(&mut self, slot: Slot) -> BTreeMap<SetId, Entry> {
+        let end = self.slot(slot).end;
+        self.buffer.clear();
+        let mut entries = BTreeMap::new();
+        for set in self.waiting.iter().filter(|set| set.header().slot == slot) {
+            entries.insert(set.header().id(), Entry::new(set, end + self.buffer.len() as u64));
+            self.buffer.push(set.data());
+        }
+        entries
+    }
+
+    /// Appends the buffer, which starts with the staged sets, to a slot's file.
+    fn append(&mut self, slot: Slot, staged: BTreeMap<SetId, Entry>) -> Result<Box<dyn DiskFile>> {
+        self.failing = true;
+        let path = self.index.folder.slot_file(slot);
+        let file = self.files.open(&path)?;
+        let start = self.slot(slot).end;
+        self.slot(slot).end += self.buffer.len() as u64;
+        file.write_at(&self.buffer, start).at(&path).inspect_err(|_| {
+            // If it cannot be cut off, the next write goes after it.
+            if file.truncate(start).is_ok() {
+                self.slot(slot).end = start;
+            }
+        })?;
+        self.failing = false;
+        self.waiting.retain(|set| set.header().slot != slot);
+        let written = staged.into_iter().map(|(id, entry)| (id, Place::Written(entry)));
+        self.slot(slot).loose.extend(written);
+        Ok(file)
+    }
+
+    /// Writes the manifest that adds a block to an open slot, with any sets that were waiting.
+    pub fn seal(&mut self, info: BlockInfo, ids: &[SetId], commit: u64) -> Result<Sealed> {
+        let (slot, not_held) = (info.block.slot, Error::NotHeld(info.block));
+        let staged = self.stage(slot);
+        let mut manifest = Manifest { commit, ..Manifest::clone(&self.slot(slot).manifest) };
+        for &id in ids {
+            let loose = self.slot(slot).loose.get(&id).cloned();
+            match (staged.get(&id), loose) {
+                (Some(&entry), _) | (_, Some(Place::Written(entry))) => {
+                    manifest.sets.insert(id, entry);
+                }
+                // Claimed before, and perhaps the very reason for mending the block.
+                _ if matches!(self.index.find(slot, id)?, Found::Sound(_)) => {}
+                _ => return Err(not_held),
+            }
+        }
+        let (held, entries) = manifest.block(info.block).ok_or(not_held.clone())?;
+        if held != info || !entries.iter().map(|entry| entry.header.id()).eq(ids.iter().copied()) {
+            return Err(not_held);
+        }
+        let end = self.slot(slot).end;
+        manifest.push(&mut self.buffer, end, &self.index.folder, slot);
+        Ok(Sealed { info, manifest, file: self.append(slot, staged)? })
+    }
+
+    /// Makes a sealed block durable, and only then shows it to readers.
+    pub fn sync(&mut self, Sealed { info, manifest, file }: Sealed) -> Result<()> {
+        let slot = info.block.slot;
+        let synced = file.sync().at(&self.index.folder.slot_file(slot));
+        synced.and_then(|()| self.files.sync_names()).inspect_err(|_| self.undo(slot, &*file))?;
+        let manifest = Arc::new(manifest);
+        self.slot(slot).manifest = manifest.clone();
+        let is_fork = self.index.is_fork(info.block);
+        let mut open = self.slot(slot);
+        open.loose.retain(|id, place| match place {
+            Place::Written(entry) => manifest.sets.get(id) != Some(entry),
+            Place::Waiting(_) => true,
+        });
+        let is_done = open.loose.is_empty() && !is_wasteful(&open);
+        drop(open);
+        let mut tables = self.index.lock();
+        if is_fork {
+            tables.forks.insert(info.block, info);
+        }
+        if is_done {
+            tables.close(slot);
+        }
+        Ok(())
+    }
+
+    /// Forgets everything since a slot's last sync: the kernel may have dropped those pages, and
+    /// would let a second sync succeed without them.
+    fn undo(&mut self, slot: Slot, file: &dyn DiskFile) {
+        self.failing = true;
+        self.slot(slot).loose.clear();
+        let end = self.slot(slot).manifest.end;
+        if file.truncate(end).and_then(|()| file.sync()).is_ok() {
+            self.slot(slot).end = end;
+        }
+    }
+
+    /// Drops a slot's loose sets.
+    pub fn discard(&mut self, slot: Slot) -> Result<()> {
+        self.waiting.retain(|set| set.header().slot != slot);
+        let was_open = self.index.lock().open.get_mut(&slot).map(|open| open.loose.clear());
+        was_open.map_or(Ok(()), |()| self.tidy(slot))
+    }
+
+    /// Closes an open slot that has no loose sets, and first gives back any space that it wastes.
+    pub fn tidy(&mut self, slot: Slot) -> Result<()> {
+        if !self.slot(slot).loose.is_empty() {
+            return Ok(());
+        }
+        if is_wasteful(&self.slot(slot)) {
+            self.rewrite(slot, &[])?;
+        }
+        self.index.lock().close(slot);
+        Ok(())
+    }
+
+    /// Durably drops some forks of one slot, after the next [`Files::sync_names`].
+    pub fn prune(&mut self, slot: Slot, forks: &[BlockRef]) -> Result<()> {
+        self.open(slot)?;
+        self.rewrite(slot, forks)?;
+        self.tidy(slot)
+    }
+
+    /// Replaces an open slot's file with one that has no waste, and none of the blocks in `gone`.
+    fn rewrite(&mut self, slot: Slot, gone: &[BlockRef]) -> Result<()> {
+        let index = self.index.clone();
+        let path = index.folder.slot_file(slot);
+        let mut manifest = self.slot(slot).manifest.without(gone);
+        let mut loose = self.slot(slot).loose.clone();
+        let written = loose.values_mut().filter_map(|place| match place {
+            Place::Written(entry) => Some(entry),
+            Place::Waiting(_) => None,
+        });
+        let written = Vec::from_iter(written);
+        let is_empty = manifest.sets.is_empty() && written.is_empty();
+        let old = index.folder.file(&path)?;
+        manifest.end = 0;
+        if !is_empty {
+            let buffer = &mut self.buffer;
+            self.files.prepare(&path, |new| {
+                let kept = manifest.sets.values_mut().chain(written);
+                let end = copy(kept, old.as_deref(), new)?;
+                buffer.clear();
+                manifest.push(buffer, end, &index.folder, slot);
+                new.write_at(buffer, end)
+            })?;
+        }
+        // `old` stays open, so the slow part of removing it happens after the lock is released.
+        let mut tables = index.lock();
+        if is_empty { self.files.remove(&path) } else { self.files.install(&path) }?;
+        tables.forks.retain(|block, _| block.slot != slot || !gone.contains(block));
+        let end = manifest.end;
+        tables.open.insert(slot, OpenSlot { manifest: Arc::new(manifest), loose, end });
+        Ok(())
+    }
+
+    /// An open slot. This locks the index, so it must not be held over any I/O.
+    fn slot(&self, slot: Slot) -> MappedMutexGuard<'_, OpenSlot> {
+        MutexGuard::map(self.index.lock(), |tables| {
+            tables.open.get_mut(&slot).expect("only the writer opens and closes slots")
+        })
+    }
+}
+
+fn is_wasteful(open: &OpenSlot) -> bool {
+    open.manifest.sets.is_empty()
+        || open.end.saturating_sub(open.manifest.space()) > open.end / WASTE_SHARE
+}
+
+/// Copies sets to the start of a new file, moves their entries, and says where they end.
+/// A set that was cut off or removed stays as a hole, which fails its checksum as it did before.
+fn copy<'a>(
+    entries: impl Iterator<Item = &'a mut Entry>,
+    old: Option<&dyn DiskFile>,
+    new: &dyn DiskFile,
+) -> io::Result<u64> {
+    let size = old.map_or(Ok(0), DiskFile::size)?;
+    let mut end = 0;
+    for entry in entries {
+        if let Some(old) = old.filter(|_| entry.space() > 0 && entry.offset + entry.space() <= size)
+        {
+            new.write_at(&Pages::read(old, entry.offset, entry.space() as usize)?, end)?;
+        }
+        entry.offset = end;
+        end += entry.space();
+    }
+    Ok(end)
+}

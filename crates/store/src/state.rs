@@ -1,0 +1,83 @@
+//! The state: the end of the rooted chain and the last slot led, which change every slot.
+//!
+//! Two files take turns, so a torn save leaves the one before. Each holds its record twice, so
+//! damage to the latest save does not move the root back. A save overwrites pages that already
+//! exist: it costs one small sync, and needs no free space.
+
+use bytes::{Buf, BufMut};
+use kestrel_shred::Slot;
+
+use crate::chain::{self, Chain};
+use crate::error::{At, Result};
+use crate::files::Files;
+use crate::folder::Folder;
+use crate::page::{self, Pages};
+
+pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
+
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    /// The commit that saved it.
+    pub commit: u64,
+    pub last_led: Option<Slot>,
+    pub chain: Chain,
+    /// The slots up to the root whose files may hold anything but a rooted block. Opening looks at
+    /// these and at the slots after the root, and at no others.
+    pub unsettled: Vec<Slot>,
+    /// Which of the two files the next save goes to.
+    turn: usize,
+}
+
+impl State {
+    /// The latest sound state. If none is left, the chain file gives a root that is a little older.
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let mut states = Vec::new();
+        for (index, name) in STATE_FILES.iter().enumerate() {
+            let path = folder.path.join(name);
+            let Some(file) = folder.file(&path)? else { continue };
+            // Copies of an older, longer state may follow the latest.
+            let mut end = file.size().at(&path)?;
+            while let Some(record) = page::last_record(&*file, folder.salt, 0..end).at(&path)? {
+                states.extend(Self::decode(&record.payload, 1 - index));
+                end = record.extent.start;
+            }
+        }
+        match states.into_iter().max_by_key(|state| state.commit) {
+            Some(state) => Ok(state),
+            None => Ok(Self { chain: Chain::salvage(folder)?, ..Self::default() }),
+        }
+    }
+
+    /// Durably saves the state. If that fails, the next save goes to the same file.
+    pub fn save(&mut self, folder: &Folder, files: &mut Files) -> Result<()> {
+        // A slot that was left out of `unsettled` must not get its old file back.
+        files.sync_names()?;
+        let pages = Pages::twice(folder.salt, &self.encode());
+        files.overwrite(&folder.path.join(STATE_FILES[self.turn]), &pages, 0)?;
+        self.turn = 1 - self.turn;
+        Ok(())
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        bytes.put_u64_le(self.commit);
+        chain::put_slot(&mut bytes, self.last_led);
+        bytes.put_u64_le(self.chain.pages);
+        bytes.put_u32_le(self.unsettled.len() as u32);
+        self.unsettled.iter().for_each(|slot| bytes.put_u64_le(slot.0));
+        bytes.extend(chain::encode(&self.chain.recent));
+        bytes
+    }
+
+    fn decode(mut bytes: &[u8], turn: usize) -> Option<Self> {
+        let commit = bytes.try_get_u64_le().ok()?;
+        let last_led = chain::optional_slot(bytes.try_get_u64_le().ok()?);
+        let pages = bytes.try_get_u64_le().ok()?;
+        let unsettled = (0..bytes.try_get_u32_le().ok()?)
+            .map(|_| bytes.try_get_u64_le().ok().map(Slot))
+            .collect::<Option<_>>()?;
+        let chain = Chain { pages, recent: chain::decode(bytes) };
+        (pages == 0 || chain.root().is_some()).then_some(())?;
+        Some(Self { commit, last_led, chain, unsettled, turn })
+    }
+}

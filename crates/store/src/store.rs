@@ -1,0 +1,242 @@
+//! The writer: applies the protocol's writes in order, and lets neighbours share their syncs.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use kestrel_protocol::{Recovered, Write};
+use kestrel_shred::{BlockRef, ClusterId, Set, Slot};
+
+use crate::error::{At, Result};
+use crate::files::Files;
+use crate::folder::{EPOCHS, Folder, PROOFS};
+use crate::index::{Found, Index};
+use crate::page::Pages;
+use crate::recovery::Survey;
+use crate::slots::Slots;
+use crate::state::State;
+use crate::{Access, Disk, Error, OsDisk, Reader};
+
+/// The blocks in one commit. Each holds a file open, and is read back if a crash follows.
+const COMMIT_BLOCKS: usize = 16;
+
+/// The one writer of a data folder. It starts no threads, and keeps only the lock open.
+pub struct Store {
+    index: Arc<Index>,
+    slots: Slots,
+    /// As last saved.
+    state: State,
+    /// Counts the groups of writes that were synced together. One ends before the next starts.
+    commit: u64,
+    _lock: Box<dyn Send + Sync>,
+}
+
+impl Store {
+    /// Opens a data folder, or creates it, and keeps other stores out of it until dropped.
+    pub fn open(folder: &Path, cluster: ClusterId) -> Result<(Self, Recovered)> {
+        Self::open_on(Arc::new(OsDisk), folder, cluster)
+    }
+
+    /// Like [`open`](Self::open), on any [`Disk`].
+    pub fn open_on(
+        disk: Arc<dyn Disk>,
+        folder: &Path,
+        cluster: ClusterId,
+    ) -> Result<(Self, Recovered)> {
+        let path = std::path::absolute(folder).at(folder)?;
+        let mut files = Files::new(disk.clone());
+        let lock = match disk.lock(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                files.create_dir(&path)?;
+                disk.lock(&path)
+            }
+            lock => lock,
+        };
+        let lock = match lock {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(Error::Locked(path)),
+            lock => lock.at(&path)?,
+        };
+        let folder = Folder::open_or_create(&mut files, &path, cluster)?;
+        let survey = Survey::take(folder, Access::Write)?;
+        let mut slots = Slots::new(survey.index.clone(), files);
+        survey.clean_up(&mut slots)?;
+        let recovered = survey.recovered()?;
+        let Survey { index, state, commit, .. } = survey;
+        Ok((Self { index, slots, state, commit, _lock: lock }, recovered))
+    }
+
+    /// A reader, which other threads can use while this store writes.
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.index.clone())
+    }
+
+    /// Applies writes in order, and gives one result for each. Hand it all that are queued.
+    ///
+    /// After an error the store stays usable, and the write may be tried again. A block whose sync
+    /// failed has lost its sets. A write that failed may yet be found there after a restart.
+    pub fn apply(&mut self, mut writes: &[Write]) -> Vec<Result<()>> {
+        let mut results = Vec::with_capacity(writes.len());
+        while let Some(first) = writes.first() {
+            self.commit += 1;
+            let group = match first {
+                Write::Set(_) | Write::Block(..) => self.commit_blocks(writes),
+                Write::Root(_) | Write::Lead(_) => self.commit_state(writes),
+                Write::Prune(blocks) => vec![self.prune(blocks)],
+                Write::Discard(slot) => vec![self.slots.discard(*slot)],
+                Write::Proof(proof) => vec![self.keep(PROOFS, proof.slot(), &proof.to_bytes())],
+                Write::Epoch(spec) => {
+                    let json = serde_json::to_vec(spec).expect("an epoch is plain data");
+                    vec![self.keep(EPOCHS, spec.first_slot, &json)]
+                }
+            };
+            writes = &writes[group.len()..];
+            results.extend(group);
+        }
+        results
+    }
+
+    /// Applies the sets and blocks that `writes` starts with. All are written before any is synced.
+    fn commit_blocks(&mut self, writes: &[Write]) -> Vec<Result<()>> {
+        let mut written = Vec::new();
+        let mut sealed = Vec::new();
+        for write in writes {
+            let may_join = |slot| match sealed.len() {
+                0 => true,
+                len => len < COMMIT_BLOCKS && !sealed.contains(&slot) && self.is_watched(slot),
+            };
+            written.push(match write {
+                Write::Set(set) if may_join(set.header().slot) => self.put(set).map(|()| None),
+                Write::Block(info, ids) if may_join(info.block.slot) => {
+                    sealed.push(info.block.slot);
+                    let opened = self.open_slot(info.block.slot);
+                    opened.and_then(|()| self.slots.seal(*info, ids, self.commit)).map(Some)
+                }
+                _ => break,
+            });
+        }
+        let sync = |block: Result<Option<_>>| block?.map_or(Ok(()), |block| self.slots.sync(block));
+        written.into_iter().map(sync).collect()
+    }
+
+    fn put(&mut self, set: &Set) -> Result<()> {
+        let (slot, id) = (set.header().slot, set.header().id());
+        // A sound copy is never replaced: a crash could tear the new one.
+        if let Found::Sound(_) = self.index.find(slot, id)? {
+            return Ok(());
+        }
+        self.open_slot(slot)?;
+        self.slots.put(set)
+    }
+
+    /// Whether the slot's file would be looked at after a restart.
+    fn is_watched(&self, slot: Slot) -> bool {
+        Some(slot) > self.state.chain.root().map(|root| root.slot)
+            || self.state.unsettled.contains(&slot)
+    }
+
+    fn open_slot(&mut self, slot: Slot) -> Result<()> {
+        self.slots.open(slot)?;
+        if self.is_watched(slot) { Ok(()) } else { self.save(self.state.clone()) }
+    }
+
+    /// Applies the roots and leads that `writes` starts with, in one save.
+    fn commit_state(&mut self, writes: &[Write]) -> Vec<Result<()>> {
+        let mut state = self.state.clone();
+        let checked = Vec::from_iter(writes.iter().map_while(|write| match write {
+            Write::Root(blocks) => Some(self.extend_chain(&mut state, blocks)),
+            Write::Lead(slot) => {
+                state.last_led = state.last_led.max(Some(*slot));
+                Some(Ok(()))
+            }
+            _ => None,
+        }));
+        let saved = self.save(state);
+        if saved.is_ok() {
+            self.tidy_behind_root();
+        }
+        checked.into_iter().map(|result| result.and(saved.clone())).collect()
+    }
+
+    /// Adds all the blocks to the chain of `state`, or none. It passes over any that are there.
+    fn extend_chain(&self, state: &mut State, blocks: &[BlockRef]) -> Result<()> {
+        let mut chain = state.chain.clone();
+        for &block in blocks {
+            if chain.root().is_some_and(|root| block.slot <= root.slot) {
+                let rooted = chain.range(&self.index, block.slot..=block.slot, 1)?.pop();
+                rooted.filter(|info| info.block == block).ok_or(Error::OffChain(block))?;
+                continue;
+            }
+            let info = *self.index.lock().forks.get(&block).ok_or(Error::NotHeld(block))?;
+            if info.parent != chain.root() {
+                return Err(Error::OffChain(block));
+            }
+            chain.recent.push(info);
+        }
+        state.chain = chain;
+        Ok(())
+    }
+
+    /// Makes `state` durable, and then shows its chain to readers.
+    fn save(&mut self, mut state: State) -> Result<()> {
+        let root = state.chain.root().map(|root| root.slot);
+        let rooted = BTreeSet::from_iter(state.chain.recent.iter().map(|info| info.block));
+        let tables = self.index.lock();
+        let forks = tables.forks.keys().filter(|block| !rooted.contains(block));
+        let slots = forks.map(|block| block.slot).chain(tables.open.keys().copied());
+        let unsettled = BTreeSet::from_iter(slots.filter(|&slot| Some(slot) <= root));
+        drop(tables);
+
+        state.unsettled = Vec::from_iter(unsettled);
+        state.commit = self.commit;
+        self.commit += 1;
+        state.chain.spill(&self.index.folder, &mut self.slots.files)?;
+        state.save(&self.index.folder, &mut self.slots.files)?;
+
+        let mut tables = self.index.lock();
+        tables.forks.retain(|block, _| !rooted.contains(block));
+        tables.chain = Arc::new(state.chain.clone());
+        self.state = state;
+        Ok(())
+    }
+
+    /// Gives back the space that mended blocks and failed writes have left in finished slots.
+    fn tidy_behind_root(&mut self) {
+        for slot in &self.state.unsettled {
+            if self.index.lock().open.contains_key(slot) {
+                // On failure the slot stays unsettled, and is tried again with the next root.
+                let _ = self.slots.tidy(*slot);
+            }
+        }
+    }
+
+    fn prune(&mut self, blocks: &[BlockRef]) -> Result<()> {
+        let mut forks = Vec::new();
+        for &block in blocks {
+            if self.index.lock().forks.contains_key(&block) {
+                forks.push(block);
+            } else if self.index.is_rooted(block)? {
+                return Err(Error::Rooted(block));
+            }
+        }
+        forks.sort();
+        // Files that can simply be removed make room for those that must be copied, so a failure
+        // does not stop the rest.
+        let slots = forks.chunk_by(|a, b| a.slot == b.slot);
+        let pruned = Vec::from_iter(slots.map(|forks| self.slots.prune(forks[0].slot, forks)));
+        self.slots.files.sync_names()?;
+        pruned.into_iter().collect()
+    }
+
+    /// Durably keeps a proof or an epoch.
+    fn keep(&mut self, dir: &str, slot: Slot, payload: &[u8]) -> Result<()> {
+        let folder = &self.index.folder;
+        self.slots.files.replace(&folder.numbered(dir, slot), &Pages::twice(folder.salt, payload))
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Store({})", self.index.folder.path.display())
+    }
+}

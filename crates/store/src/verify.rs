@@ -1,0 +1,108 @@
+//! Checking everything in a folder against what its leaders signed, not just against checksums.
+
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{BlockRef, CodedSet, PublicKey, Slot};
+
+use crate::{Error, Reader};
+
+/// Something wrong with a data folder.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Flaw {
+    /// A block or file cannot be read, or fails its checksum.
+    #[error(transparent)]
+    Unreadable(#[from] Error),
+    /// The chain's index is damaged. A node mends that by itself.
+    #[error("{0} pages of the chain's index are damaged, and can be made again from the blocks")]
+    Index(usize),
+    /// The chain's index and the block's own headers disagree.
+    #[error("block {0} is not the child of the rooted block before it")]
+    BrokenChain(BlockRef),
+    /// The data of a set, coded again, does not give the Merkle root in its header.
+    #[error("set {1} of block {0} does not match its signed Merkle root")]
+    WrongData(BlockRef, u16),
+    /// The header of a set has the wrong signature.
+    #[error("set {1} of block {0} is not signed by the slot's leader")]
+    WrongSigner(BlockRef, u16),
+    /// A proof is damaged, or proves nothing.
+    #[error("the proof for slot {0} is damaged, or is not signed by the slot's leader")]
+    BadProof(Slot),
+}
+
+/// What [`Reader::verify`] looked at, and what it found.
+#[derive(Debug, Default)]
+pub struct Verdict {
+    /// The blocks, rooted or not.
+    pub blocks: u64,
+    /// Their bytes.
+    pub bytes: u64,
+    /// The proofs.
+    pub proofs: u64,
+    /// At most one flaw for each block or proof. With none, the folder is sound.
+    pub flaws: Vec<Flaw>,
+}
+
+/// Gives a slot's leader, or `None` if its signatures are not to be checked.
+type Leaders<'a> = &'a dyn Fn(Slot) -> Option<PublicKey>;
+
+impl Reader {
+    /// Reads every block, codes each set again to check it against its Merkle root, follows the
+    /// rooted chain from genesis, and checks the proofs and the validator sets.
+    ///
+    /// Signatures are checked for the slots whose leader `leaders` knows.
+    pub fn verify(&self, leaders: Leaders<'_>) -> Verdict {
+        let mut verdict = Verdict::default();
+        let chain = self.verify_chain(leaders, &mut verdict);
+        for info in self.forks() {
+            self.verify_block(info, leaders, &mut verdict);
+        }
+        let proofs = self.verify_proofs(leaders, &mut verdict);
+        let errors = [chain.err(), proofs.err(), self.epochs().err()];
+        verdict.flaws.extend(errors.into_iter().flatten().map(Flaw::from));
+        let mended = self.index.lock().mended.len();
+        verdict.flaws.extend((mended > 0).then_some(Flaw::Index(mended)));
+        verdict
+    }
+
+    fn verify_chain(&self, leaders: Leaders<'_>, verdict: &mut Verdict) -> Result<(), Error> {
+        let mut parent = None;
+        for info in self.walk_chain(Slot(0)) {
+            let info = info?;
+            self.verify_block(BlockInfo { parent, ..info }, leaders, verdict);
+            parent = Some(info.block);
+        }
+        Ok(())
+    }
+
+    fn verify_block(&self, info: BlockInfo, leaders: Leaders<'_>, verdict: &mut Verdict) {
+        let (block, leader) = (info.block, leaders(info.block.slot));
+        let check = || {
+            let sets = self.block_sets(block)?;
+            if sets.info() != info {
+                return Err(Flaw::BrokenChain(block));
+            }
+            for set in sets {
+                let set = set?;
+                let header = set.header();
+                if leader.is_some_and(|key| header.verify(self.cluster(), &key).is_err()) {
+                    return Err(Flaw::WrongSigner(block, header.number));
+                }
+                CodedSet::encode(&set).map_err(|_| Flaw::WrongData(block, header.number))?;
+            }
+            Ok(())
+        };
+        verdict.blocks += 1;
+        verdict.bytes += u64::from(info.len);
+        verdict.flaws.extend(check().err());
+    }
+
+    fn verify_proofs(&self, leaders: Leaders<'_>, verdict: &mut Verdict) -> Result<(), Error> {
+        for slot in self.proof_slots()? {
+            let is_sound = self.read_proof(slot).is_some_and(|proof| {
+                leaders(slot).is_none_or(|key| proof.verify(self.cluster(), &key).is_ok())
+            });
+            verdict.proofs += 1;
+            verdict.flaws.extend((!is_sound).then_some(Flaw::BadProof(slot)));
+        }
+        Ok(())
+    }
+}

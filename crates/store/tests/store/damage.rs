@@ -1,0 +1,161 @@
+//! Flipped bits and lost files, on a real disk.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use kestrel_protocol::{Shelf, Write};
+use kestrel_shred::Slot;
+use kestrel_store::{Error, Reader, Scrubber, Store};
+use tempfile::{TempDir, tempdir};
+
+use crate::blocks::{Block, CLUSTER, SET, apply, chain, epoch, open, proof, store_rooted};
+
+pub fn flip(path: &Path, offset: u64) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
+}
+
+pub fn folder_with(blocks: &[Block]) -> TempDir {
+    let folder = tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    apply(&mut store, &[Write::Lead(Slot(3)), Write::Proof(proof(2)), Write::Epoch(epoch(500))]);
+    store_rooted(&mut store, blocks);
+    folder
+}
+
+fn assert_whole(reader: &Reader, blocks: &[Block]) {
+    assert!(
+        reader.chain(.., usize::MAX).unwrap().iter().eq(blocks.iter().map(|block| &block.info))
+    );
+    assert!(blocks.iter().all(|block| reader.read_block(block.info.block).unwrap() == block.bytes));
+    assert_eq!((reader.forks(), reader.take_damaged()), (vec![], vec![]));
+}
+
+#[test]
+fn a_damaged_block_is_never_returned_and_is_mended_by_writing_it_again() {
+    let blocks = chain(0..3, None, 2 * SET + 100);
+    let (victim, id) = (&blocks[1], blocks[1].info.block);
+    let harms: [fn(&Path); 5] = [
+        |file| flip(file, SET as u64 + 7),
+        |file| flip(file, 2 * SET as u64 + 4096 + 50),
+        |file| flip(file, fs::metadata(file).unwrap().len() - 10),
+        |file| File::options().write(true).open(file).unwrap().set_len(5000).unwrap(),
+        |file| fs::remove_file(file).unwrap(),
+    ];
+    for harm in harms {
+        let folder = folder_with(&blocks);
+        harm(&Reader::open(folder.path()).unwrap().locate(id).unwrap().0);
+        let (mut store, recovered) = open(folder.path());
+        let mut reader = store.reader();
+        assert_eq!(recovered.root, Some(blocks[2].info.block));
+        assert!(matches!(reader.read_block(id), Err(Error::Damaged(block)) if block == id));
+        assert_eq!(reader.set(Slot(1), victim.sets[1].header().id()), None);
+        assert_eq!(reader.take_damaged(), [id]);
+        assert!(store.apply(&[victim.claim()])[0].is_err());
+
+        apply(&mut store, &victim.writes());
+        assert_whole(&reader, &blocks);
+        drop(store);
+        assert_whole(&open(folder.path()).0.reader(), &blocks);
+    }
+}
+
+#[test]
+fn one_round_of_scrubbing_finds_every_damaged_block() {
+    let blocks = chain(0..80, None, 100);
+    let fork = Block::new(90, None, 100);
+    let folder = folder_with(&blocks);
+    let (mut store, _) = open(folder.path());
+    apply(&mut store, &fork.writes());
+    let victims = [&blocks[0], &blocks[40], &blocks[79], &fork].map(|block| block.info.block);
+    // In the data or in the manifest, which is by then cached.
+    for (victim, past_data) in victims.into_iter().zip([0, 0, 4096, 0]) {
+        let (file, ranges) = store.reader().locate(victim).unwrap();
+        flip(&file, ranges[0].start + past_data);
+    }
+    let mut scrubber = Scrubber::new(store.reader());
+    (0..81).for_each(|_| assert!(scrubber.step() > 0));
+    assert_eq!(store.reader().take_damaged(), victims);
+}
+
+#[test]
+fn damage_to_any_one_page_of_metadata_loses_nothing() {
+    let blocks = chain(0..100, None, 10);
+    let folder = folder_with(&blocks);
+    let (_, before) = open(folder.path());
+    for name in ["identity", "state-a", "state-b", "chain", "proofs/2", "epochs/500"] {
+        let path = folder.path().join(name);
+        let sound = fs::read(&path).unwrap();
+        for offset in (0..sound.len() as u64).step_by(4096).flat_map(|page| [page, page + 4085]) {
+            flip(&path, offset);
+            let (store, recovered) = open(folder.path());
+            assert_eq!(recovered, before);
+            assert_whole(&store.reader(), &blocks);
+            assert_eq!(store.reader().read_proof(Slot(2)), Some(proof(2)));
+            fs::write(&path, &sound).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_lost_chain_file_is_made_again_even_across_a_lost_block() {
+    let blocks = chain(0..100, None, 10);
+    let folder = folder_with(&blocks);
+    let sound = fs::read(folder.path().join("chain")).unwrap();
+    fs::remove_file(folder.path().join("chain")).unwrap();
+    fs::remove_file(folder.path().join("blocks/0/50")).unwrap();
+    let (mut store, _) = open(folder.path());
+    assert!(matches!(store.reader().chain(.., 1), Err(Error::Damaged(_))));
+    assert_eq!(store.reader().take_damaged(), [blocks[50].info.block]);
+    apply(&mut store, &blocks[50].writes());
+    assert_whole(&store.reader(), &blocks);
+    assert_eq!(fs::read(folder.path().join("chain")).unwrap(), sound);
+}
+
+#[test]
+fn with_every_state_lost_the_newest_rooted_blocks_come_back_as_forks() {
+    let blocks = chain(0..70, None, 10);
+    let folder = folder_with(&blocks);
+    for name in ["state-a", "state-b"] {
+        fs::write(folder.path().join(name), [0; 8192]).unwrap();
+    }
+    let (mut store, recovered) = open(folder.path());
+    assert_eq!(recovered.root, Some(blocks[63].info.block));
+    assert!(recovered.blocks.iter().eq(blocks[64..].iter().map(|block| &block.info)));
+    store_rooted(&mut store, &blocks[64..]);
+    assert_whole(&store.reader(), &blocks);
+}
+
+#[test]
+fn a_block_cannot_smuggle_in_a_manifest() {
+    let planted = Block::new(0, None, 10);
+    let image = fs::read(folder_with(std::slice::from_ref(&planted)).path().join("blocks/0/0"));
+    let mut bytes = image.unwrap();
+    bytes.resize(5 * SET, 0);
+    let folder = tempdir().unwrap();
+    apply(&mut open(folder.path()).0, &Block::of(0, None, bytes).set_writes());
+    assert!(folder.path().join("blocks/0/0").exists());
+    assert_eq!(open(folder.path()).1.blocks, []);
+}
+
+#[test]
+fn a_folder_of_an_unknown_format_or_with_no_identity_is_refused_by_name() {
+    let folder = folder_with(&chain(0..1, None, 10));
+    // An identity, built from `docs/storage.md` alone.
+    let json = br#"{"format":2,"anything":"else"}"#;
+    let len = (json.len() as u32).to_le_bytes();
+    let [sum, mark] = [&json[..], &len].map(|bytes| {
+        let salted = [&[0; 8], bytes].concat();
+        (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &salted) as u32).to_le_bytes()
+    });
+    let page = [&json[..], &vec![0; 4084 - json.len()], &len, &sum, &mark].concat();
+    fs::write(folder.path().join("identity"), page).unwrap();
+    let error = Store::open(folder.path(), CLUSTER).unwrap_err();
+    assert_eq!(error.to_string(), "the data folder is in format 2, and only format 1 is known");
+
+    fs::remove_file(folder.path().join("identity")).unwrap();
+    assert!(matches!(Store::open(folder.path(), CLUSTER), Err(Error::NoIdentity(_))));
+}

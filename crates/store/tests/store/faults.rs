@@ -1,0 +1,170 @@
+//! Power cuts, kills and failures, at every write and sync of a run.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use kestrel_protocol::{Recovered, Write};
+use kestrel_shred::Slot;
+use kestrel_store::{Error, Store};
+
+use crate::blocks::{Block, CLUSTER, SET, apply, chain, root, store_rooted};
+use crate::frail_disk::{FrailDisk, Image};
+use crate::ledger::{Ledger, Script};
+
+fn try_open(disk: &FrailDisk) -> Result<(Store, Recovered), Error> {
+    Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER)
+}
+
+fn open(image: Image) -> (FrailDisk, Store, Recovered) {
+    let disk = FrailDisk::new(image);
+    let (store, recovered) = try_open(&disk).unwrap();
+    (disk, store, recovered)
+}
+
+/// The disk before each step of `work` and after the last.
+fn record(disk: &FrailDisk, work: impl FnOnce()) -> Vec<Image> {
+    disk.machine().history = Some(Vec::new());
+    work();
+    let mut machine = disk.machine();
+    [machine.history.take().unwrap(), vec![machine.image.clone()]].concat()
+}
+
+/// The disk at every step of the script, with what had been asked and acknowledged by then.
+fn every_instant(script: &Script) -> Vec<(Image, Ledger)> {
+    let (disk, mut ledger) = (FrailDisk::default(), Ledger::default());
+    let mut store = None;
+    let opening = record(&disk, || store = Some(try_open(&disk).unwrap().0));
+    let mut instants = Vec::from_iter(opening.into_iter().map(|image| (image, ledger.clone())));
+    for batch in &script.batches {
+        ledger.ask(batch);
+        let before = ledger.clone();
+        let images = record(&disk, || assert!(ledger.apply(store.as_mut().unwrap(), batch)));
+        instants.extend(images.into_iter().map(|image| (image, before.clone())));
+        instants.push((disk.machine().image.clone(), ledger.clone()));
+    }
+    assert!(instants.len() > 200);
+    instants
+}
+
+fn check_power_cut(script: &Script, image: &Image, ledger: &Ledger, seed: u64) {
+    let (_, store, recovered) = open(image.after_power_cut(seed));
+    ledger.check(script, &store, &recovered);
+}
+
+/// Runs the whole script again, and checks that what went before has left no debris.
+fn finish(script: &Script, disk: &FrailDisk, store: &mut Store, mut ledger: Ledger) {
+    for batch in &script.batches {
+        assert!(ledger.apply(store, batch));
+    }
+    let image = disk.machine().image.clone();
+    check_power_cut(script, &image, &ledger, 0);
+    let mut files = image.files();
+    files.retain(|path, _| path.starts_with("/data/blocks"));
+    assert_eq!(files.len(), 37);
+    assert!(files.values().sum::<usize>() < 9 * SET + 8 * 4096, "{files:?}");
+}
+
+#[test]
+fn a_power_cut_at_any_step_loses_nothing_acknowledged() {
+    let script = Script::new();
+    for (step, (image, ledger)) in (0..).zip(every_instant(&script)) {
+        check_power_cut(&script, &image, &ledger, 0);
+        (1..=9).for_each(|seed| check_power_cut(&script, &image, &ledger, 9 * step + seed));
+        let (disk, mut store, _) = open(image.after_power_cut(step));
+        finish(&script, &disk, &mut store, ledger);
+    }
+}
+
+#[test]
+fn a_second_power_cut_during_recovery_loses_nothing_either() {
+    let script = Script::new();
+    for (step, (image, ledger)) in (0..).zip(every_instant(&script)) {
+        let disk = FrailDisk::new(image.after_power_cut(step));
+        for (seed, image) in (step..).zip(record(&disk, || drop(try_open(&disk).unwrap()))) {
+            check_power_cut(&script, &image, &ledger, seed);
+        }
+    }
+}
+
+#[test]
+fn what_is_recovered_after_a_kill_survives_a_power_cut() {
+    let script = Script::new();
+    for (image, ledger) in every_instant(&script) {
+        let (disk, store, recovered) = open(image);
+        ledger.check(&script, &store, &recovered);
+        let (_, store, again) = open(disk.machine().image.after_power_cut(0));
+        ledger.check(&script, &store, &again);
+        assert_eq!(recovered, again);
+    }
+}
+
+#[test]
+fn failures_from_any_step_lose_nothing_acknowledged_and_the_store_recovers() {
+    let script = Script::new();
+    let steps = every_instant(&script).len();
+    for (first, count) in (0..steps).flat_map(|first| [1, 2, 25].map(|count| (first, count))) {
+        let (disk, mut store, _) = open(Image::default());
+        let mut ledger = Ledger::default();
+        disk.machine().steps = 0;
+        disk.machine().failing = first..first + count;
+        for batch in &script.batches {
+            if !ledger.apply(&mut store, batch) {
+                check_power_cut(&script, &disk.machine().image, &ledger, first as u64);
+            }
+        }
+        check_power_cut(&script, &disk.machine().image, &ledger, 0);
+        disk.machine().failing = 0..0;
+        finish(&script, &disk, &mut store, ledger);
+    }
+}
+
+#[test]
+fn a_store_opens_on_a_disk_that_takes_no_writes() {
+    let script = Script::new();
+    let instants = every_instant(&script).into_iter().skip(20);
+    for (step, (image, ledger)) in (0..).zip(instants) {
+        let disk = FrailDisk::new(image.after_power_cut(step));
+        disk.machine().failing = 0..usize::MAX;
+        let (store, recovered) = try_open(&disk).unwrap();
+        ledger.check(&script, &store, &recovered);
+    }
+}
+
+#[test]
+fn once_the_disk_is_full_no_set_is_acknowledged_until_it_has_room() {
+    let (disk, mut store, _) = open(Image::default());
+    let [first, second] = [0, 1].map(|slot| Block::new(slot, None, 10));
+    disk.machine().failing = 0..usize::MAX;
+    let error = store.apply(&first.writes()).pop().unwrap().unwrap_err();
+    assert!(error.to_string().contains("/data/blocks/0/0: no storage space"), "{error}");
+    assert!(store.apply(&second.writes()).iter().all(Result::is_err));
+    assert_eq!(store.reader().forks(), []);
+    disk.machine().failing = 0..0;
+    apply(&mut store, &[first.writes(), second.writes()].concat());
+}
+
+#[test]
+fn the_end_of_a_long_block_a_root_and_a_lead_each_cost_one_sync() {
+    let (disk, mut store, _) = open(Image::default());
+    let blocks = chain(0..3, None, 6 * SET);
+    store_rooted(&mut store, &blocks[..1]);
+    store_rooted(&mut store, &blocks[1..2]);
+    apply(&mut store, &blocks[2].set_writes());
+    for writes in [vec![blocks[2].claim()], vec![root([&blocks[2]]), Write::Lead(Slot(4))]] {
+        disk.machine().syncs = 0;
+        apply(&mut store, &writes);
+        assert_eq!(disk.machine().syncs, 1);
+    }
+}
+
+#[test]
+fn opening_reads_no_more_of_a_long_history_than_of_a_short_one() {
+    let bytes_read = [10, 2000].map(|len| {
+        let (disk, mut store, _) = open(Image::default());
+        store_rooted(&mut store, &chain(0..len, None, 10));
+        let (disk, _, recovered) = open(disk.machine().image.clone());
+        assert_eq!(recovered.root.unwrap().slot, Slot(len - 1));
+        disk.machine().bytes_read
+    });
+    assert_eq!(bytes_read[0], bytes_read[1]);
+}

@@ -1,0 +1,269 @@
+//! A disk in memory that is as unhelpful as POSIX allows.
+//!
+//! A power cut keeps any subset of the unsynced sectors, truncations and names. A failed write
+//! leaves a part of itself. A failed sync drops what it should have saved, while reads go on
+//! showing it and the next sync succeeds, as on Linux.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kestrel_store::{Access, Disk, DiskFile};
+use parking_lot::{Mutex, MutexGuard};
+
+const SECTOR: usize = 512;
+
+#[derive(Clone, Debug)]
+enum Change {
+    Write(usize, Arc<[u8]>),
+    Truncate(usize),
+}
+
+impl Change {
+    fn apply(&self, bytes: &mut Vec<u8>, mut survives: impl FnMut() -> bool) {
+        match self {
+            Self::Truncate(size) => bytes.resize(*size, 0),
+            Self::Write(offset, data) => {
+                bytes.resize(bytes.len().max(offset + data.len()), 0);
+                for (old, new) in bytes[*offset..].chunks_mut(SECTOR).zip(data.chunks(SECTOR)) {
+                    if survives() {
+                        old.copy_from_slice(new);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Inode {
+    visible: Arc<Vec<u8>>,
+    durable: Arc<Vec<u8>>,
+    unsynced: Vec<Change>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Name {
+    Dir,
+    File(usize),
+}
+
+/// Everything on a disk at one instant.
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    inodes: Vec<Inode>,
+    visible: BTreeMap<PathBuf, Name>,
+    durable: BTreeMap<PathBuf, Name>,
+    unsynced: Vec<(PathBuf, Option<Name>)>,
+}
+
+impl Image {
+    /// What is left after a power cut. Seed 0 loses all that is unsynced, and others a part.
+    pub fn after_power_cut(&self, seed: u64) -> Self {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (of_changes, of_sectors) =
+            [(0.0, 0.0), (1.0, 0.995), (0.7, 1.0), (0.8, 0.8)][seed.min(1 + seed % 3) as usize];
+        let mut names = self.durable.clone();
+        for (path, name) in self.unsynced.iter().filter(|_| random.f64() < of_changes) {
+            set_name(&mut names, path, *name);
+        }
+        let reachable =
+            |path: &Path| path.ancestors().all(|up| is_top(up) || names.contains_key(up));
+        let names = BTreeMap::from_iter(names.clone().into_iter().filter(|(at, _)| reachable(at)));
+        let inodes = self.inodes.iter().map(|inode| {
+            let mut bytes = inode.durable.clone();
+            for change in &inode.unsynced {
+                if random.f64() < of_changes {
+                    change.apply(Arc::make_mut(&mut bytes), || random.f64() < of_sectors);
+                }
+            }
+            Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new() }
+        });
+        let inodes = inodes.collect();
+        Self { inodes, visible: names.clone(), durable: names, unsynced: Vec::new() }
+    }
+
+    /// Each file and its size.
+    pub fn files(&self) -> BTreeMap<PathBuf, usize> {
+        let files = self.visible.iter().filter_map(|(path, name)| match name {
+            Name::Dir => None,
+            Name::File(inode) => Some((path.clone(), self.inodes[*inode].visible.len())),
+        });
+        files.collect()
+    }
+
+    fn name(&mut self, path: &Path, name: Option<Name>) {
+        set_name(&mut self.visible, path, name);
+        self.unsynced.push((path.into(), name));
+    }
+
+    fn find(&self, path: &Path) -> io::Result<Name> {
+        let top = is_top(path).then_some(Name::Dir);
+        top.or(self.visible.get(path).copied()).ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn change(&mut self, inode: usize, change: Change) {
+        let inode = &mut self.inodes[inode];
+        change.apply(Arc::make_mut(&mut inode.visible), || true);
+        inode.unsynced.push(change);
+    }
+}
+
+fn is_top(path: &Path) -> bool {
+    path.parent().is_none()
+}
+
+fn set_name(names: &mut BTreeMap<PathBuf, Name>, path: &Path, name: Option<Name>) {
+    match name {
+        Some(name) => names.insert(path.into(), name),
+        None => names.remove(path),
+    };
+}
+
+#[derive(Debug, Default)]
+pub struct Machine {
+    pub image: Image,
+    /// How many calls have tried to change or sync anything.
+    pub steps: usize,
+    /// The steps that fail.
+    pub failing: Range<usize>,
+    /// If present, gets the image before each step.
+    pub history: Option<Vec<Image>>,
+    pub syncs: usize,
+    pub bytes_read: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct FrailDisk(Arc<Mutex<Machine>>);
+
+impl FrailDisk {
+    pub fn new(image: Image) -> Self {
+        Self(Arc::new(Mutex::new(Machine { image, ..Machine::default() })))
+    }
+
+    pub fn machine(&self) -> MutexGuard<'_, Machine> {
+        self.0.lock()
+    }
+
+    fn step(&self) -> io::Result<MutexGuard<'_, Machine>> {
+        let mut machine = self.machine();
+        let Machine { image, steps, failing, history, .. } = &mut *machine;
+        history.iter_mut().for_each(|history| history.push(image.clone()));
+        let fails = failing.contains(steps);
+        *steps += 1;
+        if fails { Err(ErrorKind::StorageFull.into()) } else { Ok(machine) }
+    }
+}
+
+impl Disk for FrailDisk {
+    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+        if access == Access::Write && self.machine().image.find(path).is_err() {
+            let image = &mut self.step()?.image;
+            image.find(path.parent().unwrap())?;
+            image.name(path, Some(Name::File(image.inodes.len())));
+            image.inodes.push(Inode::default());
+        }
+        match self.machine().image.find(path)? {
+            Name::File(inode) => Ok(Box::new(FrailFile { disk: self.clone(), inode })),
+            Name::Dir => Err(ErrorKind::IsADirectory.into()),
+        }
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        let image = &self.machine().image;
+        image.find(dir)?;
+        let inside = image.visible.keys().filter(|path| path.parent() == Some(dir));
+        Ok(inside.map(|path| path.file_name().unwrap().to_string_lossy().into()).collect())
+    }
+
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        let image = &mut self.step()?.image;
+        image.find(dir.parent().unwrap())?;
+        if image.find(dir).is_ok() {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        image.name(dir, Some(Name::Dir));
+        Ok(())
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        let mut machine = self.step()?;
+        machine.syncs += 1;
+        machine.image.find(dir)?;
+        let Image { durable, unsynced, .. } = &mut machine.image;
+        for (path, name) in unsynced.extract_if(.., |(path, _)| path.parent() == Some(dir)) {
+            set_name(durable, &path, name);
+        }
+        Ok(())
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let image = &mut self.step()?.image;
+        image.name(to, Some(image.find(from)?));
+        image.name(from, None);
+        Ok(())
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.machine().image.find(path)?;
+        self.step()?.image.name(path, None);
+        Ok(())
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
+        self.machine().image.find(dir)?;
+        Ok(Box::new(()))
+    }
+}
+
+struct FrailFile {
+    disk: FrailDisk,
+    inode: usize,
+}
+
+impl DiskFile for FrailFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.machine().image.inodes[self.inode].visible.len() as u64)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        assert_aligned(buffer, offset);
+        let mut machine = self.disk.machine();
+        machine.bytes_read += buffer.len();
+        let range = offset as usize..offset as usize + buffer.len();
+        let bytes = machine.image.inodes[self.inode].visible.get(range);
+        buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        assert_aligned(bytes, offset);
+        let result = self.disk.step().map(drop);
+        let written = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
+        let change = Change::Write(offset as usize, written.into());
+        self.disk.machine().image.change(self.inode, change);
+        result
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.disk.step()?.image.change(self.inode, Change::Truncate(size as usize));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let result = self.disk.step().map(drop);
+        let mut machine = self.disk.machine();
+        machine.syncs += 1;
+        let inode = &mut machine.image.inodes[self.inode];
+        for change in inode.unsynced.drain(..) {
+            change.apply(Arc::make_mut(&mut inode.durable), || result.is_ok());
+        }
+        result
+    }
+}
+
+fn assert_aligned(buffer: &[u8], offset: u64) {
+    assert_eq!((buffer.as_ptr().addr() | buffer.len() | offset as usize) % 4096, 0);
+}

@@ -1,0 +1,150 @@
+//! A run that uses every kind of write, and the check of a store against what it acknowledged.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_protocol::{Recovered, Write};
+use kestrel_shred::{BlockRef, Slot};
+use kestrel_store::{Error, Store};
+
+use crate::blocks::{Block, SET, chain, epoch, proof, prune, root};
+
+pub struct Script {
+    pub batches: Vec<Vec<Write>>,
+    blocks: BTreeMap<BlockRef, Block>,
+}
+
+impl Script {
+    pub fn new() -> Self {
+        let first = Block::new(0, None, 5000);
+        let empty = Block::new(1, Some(&first), 0);
+        let long = Block::new(2, Some(&empty), 5 * SET + 1);
+        let [winner, twin] = [10, 20].map(|tail| Block::new(3, Some(&long), SET + tail));
+        let unfinished = Block::of(3, Some(&empty), vec![1; 4 * SET]);
+        let loser = Block::new(4, Some(&empty), 9000);
+        let late = Block::new(2, Some(&first), 100);
+        // These cross from one directory to the next, and fill a page of the chain.
+        let many = chain(8180..8212, Some(&winner), 10);
+        let tip = Block::new(9000, many.last(), 4096);
+
+        let batches = vec![
+            vec![Write::Lead(Slot(0)), Write::Epoch(epoch(100))],
+            first.writes(),
+            [empty.writes(), vec![root([&first])]].concat(),
+            long.set_writes(),
+            vec![long.claim()],
+            [twin.writes(), loser.writes(), winner.writes(), vec![Write::Proof(proof(3))]].concat(),
+            unfinished.set_writes(),
+            vec![root([&empty]), Write::Lead(Slot(5)), root([&long, &winner])],
+            vec![prune([&twin, &loser])],
+            vec![Write::Discard(Slot(3))],
+            long.writes(),
+            late.writes(),
+            many.iter().flat_map(Block::writes).collect(),
+            vec![root(&many), Write::Epoch(epoch(9500))],
+            [vec![prune([&late])], tip.writes()].concat(),
+        ];
+        let blocks = [first, empty, long, winner, twin, loser, late, tip].into_iter().chain(many);
+        Self { batches, blocks: blocks.map(|block| (block.info.block, block)).collect() }
+    }
+}
+
+/// What some writes come to.
+#[derive(Clone, Default)]
+struct Effects {
+    blocks: BTreeSet<BlockRef>,
+    pruned: BTreeSet<BlockRef>,
+    rooted: BTreeSet<BlockRef>,
+    proofs: BTreeSet<Slot>,
+    epochs: BTreeSet<Slot>,
+    last_led: Option<Slot>,
+}
+
+impl Effects {
+    fn add(&mut self, write: &Write) {
+        match write {
+            Write::Set(_) | Write::Discard(_) => {}
+            Write::Block(info, _) => self.blocks.extend([info.block]),
+            Write::Root(blocks) => self.rooted.extend(blocks),
+            Write::Prune(blocks) => self.pruned.extend(blocks),
+            Write::Proof(proof) => self.proofs.extend([proof.slot()]),
+            Write::Lead(slot) => self.last_led = self.last_led.max(Some(*slot)),
+            Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
+        }
+    }
+}
+
+/// What a store was asked, and what it acknowledged. It may hold anything between the two.
+#[derive(Clone, Default)]
+pub struct Ledger {
+    asked: Effects,
+    acknowledged: Effects,
+}
+
+impl Ledger {
+    pub fn ask(&mut self, writes: &[Write]) {
+        for write in writes {
+            self.asked.add(write);
+            if let Write::Block(info, _) = write {
+                self.acknowledged.pruned.remove(&info.block);
+            }
+        }
+    }
+
+    /// Applies writes, and says whether all succeeded.
+    pub fn apply(&mut self, store: &mut Store, writes: &[Write]) -> bool {
+        self.ask(writes);
+        let results = store.apply(writes);
+        assert_eq!(results.len(), writes.len());
+        let succeeded = writes.iter().zip(&results).filter(|(_, result)| result.is_ok());
+        succeeded.for_each(|(write, _)| self.acknowledged.add(write));
+        results.iter().all(Result::is_ok)
+    }
+
+    /// Checks that nothing acknowledged is lost, and that nothing wrong is given.
+    pub fn check(&self, script: &Script, store: &Store, recovered: &Recovered) {
+        let Self { asked, acknowledged } = self;
+        let reader = store.reader();
+        let chain = reader.chain(.., usize::MAX).unwrap();
+        assert_eq!(recovered.root, chain.last().map(|info| info.block));
+        let rooted = BTreeSet::from_iter(chain.iter().map(|info| info.block));
+        assert_between(&acknowledged.rooted, &rooted, &asked.rooted);
+
+        let mut held = BTreeSet::new();
+        for info in chain.iter().chain(&recovered.blocks) {
+            assert!(held.insert(info.block), "{} is listed twice", info.block);
+            assert_eq!(*info, script.blocks[&info.block].info);
+        }
+        let kept = &acknowledged.blocks - &asked.pruned;
+        assert_between(&kept, &held, &(&asked.blocks - &acknowledged.pruned));
+        for (id, block) in &script.blocks {
+            match reader.read_block(*id) {
+                Ok(bytes) => assert!(held.contains(id) && bytes == block.bytes, "{id} is wrong"),
+                Err(Error::NotHeld(_)) => assert!(!held.contains(id), "{id} is listed, not held"),
+                Err(error) => panic!("{error}"),
+            }
+        }
+
+        assert_between(
+            &acknowledged.proofs,
+            &recovered.proofs.iter().copied().collect(),
+            &asked.proofs,
+        );
+        for slot in &recovered.proofs {
+            assert_eq!(reader.read_proof(*slot), Some(proof(slot.0)));
+        }
+        let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
+        assert_between(&acknowledged.epochs, &epochs, &asked.epochs);
+        assert!(recovered.epochs.iter().all(|spec| *spec == epoch(spec.first_slot.0)));
+        assert!((acknowledged.last_led..=asked.last_led).contains(&recovered.last_led));
+    }
+}
+
+#[track_caller]
+fn assert_between<T: Ord + std::fmt::Debug>(
+    least: &BTreeSet<T>,
+    found: &BTreeSet<T>,
+    most: &BTreeSet<T>,
+) {
+    assert_eq!(least.difference(found).next(), None, "acknowledged, and lost");
+    assert_eq!(found.difference(most).next(), None, "there, and should not be");
+}

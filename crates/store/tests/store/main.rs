@@ -1,0 +1,9 @@
+//! The store, through its public interface: on a real disk, and on one that fails on demand.
+
+mod blocks;
+mod damage;
+mod faults;
+mod frail_disk;
+mod ledger;
+mod reading;
+mod verify;
