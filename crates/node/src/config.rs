@@ -1,0 +1,71 @@
+//! What is one node's own to choose. What all nodes must agree on is in the validator file.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kestrel_protocol::{Cluster, Protocol, Time};
+use kestrel_shred::SecretKey;
+use kestrel_store::Disk;
+
+use crate::Hook;
+
+/// How to run a node. Make one with [`Config::new`], then change the fields that you need to.
+#[non_exhaustive]
+pub struct Config {
+    /// The cluster, as its validator file defines it. Later epochs come from the data folder.
+    pub cluster: Cluster,
+    /// This validator's key.
+    pub key: SecretKey,
+    /// Where blocks are kept. It is created if need be, and only one node can have it open.
+    pub data_dir: PathBuf,
+    /// Where to listen. By default that is the validator's listed port: on every interface, unless
+    /// the listed address is a loopback one.
+    pub bind: Option<SocketAddr>,
+    /// The size to ask for the socket's buffers. [`Stats`](crate::Stats) says what was granted.
+    pub socket_buffer_bytes: usize,
+    /// Whether to use GSO and GRO, where the kernel has them.
+    pub offloads: bool,
+    /// The most threads that may be started to help the packet thread with sending.
+    pub max_send_threads: usize,
+    /// How fast stored blocks are read again in the background, to find damage; 0 for never.
+    pub scrub_bytes_per_second: u64,
+    /// For test rigs: something to stand between the node and the network.
+    pub hook: Option<Box<dyn Hook>>,
+    /// For test rigs: how far to set the node's clock ahead of the system's.
+    pub clock_offset_ms: i64,
+    /// For test rigs: something to stand between the store and the file system.
+    pub disk: Option<Arc<dyn Disk>>,
+}
+
+impl Config {
+    /// A node with the default for everything else.
+    pub fn new(cluster: Cluster, key: SecretKey, data_dir: impl Into<PathBuf>) -> Self {
+        Self {
+            cluster,
+            key,
+            data_dir: data_dir.into(),
+            bind: None,
+            socket_buffer_bytes: 32 << 20,
+            offloads: true,
+            max_send_threads: 4,
+            scrub_bytes_per_second: 2_000_000,
+            hook: None,
+            clock_offset_ms: 0,
+            disk: None,
+        }
+    }
+}
+
+/// Where a node listens if it is not told; `None` if no epoch lists it.
+pub(crate) fn default_bind(protocol: &Protocol, now: Time) -> Option<SocketAddr> {
+    let cluster = protocol.cluster();
+    let listed = cluster.address(protocol.me()?, now);
+    let mut members = cluster.epochs().iter().flat_map(|epoch| epoch.members());
+    let ip = match listed.ip() {
+        ip if ip.is_loopback() => ip,
+        _ if members.any(|member| member.address.is_ipv6()) => IpAddr::V6(Ipv6Addr::UNSPECIFIED),
+        _ => IpAddr::V4(Ipv4Addr::UNSPECIFIED),
+    };
+    Some(SocketAddr::new(ip, listed.port()))
+}

@@ -1,0 +1,242 @@
+//! The packet thread: it owns the protocol, feeds it, and carries out what it asks.
+//!
+//! It works in *turns*: take the mail, read the socket, run the timers, send. While packets come
+//! thick it naps between turns and lets them gather, since being woken for each one costs more
+//! than handling it. Otherwise it sleeps until there is something to do.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use kestrel_protocol::{Action, Event, Packet, Protocol, Time, Write, WriteFailed};
+
+use crate::clock::Clock;
+use crate::disk::DiskThreads;
+use crate::mailbox::Mailbox;
+use crate::net::{Inbox, Outbox, Socket};
+use crate::subscription::Audience;
+use crate::waiters::Waiters;
+use crate::{Hook, NetworkStats, Notice, Stats, Wire};
+
+/// How often a busy node takes a turn.
+const TURN: Duration = Duration::from_millis(1);
+
+/// After this many datagrams, a turn sends what it has before any more are read.
+const DATAGRAMS_PER_TURN: usize = 256;
+
+/// How much was waiting at the socket.
+#[derive(Clone, Copy, PartialEq)]
+enum Traffic {
+    /// At most one datagram.
+    Light,
+    /// Several, and all have been read.
+    Busy,
+    /// More than one turn takes.
+    Backlog,
+}
+
+/// Everything that the packet thread owns. Other threads reach it through the mailbox.
+pub(crate) struct Driver {
+    pub(crate) protocol: Protocol,
+    /// When the current turn began.
+    pub(crate) now: Time,
+    pub(crate) audience: Audience,
+    pub(crate) waiters: Waiters,
+    /// The figures that are counted here; [`Self::snapshot`] adds the rest.
+    pub(crate) stats: Stats,
+    pub(crate) socket: Arc<Socket>,
+    clock: Clock,
+    hook: Box<dyn Hook>,
+    outbox: Outbox,
+    disk: DiskThreads,
+    running: bool,
+}
+
+impl Driver {
+    pub(crate) fn new(
+        protocol: Protocol,
+        mut clock: Clock,
+        hook: Box<dyn Hook>,
+        socket: Socket,
+        max_send_threads: usize,
+        disk: DiskThreads,
+    ) -> Self {
+        let socket = Arc::new(socket);
+        Self {
+            protocol,
+            now: clock.now(),
+            audience: Audience::default(),
+            waiters: Waiters::default(),
+            stats: Stats::default(),
+            outbox: Outbox::new(socket.clone(), max_send_threads),
+            socket,
+            clock,
+            hook,
+            disk,
+            running: true,
+        }
+    }
+
+    /// Takes turns until it is stopped.
+    pub(crate) fn run(mut self, mailbox: Mailbox) {
+        let mut inbox = Inbox::default();
+        while self.running {
+            let began = Instant::now();
+            let traffic = self.turn(&mailbox, &mut inbox);
+            let took = began.elapsed();
+            self.stats.turn_time.record(took);
+            // Timers wait for the next turn too, or a stream of them would each wake the thread.
+            let idle = (self.next_deadline() - self.now).max(TURN);
+            match traffic {
+                _ if !self.running => {}
+                Traffic::Light => mailbox.wait(&self.socket, idle.saturating_sub(took)),
+                Traffic::Busy => thread::sleep(TURN.saturating_sub(took)),
+                Traffic::Backlog => {}
+            }
+        }
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.running = false;
+    }
+
+    fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox) -> Traffic {
+        self.now = self.clock.now();
+        mailbox.take().for_each(|work| work(self));
+        // Packets go before timers, so that nothing is asked for that has already arrived.
+        let traffic = self.receive(inbox);
+        if self.hook.next_deadline() <= self.now {
+            let (hook, mut wire) = self.hook_and_wire();
+            hook.tick(&mut wire);
+        }
+        if self.protocol.next_deadline() <= self.now {
+            self.protocol.tick(self.now);
+        }
+        self.drain();
+        self.outbox.flush();
+        traffic
+    }
+
+    fn next_deadline(&self) -> Time {
+        self.protocol.next_deadline().min(self.hook.next_deadline())
+    }
+
+    fn receive(&mut self, inbox: &mut Inbox) -> Traffic {
+        let mut count = 0;
+        while count < DATAGRAMS_PER_TURN {
+            self.socket.receive(inbox);
+            let datagrams = Vec::from_iter(inbox.datagrams());
+            count += datagrams.len();
+            self.deliver(&datagrams);
+            if !inbox.is_full() {
+                return if count > 1 { Traffic::Busy } else { Traffic::Light };
+            }
+        }
+        Traffic::Backlog
+    }
+
+    fn deliver(&mut self, datagrams: &[&[u8]]) {
+        let network = &mut self.stats.network;
+        network.packets_received += datagrams.len() as u64;
+        network.bytes_received += datagrams.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+        let (hook, mut wire) = self.hook_and_wire();
+        for parsed in Packet::parse_each(datagrams) {
+            match parsed {
+                Ok(packet) => hook.incoming(&mut wire, packet),
+                Err(why) => wire.protocol.count_bad_packet(why),
+            }
+        }
+    }
+
+    fn hook_and_wire(&mut self) -> (&mut dyn Hook, Wire<'_>) {
+        let Self { hook, now, protocol, outbox, .. } = self;
+        (&mut **hook, Wire { now: *now, protocol, outbox })
+    }
+
+    /// Carries out all that the protocol has asked for. Packets go as far as the outbox.
+    pub(crate) fn drain(&mut self) {
+        loop {
+            let (hook, mut wire) = self.hook_and_wire();
+            while let Some(transmit) = wire.protocol.poll_transmit() {
+                hook.outgoing(&mut wire, transmit);
+            }
+            match self.protocol.poll_action() {
+                Some(Action::Event(event)) => self.tell(event),
+                Some(Action::Write(write)) => self.disk.write(write),
+                Some(Action::Query(query)) => self.disk.query(query),
+                None => break,
+            }
+        }
+        if self.protocol.has_disk_fault() {
+            self.waiters.fail_for_disk();
+        }
+    }
+
+    fn tell(&mut self, event: Event) {
+        if let Event::Complete { info, .. } = event {
+            let slot_end = self.protocol.cluster().clock().end(info.block.slot);
+            self.stats.completion_delay.record(self.now - slot_end);
+        }
+        log(&event);
+        let (hook, mut wire) = self.hook_and_wire();
+        hook.event(&mut wire, &event);
+        self.waiters.observe(&event);
+        self.audience.tell(Notice { at: self.now, event, replayed: false });
+    }
+
+    /// Takes the results of a batch of writes.
+    pub(crate) fn written(
+        &mut self,
+        writes: Vec<Write>,
+        results: Vec<Result<(), kestrel_store::Error>>,
+        took: Duration,
+    ) {
+        let disk = &mut self.stats.disk;
+        let synced = writes.iter().any(|write| !matches!(write, Write::Set(_) | Write::Discard(_)));
+        if synced { &mut disk.sync_time } else { &mut disk.write_time }.record(took);
+        for (write, result) in writes.into_iter().zip(results) {
+            if let Err(error) = &result {
+                disk.failed_writes += 1;
+                if !self.protocol.has_disk_fault() {
+                    tracing::error!(%error, "a write to the store failed");
+                }
+            }
+            self.protocol.written(self.now, write, result.or(Err(WriteFailed)));
+        }
+    }
+
+    pub(crate) fn snapshot(&self) -> Stats {
+        let mut stats = self.stats.clone();
+        stats.protocol = self.protocol.counters().clone();
+        stats.network = NetworkStats {
+            packets_received: stats.network.packets_received,
+            bytes_received: stats.network.bytes_received,
+            socket_drops: self.socket.overflows(),
+            receive_buffer_bytes: self.socket.receive_buffer_bytes(),
+            gro: self.socket.has_gro(),
+            ..self.outbox.stats()
+        };
+        stats.disk.queued_writes = self.disk.queued_writes();
+        (stats.clock_steps, stats.clock_lag) = (self.clock.steps(), self.clock.lag());
+        (stats.subscribers, stats.subscribers_cut_off) = self.audience.counts();
+        stats
+    }
+}
+
+/// Only what is rare is logged above `debug`: a log that blocks would hold up the packet thread.
+fn log(event: &Event) {
+    match event {
+        Event::Extended { .. } => {}
+        Event::Equivocation(proof) => {
+            tracing::warn!(slot = proof.slot().0, conflict = %proof.conflict(), "equivocation");
+        }
+        Event::Invalid(slot) => tracing::warn!(slot = slot.0, "a badly coded block"),
+        Event::PublishFailed(slot, error) => {
+            tracing::warn!(slot = slot.0, %error, "publishing failed");
+        }
+        Event::Ready => tracing::info!("caught up"),
+        Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),
+        Event::DiskRecovered => tracing::info!("the disk works again"),
+        _ => tracing::debug!(?event),
+    }
+}

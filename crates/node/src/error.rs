@@ -1,0 +1,68 @@
+//! Why a node did not start, and why a call to it failed.
+
+use std::io;
+use std::net::SocketAddr;
+
+use kestrel_protocol::{BadCluster, PublishError, RootError};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+
+/// Why a node did not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum StartError {
+    #[error(transparent)]
+    Store(#[from] kestrel_store::Error),
+    #[error(transparent)]
+    Protocol(#[from] kestrel_protocol::StartError),
+    #[error(
+        "the key {0} is not in the validator file; to wait for an epoch that adds it, set the \
+         address to bind"
+    )]
+    Unlisted(PublicKey),
+    #[error("cannot listen on UDP {0}: {1}")]
+    Bind(SocketAddr, io::Error),
+    #[error("cannot start the node's threads: {0}")]
+    Threads(io::Error),
+}
+
+/// Why a call to a node failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum Error {
+    #[error("the node has stopped")]
+    Stopped,
+    #[error(transparent)]
+    Publish(#[from] PublishError),
+    #[error(transparent)]
+    Root(#[from] RootError),
+    #[error("block {0} does not descend from the root")]
+    RootRefused(BlockRef),
+    #[error(transparent)]
+    Epoch(#[from] BadCluster),
+    #[error("the node cannot write to its disk")]
+    DiskFault,
+    #[error("the node holds no such block of slot {0}")]
+    NotFound(Slot),
+    #[error("the node is catching up, and cannot tell yet whether slot {0} has such a block")]
+    NotReady(Slot),
+    #[error("slot {0} has {count} versions and none is rooted; name one by its id", count = .1.len())]
+    Ambiguous(Slot, Vec<BlockId>),
+    #[error("the stored copy of block {0} is damaged, and is being fetched again")]
+    Damaged(BlockRef),
+    #[error("the subscriber fell too far behind; subscribe again from the last rooted slot")]
+    Lagged,
+    #[error("the node has as many subscribers as it allows")]
+    TooManySubscribers,
+    #[error("cannot read the store: {0}")]
+    Store(String),
+}
+
+impl From<kestrel_store::Error> for Error {
+    fn from(error: kestrel_store::Error) -> Self {
+        match error {
+            kestrel_store::Error::NotHeld(block) => Self::NotFound(block.slot),
+            kestrel_store::Error::Damaged(block) => Self::Damaged(block),
+            other => Self::Store(other.to_string()),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Key files and validator files.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use kestrel_protocol::{BadCluster, Cluster};
+use kestrel_shred::SecretKey;
+
+/// A file that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct FileError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub problem: FileProblem,
+}
+
+/// What is wrong with a file.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum FileProblem {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the file exists, and a key is never overwritten")]
+    Exists,
+    #[error("other users can access this key (mode {0:03o}); run `chmod 600` on it")]
+    Exposed(u32),
+    #[error("a key file holds 64 hexadecimal digits")]
+    NotAKey,
+    #[error(transparent)]
+    Syntax(#[from] Box<toml::de::Error>),
+    #[error(transparent)]
+    Cluster(#[from] BadCluster),
+}
+
+fn with_file<T>(
+    path: &Path,
+    work: impl FnOnce() -> Result<T, FileProblem>,
+) -> Result<T, FileError> {
+    work().map_err(|problem| FileError { path: path.into(), problem })
+}
+
+/// A new key, from the operating system's randomness.
+pub fn generate_key() -> SecretKey {
+    SecretKey::from_seed(random())
+}
+
+pub(crate) fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("every supported system has a source of randomness");
+    bytes
+}
+
+/// Writes `key` to a new file that only its owner can read. It never overwrites a file.
+pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    with_file(path, || {
+        let mut file = match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)
+        {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(FileProblem::Exists)?,
+            opened => opened?,
+        };
+        file.write_all(format!("{}\n", hex::encode(key.seed())).as_bytes())?;
+        Ok(file.sync_all()?)
+    })
+}
+
+/// Reads a key that [`write_key_file`] wrote. It refuses one that other users can access.
+pub fn read_key_file(path: &Path) -> Result<SecretKey, FileError> {
+    with_file(path, || {
+        let file = File::open(path)?;
+        let mode = file.metadata()?.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            return Err(FileProblem::Exposed(mode));
+        }
+        let mut text = Vec::new();
+        file.take(1024).read_to_end(&mut text)?;
+        let seed = hex::FromHex::from_hex(text.trim_ascii()).or(Err(FileProblem::NotAKey))?;
+        Ok(SecretKey::from_seed(seed))
+    })
+}
+
+/// Reads and checks a [`ValidatorFile`](crate::ValidatorFile), written as TOML.
+pub fn read_validator_file(path: &Path) -> Result<Cluster, FileError> {
+    with_file(path, || {
+        let file = toml::from_str(&fs::read_to_string(path)?).map_err(Box::new)?;
+        Ok(Cluster::new(file)?)
+    })
+}

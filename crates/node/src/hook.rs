@@ -1,0 +1,78 @@
+//! The seam through which a test rig stands between a node and the network.
+//!
+//! A [`Hook`] sees each packet by itself, after it is parsed on the way in and before it is batched
+//! on the way out. It may pass it on, alter it, keep it for later, drop it, or send others.
+
+use bytes::Bytes;
+use kestrel_protocol::{Event, Packet, Protocol, Time, Transmit, ValidatorIndex};
+
+use crate::net::{Datagram, Outbox};
+
+/// Stands between a node and its socket. By default, it passes everything on.
+///
+/// It runs on the packet thread, so it must not block.
+pub trait Hook: Send {
+    /// The node wants to send a packet.
+    fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
+        wire.send(transmit);
+    }
+
+    /// A packet has arrived. It is well formed, but has not been authenticated.
+    fn incoming(&mut self, wire: &mut Wire, packet: Packet) {
+        wire.deliver(packet);
+    }
+
+    /// The node is telling its client of an event.
+    fn event(&mut self, _wire: &mut Wire, _event: &Event) {}
+
+    /// [`Self::next_deadline`] has come. A busy node gets to it within about a millisecond.
+    fn tick(&mut self, _wire: &mut Wire) {}
+
+    /// When to call [`Self::tick`], by the node's clock.
+    fn next_deadline(&self) -> Time {
+        Time::NEVER
+    }
+}
+
+/// The hook of a node that was given none.
+pub(crate) struct PassThrough;
+
+impl Hook for PassThrough {}
+
+/// What a [`Hook`] can do: reach the socket on one side, and the protocol on the other.
+pub struct Wire<'a> {
+    pub(crate) now: Time,
+    pub(crate) protocol: &'a mut Protocol,
+    pub(crate) outbox: &'a mut Outbox,
+}
+
+impl Wire<'_> {
+    /// The time by the node's clock, its offset included.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// The node's protocol state, which has its cluster and can seal packets in its name.
+    pub fn protocol(&self) -> &Protocol {
+        self.protocol
+    }
+
+    /// Puts a packet on the network.
+    pub fn send(&mut self, transmit: Transmit) {
+        self.post(transmit.to, Datagram::Packet(transmit.packet));
+    }
+
+    /// Puts any bytes on the network, as one datagram.
+    pub fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes) {
+        self.post(to, Datagram::Raw(datagram));
+    }
+
+    /// Hands a packet to the protocol.
+    pub fn deliver(&mut self, packet: Packet) {
+        self.protocol.receive(self.now, packet);
+    }
+
+    fn post(&mut self, to: ValidatorIndex, datagram: Datagram) {
+        self.outbox.push(to, self.protocol.cluster().address(to, self.now), datagram);
+    }
+}

@@ -1,0 +1,84 @@
+//! A Kestrel Turbine validator, to embed in a ledger.
+//!
+//! A [`Node`] gets each leader's block to this process, verified and on disk. Consensus is yours:
+//! it [publishes](Node::publish) blocks in its own slots, votes on the node's
+//! [events](Node::subscribe), and tells the node which block is [final](Node::set_root).
+//!
+//! ```
+//! use kestrel_node::{Cluster, ClusterId, Config, Event, Node, Validator, ValidatorFile};
+//!
+//! # let folder = tempfile::tempdir()?;
+//! # let address = std::net::UdpSocket::bind("127.0.0.1:0")?.local_addr()?;
+//! # let genesis_unix_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+//! // A cluster of one. A real one comes from `read_validator_file`.
+//! let key = kestrel_node::generate_key();
+//! let me = Validator { key: key.public(), stake: 1, address, link_mbit: 0 };
+//! let cluster = Cluster::new(ValidatorFile::new(ClusterId([7; 32]), genesis_unix_ms, vec![me]))?;
+//!
+//! let node = Node::start(Config::new(cluster, key, folder.path()))?;
+//! kestrel_node::block_on(async {
+//!     node.ready().await?;
+//!     let mut events = node.subscribe(None).await?;
+//!     let status = node.status().await?;
+//!     node.publish(status.next_leader_slots[1], status.tip, "the first block").await?;
+//!     loop {
+//!         if let Event::Connected(block) = events.next().await?.event {
+//!             let bytes = node.block(block.slot, Some(block.id)).await?.read_to_end().await?;
+//!             assert_eq!(bytes, b"the first block");
+//!             return node.set_root(block).await;
+//!         }
+//!     }
+//! })?;
+//! kestrel_node::block_on(node.shutdown());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! The calls are `async`, and work on any runtime; from plain code, wrap them in [`block_on`].
+//!
+//! # Threads
+//!
+//! A node brings its own. The *packet thread* owns the protocol and never waits for a disk or a
+//! client. One thread writes to the store, one reads it for peers, and one reads it for clients.
+//! Send threads start only if the packet thread cannot keep up.
+
+mod block;
+mod byte_stream;
+mod clock;
+mod config;
+mod disk;
+mod driver;
+mod error;
+mod files;
+mod hook;
+mod mailbox;
+pub mod net;
+mod node;
+mod publisher;
+mod replay;
+mod stats;
+mod status;
+mod subscription;
+mod waiters;
+
+pub use block::BlockReader;
+pub use byte_stream::{ByteStream, Piece};
+pub use bytes::Bytes;
+pub use config::Config;
+pub use error::{Error, StartError};
+pub use files::{
+    FileError, FileProblem, generate_key, read_key_file, read_validator_file, write_key_file,
+};
+pub use hook::{Hook, Wire};
+pub use kestrel_protocol::{
+    self as protocol, BlockInfo, Cluster, EpochSpec, Event, Time, Validator, ValidatorFile,
+};
+pub use kestrel_shred::{
+    self as shred, BlockId, BlockRef, ClusterId, Proof, PublicKey, SecretKey, SetId, Slot,
+};
+pub use kestrel_store as store;
+pub use node::{Node, RootOutcome};
+pub use pollster::block_on;
+pub use publisher::Publisher;
+pub use stats::{DiskStats, Histogram, NetworkStats, Stats};
+pub use status::{Fork, Forks, Status};
+pub use subscription::{Notice, Subscription};

@@ -1,0 +1,127 @@
+//! Linux's batched system calls and UDP offloads. No call here blocks.
+
+#![allow(unsafe_code, reason = "no safe wrapper gives each message of a batch its own GSO size")]
+
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
+use std::{io, mem, ptr};
+
+use libc::{c_int, cmsghdr, iovec, mmsghdr};
+use socket2::SockAddr;
+
+use super::socket::{Arrival, BATCH, Parcel};
+
+/// A control message that holds one integer, laid out as `CMSG_DATA` and `CMSG_SPACE` expect.
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct Control<T> {
+    header: cmsghdr,
+    value: T,
+}
+
+/// The arguments of one batched call.
+struct Headers<T> {
+    messages: [mmsghdr; BATCH],
+    vectors: [iovec; BATCH],
+    controls: [Control<T>; BATCH],
+}
+
+impl<T: Into<c_int>> Headers<T> {
+    fn zeroed() -> Self {
+        // SAFETY: it is made of integers and raw pointers, for which all zeros is a value.
+        unsafe { mem::zeroed() }
+    }
+
+    /// Points the first `count` messages at their vectors and, if `wanted`, their controls.
+    fn link(&mut self, count: usize, wanted: impl Fn(&Control<T>) -> bool) -> *mut mmsghdr {
+        let parts = self.vectors.iter_mut().zip(&mut self.controls);
+        for (message, (vector, control)) in self.messages[..count].iter_mut().zip(parts) {
+            message.msg_hdr.msg_iov = vector;
+            message.msg_hdr.msg_iovlen = 1;
+            if wanted(control) {
+                message.msg_hdr.msg_control = ptr::from_mut(control).cast();
+                message.msg_hdr.msg_controllen = size_of::<Control<T>>() as _;
+            }
+        }
+        self.messages.as_mut_ptr()
+    }
+}
+
+/// Takes what has arrived, one arrival into each of up to [`BATCH`] buffers.
+pub fn receive<'a>(
+    socket: &UdpSocket,
+    buffers: impl Iterator<Item = &'a mut [u8]>,
+    arrivals: &mut Vec<Arrival>,
+) -> io::Result<()> {
+    let mut headers = Headers::<c_int>::zeroed();
+    let mut count = 0;
+    for (vector, buffer) in headers.vectors.iter_mut().zip(buffers) {
+        *vector = iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+        count += 1;
+    }
+    let (fd, messages) = (socket.as_raw_fd(), headers.link(count, |_| true));
+    // SAFETY: `count` messages point into `headers`, which has not moved, and at distinct buffers
+    // that are borrowed mutably for the whole of this function.
+    let received = unsafe { libc::recvmmsg(fd, messages, count as _, 0, ptr::null_mut()) };
+    let filled = headers.messages.iter().zip(&headers.controls).take(checked(received)?);
+    arrivals.extend(filled.map(|(message, control)| {
+        let len = message.msg_len as usize;
+        let kind = (control.header.cmsg_level, control.header.cmsg_type);
+        let joined = kind == (libc::SOL_UDP, libc::UDP_GRO);
+        Arrival { len, datagram_len: if joined { control.value as usize } else { len } }
+    }));
+    Ok(())
+}
+
+/// Sends some of `parcels`, from the first on, and says how many. An error is the first one's.
+pub fn send(socket: &UdpSocket, parcels: &[Parcel]) -> io::Result<usize> {
+    let mut headers = Headers::<u16>::zeroed();
+    let count = parcels.len().min(BATCH);
+    let addresses = Vec::from_iter(parcels[..count].iter().map(|p| SockAddr::from(p.to)));
+    for (i, (parcel, address)) in parcels.iter().zip(&addresses).enumerate() {
+        let iov_base = parcel.bytes.as_ptr().cast_mut().cast();
+        headers.vectors[i] = iovec { iov_base, iov_len: parcel.bytes.len() };
+        headers.messages[i].msg_hdr.msg_name = address.as_ptr().cast_mut().cast();
+        headers.messages[i].msg_hdr.msg_namelen = address.len();
+        if parcel.datagrams() > 1 {
+            let Control { header, value } = &mut headers.controls[i];
+            header.cmsg_len = (size_of::<cmsghdr>() + size_of::<u16>()) as _;
+            (header.cmsg_level, header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
+            *value = parcel.datagram_len as u16;
+        }
+    }
+    let messages = headers.link(count, |control| control.value != 0);
+    // SAFETY: `count` messages point into `headers`, which has not moved, and at addresses and
+    // bytes that outlive the call. The kernel writes to the messages alone.
+    checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), messages, count as _, 0) })
+}
+
+/// Whether the kernel can cut one parcel into many datagrams.
+pub fn has_gso(socket: &UdpSocket) -> bool {
+    set_option(socket, libc::SOL_UDP, libc::UDP_SEGMENT, 0)
+}
+
+/// Lets the kernel join a peer's datagrams into one arrival, and says whether it can.
+pub fn enable_gro(socket: &UdpSocket) -> bool {
+    set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
+}
+
+/// How many arrivals the kernel has dropped, since the receive buffer was full.
+pub fn overflows(socket: &UdpSocket) -> u64 {
+    let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    let out = info.as_mut_ptr().cast();
+    // SAFETY: the kernel writes at most `len` bytes, which `info` holds. If it fails, none.
+    unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, out, &mut len) };
+    info[libc::SK_MEMINFO_DROPS as usize].into()
+}
+
+fn set_option(socket: &UdpSocket, level: c_int, name: c_int, value: c_int) -> bool {
+    let (value, len) = (ptr::from_ref(&value).cast(), size_of::<c_int>() as libc::socklen_t);
+    // SAFETY: the kernel reads `len` bytes, which `value` holds.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, len) == 0 }
+}
+
+fn checked(result: c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}

@@ -1,0 +1,160 @@
+//! The node's UDP socket. It never blocks, and any number of threads may send on it at once.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use socket2::{Domain, SockRef, Type};
+
+use super::os;
+
+/// The most arrivals or parcels that one system call moves.
+pub const BATCH: usize = 64;
+
+/// The room for one arrival. With GRO it can be 64 KiB; the odd extra keeps the buffers of a
+/// batch from all falling on the same cache sets.
+const ARRIVAL_BYTES: usize = (64 << 10) + 1472;
+
+/// One or more datagrams for one peer, end to end. More than one needs [`Socket::has_gso`].
+#[derive(Clone, Copy, Debug)]
+pub struct Parcel<'a> {
+    /// The peer, as [`Socket::route`] gives it.
+    pub to: SocketAddr,
+    /// The datagrams.
+    pub bytes: &'a [u8],
+    /// The length of each.
+    pub datagram_len: usize,
+}
+
+impl Parcel<'_> {
+    /// The most datagrams in a parcel: as many full ones as fit in 64 KiB.
+    pub const MAX_DATAGRAMS: usize = 44;
+
+    /// How many datagrams it holds.
+    pub fn datagrams(&self) -> usize {
+        if self.bytes.len() > self.datagram_len { self.bytes.len() / self.datagram_len } else { 1 }
+    }
+}
+
+/// What the kernel put in one buffer: datagrams of one length, the last perhaps shorter.
+pub struct Arrival {
+    pub len: usize,
+    pub datagram_len: usize,
+}
+
+/// The buffers that datagrams are received into. Only the pages that get used take memory.
+pub struct Inbox {
+    buffers: Vec<u8>,
+    arrivals: Vec<Arrival>,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        Self { buffers: vec![0; BATCH * ARRIVAL_BYTES], arrivals: Vec::with_capacity(BATCH) }
+    }
+}
+
+impl Inbox {
+    /// The datagrams of the latest [`Socket::receive`].
+    pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
+        let filled = self.buffers.chunks(ARRIVAL_BYTES).zip(&self.arrivals);
+        filled.flat_map(|(buffer, &Arrival { len, datagram_len })| {
+            buffer[..len].chunks(datagram_len.max(1)).chain((len == 0).then_some(&[][..]))
+        })
+    }
+
+    /// Whether every buffer was used, so that more may be waiting.
+    pub fn is_full(&self) -> bool {
+        self.arrivals.len() == BATCH
+    }
+}
+
+/// A UDP socket that sends and receives in batches.
+#[derive(Debug)]
+pub struct Socket {
+    udp: UdpSocket,
+    address: SocketAddr,
+    gso: AtomicBool,
+    gro: bool,
+}
+
+impl Socket {
+    /// Binds `address`, with buffers as near to `buffer_bytes` as the system allows. An IPv6
+    /// socket speaks IPv4 too. If `offloads`, it uses GSO and GRO where the kernel has them.
+    pub fn bind(address: SocketAddr, buffer_bytes: usize, offloads: bool) -> io::Result<Self> {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_nonblocking(true)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        // Linux lowers a size that is too large; other systems refuse it.
+        let sizes = || (0..8).map(|halvings| buffer_bytes.min(1 << 30) >> halvings);
+        sizes().find(|&size| socket.set_recv_buffer_size(size).is_ok());
+        sizes().find(|&size| socket.set_send_buffer_size(size).is_ok());
+        socket.bind(&address.into())?;
+        let udp = UdpSocket::from(socket);
+        let (gso, gro) = (offloads && os::has_gso(&udp), offloads && os::enable_gro(&udp));
+        Ok(Self { address: udp.local_addr()?, udp, gso: gso.into(), gro })
+    }
+
+    /// Where it is bound.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// A peer's address in the form that this socket sends to.
+    pub fn route(&self, peer: SocketAddr) -> SocketAddr {
+        match (self.address, peer) {
+            (SocketAddr::V6(_), SocketAddr::V4(v4)) => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
+            _ => peer,
+        }
+    }
+
+    /// Fills `inbox` with up to a batch of what has arrived, which may be nothing.
+    pub fn receive(&self, inbox: &mut Inbox) {
+        inbox.arrivals.clear();
+        let buffers = inbox.buffers.chunks_mut(ARRIVAL_BYTES);
+        // An error only says that nothing is waiting, or that an earlier datagram bounced.
+        let _ = os::receive(&self.udp, buffers, &mut inbox.arrivals);
+    }
+
+    /// Sends some of `parcels`, from the first on, and says how many.
+    ///
+    /// # Errors
+    /// If the first could not be sent; [`WouldBlock`](io::ErrorKind) if the buffer is full.
+    pub fn send(&self, parcels: &[Parcel]) -> io::Result<usize> {
+        os::send(&self.udp, parcels)
+    }
+
+    /// Whether a parcel may hold several datagrams.
+    pub fn has_gso(&self) -> bool {
+        self.gso.load(Relaxed)
+    }
+
+    /// Whether the kernel may join a peer's datagrams on the way in.
+    pub fn has_gro(&self) -> bool {
+        self.gro
+    }
+
+    /// Stops using GSO, which the kernel offers but some devices and paths refuse.
+    pub(super) fn give_up_gso(&self) {
+        self.gso.store(false, Relaxed);
+    }
+
+    /// The size of the receive buffer that the system granted, its own overhead included.
+    pub fn receive_buffer_bytes(&self) -> usize {
+        SockRef::from(&self.udp).recv_buffer_size().unwrap_or(0)
+    }
+
+    /// How many arrivals were dropped for want of room in the receive buffer, if the system says.
+    pub fn overflows(&self) -> u64 {
+        os::overflows(&self.udp)
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.udp.as_fd()
+    }
+}

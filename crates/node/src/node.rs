@@ -1,0 +1,268 @@
+//! The handle through which a client starts a node and calls it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread;
+
+use bytes::Bytes;
+use kestrel_protocol::{Cluster, Direct, EpochSpec, Identity, Protocol, RootStatus};
+use kestrel_shred::{BlockId, BlockRef, Proof, PublicKey, Slot};
+use kestrel_store::{OsDisk, Store};
+use tokio::sync::watch;
+
+use crate::clock::Clock;
+use crate::disk::{DiskThreads, Lifeline, Reads};
+use crate::driver::Driver;
+use crate::hook::PassThrough;
+use crate::mailbox::{self, Mailer};
+use crate::net::Socket;
+use crate::replay::Replay;
+use crate::waiters::Awaited;
+use crate::{
+    BlockReader, ByteStream, Config, Error, Forks, Publisher, StartError, Stats, Status,
+    Subscription, config, files,
+};
+
+/// What came of [`Node::set_root`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RootOutcome {
+    /// The block is durably on the rooted chain.
+    Rooted,
+    /// The node lacks the block or an ancestor, and is fetching it. [`Event::Rooted`] or
+    /// [`Event::RootRefused`] follows. A restart forgets the request.
+    ///
+    /// [`Event::Rooted`]: crate::Event::Rooted
+    /// [`Event::RootRefused`]: crate::Event::RootRefused
+    Fetching,
+}
+
+/// A running validator. Clones share it, and it stops when the last is dropped.
+///
+/// Every call fails with [`Error::Stopped`] once it has stopped.
+#[derive(Clone)]
+pub struct Node {
+    key: PublicKey,
+    address: SocketAddr,
+    lifeline: Arc<Lifeline>,
+    reads: Reads,
+    /// Closed when all the node's threads have ended.
+    running: watch::Receiver<()>,
+}
+
+impl Node {
+    /// Opens the data folder, binds the socket and starts the node's threads.
+    ///
+    /// It blocks for about 40 µs for each validator, to agree on a key with it.
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        let key = config.key.public();
+        let disk = config.disk.unwrap_or_else(|| Arc::new(OsDisk));
+        let (store, recovered) = Store::open_on(disk, &config.data_dir, config.cluster.id())?;
+
+        let mut clock = Clock::new(config.clock_offset_ms);
+        let identity = Identity { key: config.key, seed: u64::from_le_bytes(files::random()) };
+        let (cluster, compute) = (Arc::new(config.cluster), Arc::new(Direct));
+        let protocol = Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
+
+        let bind = config.bind.or_else(|| config::default_bind(&protocol, clock.now()));
+        let bind = bind.ok_or(StartError::Unlisted(key))?;
+        let socket = Socket::bind(bind, config.socket_buffer_bytes, config.offloads)
+            .map_err(|error| StartError::Bind(bind, error))?;
+        let address = socket.address();
+
+        let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
+        let disk = DiskThreads::start(store, compute, config.scrub_bytes_per_second, &mailer)
+            .map_err(StartError::Threads)?;
+        let reads = disk.reads();
+        let hook = config.hook.unwrap_or_else(|| Box::new(PassThrough));
+        let driver = Driver::new(protocol, clock, hook, socket, config.max_send_threads, disk);
+        let (alive, running) = watch::channel(());
+        let packet_thread = thread::Builder::new().name("kestrel-packets".into());
+        let run = move || {
+            driver.run(mailbox);
+            drop(alive);
+        };
+        packet_thread.spawn(run).map_err(StartError::Threads)?;
+        Ok(Self { key, address, lifeline: Arc::new(Lifeline(mailer)), reads, running })
+    }
+
+    /// Stops the node. When this returns its writes are done, and its folder and port are free.
+    pub async fn shutdown(&self) {
+        self.mailer().post(Driver::stop);
+        self.stopped().await;
+    }
+
+    /// Waits until the node has stopped: it was shut down, or one of its threads panicked.
+    pub async fn stopped(&self) {
+        let _closed = self.running.clone().changed().await;
+    }
+
+    /// This validator's key.
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    /// Where its socket is bound.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Waits until the node has caught up with its peers. Until then it does not lead.
+    pub async fn ready(&self) -> Result<(), Error> {
+        let reply = self.mailer().call(|driver| {
+            Ok((!driver.protocol.is_ready()).then(|| driver.waiters.wait_for(Awaited::Ready)))
+        });
+        match reply.await? {
+            Some(ready) => ready.await,
+            None => Ok(()),
+        }
+    }
+
+    /// Publishes a whole block, as [`Self::begin_block`] and a [`Publisher`] would.
+    pub async fn publish(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<BlockRef, Error> {
+        let bytes = bytes.into();
+        let mut publisher = self.begin_block(slot, parent).await?;
+        publisher.append(bytes).await?;
+        publisher.finish().await
+    }
+
+    /// Begins the block of a slot that this node leads, on `parent`, or on genesis if `None`.
+    ///
+    /// It may be called up to 1.5 s early; nothing is signed before the slot starts.
+    pub async fn begin_block(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<Publisher, Error> {
+        Publisher::begin(self.mailer(), slot, parent).await
+    }
+
+    /// Follows the node's events, all but [`Event::Extended`](crate::Event::Extended).
+    ///
+    /// Given a slot, it first replays the events of that slot and all later ones, with no gap. The
+    /// latest 2,048 events come exactly as they were. Before those, the replay tells what the store
+    /// shows, slot by slot: each held block as complete, connected and rooted as far as it is, each
+    /// proof, and each overdue slot without a block as missing. A proof or a missing slot may be
+    /// told twice.
+    ///
+    /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
+    pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
+        let reads = self.reads.clone();
+        let subscribe = move |driver: &mut Driver| {
+            // The replay is made from the protocol's state, so all that led to it must be told.
+            driver.drain();
+            let live = driver.audience.subscribers.add()?;
+            Ok(Subscription { live, replay: from.map(|from| Replay::new(driver, reads, from)) })
+        };
+        self.mailer().call(subscribe).await
+    }
+
+    /// Follows the bytes of every block that starts to arrive from now on, so that executing it
+    /// can start before it is complete.
+    ///
+    /// Pieces of different slots and versions are interleaved. A version may never end, or may turn
+    /// out invalid: only [`Event::Complete`](crate::Event::Complete) says that it is a block.
+    pub async fn follow_bytes(&self) -> Result<ByteStream, Error> {
+        let reads = self.reads.clone();
+        let follow = move |driver: &mut Driver| {
+            let set_bytes = driver.protocol.cluster().settings().coding.set_bytes();
+            Ok(ByteStream::new(driver.audience.byte_streams.add()?, reads, set_bytes))
+        };
+        self.mailer().call(follow).await
+    }
+
+    /// Opens a completed block. Without an id, that is the slot's rooted version or its only one.
+    ///
+    /// # Errors
+    /// If the block is not held: [`Error::NotFound`], or [`Error::NotReady`] while catching up.
+    pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
+        match BlockReader::open(&self.reads, slot, id).await {
+            Err(Error::NotFound(_)) => {}
+            found => return found,
+        }
+        if !self.mailer().call(|driver| Ok(driver.protocol.is_ready())).await? {
+            return Err(Error::NotReady(slot));
+        }
+        // Only a look that is taken after the node was ready shows that the block is absent.
+        BlockReader::open(&self.reads, slot, id).await
+    }
+
+    /// Makes `block` final. Once that is durable, the forks that lost are dropped.
+    pub async fn set_root(&self, block: BlockRef) -> Result<RootOutcome, Error> {
+        let set = move |driver: &mut Driver| {
+            Ok(match driver.protocol.set_root(driver.now, block)? {
+                RootStatus::Rooted => (RootOutcome::Rooted, None),
+                RootStatus::Fetching => (RootOutcome::Fetching, None),
+                RootStatus::Writing => {
+                    (RootOutcome::Rooted, Some(driver.waiters.wait_for(Awaited::Rooted(block))))
+                }
+            })
+        };
+        let (outcome, written) = self.mailer().call(set).await?;
+        if let Some(written) = written {
+            written.await?;
+        }
+        Ok(outcome)
+    }
+
+    /// Has the node get this version of a slot from its peers. An event says when it is complete.
+    pub async fn fetch(&self, block: BlockRef) -> Result<(), Error> {
+        let fetch = move |driver: &mut Driver| {
+            driver.protocol.fetch(driver.now, block);
+            Ok(())
+        };
+        self.mailer().call(fetch).await
+    }
+
+    /// The root, and the completed blocks above it.
+    pub async fn forks(&self) -> Result<Forks, Error> {
+        self.mailer().call(|driver| Ok(Forks::of(&driver.protocol))).await
+    }
+
+    /// Up to `limit` proofs of equivocation, for the slot `from` and later ones, in order.
+    pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<Proof>, Error> {
+        let read = self.reads.start(move |reader| {
+            let slots = reader.proof_slots()?.into_iter().filter(|&slot| slot >= from);
+            Ok(slots.filter_map(|slot| reader.read_proof(slot)).take(limit).collect())
+        });
+        read.await
+    }
+
+    /// Adds a validator set, and returns once it is on disk. Adding one again changes nothing.
+    ///
+    /// Give it to every node some seconds before its first slot.
+    pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
+        let add = move |driver: &mut Driver| {
+            let added = Awaited::EpochAdded(spec.first_slot);
+            driver.protocol.add_epoch(driver.now, spec)?;
+            Ok(driver.waiters.wait_for(added))
+        };
+        self.mailer().call(add).await?.await
+    }
+
+    /// The cluster, with the epochs added so far. It says who leads each slot, and when.
+    pub async fn cluster(&self) -> Result<Arc<Cluster>, Error> {
+        self.mailer().call(|driver| Ok(driver.protocol.cluster().clone())).await
+    }
+
+    /// Where the node stands.
+    pub async fn status(&self) -> Result<Status, Error> {
+        let key = self.key;
+        let (status, cluster) =
+            self.mailer().call(move |driver| Ok(Status::of(driver, key))).await?;
+        Ok(status.with_leader_slots(&cluster))
+    }
+
+    /// The node's figures, for metrics.
+    pub async fn stats(&self) -> Result<Stats, Error> {
+        self.mailer().call(|driver| Ok(driver.snapshot())).await
+    }
+
+    fn mailer(&self) -> &Mailer {
+        &self.lifeline.0
+    }
+}

@@ -1,0 +1,106 @@
+//! Where a node stands.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use kestrel_protocol::{BlockInfo, Cluster, Protocol, SlotClock, Time};
+use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
+
+use crate::driver::Driver;
+
+/// How many slots ahead a status looks for those that the node leads, and how many it lists.
+const HORIZON: usize = 4096;
+const LISTED: usize = 16;
+
+/// Where a node stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// Its key.
+    pub key: PublicKey,
+    /// Where its socket is bound.
+    pub address: SocketAddr,
+    /// Its cluster.
+    pub cluster: ClusterId,
+    /// The time by its clock.
+    pub now: Time,
+    /// When each slot is.
+    pub clock: SlotClock,
+    /// The slot that is running; `None` before genesis.
+    pub slot: Option<Slot>,
+    /// Whether it has caught up. Until then it does not lead.
+    pub ready: bool,
+    /// Whether its writes are failing.
+    pub disk_fault: bool,
+    /// The end of its rooted chain.
+    pub root: Option<BlockRef>,
+    /// Its latest connected block.
+    pub tip: Option<BlockRef>,
+    /// Its stake in the current epoch.
+    pub stake: u64,
+    /// The members of the current epoch.
+    pub validators: usize,
+    /// The largest block that the cluster allows.
+    pub max_block_bytes: usize,
+    /// The slots that it leads and that have not started: up to 16, among the next 4,096.
+    pub next_leader_slots: Vec<Slot>,
+}
+
+impl Status {
+    /// All but the leader slots, which take too long to find on the packet thread.
+    pub(crate) fn of(driver: &Driver, key: PublicKey) -> (Self, Arc<Cluster>) {
+        let Driver { protocol, now, .. } = driver;
+        let cluster = protocol.cluster();
+        let epoch = cluster.epoch_at(*now);
+        let status = Self {
+            key,
+            address: driver.socket.address(),
+            cluster: cluster.id(),
+            now: *now,
+            clock: *cluster.clock(),
+            slot: cluster.clock().slot_at(*now),
+            ready: protocol.is_ready(),
+            disk_fault: protocol.has_disk_fault(),
+            root: protocol.root(),
+            tip: protocol.tip(),
+            stake: protocol.me().and_then(|me| epoch.member(me)).map_or(0, |me| me.stake),
+            validators: epoch.members().len(),
+            max_block_bytes: cluster.max_block_bytes(),
+            next_leader_slots: Vec::new(),
+        };
+        (status, cluster.clone())
+    }
+
+    pub(crate) fn with_leader_slots(self, cluster: &Cluster) -> Self {
+        let me = cluster.index_of(&self.key);
+        let coming = (self.clock.next_after(self.now).0..).take(HORIZON).map(Slot);
+        let led = coming.filter(|&slot| Some(cluster.leader(slot)) == me);
+        Self { next_leader_slots: led.take(LISTED).collect(), ..self }
+    }
+}
+
+/// The tree of completed blocks that compete to follow the root.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Forks {
+    /// The root; `None` while it is genesis.
+    pub root: Option<BlockRef>,
+    /// The blocks above it, by slot.
+    pub blocks: Vec<Fork>,
+}
+
+/// A completed block that is not rooted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fork {
+    /// The block and its parent.
+    pub info: BlockInfo,
+    /// Whether all its ancestors back to the root are held.
+    pub connected: bool,
+}
+
+impl Forks {
+    pub(crate) fn of(protocol: &Protocol) -> Self {
+        let blocks = protocol.forks().map(|(info, connected)| Fork { info, connected });
+        let mut blocks = Vec::from_iter(blocks);
+        blocks.sort_by_key(|fork| fork.info.block);
+        Self { root: protocol.root(), blocks }
+    }
+}

@@ -1,0 +1,103 @@
+//! The calls that are waiting for an event, and how each is answered.
+//!
+//! There is one entry for each call in progress. Those whose callers have gone are swept out
+//! whenever another is added.
+
+use std::collections::BTreeMap;
+
+use kestrel_protocol::Event;
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::Error;
+use crate::mailbox::{Replier, Reply};
+
+/// What a call waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Awaited {
+    Ready,
+    Rooted(BlockRef),
+    EpochAdded(Slot),
+}
+
+/// Tells one attempt at publishing a slot from another.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Attempt(pub(crate) u64);
+
+/// A block of this node's that is yet to be both sent and stored.
+struct Publishing {
+    attempt: Attempt,
+    sent: Option<BlockRef>,
+    stored: Vec<BlockRef>,
+    replier: Replier<BlockRef>,
+}
+
+#[derive(Default)]
+pub(crate) struct Waiters {
+    calls: Vec<(Awaited, Replier<()>)>,
+    blocks: BTreeMap<Slot, Publishing>,
+}
+
+impl Waiters {
+    pub(crate) fn wait_for(&mut self, awaited: Awaited) -> Reply<()> {
+        let (replier, reply) = Reply::new();
+        self.calls.retain(|(_, replier)| !replier.is_closed());
+        self.calls.push((awaited, replier));
+        reply
+    }
+
+    pub(crate) fn begin_block(&mut self, slot: Slot, attempt: Attempt, replier: Replier<BlockRef>) {
+        self.blocks.insert(slot, Publishing { attempt, sent: None, stored: Vec::new(), replier });
+    }
+
+    pub(crate) fn is_publishing(&self, slot: Slot, attempt: Attempt) -> bool {
+        self.blocks.get(&slot).is_some_and(|block| block.attempt == attempt)
+    }
+
+    pub(crate) fn end_block(&mut self, slot: Slot, result: Result<BlockRef, Error>) {
+        if let Some(block) = self.blocks.remove(&slot) {
+            let _ = block.replier.send(result);
+        }
+    }
+
+    /// Answers the calls that were waiting for `event`.
+    pub(crate) fn observe(&mut self, event: &Event) {
+        match *event {
+            Event::Ready => self.answer(|call| call == Awaited::Ready, Ok(())),
+            Event::Rooted(block) => self.answer(|call| call == Awaited::Rooted(block), Ok(())),
+            Event::RootRefused(block) => {
+                self.answer(|call| call == Awaited::Rooted(block), Err(Error::RootRefused(block)));
+            }
+            Event::EpochAdded(slot) => {
+                self.answer(|call| call == Awaited::EpochAdded(slot), Ok(()))
+            }
+            Event::Sent(block) => self.advance(block.slot, |own| own.sent = Some(block)),
+            Event::Complete { info, .. } => {
+                self.advance(info.block.slot, |own| own.stored.push(info.block));
+            }
+            Event::PublishFailed(slot, ref why) => self.end_block(slot, Err(why.clone().into())),
+            _ => {}
+        }
+    }
+
+    /// Fails the calls that are waiting for nothing but the disk.
+    pub(crate) fn fail_for_disk(&mut self) {
+        self.answer(|call| call != Awaited::Ready, Err(Error::DiskFault));
+        for (_, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {
+            let _ = block.replier.send(Err(Error::DiskFault));
+        }
+    }
+
+    fn answer(&mut self, which: impl Fn(Awaited) -> bool, result: Result<(), Error>) {
+        for (_, replier) in self.calls.extract_if(.., |&mut (call, _)| which(call)) {
+            let _ = replier.send(result.clone());
+        }
+    }
+
+    fn advance(&mut self, slot: Slot, step: impl FnOnce(&mut Publishing)) {
+        let Some(own) = self.blocks.get_mut(&slot) else { return };
+        step(own);
+        if let Some(block) = own.sent.filter(|block| own.stored.contains(block)) {
+            self.end_block(slot, Ok(block));
+        }
+    }
+}

@@ -1,0 +1,245 @@
+use std::collections::VecDeque;
+use std::fs::OpenOptions;
+use std::io;
+use std::net::UdpSocket;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, UNIX_EPOCH};
+
+use kestrel_node::protocol::{Body, Counter, Route, Transmit, ValidatorIndex, ViewNumber};
+use kestrel_node::shred::Shredder;
+use kestrel_node::store::{Access, Disk, DiskFile, OsDisk, Reader};
+use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
+
+use crate::rig::{Rig, contents, pause, publish, read, run, told};
+
+/// Loses every fifth packet, delays the rest, and sends junk in place of the lost ones.
+#[derive(Default)]
+struct BadLink {
+    count: usize,
+    delayed: VecDeque<(Time, Transmit)>,
+}
+
+impl Hook for BadLink {
+    fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
+        self.count += 1;
+        if self.count.is_multiple_of(5) {
+            wire.send_raw(transmit.to, Bytes::from(vec![1; self.count % 3 * 1000]));
+        } else {
+            self.delayed.push_back((wire.now() + Duration::from_millis(30), transmit));
+        }
+    }
+
+    fn tick(&mut self, wire: &mut Wire) {
+        while let Some((_, transmit)) = self.delayed.pop_front_if(|(due, _)| *due <= wire.now()) {
+            wire.send(transmit);
+        }
+    }
+
+    fn next_deadline(&self) -> Time {
+        self.delayed.front().map_or(Time::NEVER, |&(due, _)| due)
+    }
+}
+
+#[test]
+fn a_block_crosses_links_that_a_hook_makes_slow_lossy_and_noisy() {
+    let rig = Rig::new(6);
+    let nodes = Vec::from_iter((0..6).map(|index| {
+        let mut config = rig.config(index);
+        config.hook = Some(Box::new(BadLink::default()));
+        Node::start(config).unwrap()
+    }));
+    run(async {
+        let bytes = contents(1_000_000, 4);
+        let block = publish(&nodes[0], None, &bytes).await?;
+        for node in &nodes[1..] {
+            told(node, Event::Connected(block)).await?;
+            assert!(read(node, block).await? == bytes);
+            assert!(node.stats().await?.protocol[Counter::PacketMalformed] > 0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn datagrams_of_any_length_are_counted_and_do_no_harm() {
+    let rig = Rig::new(1);
+    let node = rig.start(0);
+    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let lengths = [0, 1, 17, 1452, 1453, 9000];
+    for len in lengths {
+        stranger.send_to(&vec![1; len], node.address()).unwrap();
+    }
+    run(async {
+        while node.stats().await?.protocol[Counter::PacketMalformed] < lengths.len() as u64 {
+            pause().await;
+        }
+        assert_eq!(
+            node.stats().await?.network.bytes_received,
+            lengths.iter().sum::<usize>() as u64
+        );
+        publish(&node, None, b"still here").await.map(drop)
+    });
+}
+
+#[test]
+fn the_clock_offset_moves_the_slot_clock() {
+    let rig = Rig::new(1);
+    let mut config = rig.config(0);
+    config.clock_offset_ms = -86_400_000;
+    let node = Node::start(config).unwrap();
+    run(async {
+        let status = node.status().await?;
+        assert!(status.now < Time(0) + UNIX_EPOCH.elapsed().unwrap());
+        assert_eq!(status.slot, None);
+        Ok(())
+    });
+}
+
+/// Once its node has sent a block, shows validator 1 a shred of another version of that slot.
+struct TwoFaced(kestrel_node::SecretKey);
+
+impl Hook for TwoFaced {
+    fn event(&mut self, wire: &mut Wire, event: &Event) {
+        let &Event::Sent(BlockRef { slot, .. }) = event else { return };
+        let cluster = wire.protocol().cluster();
+        let rule = cluster.settings().coding;
+        let other = Shredder::new(cluster.id(), self.0.clone(), rule, slot, None).next_set(b"no");
+        let route = Route::Tree(ViewNumber::new(0).unwrap());
+        let (to, body) = (ValidatorIndex(1), Body::Shred(route, other.shred(0).into()));
+        let packet = wire.protocol().authenticator().seal(to, body);
+        wire.send(Transmit { to, packet });
+    }
+}
+
+#[test]
+fn a_proof_is_listed_and_is_replayed_after_a_restart() {
+    let rig = Rig::new(3);
+    let mut config = rig.config(0);
+    config.hook = Some(Box::new(TwoFaced(rig.keys[0].clone())));
+    let (leader, _victim, witness) = (Node::start(config).unwrap(), rig.start(1), rig.start(2));
+    run(async {
+        let block = publish(&leader, None, b"yes").await?;
+        let proof = loop {
+            match witness.proofs(Slot(0), 10).await?.pop() {
+                Some(proof) => break proof,
+                None => pause().await,
+            }
+        };
+        assert_eq!(proof.slot(), block.slot);
+        assert_eq!(witness.proofs(block.slot.next(), 10).await?, []);
+        witness.shutdown().await;
+        told(&rig.start(2), Event::Equivocation(proof)).await
+    });
+}
+
+fn flip_a_bit(folder: &Path, block: BlockRef) {
+    let (path, ranges) = Reader::open(folder).unwrap().locate(block).unwrap();
+    let file = OpenOptions::new().read(true).write(true).open(path).unwrap();
+    let (mut byte, at) = ([0], ranges[1].start + 100);
+    file.read_exact_at(&mut byte, at).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], at).unwrap();
+    file.sync_all().unwrap();
+}
+
+/// Starts three nodes, and damages a rooted block of the second.
+async fn damaged(rig: &Rig, scrub: u64) -> Result<(Vec<Node>, BlockRef, Vec<u8>), Error> {
+    let mut config = rig.config(1);
+    config.scrub_bytes_per_second = scrub;
+    let nodes = vec![rig.start(0), Node::start(config).unwrap(), rig.start(2)];
+    let bytes = contents(400_000, 5);
+    let block = publish(&nodes[0], None, &bytes).await?;
+    told(&nodes[1], Event::Connected(block)).await?;
+    nodes[1].set_root(block).await?;
+    flip_a_bit(&rig.config(1).data_dir, block);
+    Ok((nodes, block, bytes))
+}
+
+async fn mended(node: &Node, block: BlockRef) -> Result<Vec<u8>, Error> {
+    loop {
+        match read(node, block).await {
+            Err(Error::Damaged(_)) => pause().await,
+            result => return result,
+        }
+    }
+}
+
+#[test]
+fn damaged_bytes_are_never_returned_and_are_fetched_again() {
+    let rig = Rig::new(3);
+    run(async {
+        let (nodes, block, bytes) = damaged(&rig, 0).await?;
+        assert_eq!(read(&nodes[1], block).await.err(), Some(Error::Damaged(block)));
+        assert!(mended(&nodes[1], block).await? == bytes);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_scrub_finds_damage_that_nobody_reads() {
+    let rig = Rig::new(3);
+    run(async {
+        let (nodes, block, bytes) = damaged(&rig, 1 << 30).await?;
+        while nodes[1].stats().await?.disk.damaged_blocks == 0 {
+            pause().await;
+        }
+        assert!(mended(&nodes[1], block).await? == bytes);
+        Ok(())
+    });
+}
+
+/// The real file system, unless it is set to be full.
+#[derive(Debug, Default)]
+struct Fillable(AtomicBool);
+
+impl Disk for Fillable {
+    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+        if access == Access::Write && self.0.load(SeqCst) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        OsDisk.open(path, access)
+    }
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        OsDisk.list(dir)
+    }
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        OsDisk.create_dir(dir)
+    }
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        OsDisk.sync_dir(dir)
+    }
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        OsDisk.rename(from, to)
+    }
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        OsDisk.remove(path)
+    }
+    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
+        OsDisk.lock(dir)
+    }
+}
+
+#[test]
+fn on_a_full_disk_a_call_fails_rather_than_hangs_and_the_node_recovers() {
+    let rig = Rig::new(3);
+    let (disk, mut config) = (Arc::new(Fillable::default()), rig.config(1));
+    config.disk = Some(disk.clone());
+    let (leader, node, _peer) = (rig.start(0), Node::start(config).unwrap(), rig.start(2));
+    run(async {
+        let first = publish(&leader, None, b"first").await?;
+        told(&node, Event::Connected(first)).await?;
+        disk.0.store(true, SeqCst);
+        assert_eq!(node.set_root(first).await, Err(Error::DiskFault));
+        let second = publish(&leader, Some(first), b"second").await?;
+        assert!(node.status().await?.disk_fault);
+        assert!(read(&node, second).await.is_err());
+
+        disk.0.store(false, SeqCst);
+        told(&node, Event::DiskRecovered).await?;
+        told(&node, Event::Connected(second)).await?;
+        assert_eq!(read(&node, second).await?, b"second");
+        Ok(())
+    });
+}

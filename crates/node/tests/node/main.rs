@@ -1,0 +1,8 @@
+//! Real nodes on loopback, with real data folders, seen through the public API.
+
+mod calls;
+mod faults;
+mod files;
+mod rig;
+mod socket;
+mod streams;

@@ -1,0 +1,117 @@
+//! A small cluster in one process. Validator 0 leads every slot.
+//!
+//! Nothing here depends on how fast the machine is: a publish that misses its slot tries the next.
+
+use std::net::UdpSocket;
+use std::time::{Duration, UNIX_EPOCH};
+
+use kestrel_node::protocol::PublishError;
+use kestrel_node::{
+    BlockRef, Cluster, ClusterId, Config, Error, Event, Node, Publisher, SecretKey, Slot,
+    Subscription, Validator, ValidatorFile, generate_key,
+};
+use tempfile::TempDir;
+
+pub struct Rig {
+    pub file: ValidatorFile,
+    pub keys: Vec<SecretKey>,
+    pub folder: TempDir,
+}
+
+impl Rig {
+    pub fn new(count: usize) -> Self {
+        Self::on("127.0.0.1:0", count)
+    }
+
+    pub fn on(address: &str, count: usize) -> Self {
+        let keys = Vec::from_iter((0..count).map(|_| generate_key()));
+        let sockets = Vec::from_iter(keys.iter().map(|_| UdpSocket::bind(address).unwrap()));
+        let validators = keys.iter().zip(&sockets).map(|(key, socket)| Validator {
+            key: key.public(),
+            stake: 1,
+            address: socket.local_addr().unwrap(),
+            link_mbit: 0,
+        });
+        let genesis_unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let mut file =
+            ValidatorFile::new(ClusterId([3; 32]), genesis_unix_ms, validators.collect());
+        file.leaders = vec![keys[0].public()];
+        Self { file, keys, folder: tempfile::tempdir().unwrap() }
+    }
+
+    pub fn config(&self, index: usize) -> Config {
+        let cluster = Cluster::new(self.file.clone()).unwrap();
+        Config::new(cluster, self.keys[index].clone(), self.folder.path().join(index.to_string()))
+    }
+
+    pub fn start(&self, index: usize) -> Node {
+        Node::start(self.config(index)).unwrap()
+    }
+
+    pub fn start_all(&self) -> Vec<Node> {
+        (0..self.keys.len()).map(|index| self.start(index)).collect()
+    }
+}
+
+/// Runs a test to its end. The limit is only there so that a hang fails.
+pub fn run(test: impl Future<Output = Result<(), Error>>) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let limited = async { tokio::time::timeout(Duration::from_secs(120), test).await };
+    runtime.block_on(limited).expect("the test hangs").unwrap();
+}
+
+pub async fn pause() {
+    tokio::time::sleep(Duration::from_millis(20)).await;
+}
+
+pub fn contents(len: usize, seed: u8) -> Vec<u8> {
+    (0..len).map(|i| (i % 251) as u8 ^ (i >> 10) as u8 ^ seed).collect()
+}
+
+/// Begins a block in the next slot that will have it.
+pub async fn begin(leader: &Node, parent: Option<BlockRef>) -> Result<(Slot, Publisher), Error> {
+    leader.ready().await?;
+    loop {
+        let slot = leader.status().await?.next_leader_slots[0];
+        match leader.begin_block(slot, parent).await {
+            Err(Error::Publish(PublishError::TooLate(_))) => {}
+            begun => return Ok((slot, begun?)),
+        }
+    }
+}
+
+pub async fn publish(
+    leader: &Node,
+    parent: Option<BlockRef>,
+    bytes: &[u8],
+) -> Result<BlockRef, Error> {
+    loop {
+        let (_, mut publisher) = begin(leader, parent).await?;
+        let sent = async {
+            publisher.append(bytes.to_vec()).await?;
+            publisher.finish().await
+        };
+        match sent.await {
+            Err(Error::Publish(PublishError::TooLate(_))) => {}
+            result => return result,
+        }
+    }
+}
+
+/// The events up to and including the first that is `last`.
+pub async fn until(events: &mut Subscription, last: &Event) -> Result<Vec<Event>, Error> {
+    let mut seen = Vec::new();
+    while seen.last() != Some(last) {
+        seen.push(events.next().await?.event);
+    }
+    Ok(seen)
+}
+
+/// Waits until `node` has told of `event`, whether or not it has already.
+pub async fn told(node: &Node, event: Event) -> Result<(), Error> {
+    until(&mut node.subscribe(Some(Slot(0))).await?, &event).await.map(drop)
+}
+
+pub async fn read(node: &Node, block: BlockRef) -> Result<Vec<u8>, Error> {
+    node.block(block.slot, Some(block.id)).await?.read_to_end().await
+}

@@ -1,0 +1,49 @@
+use std::net::UdpSocket;
+
+use kestrel_node::net::{Inbox, Parcel, Socket};
+
+fn bind(address: &str, buffer_bytes: usize, offloads: bool) -> Socket {
+    Socket::bind(address.parse().unwrap(), buffer_bytes, offloads).unwrap()
+}
+
+fn receive(socket: &Socket, count: usize) -> Vec<Vec<u8>> {
+    let (mut inbox, mut received) = (Inbox::default(), Vec::new());
+    while received.len() < count {
+        socket.receive(&mut inbox);
+        received.extend(inbox.datagrams().map(<[u8]>::to_vec));
+    }
+    received
+}
+
+#[test]
+fn a_parcel_arrives_as_its_datagrams_with_or_without_gro() {
+    let sender = bind("127.0.0.1:0", 1 << 20, true);
+    let count = if sender.has_gso() { Parcel::MAX_DATAGRAMS } else { 1 };
+    let datagrams = Vec::from_iter((0..count).map(|i| vec![i as u8; 1452]));
+    for offloads in [false, true] {
+        let receiver = bind("127.0.0.1:0", 1 << 20, offloads);
+        let (to, bytes) = (receiver.address(), &datagrams.concat());
+        assert_eq!(sender.send(&[Parcel { to, bytes, datagram_len: 1452 }]).unwrap(), 1);
+        assert_eq!(receive(&receiver, count), datagrams);
+    }
+}
+
+#[test]
+fn an_ipv6_socket_reaches_ipv4_peers() {
+    if UdpSocket::bind("[::1]:0").is_err() {
+        return eprintln!("this machine has no IPv6, so it is not tested");
+    }
+    let (sender, receiver) = (bind("[::]:0", 1 << 20, true), bind("127.0.0.1:0", 1 << 20, true));
+    let to = sender.route(receiver.address());
+    sender.send(&[Parcel { to, bytes: b"hello", datagram_len: 5 }]).unwrap();
+    assert_eq!(receive(&receiver, 1), [b"hello"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn datagrams_that_overflow_the_receive_buffer_are_counted() {
+    let (sender, receiver) = (bind("127.0.0.1:0", 1 << 20, true), bind("127.0.0.1:0", 4096, true));
+    let parcel = Parcel { to: receiver.address(), bytes: &[0; 1000], datagram_len: 1000 };
+    assert_eq!(sender.send(&[parcel; 50]).unwrap(), 50);
+    assert!((30..50).contains(&receiver.overflows()));
+}

@@ -1,0 +1,112 @@
+use kestrel_node::{BlockRef, Event, Slot, Time};
+
+use crate::rig::{Rig, begin, contents, publish, run, until};
+
+/// What `events` say about blocks, without what a replay from the store cannot know.
+fn about_blocks(events: &[Event]) -> Vec<(&'static str, BlockRef)> {
+    let about = |event: &Event| match *event {
+        Event::Complete { info, .. } => Some(("complete", info.block)),
+        Event::Connected(block) => Some(("connected", block)),
+        Event::Rooted(block) => Some(("rooted", block)),
+        _ => None,
+    };
+    events.iter().filter_map(about).collect()
+}
+
+#[test]
+fn a_replay_gives_recent_events_as_they_were_and_then_the_live_ones() {
+    let rig = Rig::new(1);
+    let node = rig.start(0);
+    run(async {
+        node.ready().await?;
+        let mut live = node.subscribe(None).await?;
+        let first = publish(&node, None, b"first").await?;
+        let mut resumed = node.subscribe(Some(Slot(0))).await?;
+        until(&mut resumed, &Event::Ready).await?;
+        let second = publish(&node, Some(first), b"second").await?;
+        loop {
+            let (original, again) = (live.next().await?, resumed.next().await?);
+            assert_eq!((original.at, &original.event), (again.at, &again.event));
+            if let Event::Sent(block) = again.event {
+                assert_eq!(again.replayed, block == first);
+                if block == second {
+                    return Ok(());
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn after_a_restart_a_replay_comes_from_the_store_with_no_gap_and_no_repeat() {
+    let mut rig = Rig::new(1);
+    // Enough empty slots for the replay to take several reads.
+    rig.file.genesis_unix_ms -= 600 * 400;
+    let node = rig.start(0);
+    run(async {
+        let a = publish(&node, None, b"a").await?;
+        let b = publish(&node, Some(a), b"b").await?;
+        let c = publish(&node, Some(b), b"c").await?;
+        node.set_root(b).await?;
+        node.shutdown().await;
+
+        let node = rig.start(0);
+        node.set_root(c).await?;
+        let mut all = node.subscribe(Some(Slot(0))).await?;
+        let mut later = node.subscribe(Some(b.slot)).await?;
+        let d = publish(&node, Some(c), b"d").await?;
+
+        for slot in 0..590 {
+            let notice = all.next().await?;
+            assert_eq!((notice.at, notice.event), (Time(0), Event::Missing(Slot(slot))));
+        }
+        let life = |block| [("complete", block), ("connected", block), ("rooted", block)];
+        let expected = [&life(a)[..], &life(b), &life(c), &life(d)[..2]].concat();
+        assert_eq!(about_blocks(&until(&mut all, &Event::Connected(d)).await?), expected);
+        assert_eq!(about_blocks(&until(&mut later, &Event::Connected(d)).await?), expected[3..]);
+        Ok(())
+    });
+}
+
+#[test]
+fn bytes_come_in_order_before_the_block_has_ended() {
+    let mut rig = Rig::new(3);
+    // A long slot, since the block stays open while its first piece travels.
+    rig.file.slot_ms = 1400;
+    let nodes = rig.start_all();
+    run(async {
+        let mut pieces = nodes[1].follow_bytes().await?;
+        let bytes = contents(700_000, 3);
+        let (slot, mut publisher) = begin(&nodes[0], None).await?;
+        publisher.append(bytes[..200_000].to_vec()).await?;
+        let mut piece = pieces.next().await?;
+        assert_eq!((piece.slot, piece.number, piece.last), (slot, 0, false));
+
+        for part in bytes[200_000..].chunks(999) {
+            publisher.append(part.to_vec()).await?;
+        }
+        let block = publisher.finish().await?;
+        let mut received = piece.data.to_vec();
+        while !piece.last {
+            let next = pieces.next().await?;
+            assert_eq!((next.previous, next.offset as usize), (piece.set, received.len()));
+            received.extend_from_slice(&next.data);
+            piece = next;
+        }
+        assert!(received == bytes);
+        assert_eq!(piece.set, block.id.into());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slot_that_nobody_fills_is_reported_missing_by_the_clock() {
+    let rig = Rig::new(2);
+    let node = rig.start(1);
+    run(async {
+        let mut events = node.subscribe(None).await?;
+        let status = node.status().await?;
+        until(&mut events, &Event::Missing(status.clock.next_after(status.now))).await?;
+        Ok(())
+    });
+}
