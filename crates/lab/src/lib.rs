@@ -7,6 +7,7 @@
 pub mod check;
 pub mod dice;
 pub mod link;
+pub mod mischief;
 pub mod plan;
 pub mod record;
 pub mod report;

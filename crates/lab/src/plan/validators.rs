@@ -29,10 +29,16 @@ impl Plan {
         }
     }
 
+    /// The cluster with made-up addresses, for when no packet meets a socket.
+    pub fn offline_cluster(&self, genesis_unix_ms: u64) -> Result<Cluster, ScenarioError> {
+        let address_of = |node| (Ipv4Addr::from_bits(node as u32), 1).into();
+        Cluster::new(self.validator_file(genesis_unix_ms, address_of))
+            .map_err(|error| ScenarioError::Invalid(error.to_string()))
+    }
+
     /// The leader of each slot. The schedule depends on neither addresses nor the genesis time.
     pub(super) fn leaders(&self) -> Result<Vec<usize>, ScenarioError> {
-        let file = self.validator_file(0, |node| (Ipv4Addr::from_bits(node as u32), 1).into());
-        let cluster = Cluster::new(file).map_err(|e| ScenarioError::Invalid(e.to_string()))?;
+        let cluster = self.offline_cluster(0)?;
         Ok((0..self.scenario.slots).map(|slot| cluster.leader(Slot(slot)).get()).collect())
     }
 }
