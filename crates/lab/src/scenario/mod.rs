@@ -5,6 +5,7 @@
 //! a file that reads back equal.
 
 mod fault;
+mod set;
 #[cfg(test)]
 mod tests;
 mod values;
