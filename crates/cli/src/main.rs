@@ -3,6 +3,7 @@
 //! Every subcommand exits with 0 if all is well, with 1 if it ran and the answer is no (a promise
 //! was broken, a check failed, the node refused), and with 2 if its input or set-up is at fault.
 
+mod sim;
 mod status;
 
 use std::process::ExitCode;
@@ -20,6 +21,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Status(status::Args),
+    Sim(sim::Args),
 }
 
 /// How a subcommand ended. An error is printed, and exits with 2, or with 1 if it is a node's.
@@ -28,6 +30,7 @@ type Outcome = anyhow::Result<ExitCode>;
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Status(args) => on_runtime(status::run(args)),
+        Command::Sim(args) => sim::run(args),
     };
     outcome.unwrap_or_else(|error| match error.downcast_ref::<kestrel_api::Status>() {
         Some(status) => {

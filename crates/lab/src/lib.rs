@@ -6,11 +6,13 @@
 
 pub mod check;
 pub mod dice;
+pub mod explore;
 pub mod link;
 pub mod mischief;
 pub mod plan;
 pub mod record;
 pub mod report;
 pub mod scenario;
+pub mod sim;
 pub mod time;
 pub mod world;

@@ -1,0 +1,155 @@
+//! The stand-in consensus at one simulated node: it makes the plan's calls, reads blocks back, and
+//! notes all of it for the checker.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_protocol::{Event, Protocol, Time};
+use kestrel_shred::{BlockRef, Proof, Slot};
+
+use super::Stage;
+use super::store::Store;
+use crate::plan::PlannedSlot;
+use crate::record::{Occasion, What};
+use crate::time::{Micros, NEVER};
+
+/// Something for the record.
+pub(super) enum Note {
+    Plain(What),
+    Equivocation(Proof),
+}
+
+enum Call {
+    SetRoot(BlockRef),
+    Begin(Slot, Option<BlockRef>),
+    Append(Slot, Bytes),
+    Finish(Slot),
+}
+
+pub(super) struct Client {
+    stage: Arc<Stage>,
+    /// In order of time. They wait while the node is paused or busy.
+    calls: VecDeque<(Micros, Call)>,
+    completed: BTreeSet<BlockRef>,
+    pub notes: Vec<(Micros, Note)>,
+}
+
+impl Client {
+    pub fn new(stage: Arc<Stage>) -> Self {
+        Self { stage, calls: VecDeque::new(), completed: BTreeSet::new(), notes: Vec::new() }
+    }
+
+    pub fn note(&mut self, at: Micros, what: What) {
+        self.notes.push((at, Note::Plain(what)));
+    }
+
+    pub fn set_root(&mut self, now: Micros, root: BlockRef) {
+        self.note(now, What::SetRoot { root });
+        self.schedule(now, Call::SetRoot(root));
+    }
+
+    /// Hands the node its block, piece by piece.
+    pub fn publish(&mut self, now: Micros, planned: &PlannedSlot) {
+        let (plan, slot) = (self.stage.plan.clone(), planned.slot);
+        self.note(now, What::Publish { slot, parent: planned.parent, len: planned.len as u64 });
+        self.schedule(now, Call::Begin(slot, planned.parent));
+        let bytes = plan.contents(planned, planned.finalized);
+        for (at, range) in plan.feed(planned) {
+            self.schedule(at.max(now), Call::Append(slot, bytes.slice(range)));
+        }
+        self.schedule(plan.last_byte_at(planned).max(now), Call::Finish(slot));
+    }
+
+    fn schedule(&mut self, at: Micros, call: Call) {
+        self.calls.insert(self.calls.partition_point(|&(due, _)| due <= at), (at, call));
+    }
+
+    /// The node's process is gone, and its calls with it.
+    pub fn hang_up(&mut self) {
+        self.calls.clear();
+    }
+
+    pub fn next_deadline(&self) -> Micros {
+        self.calls.front().map_or(NEVER, |&(at, _)| at)
+    }
+
+    /// Makes the calls that are due, and says how many bytes it handed over.
+    pub fn call(&mut self, now: Micros, clock: Time, protocol: &mut Protocol) -> usize {
+        let mut handed = 0;
+        while let Some((_, call)) = self.calls.pop_front_if(|(at, _)| *at <= now) {
+            let (slot, result) = match call {
+                Call::SetRoot(root) => {
+                    if protocol.set_root(clock, root).is_err() {
+                        self.note(now, What::RootRefused { root });
+                    }
+                    continue;
+                }
+                Call::Begin(slot, parent) => (slot, protocol.begin_block(clock, slot, parent)),
+                Call::Append(slot, bytes) => {
+                    handed += bytes.len();
+                    (slot, protocol.append_block(clock, slot, bytes))
+                }
+                Call::Finish(slot) => (slot, protocol.finish_block(clock, slot)),
+            };
+            if let Err(error) = result {
+                self.give_up(now, slot, error.to_string());
+            }
+        }
+        handed
+    }
+
+    fn give_up(&mut self, at: Micros, slot: Slot, error: String) {
+        let of_slot =
+            |call: &Call| matches!(call, Call::Append(s, _) | Call::Finish(s) if *s == slot);
+        self.calls.retain(|(_, call)| !of_slot(call));
+        self.note(at, What::PublishFailed { slot, error });
+    }
+
+    pub fn hear(&mut self, at: Micros, event: Event, store: &mut Store) {
+        let what = match event {
+            Event::Complete { info, repaired } => {
+                let (block, parent, len) = (info.block, info.parent, info.len.into());
+                self.note(at, What::Complete { block, parent, len, repaired });
+                self.completed.insert(block);
+                return self.read(at, block, Occasion::Completed, store);
+            }
+            Event::Equivocation(proof) => return self.notes.push((at, Note::Equivocation(proof))),
+            Event::PublishFailed(slot, error) => return self.give_up(at, slot, error.to_string()),
+            Event::Extended { .. } | Event::EpochAdded(_) | Event::DiskRecovered => return,
+            Event::Connected(block) => What::Connected { block },
+            Event::Missing(slot) => What::Missing { slot },
+            Event::Invalid(slot) => What::Invalid { slot },
+            Event::Rooted(root) => What::Rooted { root },
+            Event::RootRefused(root) => What::RootRefused { root },
+            Event::Pruned(block) => What::Pruned { block },
+            Event::Sent(block) => What::Sent { slot: block.slot },
+            Event::Ready => What::Ready,
+            Event::DiskFault => What::DiskFault,
+        };
+        self.note(at, what);
+    }
+
+    /// The node is back on a kept disk: reads every block of the chain that it had completed.
+    pub fn read_after_restart(&mut self, at: Micros, store: &mut Store) {
+        let mut completed = self.stage.plan.chain.clone();
+        completed.retain(|block| self.completed.contains(block));
+        completed.into_iter().for_each(|block| self.read(at, block, Occasion::Restarted, store));
+    }
+
+    /// The node is back on a disk that owes nothing for what it completed before.
+    pub fn forget_completed(&mut self) {
+        self.completed.clear();
+    }
+
+    pub fn read_chain(&mut self, at: Micros, store: &mut Store) {
+        for block in self.stage.plan.chain.clone() {
+            self.read(at, block, Occasion::Final, store);
+        }
+    }
+
+    fn read(&mut self, at: Micros, block: BlockRef, occasion: Occasion, store: &mut Store) {
+        let hash = store.read(block).map(|pieces| self.stage.memo.digest(&pieces));
+        self.note(at, What::Read { block, hash, occasion });
+    }
+}

@@ -1,0 +1,207 @@
+//! One simulated machine: it follows the plan's agenda, and starts, freezes and kills its process.
+
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use super::client::Client;
+use super::disk::Drive;
+use super::post::{Letter, Outbox};
+use super::process::{Process, Surroundings};
+use super::store::Store;
+use super::{Outcome, Stage};
+use crate::dice::{self, Rng};
+use crate::link::Link;
+use crate::plan::Cue;
+use crate::record::{Counters, What};
+use crate::scenario::{Disk, FaultKind};
+use crate::time::{MILLI, Micros, NEVER};
+
+/// How often the client looks whether the node has caught up, once the run could end.
+const LOOK_EVERY: Micros = 100 * MILLI;
+
+pub(super) struct Machine {
+    stage: Arc<Stage>,
+    process: Option<Process>,
+    around: Surroundings,
+    agenda: VecDeque<(Micros, Cue)>,
+    rng: Rng,
+    /// How many faults keep the process dead, and how many keep it frozen.
+    crashes: usize,
+    pauses: usize,
+    /// When the process is to be started; [`NEVER`] while it runs or must stay dead.
+    start_at: Micros,
+    /// When to copy the store for a coming crash with an old disk, and the copy.
+    backup: (Micros, Store),
+    /// When to look whether the node has caught up; [`NEVER`] once it has, or if it need not.
+    look_at: Micros,
+    socket_drops: u64,
+}
+
+impl Machine {
+    pub fn new(stage: Arc<Stage>, node: usize) -> Self {
+        let plan = &stage.plan;
+        let link = Link::new(stage.network.clone(), node);
+        let client = Client::new(stage.clone());
+        Self {
+            process: None,
+            around: Surroundings { node, link, drive: Drive::default(), client },
+            agenda: plan.agenda(node).into(),
+            rng: dice::rng(plan.scenario.seed, "machine", node as u64),
+            crashes: 0,
+            pauses: 0,
+            start_at: stage.start,
+            backup: (NEVER, Store::default()),
+            look_at: if plan.must_catch_up(node) { stage.earliest_end } else { NEVER },
+            socket_drops: 0,
+            stage,
+        }
+    }
+
+    /// Whether the run need not wait for this node.
+    pub fn is_settled(&self) -> bool {
+        self.look_at == NEVER
+    }
+
+    /// Takes a letter that arrived since the last step.
+    pub fn deliver(&mut self, letter: Letter) {
+        if let Some(process) = &mut self.process
+            && let Some(at) = self.around.link.receive(letter.at, letter.datagram.wire_len())
+            && !process.enqueue(at, letter.at, letter.datagram)
+            && self.pauses == 0
+        {
+            self.socket_drops += 1;
+        }
+    }
+
+    /// Does all that is due `now`, and says when there will be more.
+    pub fn step(&mut self, now: Micros, out: &mut Outbox) -> Micros {
+        if now >= self.backup.0 {
+            self.backup = (NEVER, self.around.drive.store.clone());
+        }
+        while let Some((_, cue)) = self.agenda.pop_front_if(|(at, _)| *at <= now) {
+            self.follow(now, cue);
+        }
+        if now >= self.start_at {
+            self.start(now);
+        }
+        if now >= self.look_at {
+            self.look_at = if self.has_caught_up() { NEVER } else { now + LOOK_EVERY };
+        }
+        let cue_at = self.agenda.front().map_or(NEVER, |&(at, _)| at);
+        self.run_process(now, out).min(cue_at).min(self.backup.0).min(self.look_at)
+    }
+
+    fn run_process(&mut self, now: Micros, out: &mut Outbox) -> Micros {
+        let Some(process) = self.process.as_mut().filter(|_| self.pauses == 0) else {
+            return NEVER;
+        };
+        let around = &mut self.around;
+        let turn = catch_unwind(AssertUnwindSafe(|| {
+            if process.next_deadline(around) <= now {
+                process.turn(now, around, out);
+            }
+            process.next_deadline(around)
+        }));
+        turn.unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let error = text.or(panic.downcast_ref().copied()).unwrap_or("it panicked").into();
+            self.around.client.note(now, What::Died { error });
+            self.kill();
+            NEVER
+        })
+    }
+
+    fn follow(&mut self, now: Micros, cue: Cue) {
+        let plan = self.stage.plan.clone();
+        match cue {
+            Cue::SetRoot(root) => self.around.client.set_root(now, root),
+            Cue::Publish(slot) => {
+                if let Some(planned) = plan.slot(slot).filter(|planned| !planned.is_broken()) {
+                    self.around.client.publish(now, planned);
+                }
+            }
+            Cue::BeginFault(fault) => {
+                self.around.client.note(now, What::FaultBegan { fault });
+                match plan.faults[fault].kind {
+                    FaultKind::Crash { disk } => self.crash(disk),
+                    FaultKind::Pause {} => self.pauses += 1,
+                    FaultKind::DiskFull {} => self.around.drive.full += 1,
+                    // The link and the mischief follow the plan by themselves.
+                    _ => {}
+                }
+            }
+            Cue::EndFault(fault) => {
+                self.around.client.note(now, What::FaultEnded { fault });
+                match plan.faults[fault].kind {
+                    FaultKind::Crash { .. } => {
+                        self.crashes -= 1;
+                        self.start_at = if self.crashes == 0 { now } else { NEVER };
+                    }
+                    FaultKind::Pause {} => self.pauses -= 1,
+                    FaultKind::DiskFull {} => self.around.drive.full -= 1,
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn kill(&mut self) {
+        self.process = None;
+        self.around.drive.crash(&mut self.rng);
+        self.around.client.hang_up();
+    }
+
+    fn crash(&mut self, disk: Disk) {
+        self.crashes += 1;
+        self.start_at = NEVER;
+        self.kill();
+        let store = &mut self.around.drive.store;
+        match disk {
+            Disk::Kept => return,
+            Disk::Empty => *store = Store::default(),
+            Disk::Old => *store = std::mem::take(&mut self.backup.1),
+            Disk::Corrupt => store.corrupt(&mut self.rng),
+        }
+        self.around.client.forget_completed();
+    }
+
+    fn start(&mut self, now: Micros) {
+        self.start_at = NEVER;
+        let Surroundings { node, drive, client, .. } = &mut self.around;
+        match Process::start(&self.stage, *node, now, drive.store.recover()) {
+            Ok(process) => {
+                client.note(process.now(), What::Up);
+                client.read_after_restart(process.now(), &mut drive.store);
+                self.process = Some(process);
+            }
+            Err(error) => client.note(now, What::Died { error }),
+        }
+        let old_disk = FaultKind::Crash { disk: Disk::Old };
+        let faults = self.stage.plan.faults_of(*node).map(|(_, fault)| fault);
+        let mut coming = faults.filter(|fault| fault.kind == old_disk && fault.span.from > now);
+        self.backup.0 = coming.next().map_or(NEVER, |fault| now.max(0).midpoint(fault.span.from));
+    }
+
+    /// Reads the whole chain, as a client would, so the node also learns of any damage to it.
+    fn has_caught_up(&mut self) -> bool {
+        let (chain, store) = (&self.stage.plan.chain, &mut self.around.drive.store);
+        let lacking = chain.iter().filter(|&&block| store.read(block).is_none()).count();
+        lacking == 0 && store.root() == chain.last().copied()
+    }
+
+    /// Ends the run at `end`. `addressed` has the bytes that were sent to each node.
+    pub fn finish(mut self, end: Micros, addressed: &[u64]) -> Outcome {
+        let Surroundings { node, link, drive, client } = &mut self.around;
+        if self.stage.plan.must_catch_up(*node) && self.process.is_some() {
+            client.read_chain(end, &mut drive.store);
+        }
+        let (bytes_addressed, uninjected_drops) = (addressed[*node], self.socket_drops);
+        client.note(
+            end,
+            What::Counters(Counters { bytes_addressed, uninjected_drops, ..link.counters() }),
+        );
+        let counters = self.process.as_ref().map(|process| process.counters().clone());
+        Outcome { node: *node, notes: std::mem::take(&mut client.notes), counters }
+    }
+}

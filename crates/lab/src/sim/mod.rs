@@ -1,0 +1,199 @@
+//! The simulator: every node's real protocol code, in virtual time.
+//!
+//! It acts out the same [`Plan`] as a cluster of processes does, over the same links and with the
+//! same mischief, and leaves the same [`Record`]. One scenario gives one record, on any number of
+//! threads.
+//!
+//! Time moves in steps of a millisecond, which is how often a busy real node drains its socket.
+//! Within a step no node can hear another, so all can run at once. Sends, arrivals and events keep
+//! finer times. Each node is charged for its CPU and its disk at the rates in `rates.rs`.
+
+mod client;
+mod crew;
+mod disk;
+mod machine;
+mod memo;
+mod post;
+mod process;
+mod rates;
+mod shard;
+mod store;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use kestrel_protocol::{Cluster, Counters};
+
+use self::client::Note;
+use self::memo::Memo;
+use self::post::Mailbox;
+use self::shard::Shard;
+use crate::link::Network;
+use crate::plan::Plan;
+use crate::record::{Mode, Record, RecordError, Recorder};
+use crate::scenario::{Scenario, ScenarioError};
+use crate::time::{self, MILLI, Micros, NEVER, SECOND};
+
+/// The time from one step to the next.
+const STEP: Micros = MILLI;
+
+/// How long before genesis the nodes are started, by the clock that is furthest ahead.
+const WARM_UP: Micros = 3 * SECOND;
+
+/// Any date would do.
+const GENESIS_UNIX_MS: u64 = 1_800_000_000_000;
+
+/// Fewer nodes than this are not worth a thread.
+const NODES_FOR_A_THREAD: usize = 4;
+
+const UNPOISONED: &str = "a panic in a shard ends the run";
+
+/// How to run a simulation. Nothing here changes its outcome.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// The most threads to use; `None` for one on each core.
+    pub threads: Option<NonZeroUsize>,
+    /// A file to write the record to.
+    pub events: Option<PathBuf>,
+}
+
+/// Why a simulation could not be run.
+#[derive(Debug, thiserror::Error)]
+pub enum SimError {
+    /// The scenario is at fault.
+    #[error(transparent)]
+    Scenario(#[from] ScenarioError),
+    /// The record could not be written.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+}
+
+/// A finished simulation.
+#[derive(Debug)]
+pub struct Run {
+    /// What happened, for the checker.
+    pub record: Record,
+    /// The protocol's own counters by name, added up over the processes that ran at the end.
+    pub counters: BTreeMap<&'static str, u64>,
+}
+
+/// What every machine of a run shares.
+struct Stage {
+    plan: Arc<Plan>,
+    cluster: Arc<Cluster>,
+    network: Arc<Network>,
+    memo: Arc<Memo>,
+    start: Micros,
+    earliest_end: Micros,
+}
+
+/// What one machine leaves behind.
+struct Outcome {
+    node: usize,
+    notes: Vec<(Micros, Note)>,
+    counters: Option<Counters>,
+}
+
+/// Simulates `scenario`. `progress` is told the virtual time, and the earliest that the run can end.
+///
+/// What the scenario leaves to a real network or to an outside hand is simulated like the rest.
+pub fn run(
+    mut scenario: Scenario,
+    options: &Options,
+    progress: impl Fn(Micros, Micros) + Sync,
+) -> Result<Run, SimError> {
+    scenario.network.external = false;
+    scenario.faults.iter_mut().for_each(|fault| fault.external_margin_ms = None);
+    let stage = Arc::new(Stage::new(Plan::new(scenario, 1)?)?);
+    let mut recorder = Recorder::new(Mode::Sim, stage.plan.clone(), 0);
+    if let Some(path) = &options.events {
+        recorder = recorder.writing(path)?;
+    }
+    let cores = options.threads.or_else(|| std::thread::available_parallelism().ok());
+    let worthwhile = stage.plan.world.nodes.len().div_ceil(NODES_FOR_A_THREAD);
+    let (end, shards) = play(&stage, cores.map_or(1, usize::from).min(worthwhile), progress);
+
+    let (mut notes, mut counters) = (Vec::new(), BTreeMap::new());
+    for outcome in finish(shards, end) {
+        notes.extend(outcome.notes.into_iter().map(|(at, note)| (at, outcome.node, note)));
+        for (counter, count) in outcome.counters.iter().flat_map(Counters::iter) {
+            *counters.entry(counter.name()).or_default() += count;
+        }
+    }
+    notes.sort_by_key(|&(at, node, _)| (at, node));
+    for (at, node, note) in notes {
+        match note {
+            Note::Plain(what) => recorder.note(at, node, what),
+            Note::Equivocation(proof) => {
+                recorder.equivocation(at, node, proof.slot(), &proof.to_bytes());
+            }
+        }
+    }
+    Ok(Run { record: recorder.finish(end)?, counters })
+}
+
+impl Stage {
+    fn new(plan: Plan) -> Result<Self, ScenarioError> {
+        let plan = Arc::new(plan);
+        Ok(Self {
+            cluster: Arc::new(plan.offline_cluster(GENESIS_UNIX_MS)?),
+            network: Network::new(plan.clone()),
+            memo: Arc::default(),
+            start: -step_at(WARM_UP + time::from_ms(plan.scenario.network.clock_skew_ms)),
+            earliest_end: plan.earliest_end(),
+            plan,
+        })
+    }
+}
+
+/// The first step that is not before `at`.
+fn step_at(at: Micros) -> Micros {
+    at + (-at).rem_euclid(STEP)
+}
+
+/// Runs every step, and gives the time of the last.
+fn play(
+    stage: &Arc<Stage>,
+    threads: usize,
+    progress: impl Fn(Micros, Micros) + Sync,
+) -> (Micros, Vec<Shard>) {
+    // Spare shards even out the threads' work, but every pair of shards costs a little each step.
+    let count = if threads == 1 { 1 } else { (4 * threads).min(threads.max(64)) };
+    let shards =
+        Vec::from_iter((0..count).map(|index| Mutex::new(Shard::new(stage, index, count))));
+    let mailboxes = Vec::from_iter((0..count).map(|_| Mailbox::default()));
+    let (wanted, end, deadline) = (AtomicI64::new(NEVER), AtomicI64::new(0), stage.plan.deadline());
+    let work = |shard: usize, now| {
+        wanted.fetch_min(shards[shard].lock().expect(UNPOISONED).step(now, &mailboxes), Relaxed);
+    };
+    let next = |now| {
+        progress(now, stage.earliest_end);
+        end.store(now, Relaxed);
+        let limit = if now < stage.earliest_end { stage.earliest_end } else { deadline };
+        let settled = || shards.iter().all(|shard| shard.lock().expect(UNPOISONED).is_settled());
+        let over = now >= deadline || (now >= stage.earliest_end && settled());
+        (!over).then(|| step_at(wanted.swap(NEVER, Relaxed).min(limit)).max(now + STEP))
+    };
+    crew::run(threads, count, stage.start, work, next);
+    let shards = shards.into_iter().map(|shard| shard.into_inner().expect(UNPOISONED));
+    (end.into_inner(), shards.collect())
+}
+
+/// Has every machine make its last reads, and frees it: on a thread for each shard, since there
+/// may be gigabytes to free.
+fn finish(shards: Vec<Shard>, end: Micros) -> Vec<Outcome> {
+    let mut addressed = vec![0; shards[0].outbox.bytes_addressed.len()];
+    for shard in &shards {
+        addressed.iter_mut().zip(&shard.outbox.bytes_addressed).for_each(|(sum, n)| *sum += n);
+    }
+    let finish = |shard: Shard| {
+        Vec::from_iter(shard.machines.into_iter().map(|machine| machine.finish(end, &addressed)))
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(shards.into_iter().map(|shard| scope.spawn(|| finish(shard))));
+        threads.into_iter().flat_map(|thread| thread.join().expect(UNPOISONED)).collect()
+    })
+}

@@ -1,0 +1,220 @@
+//! A simulated node's process: the real [`Protocol`], driven as the real node drives it.
+//!
+//! It works in turns. A turn takes all that is waiting, and then sends what came of it. The packet
+//! thread's clock moves on by the [cost](super::rates) of each thing that it does, so whatever a
+//! turn sends leaves that much later, and a node that is asked too much falls behind and drops.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kestrel_protocol::{Action, Identity, Packet, Protocol, Recovered, Time};
+use kestrel_shred::PAYLOAD_BYTES;
+
+use super::client::Client;
+use super::disk::Drive;
+use super::memo::Meter;
+use super::post::{Letter, Outbox};
+use super::rates::{self, MICRO, Nanos};
+use super::{STEP, Stage};
+use crate::dice;
+use crate::link::Link;
+use crate::mischief::{Datagram, Mischief};
+use crate::record::What;
+use crate::time::{Micros, NEVER};
+
+/// What a process uses, and outlives it.
+pub(super) struct Surroundings {
+    pub node: usize,
+    pub link: Link,
+    pub drive: Drive,
+    pub client: Client,
+}
+
+pub(super) struct Process {
+    protocol: Protocol,
+    meter: Arc<Meter>,
+    mischief: Option<Box<Mischief>>,
+    /// What the node's own clock reads at genesis.
+    epoch: Nanos,
+    /// Datagrams that are passing the link's queue, and before them those in the socket.
+    inbox: VecDeque<(Micros, Datagram)>,
+    /// When the packet thread is free.
+    thread: Nanos,
+    /// When the send threads are.
+    senders: Nanos,
+    sent_this_turn: usize,
+}
+
+impl Process {
+    pub fn start(stage: &Stage, node: usize, now: Micros, from: Recovered) -> Result<Self, String> {
+        let (plan, cluster) = (&stage.plan, &stage.cluster);
+        let meter = Arc::new(Meter::new(stage.memo.clone()));
+        let mischief = Mischief::new(plan, cluster, node, &*meter, now).map(Box::new);
+        meter.take();
+        let epoch = cluster.clock().genesis.0 as Nanos + plan.world.nodes[node].clock_skew * MICRO;
+        let seed = dice::rng(plan.scenario.seed, "identity", node as u64).u64(..) ^ now as u64;
+        let identity = Identity { key: plan.test_key(node), seed };
+        let clock = Time((epoch + now * MICRO) as u64);
+        let protocol = Protocol::new(cluster.clone(), identity, from, meter.clone(), clock)
+            .map_err(|error| error.to_string())?;
+        let thread = now * MICRO + rates::START + meter.take();
+        let inbox = VecDeque::new();
+        Ok(Self {
+            protocol,
+            meter,
+            mischief,
+            epoch,
+            inbox,
+            thread,
+            senders: thread,
+            sent_this_turn: 0,
+        })
+    }
+
+    /// The true time at which the packet thread is next free.
+    pub fn now(&self) -> Micros {
+        self.thread.div_euclid(MICRO)
+    }
+
+    fn clock(&self) -> Time {
+        Time((self.epoch + self.thread) as u64)
+    }
+
+    pub fn counters(&self) -> &kestrel_protocol::Counters {
+        self.protocol.counters()
+    }
+
+    /// Takes a datagram that came `now` and passes the link's queue `at`, if the socket has room.
+    pub fn enqueue(&mut self, at: Micros, now: Micros, datagram: Datagram) -> bool {
+        let full = self.inbox.get(rates::SOCKET_PACKETS - 1).is_some_and(|&(at, _)| at <= now);
+        if !full {
+            self.inbox.push_back((at, datagram));
+        }
+        !full
+    }
+
+    /// When there will be something to do, and the thread is free to begin within a step.
+    pub fn next_deadline(&self, with: &Surroundings) -> Micros {
+        let up = |nanos: Nanos| (nanos + MICRO - 1).div_euclid(MICRO);
+        let own = self.protocol.next_deadline().0.min(1 << 62) as Nanos;
+        let deadlines = [
+            up(own - self.epoch),
+            self.inbox.front().map_or(NEVER, |&(at, _)| at),
+            with.drive.next_deadline().map_or(NEVER, up),
+            with.client.next_deadline(),
+            if with.drive.store.has_found_damage() { self.now() } else { NEVER },
+            self.mischief.as_ref().map_or(NEVER, |mischief| mischief.next_deadline()),
+        ];
+        deadlines.into_iter().fold(NEVER, Micros::min).max(self.now() - STEP + 1)
+    }
+
+    /// Takes a turn in the step that begins at `step`.
+    pub fn turn(&mut self, step: Micros, with: &mut Surroundings, out: &mut Outbox) {
+        self.thread = self.thread.max(step * MICRO);
+        self.sent_this_turn = 0;
+        let (now, clock) = (self.now(), self.clock());
+        while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
+            self.thread += rates::RECEIVE;
+            let packet = match datagram {
+                Datagram::Packet(packet) => Ok(packet),
+                Datagram::Raw(bytes) => Packet::parse(&bytes),
+            };
+            match packet {
+                Ok(packet) => self.protocol.receive(clock, packet),
+                Err(why) => self.protocol.count_bad_packet(why),
+            }
+        }
+        if self.inbox.is_empty() {
+            // Starting again at the front of the buffer keeps it in cache.
+            self.inbox.clear();
+        }
+        while let Some((write, result)) = with.drive.poll_written(self.thread) {
+            self.protocol.written(clock, write, result);
+        }
+        while let Some(answer) = with.drive.poll_answer(self.thread) {
+            self.protocol.answered(clock, answer);
+        }
+        for block in with.drive.store.take_damaged() {
+            self.protocol.damaged(clock, block);
+        }
+        let handed = with.client.call(now, clock, &mut self.protocol);
+        self.charge_for_shredding(handed);
+        if self.protocol.next_deadline() <= clock {
+            self.protocol.tick(clock);
+        }
+        self.transmit(with, out);
+        self.act(with);
+    }
+
+    /// A leader codes its block without going through the meter.
+    fn charge_for_shredding(&mut self, bytes: usize) {
+        if bytes > 0 {
+            let full = self.protocol.cluster().settings().coding.full();
+            self.thread +=
+                rates::ENCODE * (bytes / PAYLOAD_BYTES * full.total() / full.data()) as Nanos;
+        }
+    }
+
+    fn transmit(&mut self, with: &mut Surroundings, out: &mut Outbox) {
+        self.thread += self.meter.take();
+        let now = self.now();
+        let mut mischief = self.mischief.take();
+        while let Some(transmit) = self.protocol.poll_transmit() {
+            match &mut mischief {
+                Some(mischief) => mischief.pass(now, transmit.to.get(), transmit.packet),
+                None => self.send(transmit.to.get(), Datagram::Packet(transmit.packet), with, out),
+            }
+        }
+        if let Some(mischief) = &mut mischief {
+            mischief.tick(now);
+            while let Some((to, datagram)) = mischief.poll_send() {
+                self.send(to, datagram, with, out);
+            }
+            while let Some(slot) = mischief.poll_cheated() {
+                with.client.note(self.now(), What::Cheated { slot });
+            }
+        }
+        self.mischief = mischief;
+        self.thread += self.meter.take();
+    }
+
+    fn send(&mut self, to: usize, datagram: Datagram, with: &mut Surroundings, out: &mut Outbox) {
+        self.sent_this_turn += 1;
+        let left = if self.sent_this_turn <= rates::INLINE_SENDS {
+            self.thread += rates::SEND;
+            self.thread
+        } else if self.senders < self.thread + rates::SEND_BACKLOG {
+            self.senders = self.senders.max(self.thread) + rates::SEND / rates::SEND_THREADS;
+            self.senders
+        } else {
+            return;
+        };
+        let len = datagram.wire_len();
+        out.bytes_addressed[to] += len as u64;
+        let mut arrivals = with.link.send(left.div_euclid(MICRO), to, len);
+        let (first, second) = (arrivals.next(), arrivals.next());
+        let copy = second.map(|arrival| (arrival, datagram.clone()));
+        for (arrival, mut datagram) in first.map(|first| (first, datagram)).into_iter().chain(copy)
+        {
+            if let Some(damage) = arrival.damage {
+                let mut bytes = datagram.to_bytes();
+                damage.apply(&mut bytes);
+                datagram = Datagram::Raw(bytes.into());
+            }
+            out.push(Letter { at: arrival.at, from: with.node as u16, to: to as u16, datagram });
+        }
+    }
+
+    fn act(&mut self, with: &mut Surroundings) {
+        while let Some(action) = self.protocol.poll_action() {
+            match action {
+                Action::Event(event) => with.client.hear(self.now(), event, &mut with.drive.store),
+                Action::Write(write) => with.drive.write(self.thread, write),
+                Action::Query(query) => with.drive.query(self.thread, query, &self.meter),
+            }
+        }
+    }
+}
+
+// A packet then never arrives in the step that sent it, however near its receiver is.
+const _: () = assert!(rates::SEND >= MICRO);

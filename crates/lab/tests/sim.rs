@@ -1,0 +1,84 @@
+//! The real protocol under the simulator and the checker.
+
+use std::num::NonZeroUsize;
+
+use kestrel_lab::check::check;
+use kestrel_lab::record::{Record, What};
+use kestrel_lab::report::Report;
+use kestrel_lab::scenario::Scenario;
+use kestrel_lab::sim::{self, Options};
+
+fn simulate(text: &str, threads: usize) -> Record {
+    let options = Options { threads: NonZeroUsize::new(threads), events: None };
+    sim::run(Scenario::parse(text).unwrap(), &options, |_, _| {}).unwrap().record
+}
+
+fn report(text: &str) -> Report {
+    check(&simulate(text, 2))
+}
+
+fn p50(text: &str) -> f64 {
+    report(text).after_last_byte_ms.p50.unwrap()
+}
+
+const STORMY: &str = "
+    slots = 8
+    validators.count = 40
+    blocks.size = ['0B', '300kB']
+    network = { jitter_ms = 5, loss = 0.1, duplicate = 0.05, corrupt = 0.01, link_mbit = 200, clock_skew_ms = 20 }
+    protocol.fanout = 6
+    fault = [
+        { kind = 'crash', from_slot = 2.5, until_slot = 5, count = 2, disk = 'old' },
+        { kind = 'flood', from_slot = 1, count = 1, pps = 2000 },
+        { kind = 'equivocate', from_slot = 3, until_slot = 4 },
+    ]";
+
+#[test]
+fn one_seed_gives_one_record_on_any_number_of_threads() {
+    let alone = simulate(STORMY, 1).parts;
+    for threads in [2, 3, 8] {
+        assert!(simulate(STORMY, threads).parts == alone, "{threads} threads");
+    }
+    assert!(simulate(&format!("seed = 1\n{STORMY}"), 1).parts != alone);
+}
+
+#[test]
+fn no_block_is_faster_than_light_or_than_the_leaders_link() {
+    let base = "slots = 3\nslot_ms = 1000\nblocks = { size = '1MB', feed = 'burst' }\n";
+    assert!(p50(&format!("{base}network.latency = '100ms'")) > 100.0);
+    // A megabyte of data alone takes 80 ms at 100 Mbit/s.
+    assert!(p50(&format!("{base}network = {{ latency = '0ms', link_mbit = 100 }}")) > 80.0);
+}
+
+#[test]
+fn nodes_are_charged_for_their_work() {
+    let instant = |size| {
+        p50(&format!(
+            "slots = 2\nblocks = {{ size = '{size}', feed = 'burst' }}\nnetwork.latency = '0ms'"
+        ))
+    };
+    // Taking the data shreds of 4 MB from the socket is 5 ms of work by itself.
+    assert!(instant("0B") > 2.0 && instant("4MB") > instant("0B") + 5.0);
+}
+
+#[test]
+fn a_node_fetches_again_only_what_its_disk_lost() {
+    let refetched = |disk| {
+        let crash =
+            format!("{{ from_slot = 9, until_slot = 10, pick = 'nodes:7', disk = '{disk}' }}");
+        let record = simulate(&format!("slots = 6\nblocks.size = '9kB'\nfault = [{crash}]"), 2);
+        assert!(check(&record).passed(), "{}", check(&record));
+        let entries = record.parts[0].entries.iter().filter(|entry| entry.node == 7);
+        entries.filter(|entry| matches!(entry.what, What::Complete { .. })).count() - 6
+    };
+    assert_eq!(["kept", "corrupt", "old", "empty"].map(refetched), [0, 0, 2, 6]);
+}
+
+#[test]
+fn a_design_that_cannot_keep_the_promise_is_seen_to_break_it() {
+    let report = report(
+        "slots = 3\nnetwork.loss = 0.15\n\
+         protocol = { coding = '32:8', fanout = 4, relay_rebuilt = false, repair = false }",
+    );
+    assert!(!report.promises.timeliness && report.promises.integrity && report.silent == 0);
+}
