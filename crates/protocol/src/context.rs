@@ -25,6 +25,8 @@ const FORGERY_BURST: Duration = ms(1000);
 
 pub(crate) struct Context {
     pub(crate) now: Time,
+    /// When this process started.
+    pub(crate) started: Time,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) key: SecretKey,
     /// `None` until an epoch lists this node.
@@ -53,6 +55,7 @@ impl Context {
     ) -> Self {
         let mut cx = Self {
             now,
+            started: now,
             me: cluster.index_of(&key.public()),
             auth: Authenticator::new(&cluster, &key, &*compute),
             cluster,

@@ -138,6 +138,7 @@ impl Forks {
     }
 }
 
-fn first_of(slot: Slot) -> BlockRef {
+/// Sorts before every block of `slot`.
+pub(crate) fn first_of(slot: Slot) -> BlockRef {
     BlockRef { slot, id: BlockId::default() }
 }

@@ -101,11 +101,14 @@ impl Forest {
             let start = split_mix(self.seed, 3 * group + which as u64);
             start.wrapping_add(STEPS[which].wrapping_mul(index.into()))
         };
+        let relays = self.relays().max(1);
+        let shift = scale(draw(2), self.order.len() * relays);
         Tree {
             forest: self,
             head_point: draw(0) >> 32,
             offset: draw(1) >> 32,
-            rotation: scale(draw(2), self.order.len()),
+            rotation: shift / relays,
+            phase: shift % relays,
         }
     }
 
@@ -124,7 +127,10 @@ pub struct Tree<'a> {
     forest: &'a Forest,
     head_point: u64,
     offset: u64,
+    /// The places take turns from this one on, and each relay serves an equal run of turns.
     rotation: usize,
+    /// Shifts the ends of the runs by part of a turn, so that no relay's is always rounded up.
+    phase: usize,
 }
 
 impl Tree<'_> {
@@ -150,7 +156,7 @@ impl Tree<'_> {
         } else {
             let places = forest.order.len();
             let turn = (place + places - self.rotation) % places;
-            forest.order[self.relay_place(turn * forest.relays() / places)]
+            forest.order[self.relay_place((turn * forest.relays() + self.phase) / places)]
         })
     }
 
@@ -164,9 +170,9 @@ impl Tree<'_> {
         let relay_numbers = 0..place.filter(|&place| self.is_head(place)).map_or(0, |_| relays);
         let other_relays =
             relay_numbers.map(|number| self.relay_place(number)).filter(move |&p| Some(p) != place);
-        // The places take turns from the rotation on, and each relay serves an equal run of them.
+        let run_start = |n: usize| (n * places).saturating_sub(self.phase).div_ceil(relays);
         let turns = match place.and_then(|place| self.relay_number(place)) {
-            Some(n) => (n * places).div_ceil(relays)..((n + 1) * places).div_ceil(relays),
+            Some(n) => run_start(n)..run_start(n + 1),
             None if leads && relays == 0 => 0..places,
             None => 0..0,
         };

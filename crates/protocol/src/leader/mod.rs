@@ -98,7 +98,6 @@ impl Publication {
 }
 
 pub(crate) struct Leader {
-    started: Time,
     /// The latest slot that an earlier process may have signed.
     led_before: Option<Slot>,
     /// A slot stays here until it is too late to begin it again.
@@ -111,7 +110,6 @@ pub(crate) struct Leader {
 impl Leader {
     pub(crate) fn new(cx: &Context, led_before: Option<Slot>) -> Self {
         Self {
-            started: cx.now,
             led_before,
             publications: BTreeMap::new(),
             pace: Meter::default(),
@@ -137,7 +135,7 @@ impl Leader {
             return Err(PublishError::TooEarly(slot));
         } else if cx.now > clock.end(slot) + BEGIN_BY {
             return Err(PublishError::TooLate(slot));
-        } else if clock.start(slot) <= self.started {
+        } else if clock.start(slot) <= cx.started {
             return Err(PublishError::BeforeStart(slot));
         }
         let rule = cx.cluster.settings().coding;

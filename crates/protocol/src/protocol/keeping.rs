@@ -27,6 +27,7 @@ impl Protocol {
         let cx = &mut self.cx;
         self.disk.written(cx, &write, result);
         match (write, result) {
+            (Write::Set(set), Ok(())) if self.repair.wants.is_mending(set.header().slot) => {}
             (Write::Set(set), Ok(())) => self.assembly.stored(cx, set.header(), set.header().id()),
             (Write::Set(set), Err(_)) => {
                 let header = set.header();

@@ -195,7 +195,8 @@ impl Round<'_> {
     fn trees_are_done(&mut self, slot: Slot) -> bool {
         let due = self.cx.clock().end(slot) + self.delay;
         let quiet = (self.held.assembly.fed_by_tree(slot) + ms(150)).clamp(due, due + ms(400));
-        let done = self.cx.now >= quiet || self.held.evidence.has(slot);
+        let before_start = self.cx.clock().start(slot) < self.cx.started;
+        let done = self.cx.now >= quiet || before_start || self.held.evidence.has(slot);
         if !done {
             self.wake_at = self.wake_at.min(quiet);
         }

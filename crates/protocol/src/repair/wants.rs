@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::Time;
-use crate::forks::{Forks, Trace};
+use crate::forks::{Forks, Trace, first_of};
 
 const MAX_HINTS: usize = 8;
 const MAX_ASKED: usize = 1024;
@@ -56,6 +56,12 @@ impl Wants {
 
     pub(crate) fn reason(&self, block: BlockRef) -> Option<Reason> {
         self.0.get(&block).copied()
+    }
+
+    /// Whether a damaged block of `slot` is being fetched again.
+    pub(crate) fn is_mending(&self, slot: Slot) -> bool {
+        let mut of_slot = self.0.range(first_of(slot)..first_of(slot.next()));
+        of_slot.any(|(_, reason)| *reason == Reason::Damaged)
     }
 
     pub(crate) fn remove(&mut self, block: BlockRef) -> Option<Reason> {

@@ -1,0 +1,100 @@
+use kestrel_protocol::{Event, RootError, RootStatus};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::net::{Net, bytes};
+
+/// Two forks from `base`: the even slots, and the odd ones.
+fn forked() -> (Net, BlockRef, [BlockRef; 2], [BlockRef; 2]) {
+    let mut net = Net::of(3);
+    let base = net.publish(0, None, b"base");
+    let odd = net.publish(1, Some(base), b"odd");
+    let even = net.publish(2, Some(base), b"even");
+    let odd = [odd, net.publish(3, Some(odd), b"odd")];
+    let even = [even, net.publish(4, Some(even), b"even")];
+    net.run(400);
+    (net, base, odd, even)
+}
+
+fn set_root(net: &mut Net, block: BlockRef) -> Result<RootStatus, RootError> {
+    net.with(1, |protocol, now| protocol.set_root(now, block))
+}
+
+fn held(net: &Net) -> Vec<BlockRef> {
+    net.nodes[1].disk.blocks.keys().copied().collect()
+}
+
+#[test]
+fn losers_are_dropped_only_once_the_new_root_is_durable() {
+    let (mut net, base, odd, even) = forked();
+    net.nodes[1].stalled = Some(Vec::new());
+    assert_eq!(set_root(&mut net, even[0]), Ok(RootStatus::Writing));
+    net.run(1000);
+    assert_eq!(net.nodes[1].stalled.as_ref().unwrap().len(), 1);
+    assert_eq!(net.nodes[1].protocol.forks().count(), 5);
+
+    net.unstall(1);
+    assert_eq!(held(&net), [base, even[0], even[1]]);
+    assert!(odd.iter().all(|&block| net.nodes[1].saw(&Event::Pruned(block))));
+    assert!(net.nodes[1].saw(&Event::Rooted(base)) && net.nodes[1].saw(&Event::Rooted(even[0])));
+}
+
+#[test]
+fn a_root_that_goes_back_or_leaves_the_chain_is_refused() {
+    let (mut net, base, odd, even) = forked();
+    net.nodes[1].stalled = Some(Vec::new());
+    set_root(&mut net, even[0]).unwrap();
+    for durable in [false, true] {
+        assert_eq!(set_root(&mut net, odd[1]), Err(RootError::OffChain(odd[1])));
+        assert!(matches!(set_root(&mut net, base), Err(RootError::Backwards { .. })));
+        if !durable {
+            net.unstall(1);
+        }
+    }
+    assert_eq!(set_root(&mut net, even[0]), Ok(RootStatus::Rooted));
+    let future = BlockRef { slot: Slot(1000), ..base };
+    assert_eq!(set_root(&mut net, future), Err(RootError::Future(Slot(1000))));
+}
+
+#[test]
+fn a_root_that_turns_out_to_be_off_the_chain_is_refused_once_fetched() {
+    let mut net = Net::of(3);
+    let kept = net.publish(0, None, b"kept");
+    net.run(300);
+    net.set_root(1, kept);
+    net.nodes[1].linked = false;
+    let rival = net.publish(1, None, b"rival");
+    net.run(6000);
+    net.nodes[1].linked = true;
+    assert_eq!(set_root(&mut net, rival), Ok(RootStatus::Fetching));
+    net.run(1000);
+    assert!(net.nodes[1].saw(&Event::RootRefused(rival)));
+    assert_eq!(net.nodes[1].protocol.root(), Some(kept));
+}
+
+#[test]
+fn a_crash_between_rooting_and_pruning_is_made_good_at_the_next_start() {
+    let (mut net, base, odd, even) = forked();
+    let before = net.nodes[1].disk.blocks.clone();
+    set_root(&mut net, odd[0]).unwrap();
+    let mut disk = net.nodes[1].disk.clone();
+    disk.blocks = before;
+    net.restart(1, disk);
+    net.run(10);
+    assert_eq!(held(&net), [base, odd[0], odd[1]]);
+    assert!(net.nodes[1].saw(&Event::Pruned(even[1])));
+}
+
+#[test]
+fn a_block_is_connected_only_after_its_ancestors() {
+    let mut net = Net::of(4);
+    net.nodes[1].linked = false;
+    let parent = net.publish(0, None, &bytes(50_000, 0));
+    net.run(300);
+    net.nodes[1].linked = true;
+    let child = net.publish(1, Some(parent), &bytes(50_000, 1));
+    net.run(300);
+    assert!(net.nodes[1].completed(child).is_some() && !net.nodes[1].saw(&Event::Connected(child)));
+    net.run(2000);
+    let connected = net.nodes[1].events.iter().filter(|(_, e)| matches!(e, Event::Connected(_)));
+    assert!(connected.map(|(_, event)| event).eq(&[parent, child].map(Event::Connected)));
+}

@@ -1,0 +1,152 @@
+use kestrel_protocol::{
+    Ask, Authenticator, Body, Cluster, Counter, Direct, Event, Forest, Indices, Message, Route,
+    SignedView, ValidatorIndex, View, ViewNumber,
+};
+use kestrel_shred::{BlockRef, ClusterId, CodedSet, CodingRule, SecretKey, Shredder, Slot};
+
+use crate::net::{Net, bytes, file, key, ms};
+
+fn by_tree(set: &CodedSet, index: u8) -> Body {
+    Body::Shred(Route::Tree(ViewNumber::default()), set.shred(index).into())
+}
+
+fn signed_by(signer: SecretKey, cluster: ClusterId, rule: CodingRule, data: &[u8]) -> CodedSet {
+    Shredder::new(cluster, signer, rule, Slot(0), None).next_set(data)
+}
+
+fn started(count: usize) -> Net {
+    let mut net = Net::of(count);
+    net.run_to_slot(0);
+    net
+}
+
+fn ask_for(block: BlockRef) -> Ask {
+    Ask::Shreds { slot: block.slot, set: block.id.into(), held: Indices::default(), count: 100 }
+}
+
+#[test]
+fn strangers_reflections_and_alterations_fail_before_any_signature_check() {
+    let mut net = started(3);
+    let set = net.shred(0, None, b"block").remove(0);
+    let larger = Cluster::new(file([1; 4])).unwrap();
+    let stranger = Authenticator::new(&larger, &key(3), &Direct);
+    let honest = net.authenticator(0).seal(ValidatorIndex(1), by_tree(&set, 0));
+    let (mut reflected, mut rerouted) = (honest.clone(), honest.clone());
+    reflected.sender = (&key(1).public()).into();
+    rerouted.body = Body::Shred(Route::Evidence, set.shred(0).into());
+    let checks =
+        |net: &Net| net.nodes.iter().map(|n| n.count(Counter::SignatureChecks)).sum::<u64>();
+    let before = checks(&net);
+    let from_stranger = stranger.seal(ValidatorIndex(1), by_tree(&set, 0));
+    for (to, packet) in [(1, from_stranger), (0, reflected), (1, rerouted), (2, honest)] {
+        let refused = net.nodes[to].count(Counter::PacketUnauthenticated);
+        net.with(to, |protocol, now| protocol.receive(now, packet));
+        assert_eq!(net.nodes[to].count(Counter::PacketUnauthenticated), refused + 1);
+    }
+    assert_eq!(checks(&net), before);
+}
+
+#[test]
+fn each_kind_of_bad_shred_is_dropped_and_counted() {
+    let mut net = started(3);
+    let (cluster, rule) = (net.cluster.id(), CodingRule::default());
+    for (set, outcome) in [
+        (signed_by(key(2), cluster, rule, b"x"), Counter::PacketBadSignature),
+        (signed_by(key(0), ClusterId([0; 32]), rule, b"x"), Counter::PacketBadSignature),
+        (
+            signed_by(key(0), cluster, "1:255".parse().unwrap(), b"x"),
+            Counter::PacketShredOutsideRule,
+        ),
+        (net.shred(100, None, b"x").remove(0), Counter::PacketEarly),
+    ] {
+        let before = net.nodes[1].count(outcome);
+        net.inject(2, 1, by_tree(&set, 0));
+        assert_eq!(net.nodes[1].count(outcome), before + 1, "{outcome:?}");
+    }
+    assert!(net.nodes[1].disk.sets.is_empty());
+}
+
+#[test]
+fn a_forger_spends_only_its_own_budget_and_frames_nobody() {
+    let mut net = started(4);
+    let block = net.publish(0, None, &bytes(200_000, 1));
+    for wait in [0, 300, 10_000] {
+        net.run(wait);
+        let checks = net.nodes[1].count(Counter::SignatureChecks);
+        for seed in 0..200 {
+            let forged =
+                signed_by(key(2), net.cluster.id(), CodingRule::default(), &bytes(9, seed));
+            net.inject(2, 1, by_tree(&forged, 0));
+            net.inject(2, 1, Body::Shred(Route::Evidence, forged.shred(0).into()));
+        }
+        assert!(net.nodes[1].count(Counter::SignatureChecks) - checks < 30);
+    }
+    assert_eq!(net.nodes[1].completed(block), Some(false));
+    assert_eq!(net.nodes[1].when(|event| matches!(event, Event::Equivocation(_))), None);
+}
+
+#[test]
+fn endless_versions_of_a_slot_cost_nothing_after_the_proof() {
+    let mut net = started(3);
+    let checks = net.nodes[1].count(Counter::SignatureChecks);
+    for seed in 0..200 {
+        let sets = net.shred(0, None, &bytes(9, seed));
+        net.inject(0, 1, by_tree(&sets[0], 0));
+    }
+    assert_eq!(net.nodes[1].disk.blocks.len(), 1);
+    assert!(net.nodes[1].count(Counter::SignatureChecks) - checks <= 3);
+}
+
+#[test]
+fn only_its_parent_can_make_a_node_relay_a_shred() {
+    let mut net = started(5);
+    let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
+    let head = Forest::new(&net.cluster, Slot(0), &View::default()).tree(0, 0).head().get();
+    for (from, relayed) in [(head % 4 + 1, 0), (0, 1), (0, 1)] {
+        net.inject(from, head, by_tree(&set, 0));
+        assert_eq!(net.nodes[head].count(Counter::RelayedShreds), relayed);
+    }
+}
+
+#[test]
+fn a_view_counts_only_from_its_slots_leader() {
+    let mut net = started(3);
+    let (cluster, number) = (net.cluster.id(), ViewNumber::new(3).unwrap());
+    let view = |signer| SignedView::new(cluster, &key(signer), Slot(0), number, View::new([1], []));
+    net.inject(2, 1, Message::View(view(2)).encode());
+    net.inject(0, 1, Message::View(view(2)).encode());
+    let shred = net.shred(0, None, b"x")[0].shred(0);
+    net.inject(0, 1, Body::Shred(Route::Tree(number), shred.into()));
+    assert_eq!(net.nodes[1].count(Counter::UnknownViewShreds), 1);
+}
+
+#[test]
+fn a_replayed_request_is_never_served_again() {
+    let mut net = started(3);
+    let block = net.publish(0, None, &bytes(100_000, 1));
+    net.run(300);
+    let request = Message::Request(net.now, ask_for(block)).encode();
+    for wait in [0, 1000, 28_000, 2000, 60_000] {
+        net.run(wait);
+        net.inject(2, 1, request.clone());
+        assert_eq!(net.nodes[1].count(Counter::RepairsServed), 1);
+    }
+}
+
+#[test]
+fn a_greedy_asker_is_limited_and_does_not_shut_out_others() {
+    let mut net = started(30);
+    let block = net.publish(0, None, &bytes(100_000, 1));
+    net.run(300);
+    let sent = net.nodes[1].count(Counter::SentBytes);
+    for _ in 0..1000 {
+        net.run(1);
+        (2..5).for_each(|greedy| {
+            net.inject(greedy, 1, Message::Request(net.now, ask_for(block)).encode())
+        });
+    }
+    assert!(net.nodes[1].count(Counter::SentBytes) - sent < 3 * 11_000_000);
+    let served = net.nodes[1].count(Counter::RepairsServed);
+    net.inject(9, 1, Message::Request(net.now + ms(1), ask_for(block)).encode());
+    assert_eq!(net.nodes[1].count(Counter::RepairsServed), served + 1);
+}

@@ -1,0 +1,125 @@
+use kestrel_protocol::{Counter, Event, PublishError};
+use kestrel_shred::Slot;
+
+use crate::net::{Disk, Net, bytes, id_of};
+
+fn begin(net: &mut Net, node: usize, slot: u64) -> Result<(), PublishError> {
+    net.with(node, |protocol, now| protocol.begin_block(now, Slot(slot), None))
+}
+
+fn append(net: &mut Net, slot: u64, bytes: &[u8]) -> Result<(), PublishError> {
+    net.with(0, |protocol, now| protocol.append_block(now, Slot(slot), bytes.to_vec().into()))
+}
+
+fn signed(net: &Net) -> u64 {
+    net.nodes[0].count(Counter::SignedSets)
+}
+
+#[test]
+fn publishing_out_of_turn_is_refused_with_the_cause() {
+    let mut net = Net::of(3);
+    net.run_to_slot(10);
+    assert!(matches!(begin(&mut net, 1, 10), Err(PublishError::NotLeader { .. })));
+    assert_eq!(begin(&mut net, 0, 20), Err(PublishError::TooEarly(Slot(20))));
+    assert_eq!(begin(&mut net, 0, 2), Err(PublishError::TooLate(Slot(2))));
+    assert_eq!(append(&mut net, 10, b"x"), Err(PublishError::NotOpen(Slot(10))));
+}
+
+#[test]
+fn an_oversized_block_is_refused_and_the_slot_is_not_lost() {
+    let mut net = Net::of(3);
+    net.run_to_slot(0);
+    begin(&mut net, 0, 0).unwrap();
+    assert_eq!(append(&mut net, 0, &vec![0; 8_000_001]), Err(PublishError::TooLarge(8_000_000)));
+    let block = net.publish(0, None, b"a smaller one");
+    net.run(300);
+    assert!(net.nodes[1].completed(block).is_some());
+}
+
+#[test]
+fn sets_leave_as_their_bytes_arrive_and_the_chunking_does_not_matter() {
+    let mut net = Net::of(3);
+    let data = bytes(300_000, 1);
+    net.run_to_slot(0);
+    begin(&mut net, 0, 0).unwrap();
+    for chunk in data.chunks(70_001) {
+        append(&mut net, 0, chunk).unwrap();
+        net.run(50);
+    }
+    assert_eq!(net.nodes[1].count(Counter::RebuiltSets), 2);
+    net.with(0, |protocol, now| protocol.finish_block(now, Slot(0))).unwrap();
+    net.run(100);
+    let block = id_of(&net.shred(0, None, &data));
+    assert!(net.nodes[0].saw(&Event::Sent(block)) && net.nodes[1].completed(block).is_some());
+}
+
+#[test]
+fn a_whole_block_at_once_is_paced() {
+    let mut net = Net::of(2);
+    let block = net.publish(0, None, &bytes(8_000_000, 1));
+    net.run(150);
+    assert!(!net.nodes[0].saw(&Event::Sent(block)));
+    net.run(100);
+    assert!(net.nodes[0].saw(&Event::Sent(block)));
+}
+
+#[test]
+fn nothing_is_signed_before_the_slot_is_on_disk_and_has_started() {
+    for (stall_ms, unsigned_ms) in [(100, 300), (600, 0)] {
+        let mut net = Net::of(3);
+        net.run_to_slot(0);
+        net.nodes[0].stalled = Some(Vec::new());
+        begin(&mut net, 0, 1).unwrap();
+        append(&mut net, 1, &bytes(140_000, 1)).unwrap();
+        net.run(stall_ms);
+        assert_eq!(signed(&net), 0);
+        net.unstall(0);
+        if unsigned_ms > 0 {
+            net.run(unsigned_ms - 1);
+            assert_eq!(signed(&net), 0);
+        }
+        net.run(2);
+        assert_eq!(signed(&net), 1);
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_record_its_slot_signs_nothing() {
+    let mut net = Net::of(3);
+    net.nodes[0].disk.full = true;
+    net.publish(0, None, b"block");
+    net.run(500);
+    assert!(net.nodes[0].saw(&Event::PublishFailed(Slot(0), PublishError::DiskFault)));
+    assert_eq!(signed(&net), 0);
+}
+
+#[test]
+fn a_client_cannot_have_a_slot_signed_twice() {
+    let mut net = Net::of(3);
+    net.run_to_slot(0);
+    begin(&mut net, 0, 0).unwrap();
+    append(&mut net, 0, &bytes(140_000, 1)).unwrap();
+    net.with(0, |protocol, _| protocol.abort_block(Slot(0)));
+    for _ in 0..40 {
+        assert!(begin(&mut net, 0, 0).is_err());
+        net.run(200);
+    }
+}
+
+#[test]
+fn a_restart_cannot_have_a_slot_signed_twice_even_on_an_empty_disk() {
+    for keep_disk in [true, false] {
+        let mut net = Net::of(3);
+        net.run_to_slot(3);
+        net.nodes[0].linked = false;
+        net.publish(3, None, b"heard by nobody");
+        net.run(10);
+        let disk = if keep_disk { net.nodes[0].disk.clone() } else { Disk::default() };
+        net.restart(0, disk);
+        net.run(300);
+        let refused =
+            [PublishError::BeforeStart, PublishError::AlreadySigned][usize::from(keep_disk)];
+        assert_eq!(begin(&mut net, 0, 3), Err(refused(Slot(3))));
+        assert_eq!(begin(&mut net, 0, 4), Ok(()));
+    }
+}

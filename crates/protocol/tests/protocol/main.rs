@@ -1,0 +1,11 @@
+//! The protocol's behaviour, seen through its public interface, in virtual time.
+
+mod equivocation;
+mod forks;
+mod formats;
+mod hostile;
+mod leading;
+mod net;
+mod relaying;
+mod repair;
+mod trees;

@@ -1,0 +1,304 @@
+//! A small cluster in one thread: links that delay and lose, and disks in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_protocol::{
+    Action, Authenticator, BlockInfo, Body, Cluster, Counter, Direct, Event, Identity,
+    MAX_DATAGRAM_BYTES, Packet, Protocol, Recovered, Shelf, Time, Transmit, Validator,
+    ValidatorFile, ValidatorIndex, Write, WriteFailed,
+};
+use kestrel_shred::{
+    BlockId, BlockRef, ClusterId, CodedSet, Proof, SecretKey, Set, SetId, Shredder, SignedHeader,
+    Slot,
+};
+
+pub const GENESIS_MS: u64 = 1_700_000_000_000;
+
+pub fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn key(node: usize) -> SecretKey {
+    SecretKey::from_seed(blake3::hash(&(node as u64).to_le_bytes()).into())
+}
+
+pub fn validator(node: usize, stake: u64) -> Validator {
+    let address = ([127, 0, 0, 1], 1000 + node as u16).into();
+    Validator { key: key(node).public(), stake, address, link_mbit: 0 }
+}
+
+/// A file in which node 0 leads every slot.
+pub fn file(stakes: impl IntoIterator<Item = u64>) -> ValidatorFile {
+    let validators = stakes.into_iter().enumerate().map(|(n, stake)| validator(n, stake));
+    let file = ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, validators.collect());
+    ValidatorFile { leaders: vec![key(0).public()], ..file }
+}
+
+pub fn bytes(len: usize, seed: u64) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}
+
+pub fn id_of(sets: &[CodedSet]) -> BlockRef {
+    sets.last().unwrap().header().block().unwrap()
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub sets: BTreeMap<SetId, Set>,
+    pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>)>,
+    rooted: BTreeSet<BlockRef>,
+    proofs: BTreeMap<Slot, Proof>,
+    rest: Recovered,
+    pub full: bool,
+}
+
+impl Disk {
+    fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
+        match write {
+            Write::Prune(losers) => self.blocks.retain(|block, _| !losers.contains(block)),
+            Write::Discard(_) => {}
+            _ if self.full => return Err(WriteFailed),
+            Write::Set(set) => drop(self.sets.insert(set.header().id(), set)),
+            Write::Block(info, sets) if sets.iter().all(|id| self.sets.contains_key(id)) => {
+                self.blocks.insert(info.block, (info, sets));
+            }
+            Write::Block(..) => return Err(WriteFailed),
+            Write::Root(path) => self.rooted.extend(path),
+            Write::Proof(proof) => drop(self.proofs.insert(proof.slot(), proof)),
+            Write::Lead(slot) => self.rest.last_led = self.rest.last_led.max(Some(slot)),
+            Write::Epoch(spec) => self.rest.epochs.push(spec),
+        }
+        Ok(())
+    }
+
+    fn recovered(&self) -> Recovered {
+        let loose = self.blocks.values().filter(|(info, _)| !self.rooted.contains(&info.block));
+        Recovered {
+            root: self.rooted.last().copied(),
+            blocks: loose.map(|(info, _)| *info).collect(),
+            proofs: self.proofs.keys().copied().collect(),
+            ..self.rest.clone()
+        }
+    }
+
+    pub fn read(&self, block: BlockRef) -> Option<Vec<u8>> {
+        let sets = self.blocks.get(&block)?.1.iter();
+        let parts: Option<Vec<_>> = sets.map(|id| Some(&self.sets.get(id)?.data()[..])).collect();
+        Some(parts?.concat())
+    }
+}
+
+impl Shelf for Disk {
+    fn set(&mut self, _: Slot, id: SetId) -> Option<Set> {
+        self.sets.get(&id).cloned()
+    }
+
+    fn header(&mut self, _: Slot, id: SetId) -> Option<SignedHeader> {
+        self.sets.get(&id).map(|set| *set.header())
+    }
+
+    fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
+        self.blocks.keys().filter(|block| block.slot == slot).map(|block| block.id).collect()
+    }
+
+    fn proof(&mut self, slot: Slot) -> Option<Proof> {
+        self.proofs.get(&slot).cloned()
+    }
+}
+
+pub struct Node {
+    pub protocol: Protocol,
+    pub disk: Disk,
+    pub events: Vec<(Time, Event)>,
+    /// While this is set, writes wait in it.
+    pub stalled: Option<Vec<Write>>,
+    /// Whether its packets reach anyone, and anyone's reach it.
+    pub linked: bool,
+}
+
+impl Node {
+    pub fn when(&self, wanted: impl Fn(&Event) -> bool) -> Option<Time> {
+        self.events.iter().find(|(_, event)| wanted(event)).map(|(at, _)| *at)
+    }
+
+    pub fn saw(&self, event: &Event) -> bool {
+        self.when(|seen| seen == event).is_some()
+    }
+
+    /// Whether it has completed `block`, and if so, whether by repair.
+    pub fn completed(&self, block: BlockRef) -> Option<bool> {
+        self.events.iter().find_map(|(_, event)| match event {
+            Event::Complete { info, repaired } if info.block == block => Some(*repaired),
+            _ => None,
+        })
+    }
+
+    pub fn count(&self, counter: Counter) -> u64 {
+        self.protocol.counters()[counter]
+    }
+}
+
+/// Decides the fate of a packet from one node to another: it may alter it, or drop it.
+type Meddler = Box<dyn FnMut(usize, usize, Body) -> Option<Body>>;
+
+pub struct Net {
+    pub cluster: Arc<Cluster>,
+    pub now: Time,
+    pub nodes: Vec<Node>,
+    pub loss: f64,
+    pub meddler: Meddler,
+    flights: BTreeMap<(Time, u64), (usize, Packet)>,
+    rng: fastrand::Rng,
+}
+
+impl Net {
+    /// Nodes of equal stake, two seconds before genesis.
+    pub fn of(count: usize) -> Self {
+        Self::new(file(vec![1; count]))
+    }
+
+    pub fn new(file: ValidatorFile) -> Self {
+        let count = file.validators.len();
+        let mut net = Self {
+            cluster: Arc::new(Cluster::new(file).unwrap()),
+            now: Time::from_unix_ms(GENESIS_MS - 2000),
+            nodes: Vec::new(),
+            loss: 0.0,
+            meddler: Box::new(|_, _, body| Some(body)),
+            flights: BTreeMap::new(),
+            rng: fastrand::Rng::with_seed(1),
+        };
+        (0..count).for_each(|_| net.add_node());
+        net
+    }
+
+    pub fn add_node(&mut self) {
+        self.nodes.push(self.boot(self.nodes.len(), Disk::default()));
+    }
+
+    fn boot(&self, node: usize, disk: Disk) -> Node {
+        let identity = Identity { key: key(node), seed: node as u64 ^ self.now.0 };
+        let (cluster, recovered) = (self.cluster.clone(), disk.recovered());
+        let protocol = Protocol::new(cluster, identity, recovered, Arc::new(Direct), self.now);
+        Node { protocol: protocol.unwrap(), disk, events: Vec::new(), stalled: None, linked: true }
+    }
+
+    pub fn restart(&mut self, node: usize, disk: Disk) {
+        self.nodes[node] = self.boot(node, disk);
+    }
+
+    /// Calls into one node, and carries out what it asks for.
+    pub fn with<T>(&mut self, node: usize, call: impl FnOnce(&mut Protocol, Time) -> T) -> T {
+        let result = call(&mut self.nodes[node].protocol, self.now);
+        let (now, Node { protocol, disk, events, stalled, .. }) = (self.now, &mut self.nodes[node]);
+        while let Some(action) = protocol.poll_action() {
+            match (action, stalled.as_mut()) {
+                (Action::Event(event), _) => events.push((now, event)),
+                (Action::Query(query), _) => protocol.answered(now, query.answer(disk, &Direct)),
+                (Action::Write(write), Some(stalled)) => stalled.push(write),
+                (Action::Write(write), None) => {
+                    protocol.written(now, write.clone(), disk.apply(write))
+                }
+            }
+        }
+        while let Some(transmit) = self.nodes[node].protocol.poll_transmit() {
+            self.launch(node, transmit);
+        }
+        result
+    }
+
+    pub fn unstall(&mut self, node: usize) {
+        for write in self.nodes[node].stalled.take().unwrap() {
+            let result = self.nodes[node].disk.apply(write.clone());
+            self.with(node, |protocol, now| protocol.written(now, write, result));
+        }
+    }
+
+    fn launch(&mut self, from: usize, Transmit { to, packet }: Transmit) {
+        assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
+        let Some(body) = (self.meddler)(from, to.get(), packet.body) else { return };
+        if self.nodes[from].linked && self.rng.f64() >= self.loss {
+            let at = self.now + Duration::from_micros(self.rng.u64(20_000..25_000));
+            let packet = self.authenticator(from).seal(to, body);
+            self.flights.insert((at, self.rng.u64(..)), (to.get(), packet));
+        }
+    }
+
+    pub fn authenticator(&self, node: usize) -> &Authenticator {
+        self.nodes[node].protocol.authenticator()
+    }
+
+    /// Delivers at once a packet that `from` has authenticated.
+    pub fn inject(&mut self, from: usize, to: usize, body: Body) {
+        let packet = self.authenticator(from).seal(ValidatorIndex(to as u32), body);
+        self.with(to, |protocol, now| protocol.receive(now, packet));
+    }
+
+    pub fn run_until(&mut self, end: Time) {
+        loop {
+            let deadlines = self.nodes.iter().map(|node| node.protocol.next_deadline());
+            let (tick_at, node) = deadlines.zip(0..).min().unwrap();
+            let flight = self.flights.first_entry().filter(|flight| flight.key().0 < tick_at);
+            let at = flight.as_ref().map_or(tick_at, |flight| flight.key().0);
+            self.now = self.now.max(at.min(end));
+            match flight {
+                _ if at > end => return,
+                None => self.with(node, |protocol, now| protocol.tick(now)),
+                Some(flight) => {
+                    let (to, packet) = flight.remove();
+                    if self.nodes.get(to).is_some_and(|node| node.linked) {
+                        self.with(to, |protocol, now| protocol.receive(now, packet));
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        self.run_until(self.now + ms(millis));
+    }
+
+    pub fn run_to_slot(&mut self, slot: u64) {
+        self.run_until(self.cluster.clock().start(Slot(slot)));
+    }
+
+    /// The sets that the leader of `slot` would make of `block`.
+    pub fn shred(&self, slot: u64, parent: Option<BlockRef>, block: &[u8]) -> Vec<CodedSet> {
+        let cluster = self.nodes[0].protocol.cluster();
+        let (leader, rule) = (key(cluster.leader(Slot(slot)).get()), cluster.settings().coding);
+        Shredder::new(cluster.id(), leader, rule, Slot(slot), parent).sets(block).collect()
+    }
+
+    /// Waits for `slot`, and has its leader publish `block`.
+    pub fn publish(&mut self, slot: u64, parent: Option<BlockRef>, block: &[u8]) -> BlockRef {
+        self.run_to_slot(slot);
+        let leader = self.nodes[0].protocol.cluster().leader(Slot(slot)).get();
+        self.with(leader, |protocol, now| {
+            protocol.begin_block(now, Slot(slot), parent).unwrap();
+            protocol.append_block(now, Slot(slot), block.to_vec().into()).unwrap();
+            protocol.finish_block(now, Slot(slot)).unwrap();
+        });
+        id_of(&self.shred(slot, parent, block))
+    }
+
+    /// Publishes a chain of blocks of `len` bytes, one in each of `slots`.
+    pub fn chain(&mut self, slots: std::ops::Range<u64>, len: usize) -> Vec<BlockRef> {
+        let mut chain = Vec::new();
+        for slot in slots {
+            chain.push(self.publish(slot, chain.last().copied(), &bytes(len, slot)));
+        }
+        chain
+    }
+
+    pub fn set_root(&mut self, node: usize, block: BlockRef) {
+        self.with(node, |protocol, now| protocol.set_root(now, block)).unwrap();
+    }
+
+    pub fn linked(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.linked)
+    }
+}

@@ -1,0 +1,158 @@
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use kestrel_protocol::{Body, Counter, EpochSpec, Event, Route, ViewNumber};
+use kestrel_shred::Slot;
+
+use crate::net::{Net, bytes, file, ms, validator};
+
+/// Three layers, and no repair to hide behind.
+fn unaided(stakes: impl IntoIterator<Item = u64>, relay_rebuilt: bool) -> Net {
+    let mut file = file(stakes);
+    (file.protocol.fanout, file.protocol.repair) = (8, false);
+    file.protocol.relay_rebuilt = relay_rebuilt;
+    Net::new(file)
+}
+
+#[test]
+fn blocks_of_any_size_reach_everyone_despite_loss_and_dead_nodes() {
+    let mut net = unaided([1; 40], true);
+    net.loss = 0.15;
+    (36..40).for_each(|node| net.nodes[node].linked = false);
+    for (slot, len) in [0, 1, 131_072, 300_000].into_iter().enumerate() {
+        let data = bytes(len, 1);
+        let block = net.publish(slot as u64, None, &data);
+        net.run(390);
+        assert!(net.linked().all(|node| node.completed(block) == Some(false)));
+        assert!(net.linked().all(|node| node.disk.read(block).unwrap() == data));
+    }
+}
+
+#[test]
+fn relaying_rebuilt_shreds_is_what_stops_loss_from_compounding() {
+    let completed = |relay_rebuilt| {
+        let mut net = unaided([1; 40], relay_rebuilt);
+        net.loss = 0.26;
+        let block = net.publish(0, None, &bytes(400_000, 1));
+        net.run(1000);
+        net.nodes.iter().filter(|node| node.completed(block).is_some()).count()
+    };
+    assert_eq!(completed(true), 40);
+    assert!(completed(false) < 36);
+}
+
+#[test]
+fn no_relay_sends_a_shred_to_a_node_twice() {
+    let mut net = unaided([1; 30], true);
+    net.loss = 0.1;
+    let sent = Rc::new(RefCell::new(BTreeSet::new()));
+    net.meddler = Box::new(move |from, to, body| {
+        if let Body::Shred(_, shred) = &body {
+            assert!(from == 0 || sent.borrow_mut().insert((to, *shred.digest())));
+        }
+        Some(body)
+    });
+    net.publish(0, None, &bytes(200_000, 1));
+    net.run(1000);
+}
+
+#[test]
+fn a_block_is_complete_only_once_the_store_has_synced_it() {
+    let mut net = Net::of(4);
+    net.nodes[1].stalled = Some(Vec::new());
+    let block = net.publish(0, None, &bytes(200_000, 1));
+    net.run(500);
+    assert_eq!(net.nodes[1].completed(block), None);
+    net.unstall(1);
+    assert_eq!(net.nodes[1].completed(block), Some(false));
+}
+
+#[test]
+fn late_and_duplicate_shreds_change_nothing() {
+    let mut net = Net::of(4);
+    let data = bytes(200_000, 1);
+    let block = net.publish(0, None, &data);
+    for wait in [500, 10_000] {
+        net.run(wait);
+        let told = net.nodes[1].events.len();
+        for shred in net.shred(0, None, &data).iter().flat_map(|set| set.shreds()) {
+            net.inject(2, 1, Body::Shred(Route::Tree(ViewNumber::default()), shred.into()));
+        }
+        assert_eq!(net.nodes[1].events.len(), told);
+        assert_eq!(net.nodes[1].disk.read(block).unwrap(), data);
+    }
+}
+
+#[test]
+fn the_client_is_told_of_sets_in_order() {
+    let mut net = Net::of(6);
+    net.loss = 0.15;
+    net.publish(0, None, &bytes(1_000_000, 1));
+    net.run(1000);
+    let numbers = net.nodes[1].events.iter().filter_map(|(_, event)| match event {
+        Event::Extended { number, .. } => Some(*number),
+        _ => None,
+    });
+    assert!(numbers.eq(0..8));
+}
+
+#[test]
+fn a_node_that_hears_nothing_reports_every_slot_missing_within_three_seconds() {
+    let mut net = Net::of(4);
+    net.nodes[3].linked = false;
+    net.publish(0, None, b"heard by the others");
+    net.run(4000);
+    for slot in [Slot(0), Slot(1)] {
+        let reported = net.nodes[3].when(|event| *event == Event::Missing(slot)).unwrap();
+        assert!(reported < net.cluster.clock().start(slot) + ms(3000));
+    }
+    assert!(!net.nodes[1].saw(&Event::Missing(Slot(0))));
+    assert!(net.nodes[1].saw(&Event::Missing(Slot(1))));
+}
+
+#[test]
+fn a_block_whose_relays_die_under_it_is_sent_again_under_a_new_view() {
+    let mut file = file((0..100).map(|n| if (1..11).contains(&n) { 1000 } else { 1 }));
+    (file.protocol.fanout, file.protocol.repair) = (10, false);
+    file.protocol.duty_cap_percent = 10.0;
+    let mut net = Net::new(file);
+    net.run_to_slot(0);
+    (1..11).for_each(|node| net.nodes[node].linked = false);
+    let block = net.publish(0, None, &bytes(150_000, 1));
+    net.run(1000);
+    assert!(net.nodes[0].count(Counter::ResentSets) > 0);
+    assert!(net.linked().all(|node| node.completed(block) == Some(false)));
+}
+
+#[test]
+fn followers_get_every_block_and_relay_nothing() {
+    for stakes in [vec![1, 0, 0], vec![1, 1, 1, 1, 0, 0]] {
+        let mut net = unaided(stakes, true);
+        let block = net.publish(0, None, &bytes(200_000, 1));
+        net.run(500);
+        let follower = net.nodes.last().unwrap();
+        assert_eq!(follower.completed(block), Some(false));
+        assert_eq!(follower.count(Counter::RelayedShreds), 0);
+        assert_eq!(follower.count(Counter::RelayedRebuiltShreds), 0);
+    }
+}
+
+#[test]
+fn no_block_is_lost_when_the_validators_change() {
+    let mut net = Net::of(5);
+    net.add_node();
+    let validators = Vec::from_iter((1..6).map(|node| validator(node, node as u64)));
+    let spec = EpochSpec { first_slot: Slot(4), validators, leaders: Vec::new() };
+    for node in 0..6 {
+        net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
+    }
+    net.restart(2, net.nodes[2].disk.clone());
+    let chain = net.chain(0..10, 50_000);
+    net.run(2000);
+    for node in &net.nodes[1..5] {
+        assert!(chain.iter().all(|&block| node.completed(block) == Some(false)));
+    }
+    assert!(chain[4..].iter().all(|&block| net.nodes[5].completed(block) == Some(false)));
+    assert_eq!(net.nodes[5].protocol.tip(), chain.last().copied());
+}

@@ -1,0 +1,130 @@
+use kestrel_protocol::{Body, Counter, Event, PublishError, Route};
+use kestrel_shred::{Shred, Slot};
+
+use crate::net::{Disk, Net, bytes, ms};
+
+/// Keeps from node 1 the tree shreds that `lost` picks.
+fn starve(net: &mut Net, lost: impl Fn(&Shred) -> bool + 'static) {
+    net.meddler = Box::new(move |_, to, body| match &body {
+        Body::Shred(Route::Tree(_), shred) if to == 1 && lost(shred) => None,
+        _ => Some(body),
+    });
+}
+
+#[test]
+fn gaps_tails_and_whole_blocks_are_repaired_within_three_seconds_at_heavy_loss() {
+    let losses: [fn(&Shred) -> bool; 4] = [
+        |shred| shred.signed_header().number == 2,
+        |shred| shred.signed_header().number >= 3,
+        |shred| shred.index() > 100,
+        |_| true,
+    ];
+    for lost in losses {
+        let mut net = Net::of(20);
+        net.loss = 0.3;
+        (18..20).for_each(|node| net.nodes[node].linked = false);
+        starve(&mut net, lost);
+        let data = bytes(700_000, 1);
+        let block = net.publish(0, None, &data);
+        net.run(3000);
+        assert_eq!(net.nodes[1].completed(block), Some(true));
+        assert_eq!(net.nodes[1].disk.read(block).unwrap(), data);
+    }
+}
+
+#[test]
+fn repair_waits_for_the_trees_and_asks_for_just_enough() {
+    let mut net = Net::of(10);
+    starve(&mut net, |shred| shred.index() >= 108);
+    let block = net.publish(0, None, &bytes(131_072, 1));
+    net.run(1200);
+    assert_eq!(net.nodes[1].count(Counter::RepairRequests), 0);
+    let spare = net.nodes[1].count(Counter::PacketShredSpare);
+    net.run(300);
+    assert_eq!(net.nodes[1].completed(block), Some(true));
+    assert_eq!(net.nodes[1].count(Counter::PacketShredRepaired), 20);
+    assert!(net.nodes[1].count(Counter::PacketShredSpare) - spare <= 4);
+}
+
+#[test]
+fn silent_and_lying_peers_only_cost_time() {
+    let mut net = Net::of(12);
+    net.meddler = Box::new(|from, to, body| match body {
+        Body::Shred(Route::Tree(_), _) if to == 1 => None,
+        Body::Shred(Route::Repair, _) if from % 3 == 0 => None,
+        Body::Shred(Route::Repair, shred) if from % 3 == 1 => {
+            let mut bytes = shred.as_bytes().to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            Some(Body::Shred(Route::Repair, Shred::parse(&bytes).unwrap()))
+        }
+        body => Some(body),
+    });
+    let data = bytes(500_000, 1);
+    let block = net.publish(0, None, &data);
+    net.run(4300);
+    assert_eq!(net.nodes[1].disk.read(block).unwrap(), data);
+}
+
+#[test]
+fn a_node_on_an_empty_disk_catches_up_before_it_is_ready_or_leads() {
+    let mut net = Net::of(6);
+    let chain = net.chain(0..30, 300_000);
+    net.run(300);
+    (0..6).for_each(|node| net.set_root(node, chain[25]));
+    net.restart(0, Disk::default());
+    let refusal = net.with(0, |protocol, now| protocol.begin_block(now, Slot(31), None));
+    assert_eq!(refusal, Err(PublishError::NotReady));
+
+    let started = net.now;
+    net.run(3000);
+    let node = &net.nodes[0];
+    let ready = node.when(|event| *event == Event::Ready).unwrap();
+    assert_eq!(Some(ready), node.when(|event| *event == Event::Connected(chain[29])));
+    assert!(ready - started < ms(600), "it took {:?}", ready - started);
+    assert!(chain.iter().all(|&block| node.disk.read(block) == net.nodes[1].disk.read(block)));
+}
+
+#[test]
+fn a_block_that_the_chain_needs_is_fetched_long_after_it_was_reported_missing() {
+    let mut net = Net::of(4);
+    net.nodes[1].linked = false;
+    let block = net.publish(0, None, &bytes(200_000, 1));
+    net.set_root(1, block);
+    net.run(60_000);
+    assert!(net.nodes[1].saw(&Event::Missing(Slot(0))));
+    net.nodes[1].linked = true;
+    net.run(4000);
+    assert!(net.nodes[1].saw(&Event::Rooted(block)));
+}
+
+#[test]
+fn on_a_full_disk_a_node_relays_claims_nothing_and_recovers() {
+    let mut net = Net::of(4);
+    net.nodes[1].disk.full = true;
+    let chain = net.chain(0..3, 200_000);
+    net.run(5000);
+    let node = &net.nodes[1];
+    assert!(node.saw(&Event::DiskFault) && node.count(Counter::RelayedShreds) > 0);
+    assert!(chain.iter().all(|&block| node.completed(block).is_none()));
+
+    net.nodes[1].disk.full = false;
+    net.run(3000);
+    assert!(net.nodes[1].saw(&Event::DiskRecovered));
+    assert_eq!(net.nodes[1].protocol.tip(), Some(chain[2]));
+}
+
+#[test]
+fn a_damaged_block_is_fetched_again_without_a_word_to_the_client() {
+    let mut net = Net::of(4);
+    let chain = net.chain(0..2, 200_000);
+    net.run(300);
+    net.set_root(1, chain[1]);
+    let told = net.nodes[1].events.len();
+    net.nodes[1].disk.sets.clear();
+    for &block in &chain {
+        net.with(1, |protocol, now| protocol.damaged(now, block));
+    }
+    net.run(1000);
+    assert!(chain.iter().all(|&b| net.nodes[1].disk.read(b) == net.nodes[2].disk.read(b)));
+    assert_eq!(net.nodes[1].events[told..], []);
+}
