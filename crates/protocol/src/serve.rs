@@ -84,7 +84,8 @@ impl Server {
         nonce: Nonce,
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
-        if nonce <= asker.last_probe {
+        // One from far ahead would have all later ones refused, long after the clock was mended.
+        if nonce <= asker.last_probe || nonce - cx.now > FRESHNESS {
             return Err(Counter::PacketReplayed);
         }
         if !asker.probes.admit(cx.now, PROBE_COST, PROBE_BURST) {
