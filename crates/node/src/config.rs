@@ -4,8 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kestrel_protocol::{Cluster, Protocol, Time};
-use kestrel_shred::SecretKey;
+use kestrel_protocol::{Cluster, Time};
+use kestrel_shred::{PublicKey, SecretKey};
 use kestrel_store::Disk;
 
 use crate::Hook;
@@ -57,10 +57,9 @@ impl Config {
     }
 }
 
-/// Where a node listens if it is not told; `None` if no epoch lists it.
-pub(crate) fn default_bind(protocol: &Protocol, now: Time) -> Option<SocketAddr> {
-    let cluster = protocol.cluster();
-    let listed = cluster.address(protocol.me()?, now);
+/// Where the node with `key` listens if it is not told; `None` if no epoch lists it.
+pub fn default_bind(cluster: &Cluster, key: &PublicKey, now: Time) -> Option<SocketAddr> {
+    let listed = cluster.address(cluster.index_of(key)?, now);
     let mut members = cluster.epochs().iter().flat_map(|epoch| epoch.members());
     let ip = match listed.ip() {
         ip if ip.is_loopback() => ip,

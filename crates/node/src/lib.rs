@@ -63,7 +63,7 @@ mod waiters;
 pub use block::BlockReader;
 pub use byte_stream::{ByteStream, Piece};
 pub use bytes::Bytes;
-pub use config::Config;
+pub use config::{Config, default_bind};
 pub use error::{Error, StartError};
 pub use files::{
     FileError, FileProblem, generate_key, read_key_file, read_validator_file, write_key_file,

@@ -63,7 +63,8 @@ impl Node {
         let (cluster, compute) = (Arc::new(config.cluster), Arc::new(Direct));
         let protocol = Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
 
-        let bind = config.bind.or_else(|| config::default_bind(&protocol, clock.now()));
+        let bind =
+            config.bind.or_else(|| config::default_bind(protocol.cluster(), &key, clock.now()));
         let bind = bind.ok_or(StartError::Unlisted(key))?;
         let socket = Socket::bind(bind, config.socket_buffer_bytes, config.offloads)
             .map_err(|error| StartError::Bind(bind, error))?;

@@ -2,10 +2,10 @@
 
 use std::ops::Index;
 
-use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
+use strum::{EnumCount, EnumIter, EnumMessage, IntoEnumIterator, IntoStaticStr};
 
 /// Something that is counted. Those that start with `Packet` are the outcomes of a datagram.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, EnumMessage, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Counter {
     /// A shred came down its tree, and was needed.
@@ -77,6 +77,11 @@ impl Counter {
     /// The name in snake case.
     pub fn name(self) -> &'static str {
         self.into()
+    }
+
+    /// What is counted, as its comment above says.
+    pub fn meaning(self) -> &'static str {
+        self.get_documentation().unwrap_or_default()
     }
 }
 

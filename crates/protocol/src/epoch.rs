@@ -39,7 +39,8 @@ pub struct Validator {
 pub struct EpochSpec {
     /// The first slot that it governs.
     pub first_slot: Slot,
-    /// Its members, in any order.
+    /// Its members, in any order. A file may list them as the validator file does.
+    #[serde(alias = "validator")]
     pub validators: Vec<Validator>,
     /// Who leads each slot from `first_slot` on, repeated; if empty, leaders are drawn by stake.
     #[serde(default)]
