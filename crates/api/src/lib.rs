@@ -1,8 +1,12 @@
 //! The gRPC API of a Kestrel Turbine node. `proto/kestrel/v1/turbine.proto` is its contract.
+//!
+//! [`server`] puts it in front of a running node, with metrics and health checks, and [`client`]
+//! calls it with the protocol's own types.
 
 mod address;
 pub mod client;
 mod convert;
+pub mod server;
 mod token;
 
 pub use address::{Address, BadAddress};
@@ -14,4 +18,7 @@ pub use tonic::{Code, Status};
 #[allow(missing_docs, clippy::doc_overindented_list_items, reason = "generated")]
 pub mod proto {
     tonic::include_proto!("kestrel.v1");
+
+    /// The compiled .proto, which reflection serves.
+    pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 }

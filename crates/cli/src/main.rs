@@ -3,9 +3,17 @@
 //! Every subcommand exits with 0 if all is well, with 1 if it ran and the answer is no (a promise
 //! was broken, a check failed, the node refused), and with 2 if its input or set-up is at fault.
 
+mod client;
+mod config;
+mod doctor;
+mod init;
+mod keygen;
+mod log;
+mod node;
 mod sim;
-mod status;
+mod verify_proof;
 
+use std::io;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -20,7 +28,13 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    Status(status::Args),
+    Init(init::Args),
+    Keygen(keygen::Args),
+    Doctor(doctor::Args),
+    Node(node::Args),
+    #[command(flatten)]
+    Client(client::Command),
+    VerifyProof(verify_proof::Args),
     Sim(sim::Args),
 }
 
@@ -29,19 +43,28 @@ type Outcome = anyhow::Result<ExitCode>;
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
-        Command::Status(args) => on_runtime(status::run(args)),
+        Command::Init(args) => init::run(args),
+        Command::Keygen(args) => keygen::run(args),
+        Command::Doctor(args) => on_runtime(doctor::run(args)),
+        Command::Node(args) => node::run(args),
+        Command::Client(command) => on_runtime(client::run(command)),
+        Command::VerifyProof(args) => verify_proof::run(args),
         Command::Sim(args) => sim::run(args),
     };
-    outcome.unwrap_or_else(|error| match error.downcast_ref::<kestrel_api::Status>() {
-        Some(status) => {
-            eprintln!("error: {} ({:?})", status.message(), status.code());
-            ExitCode::FAILURE
-        }
-        None => {
-            eprintln!("error: {error:#}");
-            ExitCode::from(2)
-        }
-    })
+    outcome.unwrap_or_else(complain)
+}
+
+fn complain(error: anyhow::Error) -> ExitCode {
+    if let Some(status) = error.downcast_ref::<kestrel_api::Status>() {
+        eprintln!("error: {} ({:?})", status.message(), status.code());
+        return ExitCode::FAILURE;
+    }
+    // Whoever was reading, such as `head`, has seen enough.
+    if error.downcast_ref::<io::Error>().is_some_and(|io| io.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {error:#}");
+    ExitCode::from(2)
 }
 
 fn on_runtime(command: impl Future<Output = Outcome>) -> Outcome {

@@ -1,0 +1,47 @@
+//! What a node tells its subscribers, as the .proto's messages.
+
+use kestrel_node::{Notice, Piece};
+use kestrel_protocol::Event;
+
+use crate::convert::name_bytes;
+use crate::proto::event::{Complete, Kind, PublishFailed};
+use crate::proto::{self, Nothing};
+
+/// `None` for the one event that has a stream of its own.
+pub(super) fn message(notice: Notice) -> Option<proto::Event> {
+    let kind = match notice.event {
+        Event::Extended { .. } => return None,
+        Event::Complete { info, repaired } => {
+            Kind::Complete(Complete { info: Some(info.into()), repaired })
+        }
+        Event::Connected(block) => Kind::Connected(block.into()),
+        Event::Missing(slot) => Kind::Missing(slot.0),
+        Event::Invalid(slot) => Kind::Invalid(slot.0),
+        Event::Equivocation(proof) => Kind::Equivocation(proof.into()),
+        Event::Rooted(block) => Kind::Rooted(block.into()),
+        Event::RootRefused(block) => Kind::RootRefused(block.into()),
+        Event::Pruned(block) => Kind::Pruned(block.into()),
+        Event::Sent(block) => Kind::Sent(block.into()),
+        Event::PublishFailed(slot, why) => {
+            Kind::PublishFailed(PublishFailed { slot: slot.0, reason: why.to_string() })
+        }
+        Event::Ready => Kind::Ready(Nothing {}),
+        Event::EpochAdded(slot) => Kind::EpochAdded(slot.0),
+        Event::DiskFault => Kind::DiskFault(Nothing {}),
+        Event::DiskRecovered => Kind::DiskRecovered(Nothing {}),
+    };
+    Some(proto::Event { unix_nanos: notice.at.0, replayed: notice.replayed, kind: Some(kind) })
+}
+
+pub(super) fn verified_bytes(piece: Piece) -> proto::VerifiedBytes {
+    proto::VerifiedBytes {
+        slot: piece.slot.0,
+        number: piece.number.into(),
+        set_id: name_bytes(piece.set.0),
+        previous: name_bytes(piece.previous.0),
+        last: piece.last,
+        data: piece.data,
+        offset: piece.offset,
+        unix_nanos: piece.at.0,
+    }
+}

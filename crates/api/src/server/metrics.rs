@@ -1,0 +1,173 @@
+//! A node's figures as Prometheus metrics. Each scrape takes a fresh snapshot from the node, so
+//! the packet path pays nothing for them. `docs/operations.md` says how to read them.
+
+use std::time::Duration;
+
+use kestrel_node::{Histogram, Stats, Status};
+use kestrel_protocol::Event;
+use kestrel_shred::BlockRef;
+use prometheus::TextEncoder;
+use prometheus::proto::{self as model, Metric, MetricFamily, MetricType};
+
+/// Counts with this prefix are the outcomes of a datagram, and make one metric with a label.
+const OUTCOME: &str = "packet_";
+
+/// Every count that the node keeps: its name, what it means, and its value.
+pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
+    let Stats { network, disk, .. } = stats;
+    let protocol = stats.protocol.iter().map(|(it, count)| (it.name(), it.meaning(), count));
+    protocol.chain([
+        ("socket_received_packets", "Datagrams read from the socket.", network.packets_received),
+        ("socket_received_bytes", "Their UDP payload bytes.", network.bytes_received),
+        ("socket_sent_packets", "Datagrams that the kernel took to send.", network.packets_sent),
+        ("socket_sent_bytes", "Their UDP payload bytes.", network.bytes_sent),
+        ("socket_gso_packets", "Datagrams sent with GSO.", network.packets_sent_with_gso),
+        ("socket_drops", "Arrivals lost to a full receive buffer.", network.socket_drops),
+        ("send_drops", "Datagrams lost to a full send queue or buffer.", network.send_drops),
+        ("send_errors", "Datagrams that the kernel refused to send.", network.send_errors),
+        ("disk_failed_writes", "Writes to the store that failed.", disk.failed_writes),
+        ("disk_damaged_blocks", "Times that a held block was found damaged.", disk.damaged_blocks),
+        ("disk_scrubbed_bytes", "Stored bytes that the scrub has checked.", disk.scrubbed_bytes),
+        ("clock_steps", "Times that the wall clock has jumped.", stats.clock_steps),
+        ("subscribers_cut_off", "Subscribers dropped for being slow.", stats.subscribers_cut_off),
+    ])
+}
+
+/// How the slots have turned out, counted from the node's events.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tally {
+    complete: u64,
+    repaired: u64,
+    missing: u64,
+    invalid: u64,
+    equivocations: u64,
+    failed_publishes: u64,
+}
+
+impl Tally {
+    pub(super) fn count(&mut self, event: &Event) {
+        match event {
+            Event::Complete { repaired, .. } => {
+                self.complete += 1;
+                self.repaired += u64::from(*repaired);
+            }
+            Event::Missing(_) => self.missing += 1,
+            Event::Invalid(_) => self.invalid += 1,
+            Event::Equivocation(_) => self.equivocations += 1,
+            Event::PublishFailed(..) => self.failed_publishes += 1,
+            _ => {}
+        }
+    }
+
+    fn counts(&self) -> [(&'static str, &'static str, u64); 6] {
+        [
+            ("complete_blocks", "Blocks completed.", self.complete),
+            ("repaired_blocks", "Completed blocks that needed repair.", self.repaired),
+            ("missing_slots", "Slots reported missing, skipped ones too.", self.missing),
+            ("invalid_slots", "Slots with a badly coded version.", self.invalid),
+            ("equivocations", "Slots whose leader signed two versions.", self.equivocations),
+            ("failed_publishes", "Own blocks that were never finished.", self.failed_publishes),
+        ]
+    }
+}
+
+/// The text of `/metrics`.
+pub(super) fn page(status: &Status, stats: &Stats, tally: &Tally) -> String {
+    let mut families = Vec::new();
+    let mut outcomes = Vec::new();
+    for (name, help, count) in counts(stats).chain(tally.counts()) {
+        match name.strip_prefix(OUTCOME) {
+            Some(outcome) => outcomes.push(labelled(counter(count), "outcome", outcome)),
+            None => families.push(family(&format!("{name}_total"), help, [counter(count)])),
+        }
+    }
+    families.push(family("packets_total", "What became of each datagram received.", outcomes));
+    let version = labelled(gauge(1.0), "version", env!("CARGO_PKG_VERSION"));
+    let identity = labelled(version, "key", &status.key.to_string());
+    families.push(family("node_info", "Which node this is.", [identity]));
+    for (name, help, value) in gauges(status, stats) {
+        families.push(family(name, help, [gauge(value)]));
+    }
+    for (name, help, times) in [
+        ("completion_delay_seconds", "From a slot's end to its block.", &stats.completion_delay),
+        ("packet_turn_seconds", "One turn of the packet thread.", &stats.turn_time),
+        ("disk_write_seconds", "A write that needs no sync.", &stats.disk.write_time),
+        ("disk_sync_seconds", "A durable write.", &stats.disk.sync_time),
+    ] {
+        families.push(family(name, help, [histogram(times)]));
+    }
+    TextEncoder::new().encode_to_string(&families).expect("each family has a name and a metric")
+}
+
+fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f64)> {
+    let slot_of = |block: Option<BlockRef>| block.map_or(-1.0, |block| block.slot.0 as f64);
+    let slot = status.slot.map_or(-1.0, |slot| slot.0 as f64);
+    let buffer = stats.network.receive_buffer_bytes as f64;
+    vec![
+        ("ready", "1 once the node has caught up.", status.ready.into()),
+        ("disk_fault", "1 while writes are failing.", status.disk_fault.into()),
+        ("slot", "The running slot; -1 before genesis.", slot),
+        ("tip_slot", "The latest connected block's slot; -1 for genesis.", slot_of(status.tip)),
+        ("root_slot", "The root's slot; -1 for genesis.", slot_of(status.root)),
+        ("stake", "This node's stake in the current epoch.", status.stake as f64),
+        ("validators", "The members of the current epoch.", status.validators as f64),
+        ("subscribers", "Open subscriptions and byte streams.", stats.subscribers as f64),
+        ("socket_buffer_bytes", "The receive buffer that the system granted.", buffer),
+        ("send_threads", "Threads started to help sending.", stats.network.send_threads as f64),
+        ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
+        ("clock_lag_seconds", "How far the clock stepped back.", stats.clock_lag.as_secs_f64()),
+    ]
+}
+
+/// A metric that knows its type.
+type Sample = (MetricType, Metric);
+
+fn family(name: &str, help: &str, samples: impl IntoIterator<Item = Sample>) -> MetricFamily {
+    let (types, metrics): (Vec<_>, Vec<_>) = samples.into_iter().unzip();
+    let mut family = MetricFamily::default();
+    family.set_name(format!("kestrel_{name}"));
+    family.set_help(help.into());
+    family.set_field_type(types[0]);
+    family.set_metric(metrics);
+    family
+}
+
+fn labelled((kind, mut metric): Sample, name: &str, value: &str) -> Sample {
+    let mut label = model::LabelPair::default();
+    label.set_name(name.into());
+    label.set_value(value.into());
+    let labels = metric.take_label().into_iter().chain([label]).collect();
+    metric.set_label(labels);
+    (kind, metric)
+}
+
+fn counter(count: u64) -> Sample {
+    let (mut metric, mut counter) = (Metric::default(), model::Counter::default());
+    counter.set_value(count as f64);
+    metric.set_counter(counter);
+    (MetricType::COUNTER, metric)
+}
+
+fn gauge(value: f64) -> Sample {
+    let mut gauge = model::Gauge::default();
+    gauge.set_value(value);
+    (MetricType::GAUGE, Metric::from_gauge(gauge))
+}
+
+fn histogram(times: &Histogram) -> Sample {
+    // The encoder adds the bucket that has no bound.
+    let bounded = times.buckets().filter(|&(bound, _)| bound < Duration::MAX);
+    let buckets = bounded.scan(0, |so_far, (bound, count)| {
+        *so_far += count;
+        let mut bucket = model::Bucket::default();
+        bucket.set_upper_bound(bound.as_secs_f64());
+        bucket.set_cumulative_count(*so_far);
+        Some(bucket)
+    });
+    let (mut metric, mut histogram) = (Metric::default(), model::Histogram::default());
+    histogram.set_bucket(buckets.collect());
+    histogram.set_sample_count(times.count());
+    histogram.set_sample_sum(times.sum().as_secs_f64());
+    metric.set_histogram(histogram);
+    (MetricType::HISTOGRAM, metric)
+}

@@ -1,0 +1,173 @@
+//! Serves one [`Node`]: gRPC with reflection and health, and metrics over HTTP.
+//!
+//! Nothing here runs on the node's packet thread, and nothing here has a timer while idle. A client
+//! can slow only its own calls: every stream reads from the node no faster than its client does.
+
+mod events;
+mod listen;
+mod metrics;
+mod monitor;
+mod options;
+mod refusal;
+mod service;
+
+use std::time::Duration;
+
+use kestrel_node::Node;
+use kestrel_protocol::MAX_BLOCK_BYTES;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio_stream::wrappers::UnixListenerStream;
+use tonic::Request;
+use tonic::service::Routes;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{self, ServerTlsConfig};
+
+use self::listen::Listener;
+use self::monitor::Monitor;
+use self::options::Access;
+pub use self::options::{Options, ServeError, Tls};
+use self::service::Service;
+use crate::Address;
+use crate::proto::turbine_server::TurbineServer;
+
+/// The calls that one connection may have open.
+const MAX_CALLS: u32 = 256;
+
+/// A whole block fits in one message, and one that is somewhat too large is told so by name.
+const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
+
+/// How long clients have, once the node has stopped, to hear so.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// How often a client that may be on another machine is asked whether it is still there.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+/// Serves `node` on this thread until SIGTERM or SIGINT, and then stops it cleanly.
+pub fn run(node: Node, options: &Options) -> Result<(), ServeError> {
+    // One thread: the work is light, and a thousand nodes may share a machine.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(ServeError::Runtime)?.block_on(async {
+        let handle = |kind| signal(kind).map_err(ServeError::Runtime);
+        let mut terminate = handle(SignalKind::terminate())?;
+        let mut interrupt = handle(SignalKind::interrupt())?;
+        let mut serving = std::pin::pin!(Server::bind(options).await?.serve(node.clone()));
+        tokio::select! {
+            () = &mut serving => return Err(ServeError::NodeStopped),
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+        tokio::join!(node.shutdown(), serving);
+        tracing::info!("stopped");
+        Ok(())
+    })
+}
+
+/// An API that holds its sockets, and has yet to answer on them.
+pub struct Server {
+    doors: Vec<Door>,
+    metrics: Option<TcpListener>,
+}
+
+/// One gRPC listener.
+struct Door {
+    listener: Listener,
+    address: Address,
+    access: Access,
+    transport: transport::Server,
+}
+
+impl Server {
+    /// Checks the options and opens every socket.
+    pub async fn bind(options: &Options) -> Result<Self, ServeError> {
+        let mut doors = Vec::new();
+        for address in &options.listen {
+            doors.push(Door::open(options, address).await?);
+        }
+        let mut metrics = None;
+        if let Some(address) = options.metrics {
+            let failed = |error| ServeError::Listen(Address::Tcp(address), error);
+            let listener = TcpListener::bind(address).await.map_err(failed)?;
+            tracing::info!(address = %listener.local_addr().map_err(failed)?, "serving metrics");
+            metrics = Some(listener);
+        }
+        Ok(Self { doors, metrics })
+    }
+
+    /// Where gRPC is served, with the ports that the kernel chose where 0 was asked for.
+    pub fn addresses(&self) -> impl Iterator<Item = &Address> {
+        self.doors.iter().map(|door| &door.address)
+    }
+
+    /// Answers calls until the node stops.
+    pub async fn serve(self, node: Node) {
+        let (reporter, health) = tonic_health::server::health_reporter();
+        let standard = reflection().add_service(health);
+        let mut tasks = JoinSet::new();
+        let monitor = Monitor::new(node.clone(), reporter).await;
+        tasks.spawn(monitor.clone().follow());
+        if let Some(listener) = self.metrics {
+            tasks.spawn(monitor.serve_http(listener));
+        }
+        for door in self.doors {
+            tasks.spawn(door.serve(node.clone(), standard.clone()));
+        }
+        node.stopped().await;
+        // A client that has stopped reading must not keep the process alive.
+        let _ = tokio::time::timeout(FAREWELL, tasks.join_all()).await;
+    }
+}
+
+impl Door {
+    async fn open(options: &Options, address: &Address) -> Result<Self, ServeError> {
+        let access = options.access(address)?;
+        let mut transport = transport::Server::builder().max_concurrent_streams(MAX_CALLS);
+        if let (Address::Tcp(_), Some(Tls(identity))) = (address, &options.tls) {
+            let tls = ServerTlsConfig::new().identity(identity.clone()).timeout(KEEPALIVE);
+            transport = transport.tls_config(tls).map_err(ServeError::Tls)?;
+            transport = transport.http2_keepalive_interval(Some(KEEPALIVE));
+        }
+        let failed = |error| ServeError::Listen(address.clone(), error);
+        let listener = Listener::bind(address).await.map_err(failed)?;
+        let address = listener.address().map_err(failed)?;
+        tracing::info!(%address, "serving the API");
+        Ok(Self { listener, address, access, transport })
+    }
+
+    async fn serve(self, node: Node, standard: Routes) {
+        let Self { listener, address, access, mut transport } = self;
+        let service = Service { node: node.clone(), access: access.clone() };
+        let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let guard = move |call: Request<()>| access.to_read(call.metadata()).map(|()| call);
+        let router =
+            transport.add_routes(standard.add_service(InterceptedService::new(service, guard)));
+        let served = match listener {
+            Listener::Tcp(listener) => {
+                let calls = TcpIncoming::from(listener).with_nodelay(Some(true));
+                router.serve_with_incoming_shutdown(calls, node.stopped()).await
+            }
+            Listener::Unix(listener, _file) => {
+                let calls = UnixListenerStream::new(listener);
+                router.serve_with_incoming_shutdown(calls, node.stopped()).await
+            }
+        };
+        if let Err(error) = served {
+            tracing::error!(%address, %error, "the API has failed");
+        }
+    }
+}
+
+/// Both versions of reflection, since tools are split between them.
+fn reflection() -> Routes {
+    let describe = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(crate::proto::DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let built = "the descriptors were compiled with the program";
+    Routes::new(describe().build_v1().expect(built))
+        .add_service(describe().build_v1alpha().expect(built))
+}

@@ -1,0 +1,111 @@
+//! Liveness and readiness, over gRPC's health service and over HTTP, where the metrics are too.
+//!
+//! A node is *live* while its packet thread answers. It is *ready* when it has also caught up and
+//! its disk works: only then can its client rely on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use kestrel_node::{Error, Node, Notice};
+use kestrel_protocol::Event;
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+use tonic_health::ServingStatus;
+use tonic_health::server::HealthReporter;
+
+use super::metrics::{self, Tally};
+use crate::proto::turbine_server::SERVICE_NAME;
+
+/// A packet thread that takes this long to answer is stuck.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Why the answer to a probe is no.
+type Unwell = (StatusCode, String);
+
+fn unwell(why: impl std::fmt::Display) -> Unwell {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n"))
+}
+
+async fn ask<T>(call: impl Future<Output = Result<T, Error>>) -> Result<T, Unwell> {
+    let answer = tokio::time::timeout(PATIENCE, call).await;
+    answer.map_err(|_| unwell("the node does not answer"))?.map_err(unwell)
+}
+
+/// Watches a node on behalf of those who monitor it. Clones share what it has seen.
+#[derive(Clone)]
+pub(super) struct Monitor {
+    node: Node,
+    reporter: HealthReporter,
+    tally: Arc<Mutex<Tally>>,
+}
+
+impl Monitor {
+    /// Returns once the health service has its first answer.
+    pub(super) async fn new(node: Node, reporter: HealthReporter) -> Self {
+        let monitor = Self { node, reporter, tally: Arc::default() };
+        monitor.report_health().await;
+        monitor
+    }
+
+    /// Keeps the tally and gRPC's health service up to date, until the node stops.
+    pub(super) async fn follow(self) {
+        // Subscribing again covers having been cut off.
+        while let Ok(mut notices) = self.node.subscribe(None).await {
+            self.report_health().await;
+            while let Ok(Notice { event, .. }) = notices.next().await {
+                self.tally.lock().await.count(&event);
+                if matches!(event, Event::Ready | Event::DiskFault | Event::DiskRecovered) {
+                    self.report_health().await;
+                }
+            }
+        }
+        for service in ["", SERVICE_NAME] {
+            self.reporter.set_service_status(service, ServingStatus::NotServing).await;
+        }
+    }
+
+    /// Serves `/metrics`, `/livez` and `/readyz` until the node stops.
+    pub(super) async fn serve_http(self, listener: TcpListener) {
+        let node = self.node.clone();
+        let routes = Router::new()
+            .route("/metrics", get(async |State(it): State<Self>| it.scrape().await))
+            .route("/livez", get(async |State(it): State<Self>| it.liveness().await))
+            .route("/readyz", get(async |State(it): State<Self>| it.readiness().await))
+            .with_state(self);
+        let stopped = async move { node.stopped().await };
+        if let Err(error) = axum::serve(listener, routes).with_graceful_shutdown(stopped).await {
+            tracing::error!(%error, "the metrics server has failed");
+        }
+    }
+
+    async fn report_health(&self) {
+        let status = match self.readiness().await {
+            Ok(_) => ServingStatus::Serving,
+            Err(_) => ServingStatus::NotServing,
+        };
+        self.reporter.set_service_status(SERVICE_NAME, status).await;
+    }
+
+    async fn liveness(&self) -> Result<&'static str, Unwell> {
+        ask(self.node.status()).await.map(|_| "live\n")
+    }
+
+    async fn readiness(&self) -> Result<&'static str, Unwell> {
+        match ask(self.node.status()).await? {
+            status if status.disk_fault => Err(unwell("writes to the disk are failing")),
+            status if !status.ready => Err(unwell("catching up")),
+            _ => Ok("ready\n"),
+        }
+    }
+
+    async fn scrape(&self) -> Result<impl IntoResponse + use<>, Unwell> {
+        let (status, stats) = tokio::try_join!(ask(self.node.status()), ask(self.node.stats()))?;
+        let page = metrics::page(&status, &stats, &*self.tally.lock().await);
+        Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], page))
+    }
+}

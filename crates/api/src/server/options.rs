@@ -1,0 +1,109 @@
+//! Where a node's API listens, and who may do what there.
+//!
+//! | listener     | may read        | may change the node                 |
+//! | ------------ | --------------- | ----------------------------------- |
+//! | Unix socket  | owner and group | owner and group                     |
+//! | loopback     | anyone          | the token's holders, if there is one |
+//! | anywhere else | the token's holders, over TLS | the same             |
+
+use std::net::SocketAddr;
+
+use tonic::Status;
+use tonic::metadata::MetadataMap;
+
+use crate::{Address, Token};
+
+/// How to serve a node. The default listens nowhere.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Where to serve gRPC.
+    pub listen: Vec<Address>,
+    /// What a client must show over TCP. Without one, only a Unix socket can change the node.
+    pub token: Option<Token>,
+    /// With this, every TCP listener speaks TLS. It is needed to listen beyond loopback.
+    pub tls: Option<Tls>,
+    /// Where to serve `/metrics`, `/livez` and `/readyz` over plain HTTP.
+    pub metrics: Option<SocketAddr>,
+}
+
+/// A server's TLS identity.
+#[derive(Clone, Debug)]
+pub struct Tls(pub(super) tonic::transport::Identity);
+
+impl Tls {
+    /// The identity with this certificate chain and private key.
+    pub fn from_pem(certificate: &[u8], key: &[u8]) -> Self {
+        Self(tonic::transport::Identity::from_pem(certificate, key))
+    }
+}
+
+/// Why an API cannot be served.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// Anyone on the network could have published or set the root.
+    #[error("the API will not listen on {0}, which is beyond loopback, without TLS and a token")]
+    Exposed(SocketAddr),
+    /// An address is taken, or not ours to take.
+    #[error("cannot listen on {0}")]
+    Listen(Address, #[source] std::io::Error),
+    /// The certificate or its key is unusable.
+    #[error("cannot use the TLS certificate and key")]
+    Tls(#[source] tonic::transport::Error),
+    /// The process could not set up its runtime or signal handlers.
+    #[error("cannot set up the API's runtime")]
+    Runtime(#[source] std::io::Error),
+    /// The node stopped, and nobody had asked it to.
+    #[error("the node stopped by itself; its log says why")]
+    NodeStopped,
+}
+
+impl Options {
+    /// Refuses options that would expose the node. [`Server::bind`](super::Server::bind) does too.
+    pub fn check(&self) -> Result<(), ServeError> {
+        self.listen.iter().try_for_each(|address| self.access(address).map(drop))
+    }
+
+    pub(super) fn access(&self, address: &Address) -> Result<Access, ServeError> {
+        let &Address::Tcp(address) = address else { return Ok(Access::Open) };
+        match self.token.clone() {
+            token if address.ip().to_canonical().is_loopback() => Ok(Access::OpenToRead(token)),
+            Some(token) if self.tls.is_some() => Ok(Access::Closed(token)),
+            _ => Err(ServeError::Exposed(address)),
+        }
+    }
+}
+
+/// The rule at one listener.
+#[derive(Clone, Debug)]
+pub(super) enum Access {
+    Open,
+    OpenToRead(Option<Token>),
+    Closed(Token),
+}
+
+impl Access {
+    pub(super) fn to_read(&self, metadata: &MetadataMap) -> Result<(), Status> {
+        match self {
+            Self::Open | Self::OpenToRead(_) => Ok(()),
+            Self::Closed(token) => require(token, metadata),
+        }
+    }
+
+    pub(super) fn to_change(&self, metadata: &MetadataMap) -> Result<(), Status> {
+        match self {
+            Self::Open => Ok(()),
+            Self::OpenToRead(Some(token)) | Self::Closed(token) => require(token, metadata),
+            Self::OpenToRead(None) => Err(Status::permission_denied(
+                "this node has no token, so only its Unix socket takes calls that change it",
+            )),
+        }
+    }
+}
+
+fn require(token: &Token, metadata: &MetadataMap) -> Result<(), Status> {
+    token.is_shown(metadata).then_some(()).ok_or_else(|| {
+        Status::unauthenticated(
+            "this call needs the node's token, as `authorization: Bearer TOKEN`",
+        )
+    })
+}

@@ -1,0 +1,36 @@
+//! The status code of each way in which a node can refuse, as the .proto lists them.
+
+use kestrel_node::Error;
+use kestrel_protocol::{BadCluster, PublishError};
+use tonic::{Code, Status};
+
+pub(super) fn refusal(error: Error) -> Status {
+    Status::new(code(&error), error.to_string())
+}
+
+fn code(error: &Error) -> Code {
+    match error {
+        Error::Publish(error) => publish_code(error),
+        Error::Stopped | Error::DiskFault | Error::NotReady(_) => Code::Unavailable,
+        Error::Root(_) | Error::RootRefused(_) | Error::Ambiguous(..) => Code::FailedPrecondition,
+        Error::Epoch(BadCluster::EpochOutOfOrder(_)) => Code::FailedPrecondition,
+        Error::Epoch(_) => Code::InvalidArgument,
+        Error::NotFound(_) => Code::NotFound,
+        Error::Damaged(_) => Code::DataLoss,
+        Error::Lagged | Error::TooManySubscribers => Code::ResourceExhausted,
+        Error::Store(_) => Code::Internal,
+    }
+}
+
+fn publish_code(error: &PublishError) -> Code {
+    match error {
+        PublishError::NotLeader { .. }
+        | PublishError::TooEarly(_)
+        | PublishError::TooLate(_)
+        | PublishError::BeforeStart(_) => Code::FailedPrecondition,
+        PublishError::AlreadySigned(_) => Code::AlreadyExists,
+        PublishError::BadParent | PublishError::TooLarge(_) => Code::InvalidArgument,
+        PublishError::NotReady | PublishError::DiskFault => Code::Unavailable,
+        PublishError::NotOpen(_) => Code::Aborted,
+    }
+}

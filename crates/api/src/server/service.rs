@@ -1,0 +1,209 @@
+//! Each call of the .proto, as calls on the node. The node keeps all state; this keeps none.
+
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use kestrel_node::{Node, RootOutcome};
+use kestrel_shred::{BlockId, Slot};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::options::Access;
+use super::refusal::refusal;
+use super::{events, metrics};
+use crate::convert::{name, name_bytes, optional, required};
+use crate::proto::publish_request::Part;
+use crate::proto::turbine_server::Turbine;
+use crate::proto::{self, list_forks_response};
+
+/// The most leaders that one call may ask for.
+const MAX_LEADERS: u32 = 10_000;
+
+/// How many proofs are read from disk at a time.
+const PROOFS_PER_READ: usize = 64;
+
+type Answer<T> = Result<Response<T>, Status>;
+type Items<T> = BoxStream<'static, Result<T, Status>>;
+
+pub(super) struct Service {
+    pub(super) node: Node,
+    pub(super) access: Access,
+}
+
+impl Service {
+    /// The message of a call that changes the node, if its caller may.
+    fn change<T>(&self, request: Request<T>) -> Result<T, Status> {
+        self.access.to_change(request.metadata()).map(|()| request.into_inner())
+    }
+}
+
+#[tonic::async_trait]
+impl Turbine for Service {
+    type SubscribeStream = Items<proto::Event>;
+    type StreamBytesStream = Items<proto::VerifiedBytes>;
+    type GetBlockStream = Items<proto::GetBlockResponse>;
+    type ListProofsStream = Items<proto::Proof>;
+
+    async fn publish(
+        &self,
+        request: Request<Streaming<proto::PublishRequest>>,
+    ) -> Answer<proto::PublishResponse> {
+        let mut parts = self.change(request)?;
+        let Part::Begin(begin) = next_part(&mut parts).await? else {
+            return Err(Status::invalid_argument("the first message must be `begin`"));
+        };
+        let publisher = self.node.begin_block(Slot(begin.slot), optional(begin.parent)?);
+        let mut publisher = publisher.await.map_err(refusal)?;
+        loop {
+            match next_part(&mut parts).await? {
+                Part::Data(data) => publisher.append(data).await.map_err(refusal)?,
+                Part::Finish(_) => break,
+                Part::Begin(_) => return Err(Status::invalid_argument("`begin` came twice")),
+            }
+        }
+        let block = publisher.finish().await.map_err(refusal)?;
+        Ok(Response::new(proto::PublishResponse { block: Some(block.into()) }))
+    }
+
+    async fn subscribe(
+        &self,
+        request: Request<proto::SubscribeRequest>,
+    ) -> Answer<Self::SubscribeStream> {
+        let from = request.into_inner().from_slot.map(Slot);
+        let notices = self.node.subscribe(from).await.map_err(refusal)?;
+        items(stream::try_unfold(notices, async |mut notices| {
+            loop {
+                if let Some(event) = events::message(notices.next().await?) {
+                    return Ok(Some((event, notices)));
+                }
+            }
+        }))
+    }
+
+    async fn stream_bytes(
+        &self,
+        _: Request<proto::StreamBytesRequest>,
+    ) -> Answer<Self::StreamBytesStream> {
+        let pieces = self.node.follow_bytes().await.map_err(refusal)?;
+        items(stream::try_unfold(pieces, async |mut pieces| {
+            Ok(Some((events::verified_bytes(pieces.next().await?), pieces)))
+        }))
+    }
+
+    async fn get_block(
+        &self,
+        request: Request<proto::GetBlockRequest>,
+    ) -> Answer<Self::GetBlockStream> {
+        let proto::GetBlockRequest { slot, id } = request.into_inner();
+        let id = (!id.is_empty()).then(|| name("id", &id).map(BlockId)).transpose()?;
+        let reader = self.node.block(Slot(slot), id).await.map_err(refusal)?;
+        let (info, rooted) = (Some(reader.info().into()), reader.is_rooted());
+        let first = proto::GetBlockResponse { info, rooted, data: Bytes::new() };
+        let rest = stream::try_unfold(reader, async |mut reader| {
+            let data = reader.next().await?;
+            Ok(data.map(|data| (proto::GetBlockResponse { data, ..Default::default() }, reader)))
+        });
+        items(stream::iter([Ok(first)]).chain(rest))
+    }
+
+    async fn set_root(
+        &self,
+        request: Request<proto::SetRootRequest>,
+    ) -> Answer<proto::SetRootResponse> {
+        let block = required("block", self.change(request)?.block)?;
+        let outcome = self.node.set_root(block).await.map_err(refusal)?;
+        Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
+    }
+
+    async fn fetch(&self, request: Request<proto::FetchRequest>) -> Answer<proto::FetchResponse> {
+        let block = required("block", self.change(request)?.block)?;
+        self.node.fetch(block).await.map_err(refusal)?;
+        Ok(Response::new(proto::FetchResponse {}))
+    }
+
+    async fn list_forks(
+        &self,
+        _: Request<proto::ListForksRequest>,
+    ) -> Answer<proto::ListForksResponse> {
+        let forks = self.node.forks().await.map_err(refusal)?;
+        let blocks = forks.blocks.into_iter().map(|fork| list_forks_response::Entry {
+            info: Some(fork.info.into()),
+            connected: fork.connected,
+        });
+        let root = forks.root.map(Into::into);
+        Ok(Response::new(proto::ListForksResponse { root, blocks: blocks.collect() }))
+    }
+
+    async fn list_proofs(
+        &self,
+        request: Request<proto::ListProofsRequest>,
+    ) -> Answer<Self::ListProofsStream> {
+        let start = (self.node.clone(), Slot(request.into_inner().from_slot));
+        let pages = stream::try_unfold(start, async |(node, from)| {
+            let page = node.proofs(from, PROOFS_PER_READ).await?;
+            let next = page.last().map(|proof| proof.slot().next());
+            let page = stream::iter(page).map(|proof| Ok(proof.into()));
+            Ok::<_, kestrel_node::Error>(next.map(|next| (page, (node, next))))
+        });
+        items(pages.try_flatten())
+    }
+
+    async fn add_epoch(&self, request: Request<proto::Epoch>) -> Answer<proto::AddEpochResponse> {
+        self.node.add_epoch(self.change(request)?.try_into()?).await.map_err(refusal)?;
+        Ok(Response::new(proto::AddEpochResponse {}))
+    }
+
+    async fn get_status(&self, _: Request<proto::GetStatusRequest>) -> Answer<proto::NodeStatus> {
+        let node = &self.node;
+        let (status, stats, cluster) =
+            tokio::try_join!(node.status(), node.stats(), node.cluster()).map_err(refusal)?;
+        Ok(Response::new(proto::NodeStatus {
+            key: name_bytes(status.key.0),
+            cluster: name_bytes(status.cluster.0),
+            unix_nanos: status.now.0,
+            genesis_unix_ms: status.clock.genesis.0 / 1_000_000,
+            slot_ms: status.clock.slot_len.as_millis() as u32,
+            max_block_bytes: status.max_block_bytes as u32,
+            slot: status.slot.map(|slot| slot.0),
+            ready: status.ready,
+            disk_fault: status.disk_fault,
+            root: status.root.map(Into::into),
+            tip: status.tip.map(Into::into),
+            stake: status.stake,
+            validators: status.validators as u32,
+            epochs: cluster.epochs().iter().map(|epoch| epoch.spec().first_slot.0).collect(),
+            counters: metrics::counts(&stats)
+                .map(|(name, _, count)| (name.into(), count))
+                .collect(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            next_leader_slots: status.next_leader_slots.iter().map(|slot| slot.0).collect(),
+            address: status.address.to_string(),
+        }))
+    }
+
+    async fn get_leaders(
+        &self,
+        request: Request<proto::GetLeadersRequest>,
+    ) -> Answer<proto::GetLeadersResponse> {
+        let proto::GetLeadersRequest { first_slot, count } = request.into_inner();
+        if count > MAX_LEADERS {
+            let why = format!("count is {count}, and may be at most {MAX_LEADERS}");
+            return Err(Status::invalid_argument(why));
+        }
+        let cluster = self.node.cluster().await.map_err(refusal)?;
+        let slots = (first_slot..=u64::MAX).take(count as usize).map(Slot);
+        let leaders = slots.map(|slot| name_bytes(cluster.key(cluster.leader(slot)).0)).collect();
+        Ok(Response::new(proto::GetLeadersResponse { leaders }))
+    }
+}
+
+/// gRPC shows a server a cancelled stream as one that has ended, so an end never means "whole".
+async fn next_part(parts: &mut Streaming<proto::PublishRequest>) -> Result<Part, Status> {
+    let ended = || Status::aborted("the stream ended without `finish`, so there is no block");
+    let part = parts.message().await?.ok_or_else(ended)?.part;
+    part.ok_or_else(|| Status::invalid_argument("a message has no `begin`, `data` or `finish`"))
+}
+
+fn items<T>(
+    stream: impl stream::Stream<Item = Result<T, kestrel_node::Error>> + Send + 'static,
+) -> Answer<Items<T>> {
+    Ok(Response::new(stream.map_err(refusal).boxed()))
+}

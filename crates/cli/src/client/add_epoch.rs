@@ -1,0 +1,27 @@
+//! `kestrel add-epoch`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use kestrel_protocol::EpochSpec;
+
+use super::Connection;
+use crate::Outcome;
+use crate::config::read_toml;
+
+/// Give a node a coming validator set. Every node needs it before its first slot.
+#[derive(clap::Args)]
+pub struct Args {
+    /// TOML with `first_slot`, a `[[validator]]` table for each member, and `leaders` if wanted.
+    file: PathBuf,
+    #[command(flatten)]
+    node: Connection,
+}
+
+pub async fn run(args: Args) -> Outcome {
+    let spec: EpochSpec = read_toml(&args.file)?;
+    let (first_slot, members) = (spec.first_slot, spec.validators.len());
+    args.node.open().await?.add_epoch(spec).await?;
+    println!("stored the epoch of {members} members that starts at slot {first_slot}");
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,54 @@
+//! `kestrel get`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use kestrel_api::{Client, Code, Status};
+use tokio::time::{Instant, sleep};
+
+use super::{BlockName, Connection};
+use crate::Outcome;
+
+/// Write a block's bytes to standard output, or to a file.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The block. A slot alone means its rooted block, or else its only one.
+    #[arg(value_name = "SLOT[/ID]")]
+    block: BlockName,
+    /// Write to this file.
+    #[arg(short, long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// If the node lacks the block, wait this long for it to arrive.
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait: u32,
+    #[command(flatten)]
+    node: Connection,
+}
+
+const POLL: Duration = Duration::from_millis(50);
+
+pub async fn run(args: Args) -> Outcome {
+    let client = args.node.open().await?;
+    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
+    let may_come = |why: &Status| matches!(why.code(), Code::NotFound | Code::Unavailable);
+    let bytes = loop {
+        match read(&client, &args.block).await {
+            Err(why) if may_come(&why) && Instant::now() < deadline => sleep(POLL).await,
+            outcome => break outcome?,
+        }
+    };
+    match args.out {
+        Some(path) => std::fs::write(&path, bytes).with_context(|| path.display().to_string())?,
+        None => io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush())?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Reads the whole block, so that a failure half way leaves no part of it in the output.
+async fn read(client: &Client, name: &BlockName) -> Result<Vec<u8>, Status> {
+    let block = name.find(client).await?;
+    client.block(block.slot, Some(block.id)).await?.read_to_end().await
+}

@@ -1,0 +1,143 @@
+//! The subcommands that call a running node, and what they share: finding it, and naming a block.
+
+mod add_epoch;
+mod forks;
+mod get;
+mod proofs;
+mod publish;
+mod set_root;
+mod status;
+mod watch;
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+use kestrel_api::{Address, Client, Status, Target};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::Outcome;
+use crate::config::{NodeFile, read, read_token};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Status(status::Args),
+    Publish(publish::Args),
+    Watch(watch::Args),
+    Get(get::Args),
+    Forks(forks::Args),
+    SetRoot(set_root::Args),
+    AddEpoch(add_epoch::Args),
+    Proofs(proofs::Args),
+}
+
+pub async fn run(command: Command) -> Outcome {
+    match command {
+        Command::Status(args) => status::run(args).await,
+        Command::Publish(args) => publish::run(args).await,
+        Command::Watch(args) => watch::run(args).await,
+        Command::Get(args) => get::run(args).await,
+        Command::Forks(args) => forks::run(args).await,
+        Command::SetRoot(args) => set_root::run(args).await,
+        Command::AddEpoch(args) => add_epoch::run(args).await,
+        Command::Proofs(args) => proofs::run(args).await,
+    }
+}
+
+/// Which node to call.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Which node")]
+struct Connection {
+    /// Take the address and the token from this node's config.
+    #[arg(long, value_name = "FILE", env = "KESTREL_CONFIG")]
+    config: Option<PathBuf>,
+    /// HOST:PORT or unix:PATH, instead of a config [default: 127.0.0.1:7500].
+    #[arg(long, value_name = "ADDRESS", env = "KESTREL_API")]
+    api: Option<String>,
+    /// The node's token. Over TCP, it is needed to change the node.
+    #[arg(long, value_name = "FILE", env = "KESTREL_TOKEN_FILE")]
+    token_file: Option<PathBuf>,
+    /// Use TLS, and trust this PEM certificate.
+    #[arg(long, value_name = "FILE", env = "KESTREL_CA_FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+impl Connection {
+    async fn open(&self) -> Result<Client> {
+        let mut target = match (&self.api, &self.config) {
+            (Some(address), _) => Target::new(address),
+            (None, Some(config)) => target(&NodeFile::read(config)?)?,
+            (None, None) => Target::new(Address::default()),
+        };
+        if let Some(file) = &self.token_file {
+            target.token = Some(read_token(file)?);
+        }
+        if let Some(file) = &self.ca_file {
+            target.authority = Some(read(file)?);
+        }
+        Ok(Client::connect(&target).await?)
+    }
+}
+
+/// How to reach the node that `file` configures, from its own machine.
+pub fn target(file: &NodeFile) -> Result<Target> {
+    let api = &file.api;
+    let socket = api.listen.iter().find(|address| matches!(address, Address::Unix(_)));
+    let mut address = socket.or(api.listen.first()).context("[api] listens nowhere")?.clone();
+    if let Address::Tcp(address) = &mut address
+        && address.ip().is_unspecified()
+    {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    Ok(Target {
+        address: address.to_string(),
+        // Someone who may not read the token can still make the calls that need none.
+        token: api.token_file.as_deref().and_then(|file| read_token(file).ok()),
+        authority: api.tls_certificate_file.as_deref().map(read).transpose()?,
+    })
+}
+
+/// `SLOT`, or `SLOT/ID` with as much of the id as it takes to tell the slot's versions apart.
+#[derive(Clone)]
+struct BlockName {
+    slot: Slot,
+    id: String,
+}
+
+impl FromStr for BlockName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (slot, id) = text.split_once('/').unwrap_or((text, ""));
+        let is_id = id.len() <= 64 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let slot = slot.parse().ok().filter(|_| is_id).ok_or("expected SLOT or SLOT/ID")?;
+        Ok(Self { slot: Slot(slot), id: id.to_ascii_lowercase() })
+    }
+}
+
+impl BlockName {
+    /// The block that is meant. Unless its whole id was given, the node must hold it.
+    async fn find(&self, client: &Client) -> Result<BlockRef, Status> {
+        let Self { slot, id } = self;
+        if let Ok(id) = id.parse() {
+            return Ok(BlockRef { slot: *slot, id });
+        }
+        let fits = |block: &BlockRef| block.slot == *slot && block.id.to_string().starts_with(id);
+        let forks = client.forks().await?.blocks.into_iter().map(|(info, _)| info.block);
+        if let [only] = Vec::from_iter(forks.filter(fits))[..] {
+            return Ok(only);
+        }
+        let block = Some(client.block(*slot, None).await?.info.block).filter(fits);
+        block.ok_or_else(|| Status::not_found(format!("the node holds no block {slot}/{id}")))
+    }
+}
+
+/// A block with its whole id, as every subcommand takes it.
+fn in_full(block: BlockRef) -> String {
+    format!("{}/{}", block.slot, block.id)
+}
+
+fn or_genesis(block: Option<BlockRef>) -> String {
+    block.map_or("genesis".into(), |block| block.to_string())
+}

@@ -1,0 +1,104 @@
+//! `kestrel publish`.
+
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use kestrel_api::{Client, Code, Status};
+use kestrel_node::Bytes;
+use kestrel_shred::{BlockRef, Slot};
+use tokio::time::sleep;
+
+use super::{BlockName, Connection, in_full, or_genesis};
+use crate::Outcome;
+
+/// Broadcast a file as a block, in the node's next slot, and print the block as SLOT/ID.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The block's bytes; `-` for standard input.
+    file: PathBuf,
+    /// Use this slot, which the node must lead.
+    #[arg(long)]
+    slot: Option<u64>,
+    /// Build on this block, and not on the node's tip.
+    #[arg(long, value_name = "SLOT[/ID]")]
+    parent: Option<BlockName>,
+    /// Build on genesis.
+    #[arg(long, conflicts_with = "parent")]
+    genesis: bool,
+    #[command(flatten)]
+    node: Connection,
+}
+
+/// How many of the node's slots are tried, since a busy machine can oversleep one.
+const TRIES: usize = 3;
+
+/// How often a node that is catching up is asked again.
+const POLL: Duration = Duration::from_millis(100);
+
+pub async fn run(args: Args) -> Outcome {
+    let bytes = Bytes::from(args.read()?);
+    let client = args.node.open().await?;
+    let (len, limit) = (bytes.len(), client.status().await?.max_block_bytes);
+    // The node would find out only part of the way through, with the slot already spent.
+    ensure!(len <= limit, "the block is {len} bytes, and this cluster allows at most {limit}");
+    let mut outcome = args.publish(&client, bytes.clone()).await;
+    for _ in 1..TRIES {
+        let missed = |refusal: &Status| refusal.code() == Code::FailedPrecondition;
+        if args.slot.is_none() && outcome.as_ref().is_err_and(missed) {
+            outcome = args.publish(&client, bytes.clone()).await;
+        }
+    }
+    println!("{}", in_full(outcome?));
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn read(&self) -> Result<Vec<u8>> {
+        if self.file.as_os_str() != "-" {
+            return crate::config::read(&self.file);
+        }
+        let mut bytes = Vec::new();
+        io::stdin().read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    async fn publish(&self, client: &Client, bytes: Bytes) -> Result<BlockRef, Status> {
+        let slot = self.wait_for_slot(client).await?;
+        let parent = match &self.parent {
+            Some(parent) => Some(parent.find(client).await?),
+            None if self.genesis => None,
+            None => client.status().await?.tip,
+        };
+        let len = bytes.len();
+        let block = client.publish(slot, parent, bytes).await?;
+        eprintln!("published {len} bytes in slot {slot}, on {}", or_genesis(parent));
+        Ok(block)
+    }
+
+    /// Returns as the slot starts, when the tip is as fresh as it can be.
+    async fn wait_for_slot(&self, client: &Client) -> Result<Slot, Status> {
+        let mut status = client.status().await?;
+        if !status.ready {
+            eprintln!("waiting for the node to catch up with its peers");
+        }
+        while !status.ready {
+            sleep(POLL).await;
+            status = client.status().await?;
+        }
+        let slot = self.slot.map(Slot).or(status.next_leader_slots.first().copied());
+        let slot = slot.ok_or_else(|| {
+            let why = format!("this node leads no slot soon: its stake is {}", status.stake);
+            Status::failed_precondition(why)
+        })?;
+        let wait = status.clock.start(slot) - status.now;
+        // Another's slot is not waited for: the node will refuse it, and say whose it is.
+        if !wait.is_zero() && client.leaders(slot, 1).await? == [status.key] {
+            eprintln!("waiting {:.1} s for slot {slot}", wait.as_secs_f64());
+            sleep(wait).await;
+        }
+        Ok(slot)
+    }
+}

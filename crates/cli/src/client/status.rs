@@ -1,0 +1,95 @@
+//! `kestrel status`.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use kestrel_api::client::NodeStatus;
+use kestrel_api::{Client, Status};
+use kestrel_shred::Slot;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::{Connection, in_full, or_genesis};
+use crate::Outcome;
+
+/// Describe a running node.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print one JSON object, with the node's counters too.
+    #[arg(long)]
+    json: bool,
+    /// Wait this long for the node to start and catch up, and exit with 1 if it has not.
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
+    #[command(flatten)]
+    node: Connection,
+}
+
+const POLL: Duration = Duration::from_millis(50);
+
+pub async fn run(args: Args) -> Outcome {
+    let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0).into());
+    let status = loop {
+        let status = ask(args.node.open().await).await;
+        let starting = status.as_ref().map_or_else(|why| why.is::<Status>(), |it| !it.ready);
+        if !starting || Instant::now() >= deadline {
+            break status?;
+        }
+        sleep(POLL).await;
+    };
+    let text = if args.json { format!("{}\n", as_json(&status)) } else { as_text(&status) };
+    io::stdout().write_all(text.as_bytes())?;
+    Ok(if status.ready || args.wait.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn ask(client: anyhow::Result<Client>) -> anyhow::Result<NodeStatus> {
+    Ok(client?.status().await?)
+}
+
+fn as_text(status: &NodeStatus) -> String {
+    let list = |slots: &[Slot]| match slots {
+        [] => "none".into(),
+        _ => Vec::from_iter(slots.iter().map(Slot::to_string)).join(" "),
+    };
+    let state = match status {
+        NodeStatus { disk_fault: true, .. } => "writes to the disk are failing",
+        NodeStatus { ready: false, .. } => "catching up",
+        _ => "ready",
+    };
+    let rows = [
+        ("state", state.into()),
+        ("key", status.key.to_string()),
+        ("address", status.address.clone()),
+        ("cluster", status.cluster.to_string()),
+        ("members", status.validators.to_string()),
+        ("stake", status.stake.to_string()),
+        ("slot", status.slot.map_or("before genesis".into(), |slot| slot.to_string())),
+        ("tip", or_genesis(status.tip)),
+        ("root", or_genesis(status.root)),
+        ("leads", list(&status.next_leader_slots)),
+        ("epochs", list(&status.epochs)),
+        ("version", status.version.clone()),
+    ];
+    rows.map(|(label, value)| format!("{label:8} {value}\n")).concat()
+}
+
+fn as_json(status: &NodeStatus) -> serde_json::Value {
+    json!({
+        "ready": status.ready,
+        "disk_fault": status.disk_fault,
+        "key": status.key,
+        "address": status.address,
+        "cluster": status.cluster,
+        "validators": status.validators,
+        "stake": status.stake,
+        "unix_nanos": status.now.0,
+        "slot": status.slot,
+        "tip": status.tip.map(in_full),
+        "root": status.root.map(in_full),
+        "next_leader_slots": status.next_leader_slots,
+        "epochs": status.epochs,
+        "version": status.version,
+        "counters": status.counters,
+    })
+}

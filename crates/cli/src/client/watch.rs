@@ -1,0 +1,108 @@
+//! `kestrel watch`.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use kestrel_api::client::{Event, Notice};
+use kestrel_protocol::{SlotClock, Time};
+use kestrel_shred::{BlockRef, Slot};
+use serde_json::json;
+
+use super::{Connection, in_full, or_genesis};
+use crate::Outcome;
+
+/// Print a node's events as they happen.
+#[derive(clap::Args)]
+pub struct Args {
+    /// First replay what the node holds from this slot on.
+    #[arg(long, value_name = "SLOT")]
+    from: Option<u64>,
+    /// Stop after this many `complete` events.
+    #[arg(long, value_name = "N")]
+    blocks: Option<u64>,
+    /// Leave out `missing` events, which an idle cluster gives for every slot.
+    #[arg(long)]
+    quiet: bool,
+    /// Print one JSON object for each event.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    node: Connection,
+}
+
+pub async fn run(args: Args) -> Outcome {
+    let client = args.node.open().await?;
+    let mut notices = client.subscribe(args.from.map(Slot)).await?;
+    let clock = client.status().await?.clock;
+    let mut completed = 0;
+    while Some(completed) != args.blocks {
+        let notice = notices.next().await?;
+        match notice.event {
+            Event::Missing(_) if args.quiet => continue,
+            Event::Complete { .. } => completed += 1,
+            _ => {}
+        }
+        let line = if args.json { as_json(&notice).to_string() } else { as_text(&notice, &clock) };
+        writeln!(io::stdout(), "{line}")?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// An event's name in the .proto, and the slot and block that it is about.
+fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
+    let block = |name, block: &BlockRef| (name, Some(block.slot), Some(*block));
+    let slot = |name, slot: &Slot| (name, Some(*slot), None);
+    match event {
+        Event::Complete { info, .. } => block("complete", &info.block),
+        Event::Connected(it) => block("connected", it),
+        Event::Rooted(it) => block("rooted", it),
+        Event::RootRefused(it) => block("root_refused", it),
+        Event::Pruned(it) => block("pruned", it),
+        Event::Sent(it) => block("sent", it),
+        Event::Missing(it) => slot("missing", it),
+        Event::Invalid(it) => slot("invalid", it),
+        Event::Equivocation(proof) => slot("equivocation", &proof.slot()),
+        Event::PublishFailed(it, _) => slot("publish_failed", it),
+        Event::EpochAdded(it) => slot("epoch_added", it),
+        Event::Ready => ("ready", None, None),
+        Event::DiskFault => ("disk_fault", None, None),
+        Event::DiskRecovered => ("disk_recovered", None, None),
+    }
+}
+
+fn as_text(notice: &Notice, clock: &SlotClock) -> String {
+    let (name, slot, block) = subject(&notice.event);
+    let about = block.map(|block| block.to_string()).or(slot.map(|slot| slot.to_string()));
+    let detail = match &notice.event {
+        Event::Complete { info, repaired } => {
+            let mut detail = format!(" on {}, {} bytes", or_genesis(info.parent), info.len);
+            if notice.at != Time(0) {
+                let delay = notice.at - clock.start(info.block.slot);
+                detail += &format!(", {} ms after the slot began", delay.as_millis());
+            }
+            detail + if *repaired { ", repaired" } else { "" }
+        }
+        Event::Equivocation(proof) => format!(": {}", proof.conflict()),
+        Event::PublishFailed(_, reason) => format!(": {reason}"),
+        _ => String::new(),
+    };
+    format!("{name:14} {}{detail}", about.unwrap_or_default()).trim_end().into()
+}
+
+fn as_json(notice: &Notice) -> serde_json::Value {
+    let (name, slot, block) = subject(&notice.event);
+    let mut object = match &notice.event {
+        Event::Complete { info, repaired } => {
+            json!({ "parent": info.parent.map(in_full), "length": info.len, "repaired": repaired })
+        }
+        Event::Equivocation(proof) => json!({ "proof": hex::encode(proof.to_bytes()) }),
+        Event::PublishFailed(_, reason) => json!({ "reason": reason }),
+        _ => json!({}),
+    };
+    object["event"] = json!(name);
+    object["slot"] = json!(slot);
+    object["block"] = json!(block.map(in_full));
+    object["unix_nanos"] = json!(notice.at.0);
+    object["replayed"] = json!(notice.replayed);
+    object
+}

@@ -1,0 +1,133 @@
+//! A node's config file. Its paths are relative to the file, and an unknown key is an error.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use kestrel_api::server::{Options, Tls};
+use kestrel_api::{Address, Token};
+use kestrel_node::{Cluster, Config, EpochSpec, read_key_file, read_validator_file};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::log::Log;
+
+/// What one operator chooses for one node. What all must agree on is in the validator file.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    pub key_file: PathBuf,
+    pub validator_file: PathBuf,
+    pub data_dir: PathBuf,
+    bind: Option<SocketAddr>,
+    socket_buffer_bytes: Option<usize>,
+    offloads: Option<bool>,
+    max_send_threads: Option<usize>,
+    scrub_bytes_per_second: Option<u64>,
+    #[serde(default)]
+    pub api: Api,
+    metrics: Option<Metrics>,
+    #[serde(default)]
+    pub log: Log,
+}
+
+/// The `[api]` table.
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Api {
+    pub listen: Vec<Address>,
+    pub token_file: Option<PathBuf>,
+    pub tls_certificate_file: Option<PathBuf>,
+    pub tls_key_file: Option<PathBuf>,
+}
+
+impl Default for Api {
+    fn default() -> Self {
+        let listen = vec![Address::default()];
+        Self { listen, token_file: None, tls_certificate_file: None, tls_key_file: None }
+    }
+}
+
+/// The `[metrics]` table.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Metrics {
+    listen: SocketAddr,
+}
+
+impl NodeFile {
+    /// Reads the file itself, and none of those that it names.
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut file: Self = read_toml(path)?;
+        let Api { listen, token_file, tls_certificate_file, tls_key_file } = &mut file.api;
+        let sockets = listen.iter_mut().filter_map(|address| match address {
+            Address::Unix(path) => Some(path),
+            Address::Tcp(_) => None,
+        });
+        let required = [&mut file.key_file, &mut file.validator_file, &mut file.data_dir];
+        let optional = [token_file, tls_certificate_file, tls_key_file].into_iter().flatten();
+        for relative in sockets.chain(required).chain(optional) {
+            *relative = path.parent().unwrap_or(path).join(&*relative);
+        }
+        Ok(file)
+    }
+
+    /// Reads the key and the validator file.
+    pub fn node(&self) -> Result<Config> {
+        let cluster = read_validator_file(&self.validator_file).context("validator_file")?;
+        let key = read_key_file(&self.key_file).context("key_file")?;
+        let mut config = Config::new(cluster, key, &self.data_dir);
+        config.bind = self.bind;
+        config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
+        config.offloads = self.offloads.unwrap_or(config.offloads);
+        config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
+        config.scrub_bytes_per_second =
+            self.scrub_bytes_per_second.unwrap_or(config.scrub_bytes_per_second);
+        Ok(config)
+    }
+
+    /// Reads the token and the TLS identity, and refuses an API that would expose the node.
+    pub fn api(&self) -> Result<Options> {
+        let tls = match (&self.api.tls_certificate_file, &self.api.tls_key_file) {
+            (Some(certificate), Some(key)) => Some(Tls::from_pem(
+                &read(certificate).context("tls_certificate_file")?,
+                &read(key).context("tls_key_file")?,
+            )),
+            (None, None) => None,
+            _ => bail!("[api] needs both tls_certificate_file and tls_key_file, or neither"),
+        };
+        let token = self.api.token_file.as_deref().map(read_token);
+        let options = Options {
+            listen: self.api.listen.clone(),
+            token: token.transpose().context("token_file")?,
+            tls,
+            metrics: self.metrics.as_ref().map(|metrics| metrics.listen),
+        };
+        options.check().context("[api] needs token_file, tls_certificate_file and tls_key_file")?;
+        Ok(options)
+    }
+}
+
+/// Reads a file, and names it in any error.
+pub fn read(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| path.display().to_string())
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_slice(&read(path)?).with_context(|| path.display().to_string())
+}
+
+pub fn read_token(path: &Path) -> Result<Token> {
+    String::from_utf8_lossy(&read(path)?).parse().with_context(|| path.display().to_string())
+}
+
+/// `cluster` with the epochs in these files, which may be given in any order.
+pub fn with_epochs(cluster: Cluster, files: &[PathBuf]) -> Result<Cluster> {
+    let epochs = files.iter().map(|path| Ok((read_toml::<EpochSpec>(path)?, path)));
+    let mut epochs = epochs.collect::<Result<Vec<_>>>()?;
+    epochs.sort_by_key(|(spec, _)| spec.first_slot);
+    epochs.into_iter().try_fold(cluster, |cluster, (spec, path)| {
+        cluster.with_epoch(spec).with_context(|| path.display().to_string())
+    })
+}

@@ -1,0 +1,171 @@
+//! The checks of this machine: socket buffers, MTU, clock and disk.
+
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use kestrel_node::Config;
+use kestrel_node::net::Socket;
+use kestrel_protocol::{Cluster, MAX_DATAGRAM_BYTES, Time};
+
+use super::Finding;
+
+/// A receive buffer should hold a block that arrives at once. With its parity and the kernel's
+/// bookkeeping for each packet, that takes about this many times its length.
+const BUFFER_PER_BLOCK_BYTE: usize = 4;
+
+/// Half of the clock error that the deadline for a missing slot allows.
+const SKEW_MS: u64 = 200;
+
+const SYNCHRONIZE: &str = "timedatectl set-ntp true, or run chrony";
+
+/// The blocks that are written to time the disk.
+const TRIAL_BLOCKS: u32 = 4;
+
+pub fn buffers(config: &Config) -> Finding {
+    let asked = config.socket_buffer_bytes;
+    let granted = match Socket::bind((Ipv4Addr::LOCALHOST, 0).into(), asked, config.offloads) {
+        Ok(socket) => socket.receive_buffer_bytes(),
+        Err(error) => return Finding::Unknown(format!("cannot open a UDP socket: {error}")),
+    };
+    let needed = config.cluster.max_block_bytes() * BUFFER_PER_BLOCK_BYTE;
+    let seen = format!("the receive buffer is {granted} bytes, and a full block takes {needed}");
+    let size = asked.max(needed);
+    let sysctl = format!("sysctl -w net.core.rmem_max={size} net.core.wmem_max={size}");
+    if granted >= needed {
+        Finding::Good(seen)
+    } else if asked < needed {
+        Finding::Warning(seen, format!("set socket_buffer_bytes = {size}, and run {sysctl}"))
+    } else {
+        Finding::Warning(seen, format!("{sysctl}, and keep it in /etc/sysctl.d"))
+    }
+}
+
+pub fn mtu(cluster: &Cluster, now: Time) -> Finding {
+    let members = cluster.epoch_at(now).members().iter();
+    let routes = members.filter_map(|peer| Some((route_mtu(peer.address).ok()?, peer.address)));
+    match routes.min_by_key(|&(mtu, peer)| mtu.saturating_sub(packet_bytes(peer))) {
+        Some((mtu, peer)) => judge_mtu(mtu, peer),
+        None => Finding::Unknown("the system does not tell the MTU of any peer's route".into()),
+    }
+}
+
+fn judge_mtu(mtu: usize, peer: SocketAddr) -> Finding {
+    let needed = packet_bytes(peer);
+    let seen = format!("the narrowest route, to {peer}, takes {mtu} bytes; packets are {needed}");
+    if mtu >= needed {
+        return Finding::Good(seen);
+    }
+    let fix = format!("find its device with `ip route get {}`, and set its MTU to 1500", peer.ip());
+    Finding::Failure(seen, fix)
+}
+
+/// The longest datagram, with its IP and UDP headers.
+fn packet_bytes(peer: SocketAddr) -> usize {
+    MAX_DATAGRAM_BYTES + if peer.is_ipv4() { 28 } else { 48 }
+}
+
+/// Connecting a UDP socket sends nothing: it only looks up the route.
+#[cfg(target_os = "linux")]
+fn route_mtu(peer: SocketAddr) -> io::Result<usize> {
+    use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
+    let socket = std::net::UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+    socket.connect(peer)?;
+    Ok(if peer.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }? as usize)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn route_mtu(_: SocketAddr) -> io::Result<usize> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+/// Judges the clock by how far ahead the peers' clocks are, or else by the system's own word.
+pub fn clock(mut offsets_ms: Vec<i64>) -> Finding {
+    offsets_ms.sort();
+    let Some(&offset) = offsets_ms.get(offsets_ms.len() / 2) else { return synchronized() };
+    let (ms, way) = (offset.unsigned_abs(), if offset > 0 { "behind" } else { "ahead of" });
+    let seen = format!("this clock is {ms} ms {way} the median of {} peers'", offsets_ms.len());
+    match ms {
+        0..=SKEW_MS => Finding::Good(seen),
+        _ => Finding::Warning(seen, SYNCHRONIZE.into()),
+    }
+}
+
+fn synchronized() -> Finding {
+    let ask = ["show", "--property=NTPSynchronized", "--value"];
+    let answer = Command::new("timedatectl").args(ask).output().map(|output| output.stdout);
+    match answer.unwrap_or_default().trim_ascii() {
+        b"yes" => Finding::Good("the clock is synchronized".into()),
+        b"no" => Finding::Warning(
+            "the clock is not synchronized, and slots go by it".into(),
+            SYNCHRONIZE.into(),
+        ),
+        _ => Finding::Unknown("timedatectl does not say whether the clock is synchronized".into()),
+    }
+}
+
+pub fn disk(config: &Config) -> Finding {
+    let (dir, len) = (&config.data_dir, config.cluster.max_block_bytes());
+    let (took, free) = match try_disk(dir, len) {
+        Ok(figures) => figures,
+        Err(error) => {
+            let fix = "make room, or give the folder to the node's user".into();
+            return Finding::Failure(format!("cannot write in {}: {error}", dir.display()), fix);
+        }
+    };
+    let slot_len = config.cluster.clock().slot_len;
+    let hours = slot_len.as_secs_f64() * (free / len as u64) as f64 / 3600.0;
+    let seen = format!(
+        "a full block is written and synced in {} ms; there is room for {hours:.1} hours of them",
+        took.as_millis()
+    );
+    // Half of the disk's time is left for forks, catching up and serving repair.
+    if took > slot_len / 2 {
+        let limit = slot_len.as_millis() / 2;
+        Finding::Warning(seen, format!("put data_dir on an SSD that takes under {limit} ms"))
+    } else if hours < 24.0 {
+        Finding::Warning(seen, "put data_dir on a larger disk: the rooted chain is kept".into())
+    } else {
+        Finding::Good(seen)
+    }
+}
+
+/// The mean time to write and sync `len` bytes, and the bytes that are free.
+fn try_disk(dir: &Path, len: usize) -> io::Result<(Duration, u64)> {
+    // The folder is not made here, or it might belong to the wrong user.
+    let dir = dir.ancestors().find(|dir| dir.is_dir()).unwrap_or(Path::new("."));
+    let mut file = tempfile::tempfile_in(dir)?;
+    // Random, since some file systems compress.
+    let mut block = vec![0; len];
+    fastrand::fill(&mut block);
+    let start = Instant::now();
+    for _ in 0..TRIAL_BLOCKS {
+        file.write_all(&block)?;
+        file.sync_data()?;
+    }
+    let (took, space) = (start.elapsed() / TRIAL_BLOCKS, rustix::fs::statvfs(dir)?);
+    Ok((took, space.f_bavail.saturating_mul(space.f_frsize)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_is_blamed_only_if_most_peers_disagree_with_it() {
+        assert!(matches!(clock(vec![9000, -20, 30]), Finding::Good(_)));
+        let blamed = clock(vec![900, 0, 950]);
+        assert!(matches!(blamed, Finding::Warning(seen, _) if seen.contains("900 ms behind")));
+    }
+
+    #[test]
+    fn a_route_fails_only_if_it_would_fragment_a_full_packet() {
+        let (v4, v6) = ("192.0.2.1:1".parse().unwrap(), "[2001:db8::1]:1".parse().unwrap());
+        assert!(matches!(judge_mtu(1480, v4), Finding::Good(_)));
+        assert!(matches!(judge_mtu(1479, v4), Finding::Failure(..)));
+        assert!(matches!(judge_mtu(1500, v6), Finding::Good(_)));
+        assert!(matches!(judge_mtu(1480, v6), Finding::Failure(..)));
+    }
+}

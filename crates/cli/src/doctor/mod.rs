@@ -1,0 +1,96 @@
+//! `kestrel doctor`. Each check looks at one thing, and says what it saw and how to mend it.
+//!
+//! A *failure* stops the node from working. A *warning* makes blocks late under load.
+
+mod machine;
+mod peers;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use kestrel_protocol::Time;
+
+use crate::Outcome;
+use crate::config::{NodeFile, with_epochs};
+
+/// Check that a node can run well on this machine, and print the fix for whatever is wrong.
+///
+/// Run it as the node's user, and before starting the node: probing the peers needs the node's
+/// own UDP port. It exits with 1 if any check fails.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's config.
+    #[arg(long, value_name = "FILE", env = "KESTREL_CONFIG")]
+    config: PathBuf,
+    /// An epoch that has been added since the validator file, as given to `add-epoch`.
+    #[arg(long, value_name = "FILE")]
+    epoch: Vec<PathBuf>,
+}
+
+/// What one check saw. A warning and a failure also have their fix.
+#[derive(Debug)]
+enum Finding {
+    Good(String),
+    Unknown(String),
+    Warning(String, String),
+    Failure(String, String),
+}
+
+impl Finding {
+    /// Prints it, and says whether the node can work.
+    fn tell(self, check: &str) -> bool {
+        let (label, seen, fix) = match &self {
+            Self::Good(seen) => ("ok", seen, None),
+            Self::Unknown(seen) => ("?", seen, None),
+            Self::Warning(seen, fix) => ("warn", seen, Some(fix)),
+            Self::Failure(seen, fix) => ("FAIL", seen, Some(fix)),
+        };
+        println!("{label:4} {check:7} {seen}");
+        if let Some(fix) = fix {
+            println!("{:12} fix: {fix}", "");
+        }
+        !matches!(self, Self::Failure(..))
+    }
+}
+
+pub async fn run(args: Args) -> Outcome {
+    let file = NodeFile::read(&args.config)?;
+    // The other checks read the key, which is refused while it is exposed.
+    if !secrets(&file).tell("secrets") {
+        return Ok(ExitCode::FAILURE);
+    }
+    file.api()?;
+    let mut config = file.node()?;
+    config.cluster = with_epochs(config.cluster, &args.epoch)?;
+    let (peers, clock_offsets_ms) = peers::check(&config, &file).await;
+    let well = [
+        machine::buffers(&config).tell("buffers"),
+        machine::mtu(&config.cluster, now()).tell("mtu"),
+        machine::clock(clock_offsets_ms).tell("clock"),
+        machine::disk(&config).tell("disk"),
+        peers.tell("peers"),
+    ];
+    Ok(if well.contains(&false) { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+fn now() -> Time {
+    Time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64)
+}
+
+fn secrets(file: &NodeFile) -> Finding {
+    // A token and a TLS key may be shared with a group; the validator's key may not.
+    let shared = [&file.api.token_file, &file.api.tls_key_file].into_iter().flatten();
+    let secrets = [(&file.key_file, 0o077)].into_iter().chain(shared.map(|path| (path, 0o007)));
+    let exposed = secrets.filter(|(path, forbidden)| {
+        fs::metadata(path).is_ok_and(|file| file.permissions().mode() & forbidden != 0)
+    });
+    match Vec::from_iter(exposed.map(|(path, _)| path.display().to_string())).join(" ") {
+        none if none.is_empty() => Finding::Good("no key or token is open to other users".into()),
+        paths => Finding::Failure(
+            format!("other users can access {paths}"),
+            format!("chmod 600 {paths}"),
+        ),
+    }
+}

@@ -1,0 +1,162 @@
+//! Whether the peers can be reached, tried with the node's own key and from its own port.
+//!
+//! A peer answers only an authentic probe, and only at the address that the validator set lists.
+//! So an answer shows that the key, the cluster's id, the address and the firewalls are all right.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kestrel_api::Client;
+use kestrel_node::{Config, default_bind};
+use kestrel_protocol::{
+    Authenticator, Body, Cluster, Direct, MAX_DATAGRAM_BYTES, Member, Message, Packet, Time,
+    ValidatorIndex,
+};
+use tokio::net::UdpSocket;
+use tokio::time::timeout;
+
+use super::{Finding, now};
+use crate::config::NodeFile;
+
+/// At 15% loss each way, this many probes all fail for one live peer in 2,000.
+const ROUNDS: usize = 6;
+
+const ROUND: Duration = Duration::from_millis(400);
+
+/// How many silent peers are named.
+const NAMED: usize = 5;
+
+/// What the peers' answers show, and how many ms each peer's clock is ahead, where that showed.
+pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>) {
+    match probe(config, file).await {
+        Ok(prober) => (prober.finding(), prober.clock_offsets_ms()),
+        Err(finding) => (finding, Vec::new()),
+    }
+}
+
+async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Finding> {
+    let (cluster, key) = (&config.cluster, config.key.public());
+    let (Some(me), Some(usual)) = (cluster.index_of(&key), default_bind(cluster, &key, now()))
+    else {
+        return Err(Finding::Failure(
+            format!("the key {key} is not in the validator file"),
+            "check key_file; if a later epoch adds this node, give it with --epoch".into(),
+        ));
+    };
+    let listed = cluster.address(me, now());
+    let bind = config.bind.unwrap_or(usual);
+    let socket = match UdpSocket::bind(bind).await {
+        Ok(socket) => socket,
+        Err(error) => return Err(cannot_bind(file, bind, error).await),
+    };
+    let auth = Authenticator::new(cluster, &config.key, &Direct);
+    let members = cluster.epoch_at(now()).members();
+    let peers = Vec::from_iter(members.iter().filter(|peer| peer.index != me).copied());
+    let (round_trips, clocks) = Default::default();
+    let mut prober = Prober { cluster, listed, socket, auth, peers, round_trips, clocks };
+    for _ in 0..ROUNDS {
+        prober.ask().await;
+        let _over = timeout(ROUND, prober.listen()).await;
+    }
+    Ok(prober)
+}
+
+async fn cannot_bind(file: &NodeFile, bind: SocketAddr, error: io::Error) -> Finding {
+    let ask =
+        async { anyhow::Ok(Client::connect(&crate::client::target(file)?).await?.status().await?) };
+    match timeout(ROUND * 5, ask).await {
+        Ok(Ok(status)) => Finding::Unknown(format!(
+            "the node is running and {}; stop it to probe each peer from its port",
+            if status.ready { "has caught up" } else { "has not caught up" }
+        )),
+        _ => Finding::Failure(
+            format!("cannot listen on UDP {bind}: {error}"),
+            format!("see who has it with `ss -ulpn sport = {}`, or change `bind`", bind.port()),
+        ),
+    }
+}
+
+struct Prober<'a> {
+    cluster: &'a Cluster,
+    /// Where the peers send their answers.
+    listed: SocketAddr,
+    socket: UdpSocket,
+    auth: Authenticator,
+    peers: Vec<Member>,
+    /// Of the peers that have answered.
+    round_trips: BTreeMap<ValidatorIndex, Duration>,
+    /// When a peer sent something by its clock, and when that came by ours.
+    clocks: BTreeMap<ValidatorIndex, (Time, Time)>,
+}
+
+impl Prober<'_> {
+    fn silent(&self) -> impl Iterator<Item = &Member> {
+        self.peers.iter().filter(|peer| !self.round_trips.contains_key(&peer.index))
+    }
+
+    async fn ask(&self) {
+        for peer in self.silent() {
+            let probe = self.auth.seal(peer.index, Message::Probe(now()).encode());
+            // A peer with no route shows as silent.
+            let _ = self.socket.send_to(&probe.to_bytes(), peer.address).await;
+        }
+    }
+
+    async fn listen(&mut self) {
+        let mut datagram = [0; MAX_DATAGRAM_BYTES];
+        loop {
+            if let Ok(len) = self.socket.recv(&mut datagram).await
+                && let Ok(packet) = Packet::parse(&datagram[..len])
+                && let Some(from) = self.auth.open(self.cluster, now(), &packet)
+                && let Body::Message(message) = &packet.body
+                && let Ok(message) = Message::parse(message)
+            {
+                self.note(from, message);
+            }
+        }
+    }
+
+    fn note(&mut self, from: ValidatorIndex, message: Message) {
+        match message {
+            Message::Alive(asked) => _ = self.round_trips.insert(from, now() - asked),
+            // Peers ask things of every member now and then, and a nonce is the asker's clock.
+            Message::Probe(sent) | Message::Request(sent, _) => {
+                self.clocks.insert(from, (sent, now()));
+            }
+            _ => {}
+        }
+    }
+
+    fn clock_offsets_ms(&self) -> Vec<i64> {
+        let ms = |time: Time| (time.0 / 1_000_000) as i64;
+        let offsets = self.clocks.iter().map(|(peer, &(sent, came))| {
+            let on_the_way = self.round_trips.get(peer).copied().unwrap_or_default() / 2;
+            ms(sent + on_the_way) - ms(came)
+        });
+        offsets.collect()
+    }
+
+    fn finding(&self) -> Finding {
+        let (answered, all, listed) = (self.round_trips.len(), self.peers.len(), self.listed);
+        let Some(slowest) = self.round_trips.values().max() else {
+            if all == 0 {
+                return Finding::Good("this node is the only member".into());
+            }
+            let fix = format!(
+                "if they are running, let UDP through to {listed}, and check that they have the \
+                 same validator file and that the clocks agree"
+            );
+            return Finding::Failure(format!("none of the {all} peers answers"), fix);
+        };
+        let slowest = slowest.as_millis();
+        let seen = format!("{answered} of {all} peers answer, the slowest in {slowest} ms");
+        let named = Vec::from_iter(self.silent().take(NAMED).map(|peer| peer.address.to_string()));
+        if named.is_empty() {
+            return Finding::Good(seen);
+        }
+        let fix = format!("check that these are up and not firewalled: {}", named.join(", "));
+        Finding::Warning(seen, fix)
+    }
+}

@@ -1,0 +1,122 @@
+//! `kestrel init`.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_node::{generate_key, write_key_file};
+use kestrel_protocol::{Cluster, Validator, ValidatorFile};
+use kestrel_shred::{ClusterId, SecretKey};
+
+use crate::Outcome;
+
+/// Write keys, a validator file and a config for each node of a new cluster on this machine.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder to make. It must not exist, or be empty.
+    dir: PathBuf,
+    /// How many validators, all with the same stake.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    nodes: u16,
+    /// How many followers to add after them. They have no stake, and get every block.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
+    followers: u16,
+    /// Node N takes this port plus N, for UDP and for its API. The ports after those serve metrics.
+    #[arg(long, default_value_t = 7500, value_parser = clap::value_parser!(u16).range(1..=60000))]
+    port: u16,
+    /// The length of a slot.
+    #[arg(long, default_value_t = 400)]
+    slot_ms: u32,
+    /// The largest block.
+    #[arg(long, default_value_t = 8_000_000)]
+    max_block_bytes: usize,
+}
+
+const STAKE: u64 = 1000;
+
+pub fn run(args: Args) -> Outcome {
+    let dir = args.dir.display();
+    let used = fs::read_dir(&args.dir).is_ok_and(|mut entries| entries.next().is_some());
+    ensure!(!used, "{dir} is not empty, and keys are never overwritten");
+    let keys = Vec::from_iter((0..args.count()).map(|_| generate_key()));
+    let validators = args.validator_file(&keys)?;
+    args.write(&keys, &validators).with_context(|| format!("cannot write {dir}"))?;
+
+    let last = args.count() - 1;
+    let config = |node| format!("--config {}", args.folder(node).join("node.toml").display());
+    println!("Wrote {dir}/validators.toml, and a key, token and config for each node.");
+    println!("\nStart the nodes:\n");
+    for node in 0..=last {
+        let log = args.folder(node).join("log");
+        println!("    kestrel node {} 2>{} &", config(node), log.display());
+    }
+    println!("\nThen publish a file at one, and see it arrive at another:\n");
+    println!("    kestrel publish {} {dir}/validators.toml", config(0));
+    println!("    kestrel watch {} --from 0", config(last));
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn count(&self) -> u16 {
+        self.nodes + self.followers
+    }
+
+    fn folder(&self, node: u16) -> PathBuf {
+        self.dir.join(format!("node-{node}"))
+    }
+
+    fn address(&self, offset: u16) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.port + offset).into()
+    }
+
+    fn validator_file(&self, keys: &[SecretKey]) -> Result<ValidatorFile> {
+        let validators = (0..).zip(keys).map(|(node, key)| Validator {
+            key: key.public(),
+            stake: if node < self.nodes { STAKE } else { 0 },
+            address: self.address(node),
+            link_mbit: 0,
+        });
+        let genesis = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        let mut file =
+            ValidatorFile::new(ClusterId(generate_key().seed()), genesis, validators.collect());
+        file.slot_ms = self.slot_ms;
+        file.max_block_bytes = self.max_block_bytes;
+        Cluster::new(file.clone())?;
+        Ok(file)
+    }
+
+    fn write(&self, keys: &[SecretKey], validators: &ValidatorFile) -> Result<()> {
+        fs::create_dir_all(&self.dir)?;
+        fs::write(self.dir.join("validators.toml"), toml::to_string(validators)?)?;
+        for (node, key) in (0..).zip(keys) {
+            let (api, metrics) = (self.address(node), self.address(self.count() + node));
+            write_node(&self.folder(node), key, api, metrics)?;
+        }
+        Ok(())
+    }
+}
+
+fn write_node(folder: &Path, key: &SecretKey, api: SocketAddr, metrics: SocketAddr) -> Result<()> {
+    fs::create_dir(folder)?;
+    write_key_file(&folder.join("node.key"), key)?;
+    // A token needs what a key has: 32 random bytes as text, that only the owner can read.
+    write_key_file(&folder.join("api.token"), &generate_key())?;
+    let config = format!(
+        r#"# Paths are relative to this file. docs/operations.md lists every key.
+key_file = "node.key"
+validator_file = "../validators.toml"
+data_dir = "data"
+
+[api]
+listen = ["{api}"]
+token_file = "api.token"
+
+[metrics]
+listen = "{metrics}"
+"#
+    );
+    Ok(fs::write(folder.join("node.toml"), config)?)
+}

@@ -1,0 +1,26 @@
+//! `kestrel keygen`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use kestrel_node::{generate_key, read_key_file, write_key_file};
+
+use crate::Outcome;
+
+/// Write a new secret key, and print its public key for the validator file.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write it. Only its owner can read it, and an existing file is never overwritten.
+    file: PathBuf,
+    /// Write nothing: print the public key of the one that is there.
+    #[arg(long)]
+    show: bool,
+}
+
+pub fn run(args: Args) -> Outcome {
+    if !args.show {
+        write_key_file(&args.file, &generate_key())?;
+    }
+    println!("{}", read_key_file(&args.file)?.public());
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,25 @@
+//! `kestrel node`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use kestrel_node::Node;
+
+use crate::Outcome;
+use crate::config::NodeFile;
+
+/// Run one validator or follower, until SIGTERM or Ctrl-C.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's config, as `kestrel init` writes it.
+    #[arg(long, value_name = "FILE", env = "KESTREL_CONFIG")]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let file = NodeFile::read(&args.config)?;
+    let (config, api) = (file.node()?, file.api()?);
+    file.log.install();
+    kestrel_api::server::run(Node::start(config)?, &api)?;
+    Ok(ExitCode::SUCCESS)
+}

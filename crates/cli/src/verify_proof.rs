@@ -1,0 +1,48 @@
+//! `kestrel verify-proof`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use kestrel_node::read_validator_file;
+use kestrel_protocol::Cluster;
+use kestrel_shred::Proof;
+
+use crate::Outcome;
+use crate::config::{read, with_epochs};
+
+/// Check a proof of equivocation, with no node. Exits with 1 if it proves nothing.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The proof, as bytes or as hexadecimal text.
+    proof: PathBuf,
+    /// The cluster's validator file.
+    #[arg(long, value_name = "FILE")]
+    validators: PathBuf,
+    /// A later epoch, as given to `add-epoch`. Give each one up to the proof's slot.
+    #[arg(long, value_name = "FILE")]
+    epoch: Vec<PathBuf>,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let cluster = with_epochs(read_validator_file(&args.validators)?, &args.epoch)?;
+    let bytes = read(&args.proof)?;
+    let bytes = hex::decode(bytes.trim_ascii()).unwrap_or(bytes);
+    let (verdict, code) = match check(&cluster, &bytes) {
+        Ok(finding) => (format!("valid: {finding}"), ExitCode::SUCCESS),
+        Err(why) => (format!("not valid: {why:#}"), ExitCode::FAILURE),
+    };
+    println!("{verdict}");
+    Ok(code)
+}
+
+fn check(cluster: &Cluster, bytes: &[u8]) -> Result<String> {
+    let proof = Proof::from_bytes(bytes)?;
+    let slot = proof.slot();
+    let leader = cluster.key(cluster.leader(slot));
+    let epoch = cluster.epoch(slot).spec().first_slot;
+    proof.verify(cluster.id(), leader).with_context(|| {
+        format!("by the epoch that starts at slot {epoch}, {leader} leads slot {slot}")
+    })?;
+    Ok(format!("{leader} signed two versions of slot {slot}: {}", proof.conflict()))
+}
