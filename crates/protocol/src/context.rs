@@ -1,16 +1,16 @@
 //! What every part of the protocol shares: who this node is, the time, and the way out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{BadSignature, SecretKey, SignedHeader, VerifiedHeader};
+use kestrel_shred::{BadSignature, SecretKey, SignedHeader, Slot, VerifiedHeader};
 
 use crate::meter::{Meter, PeerMeters, Rate};
 use crate::time::ms;
 use crate::{
     Action, Authenticator, Body, Cluster, Compute, Counter, Counters, Event, Message, Nonce,
-    SlotClock, Time, Transmit, ValidatorIndex, Write,
+    SignedView, SlotClock, Time, Transmit, ValidatorIndex, ViewNumber, Write,
 };
 
 /// What IPv4 and UDP add to each datagram.
@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub(crate) auth: Authenticator,
     pub(crate) rng: fastrand::Rng,
     pub(crate) counters: Counters,
+    /// The views of the live slots, this node's own too.
+    pub(crate) views: BTreeMap<(Slot, ViewNumber), SignedView>,
     /// The driver drains these two after each batch of inputs, which bounds them.
     pub(crate) transmits: VecDeque<Transmit>,
     pub(crate) actions: VecDeque<Action>,
@@ -63,6 +65,7 @@ impl Context {
             compute,
             rng: fastrand::Rng::with_seed(seed),
             counters: Counters::default(),
+            views: BTreeMap::new(),
             transmits: VecDeque::new(),
             actions: VecDeque::new(),
             link: Meter::default(),

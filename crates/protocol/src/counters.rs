@@ -26,7 +26,7 @@ pub enum Counter {
     PacketEvidence,
     /// A message was handled.
     PacketMessage,
-    /// A reply matched no open request, or a view did not come from its leader.
+    /// A reply matched no open request, or a view was of no use.
     PacketUnsolicited,
     /// A request had been seen before, or was far from this node's clock.
     PacketReplayed,
@@ -49,7 +49,7 @@ pub enum Counter {
     RelayedShreds,
     /// Shreds that this node owed, never got, and relayed once it had rebuilt them.
     RelayedRebuiltShreds,
-    /// Shreds that could not be relayed, since their view had not arrived.
+    /// Shreds that had to wait for their view before they could be relayed.
     UnknownViewShreds,
     /// Leaders' signatures checked.
     SignatureChecks,

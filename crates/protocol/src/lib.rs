@@ -40,6 +40,7 @@ mod repair;
 mod serve;
 mod settings;
 mod storage;
+mod stranded;
 mod time;
 mod tree;
 mod view;

@@ -65,6 +65,8 @@ pub enum Ask {
         /// The slots for which the asker has a proof, in order. A full list stops short.
         proofs: Vec<Slot>,
     },
+    /// A view that a shred has named.
+    View(Slot, ViewNumber),
 }
 
 const PROBE: u8 = 1;
@@ -77,6 +79,7 @@ const ASK_STATUS: u8 = 7;
 const NOTHING: u8 = 8;
 const HEADERS: u8 = 9;
 const TIP: u8 = 10;
+const ASK_VIEW: u8 = 11;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -145,6 +148,7 @@ impl Ask {
             Self::Headers { slot, .. } => (ASK_HEADERS, slot),
             Self::Tail(slot) => (ASK_TAIL, slot),
             Self::Status { from, .. } => (ASK_STATUS, from),
+            Self::View(slot, _) => (ASK_VIEW, slot),
         };
         let mut out = start(kind, nonce.0);
         out.put_u64_le(slot.0);
@@ -159,6 +163,7 @@ impl Ask {
                 out.put_u64_le(oldest.0);
             }
             Self::Tail(_) => {}
+            Self::View(_, number) => out.put_u8(number.get() as u8),
             Self::Status { proofs, .. } => proofs.iter().for_each(|slot| out.put_u64_le(slot.0)),
         }
         out
@@ -177,6 +182,7 @@ impl Ask {
                 Self::Headers { slot: first, set: SetId(array(rest)?), oldest: slot(rest)? }
             }
             ASK_TAIL => Self::Tail(first),
+            ASK_VIEW => Self::View(first, ViewNumber::new(rest.try_get_u8().ok()?)?),
             ASK_STATUS => {
                 let slots = list(rest, PROOF_SLOTS_PER_MESSAGE)?.iter();
                 let proofs = slots.map(|&slot| Slot(u64::from_le_bytes(slot))).collect();

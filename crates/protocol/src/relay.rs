@@ -10,16 +10,10 @@ use std::sync::Arc;
 use kestrel_shred::{CodedSet, Shred, Slot, VerifiedShred};
 
 use crate::context::Context;
+use crate::stranded::Stranded;
 use crate::{
     Body, Counter, Forest, Indices, Route, SignedView, Tree, ValidatorIndex, View, ViewNumber,
 };
-
-/// One slot's trees under one view.
-enum Trees {
-    /// The view is known. Its trees are laid out when a shred first names it.
-    Announced(View),
-    LaidOut(Arc<Forest>),
-}
 
 /// One set number under one view.
 #[derive(Clone, Copy, Default)]
@@ -28,17 +22,12 @@ struct Passage {
     arrived: Indices,
 }
 
+#[derive(Default)]
 struct SlotRelay {
-    views: [Option<Trees>; ViewNumber::COUNT],
+    /// By view. Its trees are laid out when a shred first names it.
+    forests: [Option<Arc<Forest>>; ViewNumber::COUNT],
     /// By set number. The coding rule bounds it.
     passages: Vec<[Passage; ViewNumber::COUNT]>,
-}
-
-impl Default for SlotRelay {
-    fn default() -> Self {
-        let empty_first = |number| (number == 0).then(|| Trees::Announced(View::default()));
-        Self { views: std::array::from_fn(empty_first), passages: Vec::new() }
-    }
 }
 
 impl SlotRelay {
@@ -48,20 +37,18 @@ impl SlotRelay {
         cx: &Context,
         slot: Slot,
         number: u16,
-        view: usize,
+        view: ViewNumber,
     ) -> (Option<&Forest>, &mut Passage) {
         if self.passages.len() <= number.into() {
             self.passages.resize_with(usize::from(number) + 1, Default::default);
         }
-        let trees = &mut self.views[view];
-        if let Some(Trees::Announced(view)) = trees {
-            *trees = Some(Trees::LaidOut(cx.compute.forest(&cx.cluster, slot, view)));
+        let forest = &mut self.forests[view.get()];
+        if forest.is_none() {
+            let empty = (view == ViewNumber::default()).then(View::default);
+            let known = empty.as_ref().or(cx.views.get(&(slot, view)).map(|signed| &signed.view));
+            *forest = known.map(|view| cx.compute.forest(&cx.cluster, slot, view));
         }
-        let forest = match trees {
-            Some(Trees::LaidOut(forest)) => Some(&**forest),
-            _ => None,
-        };
-        (forest, &mut self.passages[usize::from(number)][view])
+        (forest.as_deref(), &mut self.passages[usize::from(number)][view.get()])
     }
 }
 
@@ -69,10 +56,11 @@ impl SlotRelay {
 #[derive(Default)]
 pub(crate) struct Relay {
     slots: BTreeMap<Slot, SlotRelay>,
+    pub(crate) stranded: Stranded,
 }
 
 impl Relay {
-    /// Takes a view from its leader. The first under each number stands.
+    /// Takes a view that its leader signed, from anyone. The first under each number stands.
     pub(crate) fn learn_view(
         &mut self,
         cx: &mut Context,
@@ -83,13 +71,17 @@ impl Relay {
         if cx.now < live.start {
             return Err(Counter::PacketEarly);
         }
-        if cx.now >= live.end || from != cx.cluster.leader(signed.slot) {
+        if cx.now >= live.end || signed.number == ViewNumber::default() {
             return Err(Counter::PacketUnsolicited);
         }
-        let known = &mut self.slots.entry(signed.slot).or_default().views[signed.number.get()];
-        if known.is_none() {
-            cx.check_signature(from, |cx| signed.verify(cx.cluster.id(), cx.cluster.key(from)))?;
-            *known = Some(Trees::Announced(signed.view));
+        let name @ (slot, number) = (signed.slot, signed.number);
+        if !cx.views.contains_key(&name) {
+            let leader = *cx.cluster.key(cx.cluster.leader(slot));
+            cx.check_signature(from, |cx| signed.verify(cx.cluster.id(), &leader))?;
+            cx.views.insert(name, signed);
+            for waiting in self.stranded.release(name) {
+                self.pass_on(cx, waiting.from, number, &waiting.shred);
+            }
         }
         Ok(())
     }
@@ -107,9 +99,12 @@ impl Relay {
             return;
         };
         let relay = self.slots.entry(header.slot).or_default();
-        let (forest, passage) = relay.under(cx, header.slot, header.number, view.get());
+        let (forest, passage) = relay.under(cx, header.slot, header.number, view);
         passage.arrived.insert(index);
-        let Some(forest) = forest else { return cx.count(Counter::UnknownViewShreds) };
+        let Some(forest) = forest else {
+            cx.count(Counter::UnknownViewShreds);
+            return self.stranded.keep(cx.now, from, view, shred.clone());
+        };
         let tree = forest.tree(header.number, index);
         if tree.has_duty(me) && tree.parent(me) == Some(from) && passage.relayed.insert(index) {
             cx.count(Counter::RelayedShreds);
@@ -127,8 +122,7 @@ impl Relay {
         let arrivals = |view: &ViewNumber| passages[view.get()].arrived.count();
         let busiest = ViewNumber::all().max_by_key(arrivals).filter(|view| arrivals(view) > 0);
         let Some(view) = busiest else { return };
-        let (Some(forest), passage) = relay.under(cx, header.slot, header.number, view.get())
-        else {
+        let (Some(forest), passage) = relay.under(cx, header.slot, header.number, view) else {
             return;
         };
         for index in header.shape.indices() {
@@ -142,7 +136,8 @@ impl Relay {
     }
 
     /// Forgets the slots that `doomed` picks.
-    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+    pub(crate) fn forget(&mut self, cx: &mut Context, doomed: impl Fn(Slot) -> bool) {
+        cx.views.retain(|&(slot, _), _| !doomed(slot));
         self.slots.retain(|&slot, _| !doomed(slot));
     }
 }

@@ -127,6 +127,11 @@ impl Server {
                 cx.tell(peer, &Message::Nothing(nonce));
                 return Ok(());
             }
+            Ask::View(slot, number) => {
+                let view = cx.views.get(&(slot, number)).cloned();
+                cx.tell(peer, &view.map_or(Message::Nothing(nonce), Message::View));
+                return Ok(());
+            }
             Ask::Status { from, proofs } => {
                 cx.tell(peer, &Message::Tip(nonce, forks.tip()));
                 let mut absent = evidence.absent_from(from, &proofs).take(PROOFS_PER_STATUS);

@@ -123,6 +123,7 @@ impl Outlook {
         cx.count(Counter::Views);
         cx.counters.add(Counter::ViewedDown, down);
         let signed = SignedView::new(cx.cluster.id(), &cx.key, slot, number, self.view.clone());
+        cx.views.insert((slot, number), signed.clone());
         let message = Message::View(signed).encode();
         self.announcement =
             Some(Announcement { message, trees: Some(trees), alarming, round: 0, next_rank: 0 });

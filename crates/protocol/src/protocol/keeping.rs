@@ -90,7 +90,7 @@ impl Protocol {
         if cluster.epochs().len() > known {
             self.cx.set_cluster(cluster);
             // Whatever was taken for these slots was judged by the wrong schedule.
-            self.relay.forget(|slot| slot >= first);
+            self.relay.forget(&mut self.cx, |slot| slot >= first);
             self.assembly.forget(&mut self.cx, |slot| slot >= first);
             self.leader.reschedule(first);
         }

@@ -110,6 +110,9 @@ impl Protocol {
                 self.keep(&coded);
             }
         }
+        if now >= self.relay.stranded.wake_at() {
+            self.relay.stranded.tick(&mut self.cx);
+        }
         if now >= self.deadlines.wake_at(self.cx.cluster.clock()) {
             self.deadlines.tick(&mut self.cx);
         }
@@ -138,7 +141,7 @@ impl Protocol {
         let (now, clock) = (self.cx.now, self.cx.clock());
         self.sweep_at = now + SWEEP_PERIOD;
         self.cx.follow_epoch();
-        self.relay.forget(|slot| now >= clock.live(slot).end);
+        self.relay.forget(&mut self.cx, |slot| now >= clock.live(slot).end);
         self.assembly.sweep(&mut self.cx);
         self.evidence.sweep(&mut self.cx);
         self.server.sweep(&self.cx);
@@ -148,7 +151,8 @@ impl Protocol {
     /// When [`tick`](Self::tick) is next needed.
     pub fn next_deadline(&self) -> Time {
         let missing_at = self.deadlines.wake_at(self.cx.cluster.clock());
-        let peers_at = self.gossip.wake_at.min(self.repair.wake_at);
+        let peers_at =
+            self.gossip.wake_at.min(self.repair.wake_at).min(self.relay.stranded.wake_at());
         self.leader.wake_at().min(missing_at).min(peers_at).min(self.sweep_at)
     }
 

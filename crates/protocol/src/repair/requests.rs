@@ -97,7 +97,9 @@ impl Requests {
         let (slot, packets, hedge) = match ask {
             Ask::Shreds { slot, count, .. } => (slot, count.into(), if count < 4 { 2 } else { 1 }),
             Ask::Headers { slot, .. } => (slot, 16, HEDGE),
-            Ask::Tail(slot) | Ask::Status { from: slot, .. } => (slot, 1, HEDGE),
+            Ask::Tail(slot) | Ask::View(slot, _) | Ask::Status { from: slot, .. } => {
+                (slot, 1, HEDGE)
+            }
         };
         let rate = cx.link_rate.times(0.5).min(MAX_RATE);
         if !self.pace.admit(cx.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {

@@ -28,6 +28,7 @@ fn messages() -> Vec<Message> {
         Message::Headers(nonce, vec![header]),
         Message::Tip(nonce, Some(PARENT)),
         Message::Tip(nonce, None),
+        Message::Request(nonce, Ask::View(slot, number)),
     ]
 }
 

@@ -109,7 +109,7 @@ fn only_its_parent_can_make_a_node_relay_a_shred() {
 }
 
 #[test]
-fn a_view_counts_only_from_its_slots_leader() {
+fn a_view_counts_only_if_its_slots_leader_signed_it() {
     let mut net = started(3);
     let (cluster, number) = (net.cluster.id(), ViewNumber::new(3).unwrap());
     let view = |signer| SignedView::new(cluster, &key(signer), Slot(0), number, View::new([1], []));

@@ -2,7 +2,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use kestrel_protocol::{Body, Counter, EpochSpec, Event, Route, ViewNumber};
+use kestrel_protocol::{Body, Counter, EpochSpec, Event, Message, Route, ViewNumber};
 use kestrel_shred::Slot;
 
 use crate::net::{Net, bytes, file, ms, validator};
@@ -155,4 +155,19 @@ fn no_block_is_lost_when_the_validators_change() {
     }
     assert!(chain[4..].iter().all(|&block| net.nodes[5].completed(block) == Some(false)));
     assert_eq!(net.nodes[5].protocol.tip(), chain.last().copied());
+}
+
+#[test]
+fn nodes_that_missed_a_view_ask_for_it_and_relay_all_the_same() {
+    let mut net = unaided([1; 20], true);
+    net.meddler = Box::new(|_, _, body| {
+        let is_view = matches!(Message::parse(body.as_bytes()), Ok(Message::View(_)));
+        (!is_view).then_some(body)
+    });
+    net.run_to_slot(0);
+    net.meddler = Box::new(|_, _, body| Some(body));
+    let block = net.publish(0, None, &bytes(200_000, 1));
+    net.run(390);
+    assert!(net.nodes[1..].iter().all(|node| node.count(Counter::UnknownViewShreds) > 0));
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
 }
