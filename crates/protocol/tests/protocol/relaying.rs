@@ -126,6 +126,21 @@ fn a_block_whose_relays_die_under_it_is_sent_again_under_a_new_view() {
 }
 
 #[test]
+fn a_leader_that_was_cut_off_until_its_slot_still_gets_its_block_relayed() {
+    let mut file = file([1; 40]);
+    (file.protocol.fanout, file.protocol.repair) = (10, false);
+    let mut net = Net::new(file);
+    net.run_to_slot(0);
+    net.nodes[0].linked = false;
+    net.run_until(net.cluster.clock().start(Slot(5)) - ms(1));
+    net.nodes[0].linked = true;
+    net.run_to_slot(5);
+    let block = net.publish(5, None, &bytes(150_000, 1));
+    net.run(1000);
+    assert!(net.linked().all(|node| node.completed(block) == Some(false)));
+}
+
+#[test]
 fn followers_get_every_block_and_relay_nothing() {
     for stakes in [vec![1, 0, 0], vec![1, 1, 1, 1, 0, 0]] {
         let mut net = unaided(stakes, true);
