@@ -1,0 +1,186 @@
+//! Publishing, following, reading and finalizing blocks.
+
+use kestrel_api::Code;
+use kestrel_api::client::Event;
+use kestrel_api::proto::publish_request::{Begin, Part};
+use kestrel_api::proto::turbine_client::TurbineClient;
+use kestrel_api::proto::{PublishRequest, SubscribeRequest};
+use kestrel_node::{BlockId, BlockRef, EpochSpec, SetId, Slot, ValidatorFile};
+use rustix::process::Signal;
+use tonic::transport::Endpoint;
+
+use crate::devnet::*;
+
+#[tokio::test]
+async fn a_published_file_reaches_every_validator_and_a_follower_with_no_stake() {
+    let (net, clients) = Devnet::init(3, 1).launch().await;
+    let mut parent = "genesis".to_string();
+    for len in [0, 1, 3_000_000] {
+        let bytes = random_bytes(len);
+        net.write("block", &bytes);
+        let block = net.at(1, "publish block").ok();
+        for node in 0..4 {
+            net.at(node, &format!("get {block} --wait 90 --out copy")).ok();
+            assert!(std::fs::read(net.path("copy")).unwrap() == bytes);
+        }
+        let short = &block[..block.len() - 56];
+        net.at(3, "forks").says(0, &format!("{short} on {parent}, {len} bytes, a tip"));
+        parent = short.into();
+    }
+    net.at(3, "watch --from 0 --blocks 3").says(0, &format!("complete       {parent}"));
+    net.at(3, "watch --from 0 --blocks 3 --json").says(0, r#""length":3000000"#);
+    net.at(3, "publish block").says(1, "its stake is 0");
+    let counters = clients[3].status().await.unwrap().counters;
+    assert_eq!(counters["relayed_shreds"] + counters["relayed_rebuilt_shreds"], 0);
+}
+
+#[tokio::test]
+async fn setting_the_root_prunes_the_losing_fork_and_outlives_a_crash() {
+    let (mut net, clients) = Devnet::init(2, 0).launch().await;
+    let base = publish(&clients[0], None, b"base").await;
+    let loser = publish(&clients[0], Some(base), b"loser").await;
+    let winner = publish(&clients[0], Some(base), b"winner").await;
+    let mut events = clients[1].subscribe(Some(Slot(0))).await.unwrap();
+    read(&clients[1], loser).await;
+    wait_for(&mut events, |event| *event == Event::Connected(winner)).await;
+    assert_eq!(clients[1].forks().await.unwrap().blocks.len(), 3);
+
+    net.at(1, &format!("set-root {winner}")).says(0, "rooted");
+    wait_for(&mut events, |event| *event == Event::Pruned(loser)).await;
+    let gone = clients[1].block(loser.slot, None).await.unwrap_err();
+    assert_eq!(gone.code(), Code::NotFound);
+    assert_eq!(clients[1].set_root(loser).await.unwrap_err().code(), Code::FailedPrecondition);
+    net.at(1, &format!("set-root {}", base.slot)).says(1, "cannot go back");
+
+    net.signal(1, Signal::KILL);
+    net.start(1);
+    let client = net.up(1).await;
+    assert_eq!(client.status().await.unwrap().root, Some(winner));
+    assert!(client.block(base.slot, None).await.unwrap().rooted);
+    assert_eq!(net.at(1, &format!("get {}", winner.slot)).ok(), "winner");
+    let mut events = client.subscribe(Some(winner.slot)).await.unwrap();
+    let first = events.next().await.unwrap();
+    assert!(first.replayed);
+    assert!(matches!(first.event, Event::Complete { info, .. } if info.block == winner));
+}
+
+#[tokio::test]
+async fn a_node_that_was_away_gets_a_block_that_it_is_asked_to_fetch_or_root() {
+    let (mut net, clients) = Devnet::init(3, 0).launch().await;
+    net.signal(2, Signal::KILL);
+    let first = publish(&clients[0], None, b"first").await;
+    let rival = publish(&clients[0], None, b"rival").await;
+    publish(&clients[0], None, b"the tip").await;
+    net.start(2);
+    let client = net.up(2).await;
+    client.fetch(rival).await.unwrap();
+    assert_eq!(read(&client, rival).await, b"rival");
+    client.set_root(first).await.unwrap();
+    let mut events = client.subscribe(Some(first.slot)).await.unwrap();
+    wait_for(&mut events, |event| *event == Event::Rooted(first)).await;
+}
+
+#[tokio::test]
+async fn verified_bytes_arrive_in_order_before_the_leader_has_the_whole_block() {
+    let (_net, clients) = Devnet::init(2, 0).launch().await;
+    let bytes = random_bytes(500_000);
+    let mut pieces = clients[1].follow_bytes().await.unwrap();
+    let pieces = tokio::sync::Mutex::new(&mut pieces);
+    let (block, mut all) = in_own_slot(&clients[0], async |slot| {
+        let mut publisher = clients[0].begin_block(slot, None);
+        publisher.append(bytes[..200_000].to_vec()).await?;
+        let mut pieces = pieces.lock().await;
+        let first = loop {
+            match tokio::time::timeout(std::time::Duration::from_secs(10), pieces.next()).await {
+                Ok(piece) if piece.as_ref().is_ok_and(|piece| piece.slot != slot) => {}
+                piece => break piece,
+            }
+        };
+        publisher.append(bytes[200_000..].to_vec()).await?;
+        Ok((publisher.finish().await?, vec![first.expect("nothing came before the end")?]))
+    })
+    .await
+    .unwrap();
+    while !all.last().unwrap().last {
+        all.push(patiently(pieces.lock().await.next()).await.unwrap());
+    }
+    assert!(Vec::from_iter(all.iter().flat_map(|piece| piece.data.clone())) == bytes);
+    assert!(all.windows(2).all(|pair| pair[1].previous == pair[0].set));
+    assert_eq!(all.last().unwrap().set, SetId::from(block.id));
+}
+
+#[tokio::test]
+async fn each_refused_publish_has_its_own_code_and_names_its_cause() {
+    let (net, clients) = Devnet::init(2, 0).launch().await;
+    let (client, key) = (&clients[0], clients[0].status().await.unwrap().key);
+    let expect = |outcome: Result<BlockRef, kestrel_api::Status>, code, text: &str| {
+        let why = outcome.unwrap_err();
+        assert!(why.code() == code && why.message().contains(text), "{why:?}");
+    };
+    let outcome = clients[1].publish(own_slot(client).await, None, "out of turn").await;
+    expect(outcome, Code::FailedPrecondition, &format!("led by {key}"));
+
+    let far = client.leaders(Slot(100_000), 100).await.unwrap();
+    let far = Slot(100_000 + far.iter().position(|leader| *leader == key).unwrap() as u64);
+    expect(client.publish(far, None, "early").await, Code::FailedPrecondition, "too far off");
+
+    let huge = async |slot| client.publish(slot, None, vec![0; 8_000_001]).await;
+    expect(in_own_slot(client, huge).await, Code::InvalidArgument, "8000000 bytes");
+    net.write("huge", vec![0; 8_000_001]);
+    net.at(0, "publish huge").says(2, "at most 8000000");
+
+    let on_itself = async |slot| {
+        client.publish(slot, Some(BlockRef { slot, id: BlockId::default() }), "loop").await
+    };
+    expect(in_own_slot(client, on_itself).await, Code::InvalidArgument, "parent");
+
+    let twice = async |slot| {
+        client.publish(slot, None, "one").await?;
+        client.publish(slot, None, "another").await
+    };
+    expect(in_own_slot(client, twice).await, Code::AlreadyExists, "equivocation");
+}
+
+#[tokio::test]
+async fn a_stream_that_stops_short_of_finish_makes_no_block() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let client = &clients[0];
+    let stop_short = async |slot: Slot| {
+        let parts = [Part::Begin(Begin { slot: slot.0, parent: None }), Part::Data("half".into())];
+        let parts = parts.map(|part| PublishRequest { part: Some(part) });
+        let mut request = tonic::Request::new(tokio_stream::iter(parts));
+        net.target(0).token.unwrap().show(request.metadata_mut());
+        TurbineClient::new(client.channel()).publish(request).await
+    };
+    assert_eq!(in_own_slot(client, stop_short).await.unwrap_err().code(), Code::Aborted);
+    let whole = publish(client, None, b"whole").await;
+    let blocks = client.forks().await.unwrap().blocks;
+    assert_eq!(Vec::from_iter(blocks.iter().map(|(info, _)| info.block)), [whole]);
+}
+
+#[tokio::test]
+async fn a_subscriber_that_stops_reading_is_cut_off_with_the_reason_and_slows_nothing() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let endpoint = Endpoint::from_shared(format!("http://{}", net.target(0).address)).unwrap();
+    let narrow = endpoint.initial_stream_window_size(1024).connect().await.unwrap();
+    let mut stub = TurbineClient::new(narrow);
+    let mut stalled = stub.subscribe(SubscribeRequest::default()).await.unwrap().into_inner();
+
+    // Giving a known epoch again is the quickest way to make events.
+    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    let epoch = EpochSpec { first_slot: Slot(0), validators: file.validators, leaders: vec![] };
+    eventually(async || {
+        for _ in 0..1000 {
+            clients[0].add_epoch(epoch.clone()).await.unwrap();
+        }
+        (clients[0].status().await.unwrap().counters["subscribers_cut_off"] > 0).then_some(())
+    })
+    .await;
+    publish(&clients[0], None, b"the node goes on").await;
+    let why = loop {
+        if let Err(why) = stalled.message().await {
+            break why;
+        }
+    };
+    assert!(why.code() == Code::ResourceExhausted && why.message().contains("behind"), "{why:?}");
+}

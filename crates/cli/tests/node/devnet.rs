@@ -1,0 +1,231 @@
+//! A cluster of `kestrel node` processes in a temporary folder, as `kestrel init` writes it.
+//!
+//! Nothing here depends on how fast the machine is: waits are for conditions, and [`PATIENCE`]
+//! only turns a hang into a failure.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{TcpListener, UdpSocket};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::Duration;
+
+use kestrel_api::client::{Event, Subscription};
+use kestrel_api::{Client, Code, Status, Target};
+use kestrel_node::{BlockRef, Slot};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// The first of twenty free ports, a multiple of ten. They lie below the kernel's own choices.
+pub fn free_ports() -> u16 {
+    static TAKEN: AtomicU16 = AtomicU16::new(0);
+    let is_free = |port| {
+        TcpListener::bind(("127.0.0.1", port)).is_ok()
+            && UdpSocket::bind(("127.0.0.1", port)).is_ok()
+    };
+    let own = (std::process::id() % 400) as u16 * 37;
+    let next = || Some(10_000 + (own + TAKEN.fetch_add(1, Ordering::Relaxed)) % 400 * 20);
+    std::iter::from_fn(next).find(|&first| (first..first + 20).all(is_free)).unwrap()
+}
+
+pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
+    timeout(PATIENCE, work).await.expect("it never happened")
+}
+
+/// Asks until there is an answer.
+pub async fn eventually<T>(mut ask: impl AsyncFnMut() -> Option<T>) -> T {
+    patiently(async {
+        loop {
+            match ask().await {
+                Some(answer) => return answer,
+                None => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    })
+    .await
+}
+
+/// Skips events up to the first that is wanted.
+pub async fn wait_for(events: &mut Subscription, wanted: impl Fn(&Event) -> bool) {
+    patiently(async { while !wanted(&events.next().await.unwrap().event) {} }).await;
+}
+
+/// Returns a slot of the node's, at a time when it may be begun.
+pub async fn own_slot(client: &Client) -> Slot {
+    eventually(async || {
+        let status = client.status().await.unwrap();
+        let wait = |slot: &Slot| status.clock.start(*slot) - status.now;
+        let mut slots = status.next_leader_slots.iter().copied();
+        slots.find(|slot| (300..1200).contains(&wait(slot).as_millis()))
+    })
+    .await
+}
+
+/// Makes a call in a slot of the node's, and in a later one if the machine overslept that.
+pub async fn in_own_slot<T>(
+    client: &Client,
+    call: impl AsyncFn(Slot) -> Result<T, Status>,
+) -> Result<T, Status> {
+    eventually(async || match call(own_slot(client).await).await {
+        Err(why) if overslept(&why) => None,
+        outcome => Some(outcome),
+    })
+    .await
+}
+
+pub fn overslept(why: &Status) -> bool {
+    why.code() == Code::FailedPrecondition && why.message().ends_with("is over")
+}
+
+pub async fn publish(client: &Client, parent: Option<BlockRef>, bytes: &[u8]) -> BlockRef {
+    let call = async |slot| client.publish(slot, parent, bytes.to_vec()).await;
+    in_own_slot(client, call).await.unwrap()
+}
+
+/// The block's bytes, once the node has them.
+pub async fn read(client: &Client, block: BlockRef) -> Vec<u8> {
+    let open = async || client.block(block.slot, Some(block.id)).await.ok();
+    eventually(open).await.read_to_end().await.unwrap()
+}
+
+pub fn random_bytes(len: usize) -> Vec<u8> {
+    std::iter::repeat_with(|| fastrand::u8(..)).take(len).collect()
+}
+
+/// What a command printed, on both its outputs, and how it exited.
+#[derive(Debug)]
+pub struct Ran {
+    code: Option<i32>,
+    stdout: String,
+    stderr: String,
+}
+
+impl Ran {
+    /// Its standard output, given that it succeeded.
+    #[track_caller]
+    pub fn ok(self) -> String {
+        assert_eq!(self.code, Some(0), "{self:?}");
+        self.stdout.trim_end().into()
+    }
+
+    #[track_caller]
+    pub fn says(self, code: i32, text: &str) {
+        assert_eq!(self.code, Some(code), "{self:?}");
+        assert!(
+            self.stdout.contains(text) || self.stderr.contains(text),
+            "no {text:?} in {self:?}"
+        );
+    }
+}
+
+pub struct Devnet {
+    dir: TempDir,
+    pub port: u16,
+    count: u16,
+    running: BTreeMap<u16, Child>,
+}
+
+impl Devnet {
+    /// Writes the files, and starts nothing.
+    pub fn init(nodes: u16, followers: u16) -> Self {
+        let (dir, port) = (TempDir::new().unwrap(), free_ports());
+        let net = Self { dir, port, count: nodes + followers, running: BTreeMap::new() };
+        net.run(&format!("init . --nodes {nodes} --followers {followers} --port {port}")).ok();
+        net
+    }
+
+    /// Starts every node, and returns once all are ready.
+    pub async fn launch(mut self) -> (Self, Vec<Client>) {
+        (0..self.count).for_each(|node| self.start(node));
+        let mut clients = Vec::new();
+        for node in 0..self.count {
+            clients.push(self.ready(node).await);
+        }
+        (self, clients)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn text(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.path(name), contents).unwrap();
+    }
+
+    #[track_caller]
+    pub fn edit(&self, name: &str, old: &str, new: &str) {
+        let text = self.text(name);
+        assert!(text.contains(old), "no {old:?} in {text}");
+        self.write(name, text.replace(old, new));
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(KESTREL);
+        command.args(line.split(' ')).current_dir(&self.dir).env_clear();
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Ran {
+        let output = self.command(line).output().unwrap();
+        let text = |bytes| String::from_utf8_lossy(bytes).into();
+        Ran {
+            code: output.status.code(),
+            stdout: text(&output.stdout),
+            stderr: text(&output.stderr),
+        }
+    }
+
+    /// Runs a subcommand with the node's config.
+    pub fn at(&self, node: u16, line: &str) -> Ran {
+        self.run(&format!("{line} --config node-{node}/node.toml"))
+    }
+
+    pub fn start(&mut self, node: u16) {
+        let log = File::create(self.path(&format!("node-{node}/log"))).unwrap();
+        let mut command = self.command(&format!("node --config node-{node}/node.toml"));
+        self.running.insert(node, command.stderr(log).spawn().unwrap());
+    }
+
+    pub fn signal(&mut self, node: u16, signal: Signal) -> ExitStatus {
+        let mut child = self.running.remove(&node).unwrap();
+        kill_process(Pid::from_child(&child), signal).unwrap();
+        child.wait().unwrap()
+    }
+
+    /// The node's TCP listener, with its token.
+    pub fn target(&self, node: u16) -> Target {
+        let token = self.text(&format!("node-{node}/api.token")).parse().ok();
+        Target { token, ..Target::new(format!("127.0.0.1:{}", self.port + node)) }
+    }
+
+    pub async fn up(&self, node: u16) -> Client {
+        eventually(async || Client::connect(&self.target(node)).await.ok()).await
+    }
+
+    pub async fn ready(&self, node: u16) -> Client {
+        let client = self.up(node).await;
+        eventually(async || client.status().await.unwrap().ready.then_some(())).await;
+        client
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        for (node, mut child) in std::mem::take(&mut self.running) {
+            let _ = child.kill().and_then(|()| child.wait());
+            if std::thread::panicking() {
+                eprintln!("node {node}'s log:\n{}", self.text(&format!("node-{node}/log")));
+            }
+        }
+    }
+}

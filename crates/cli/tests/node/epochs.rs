@@ -1,0 +1,92 @@
+//! Changing the validator set while blocks flow.
+
+use std::time::Duration;
+
+use kestrel_api::{Client, Code};
+use kestrel_node::{BlockRef, EpochSpec, Slot, ValidatorFile};
+use rustix::process::Signal;
+
+use crate::devnet::*;
+
+const LEAVER: usize = 2;
+const JOINER: usize = 4;
+
+/// Publishes in each slot from `slot` on, each block on the last, until the joiner has led twice.
+async fn grow(chain: &mut Vec<BlockRef>, clients: &[Client], mut slot: Slot) {
+    let mut keys = Vec::new();
+    for client in clients {
+        keys.push(client.status().await.unwrap().key);
+    }
+    let mut led_by_joiner = 0;
+    while led_by_joiner < 2 {
+        let leader = clients[0].leaders(slot, 1).await.unwrap()[0];
+        let node = keys.iter().position(|key| *key == leader).unwrap();
+        let status = clients[node].status().await.unwrap();
+        tokio::time::sleep(status.clock.start(slot) - Duration::from_millis(500) - status.now)
+            .await;
+        match clients[node].publish(slot, chain.last().copied(), contents(slot)).await {
+            Ok(block) => {
+                chain.push(block);
+                led_by_joiner += usize::from(node == JOINER);
+            }
+            Err(why) => assert!(overslept(&why), "node {node} in slot {slot}: {why:?}"),
+        }
+        slot = slot.next();
+    }
+}
+
+fn contents(slot: Slot) -> Vec<u8> {
+    slot.0.to_le_bytes().repeat(25_000)
+}
+
+#[tokio::test]
+async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
+    // Three validators, a follower, and a node that the validator file does not list.
+    let mut net = Devnet::init(3, 2);
+    let mut file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    let mut validators = file.validators.clone();
+    let joiner = file.validators.remove(JOINER);
+    net.write("validators.toml", toml::to_string(&file).unwrap());
+    net.at(4, "node").says(2, "not in the validator file");
+    net.edit("node-4/node.toml", "[api]", &format!("bind = \"{}\"\n[api]", joiner.address));
+    (0..5).for_each(|node| net.start(node));
+    let mut clients = Vec::new();
+    for node in 0..5 {
+        clients.push(if node < 4 { net.ready(node).await } else { net.up(node).await });
+    }
+    let first = in_own_slot(&clients[LEAVER], async |slot| {
+        clients[LEAVER].publish(slot, None, contents(slot)).await
+    });
+    let mut chain = vec![first.await.unwrap()];
+
+    validators[JOINER].stake = validators[LEAVER].stake;
+    validators.remove(LEAVER);
+    let first_slot = Slot(clients[0].status().await.unwrap().slot.unwrap().0 + 25);
+    let leaders = vec![joiner.key, validators[0].key, validators[1].key];
+    let epoch = EpochSpec { first_slot, validators, leaders };
+    net.write("epoch.toml", toml::to_string(&epoch).unwrap());
+    (0..5).for_each(|node| net.at(node, "add-epoch epoch.toml").says(0, "stored"));
+    net.ready(4).await;
+    patiently(grow(&mut chain, &clients, Slot(first_slot.0 - 5))).await;
+
+    let tip = *chain.last().unwrap();
+    for (node, client) in clients.iter().enumerate() {
+        if node != LEAVER {
+            client.set_root(tip).await.unwrap();
+        }
+        for &block in chain.iter().filter(|block| node != LEAVER || block.slot < first_slot) {
+            assert!(read(client, block).await == contents(block.slot));
+        }
+    }
+    assert_eq!(clients[LEAVER].status().await.unwrap().stake, 0);
+
+    net.signal(0, Signal::KILL);
+    net.start(0);
+    let client = net.up(0).await;
+    assert_eq!(client.status().await.unwrap().epochs, [Slot(0), first_slot]);
+    client.add_epoch(epoch.clone()).await.unwrap();
+    let rewritten = client.add_epoch(EpochSpec { leaders: vec![], ..epoch.clone() }).await;
+    assert_eq!(rewritten.unwrap_err().code(), Code::FailedPrecondition);
+    let empty = EpochSpec { first_slot: Slot(1_000_000), validators: vec![], leaders: vec![] };
+    assert_eq!(client.add_epoch(empty).await.unwrap_err().code(), Code::InvalidArgument);
+}

@@ -1,0 +1,49 @@
+//! The commands in the guides work: each guide's `sh` blocks are run, in order, as one script.
+
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::{Pid, Signal, kill_process_group};
+
+use crate::devnet::{KESTREL, free_ports, patiently};
+
+async fn follow(guide: &str) {
+    let blocks = guide.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    // The guides use the default ports, on which the reader's own nodes may be running.
+    let port = free_ports();
+    let script = String::from_iter(blocks)
+        .replace("kestrel init ", &format!("kestrel init --port {port} "))
+        .replace("127.0.0.1:750", &format!("127.0.0.1:{}", port / 10));
+    assert!(script.contains("kestrel node"));
+
+    let dir = tempfile::tempdir().unwrap();
+    let bin = Path::new(KESTREL).parent().unwrap().display();
+    let mut bash = Command::new("bash");
+    bash.args(["-euxo", "pipefail", "-c", &script]).current_dir(&dir).process_group(0);
+    bash.env_clear().env("PATH", format!("{bin}:{}", std::env::var("PATH").unwrap()));
+    let log = std::fs::File::create(dir.path().join("transcript")).unwrap();
+    let mut bash = bash.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+    let _nodes = Group(Pid::from_child(&bash));
+    let exit = patiently(tokio::task::spawn_blocking(move || bash.wait())).await.unwrap().unwrap();
+    assert!(exit.success(), "{}", std::fs::read_to_string(dir.path().join("transcript")).unwrap());
+}
+
+/// Ends whatever a script left running.
+struct Group(Pid);
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        let _ = kill_process_group(self.0, Signal::KILL);
+    }
+}
+
+#[tokio::test]
+async fn the_integration_guide_works() {
+    follow(include_str!("../../../../docs/integration.md")).await;
+}
+
+#[tokio::test]
+async fn the_operations_guide_works() {
+    follow(include_str!("../../../../docs/operations.md")).await;
+}

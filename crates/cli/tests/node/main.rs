@@ -1,0 +1,9 @@
+//! Real `kestrel node` processes, driven as a user would: through the command line and the API.
+
+mod access;
+mod blocks;
+mod devnet;
+mod epochs;
+mod guides;
+mod operating;
+mod proofs;

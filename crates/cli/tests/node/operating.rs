@@ -1,0 +1,163 @@
+//! What an operator sees: errors, health, metrics, logs, the doctor, and stopping.
+
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+
+use kestrel_api::{Client, Code};
+use kestrel_node::Slot;
+use rustix::process::Signal;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
+
+use crate::devnet::*;
+
+const CONFIG: &str = "node-0/node.toml";
+
+fn http_get(port: u16, path: &str) -> String {
+    let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+async fn health(client: &Client, service: &str) -> ServingStatus {
+    let request = HealthCheckRequest { service: service.into() };
+    HealthClient::new(client.channel()).check(request).await.unwrap().get_ref().status()
+}
+
+#[test]
+fn a_bad_config_is_refused_with_the_file_and_the_cause() {
+    let net = Devnet::init(1, 0);
+    for (file, good, bad, complaint) in [
+        (CONFIG, "data_dir", "data_folder", "unknown field `data_folder`"),
+        (CONFIG, "[\"127.0.0.1", "[\"localhost", "neither IP:PORT nor unix:PATH"),
+        (CONFIG, "\"node.key", "\"absent.key", "key_file: node-0/absent.key"),
+        (CONFIG, "\"api.token", "\"node.toml", "token_file: node-0/node.toml: a token must be"),
+        (CONFIG, "[api]", "[api]\ntls_key_file = \"a\"", "both tls_certificate_file and"),
+        ("validators.toml", "stake = 1000", "stake = 0", "validators.toml: no validator has any"),
+    ] {
+        net.edit(file, good, bad);
+        net.at(0, "node").says(2, complaint);
+        net.edit(file, bad, good);
+    }
+    net.at(0, "status").says(1, "cannot reach a node at 127.0.0.1");
+}
+
+#[test]
+fn keys_are_private_and_never_overwritten() {
+    let net = Devnet::init(1, 0);
+    let public = net.run("keygen new.key").ok();
+    net.run("keygen new.key").says(2, "never overwritten");
+    net.run("init .").says(2, "never overwritten");
+    assert_eq!(net.run("keygen new.key --show").ok(), public);
+    for secret in ["new.key", "node-0/node.key", "node-0/api.token"] {
+        assert_eq!(net.path(secret).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[tokio::test]
+async fn a_node_is_live_at_once_and_ready_only_when_it_has_caught_up() {
+    let mut net = Devnet::init(3, 0);
+    // With a history that it may have missed, a lone node cannot know that it has caught up.
+    let genesis = net.text("validators.toml").lines().nth(1).unwrap().to_string();
+    let hour_ago = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() - 3_600_000;
+    net.edit("validators.toml", &genesis, &format!("genesis_unix_ms = {hour_ago}"));
+    net.start(0);
+    let (client, http) = (net.up(0).await, net.port + 3);
+    assert_eq!(health(&client, "").await, ServingStatus::Serving);
+    assert_eq!(health(&client, "kestrel.v1.Turbine").await, ServingStatus::NotServing);
+    assert!(http_get(http, "/livez").contains(" 200 "));
+    assert!(http_get(http, "/readyz").contains(" 503 "));
+    assert_eq!(client.block(Slot(5), None).await.unwrap_err().code(), Code::Unavailable);
+    net.at(0, "status --wait 0").says(1, "catching up");
+
+    (1..3).for_each(|node| net.start(node));
+    let serving = async || health(&client, "kestrel.v1.Turbine").await == ServingStatus::Serving;
+    eventually(async || serving().await.then_some(())).await;
+    assert!(http_get(http, "/readyz").contains(" 200 "));
+    assert_eq!(client.block(Slot(5), None).await.unwrap_err().code(), Code::NotFound);
+}
+
+#[tokio::test]
+async fn the_metrics_count_blocks_and_have_all_that_the_alerts_and_the_guide_name() {
+    let (net, clients) = Devnet::init(2, 0).launch().await;
+    publish(&clients[0], None, b"a block").await;
+    let scrape = async || Some(http_get(net.port + 3, "/metrics"));
+    let counted = |page: &String| page.contains("\nkestrel_complete_blocks_total 1\n");
+    let page = eventually(async || scrape().await.filter(counted)).await;
+    assert!(page.contains("\nkestrel_completion_delay_seconds_bucket{le=\"+Inf\"} 1\n"), "{page}");
+
+    let alerts = include_str!("../../../../deploy/alerts.yml");
+    let guide = include_str!("../../../../docs/operations.md");
+    let words = [alerts, guide].map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    for name in words.into_iter().flatten().filter(|word| word.starts_with("kestrel_")) {
+        assert!(page.contains(&format!("\n{name}")), "there is no metric {name}");
+    }
+}
+
+#[tokio::test]
+async fn standard_tools_can_discover_the_service_by_reflection() {
+    let (_net, clients) = Devnet::init(1, 0).launch().await;
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let request = tokio_stream::once(ServerReflectionRequest { message_request, host: "".into() });
+    let mut reflection = ServerReflectionClient::new(clients[0].channel());
+    let mut answers = reflection.server_reflection_info(request).await.unwrap().into_inner();
+    let services = format!("{:?}", answers.message().await.unwrap());
+    assert!(services.contains("kestrel.v1.Turbine") && services.contains("grpc.health.v1.Health"));
+}
+
+#[tokio::test]
+async fn sigterm_stops_a_node_cleanly_and_tells_its_subscribers() {
+    let net = Devnet::init(1, 0);
+    net.edit(CONFIG, "[api]", "[log]\nformat = \"json\"\n[api]");
+    let (mut net, clients) = net.launch().await;
+    net.at(0, "node").says(2, "another");
+    let mut events = clients[0].subscribe(None).await.unwrap();
+    assert!(net.signal(0, Signal::TERM).success());
+    let why = loop {
+        if let Err(why) = events.next().await {
+            break why;
+        }
+    };
+    assert_eq!((why.code(), why.message()), (Code::Unavailable, "the node has stopped"));
+    let log = net.text("node-0/log");
+    let records = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    assert_eq!(Vec::from_iter(records).last().unwrap()["message"], "stopped");
+}
+
+#[tokio::test]
+async fn the_doctor_names_an_exposed_key_and_the_peers_that_do_not_answer() {
+    let mut net = Devnet::init(3, 0);
+    let chmod =
+        |mode| fs::set_permissions(net.path("node-0/node.key"), Permissions::from_mode(mode));
+    chmod(0o644).unwrap();
+    net.at(0, "doctor").says(1, "fix: chmod 600 node-0/node.key");
+    chmod(0o600).unwrap();
+    net.at(0, "doctor").says(1, "none of the 2 peers answers");
+
+    net.start(1);
+    net.up(1).await.status().await.unwrap();
+    net.at(0, "doctor").says(0, &format!("not firewalled: 127.0.0.1:{}\n", net.port + 2));
+    net.at(1, "doctor").says(0, "the node is running");
+    net.edit(CONFIG, "[api]", "socket_buffer_bytes = 65536\n[api]");
+    net.at(0, "doctor").says(0, "fix: set socket_buffer_bytes = 32000000");
+
+    // A peer of another cluster shares no key with this node, and so does not answer.
+    let cluster = net.text("validators.toml").lines().next().unwrap().to_string();
+    net.edit("validators.toml", &cluster, &format!("cluster = \"{}\"", "0".repeat(64)));
+    net.at(0, "doctor").says(1, "none of the 2 peers answers");
+}
+
+#[test]
+fn the_config_that_ships_with_the_systemd_unit_parses() {
+    let net = Devnet::init(1, 0);
+    net.write(CONFIG, include_str!("../../../../deploy/node.toml"));
+    net.at(0, "node").says(2, "validator_file: node-0/validators.toml");
+}

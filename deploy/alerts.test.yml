@@ -1,0 +1,29 @@
+# Run with `promtool test rules deploy/alerts.test.yml`.
+rule_files: [alerts.yml]
+tests:
+  - name: each cause of late blocks raises its own alert on its own node, and a well node none
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_complete_blocks_total{instance="well"}', values: 0+150x15 }
+      - { series: 'kestrel_repaired_blocks_total{instance="well"}', values: 0+1x15 }
+      - { series: 'kestrel_missing_slots_total{instance="well"}', values: 0+5x15 }
+      - { series: 'kestrel_clock_lag_seconds{instance="well"}', values: 0x15 }
+      - { series: 'kestrel_complete_blocks_total{instance="loss"}', values: 0+150x15 }
+      - { series: 'kestrel_repaired_blocks_total{instance="loss"}', values: 0+10x15 }
+      - { series: 'kestrel_validators{instance="relays"}', values: 100x15 }
+      - { series: 'kestrel_views_total{instance="relays"}', values: 0+1x15 }
+      - { series: 'kestrel_viewed_down_total{instance="relays"}', values: 0+20x15 }
+      - { series: 'kestrel_socket_received_packets_total{instance="socket"}', values: 0+10000x15 }
+      - { series: 'kestrel_socket_drops_total{instance="socket"}', values: 0+100x15 }
+      - { series: 'kestrel_disk_sync_seconds_bucket{instance="disk",le="0.128"}', values: 0+100x15 }
+      - { series: 'kestrel_disk_sync_seconds_bucket{instance="disk",le="+Inf"}', values: 0+150x15 }
+      - { series: 'kestrel_clock_lag_seconds{instance="clock"}', values: 1x15 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="KestrelLossForcesRepair",instance="loss"}', value: 1 }
+          - { labels: '{alertname="KestrelRelaysDown",instance="relays"}', value: 1 }
+          - { labels: '{alertname="KestrelSocketOverflow",instance="socket"}', value: 1 }
+          - { labels: '{alertname="KestrelDiskSlow",instance="disk"}', value: 1 }
+          - { labels: '{alertname="KestrelClockWrong",instance="clock"}', value: 1 }

@@ -1,0 +1,85 @@
+# Prometheus alert rules for nodes that are scraped under the job name `kestrel`.
+# "Why was a block late?" in docs/operations.md says what to do about each.
+groups:
+  - name: kestrel-health
+    rules:
+      - alert: KestrelDown
+        expr: up{job="kestrel"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The node does not answer." }
+      - alert: KestrelNotReady
+        expr: kestrel_ready == 0
+        for: 10m
+        labels: { severity: critical }
+        annotations: { summary: "The node has not caught up, and does not lead." }
+      - alert: KestrelDiskFault
+        expr: kestrel_disk_fault == 1
+        labels: { severity: critical }
+        annotations: { summary: "Writes are failing, so no block completes. Is the disk full?" }
+      - alert: KestrelDamagedBlocks
+        expr: increase(kestrel_disk_damaged_blocks_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Stored blocks were damaged, and fetched again. Check the disk." }
+      - alert: KestrelRootStalled
+        expr: kestrel_slot - kestrel_root_slot > 150 and kestrel_ready == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Consensus is not moving the root, so forks pile up." }
+      - alert: KestrelEquivocation
+        expr: increase(kestrel_equivocations_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A leader signed two versions of a slot. See `kestrel proofs`." }
+      - alert: KestrelPublishFailed
+        expr: increase(kestrel_failed_publishes_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "This node began a block, and could not finish it." }
+      - alert: KestrelSlowSubscriber
+        expr: increase(kestrel_subscribers_cut_off_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A client fell behind the node's events, and was cut off." }
+
+  - name: kestrel-late-blocks
+    rules:
+      - alert: KestrelSlotsMissing
+        expr: rate(kestrel_missing_slots_total[5m]) > 0.25 * rate(kestrel_complete_blocks_total[5m])
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "Over a fifth of the slots end with no block here." }
+      - alert: KestrelBlocksLate
+        expr: histogram_quantile(0.99, rate(kestrel_completion_delay_seconds_bucket[5m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Over 1% of blocks complete more than 1 s after their slot." }
+      - alert: KestrelLossForcesRepair
+        expr: rate(kestrel_repaired_blocks_total[5m]) > 0.01 * rate(kestrel_complete_blocks_total[5m])
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Over 1% of blocks need repair: the trees lose more than parity covers." }
+      - alert: KestrelRelaysDown
+        expr: rate(kestrel_viewed_down_total[30m]) / rate(kestrel_views_total[30m]) > 0.1 * kestrel_validators
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Over a tenth of the validators do not answer this node's probes." }
+      - alert: KestrelSocketOverflow
+        expr: rate(kestrel_socket_drops_total[5m]) > 0.001 * rate(kestrel_socket_received_packets_total[5m])
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The receive buffer overflows. See `kestrel doctor`." }
+      - alert: KestrelSendsLost
+        expr: >
+          rate(kestrel_send_drops_total[5m]) + rate(kestrel_send_errors_total[5m])
+          > 0.001 * rate(kestrel_socket_sent_packets_total[5m])
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Packets do not leave: the link is full, or a route or firewall refuses them." }
+      - alert: KestrelDiskSlow
+        expr: histogram_quantile(0.99, rate(kestrel_disk_sync_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Syncs take over 100 ms, and every block waits for one." }
+      - alert: KestrelClockWrong
+        expr: kestrel_clock_lag_seconds > 0.2 or rate(kestrel_packets_total{outcome="early"}[5m]) > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "The clock has stepped back, or is behind the leaders' clocks." }
