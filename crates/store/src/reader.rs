@@ -86,12 +86,15 @@ impl Reader {
 
     /// A block's sets, read one at a time.
     pub fn block_sets(&self, block: BlockRef) -> Result<BlockSets> {
-        // Looked up in this order, a block that is being completed or pruned never seems damaged.
-        let was_held = self.holds(block);
-        let manifest = self.index.manifest(block.slot)?;
-        let Some((info, entries)) = manifest.block(block) else {
-            return Err(if was_held? { self.explain_loss(block) } else { Error::NotHeld(block) });
-        };
+        let mut manifest = self.index.manifest(block.slot)?;
+        if !manifest.sets.contains_key(&block.id.into()) {
+            if !self.holds(block)? {
+                return Err(Error::NotHeld(block));
+            }
+            // It is damaged, unless it has been completed this very moment.
+            manifest = self.index.manifest(block.slot)?;
+        }
+        let (info, entries) = manifest.block(block).ok_or_else(|| self.explain_loss(block))?;
         let ids = Vec::from_iter(entries.iter().map(|entry| entry.header.id())).into_iter();
         Ok(BlockSets { reader: self.clone(), info, ids })
     }

@@ -19,8 +19,8 @@ use crate::manifest::{Entry, Manifest};
 use crate::page::{self, Pages};
 use crate::{DiskFile, Error};
 
-/// Sets wait in memory until they come to this much, since a write costs more than its bytes do.
-const WRITE_BYTES: u64 = 512 << 10;
+/// The most that waits in memory for a write. Sets wait, since a write costs more than its bytes do.
+const WRITE_BYTES: u64 = 1 << 20;
 
 /// A file is copied once more than one part in this many of it is waste.
 const WASTE_SHARE: u64 = 8;
@@ -67,8 +67,11 @@ impl Slots {
         let (slot, id) = (set.header().slot, set.header().id());
         self.slot(slot).loose.insert(id, Place::Waiting(set.clone()));
         self.waiting.push(set.clone());
-        let bytes: u64 = self.waiting.iter().map(|set| page::padded(set.data().len() + 1)).sum();
-        if bytes < WRITE_BYTES && !self.failing {
+        let bytes: u64 = self.waiting.iter().map(|set| page::padded(set.data().len().max(1))).sum();
+        // Each write doubles a short file, so that at most half of a block is left for its end.
+        // The last set waits for its block, which is usually right behind it.
+        let enough = if set.header().last { WRITE_BYTES } else { self.slot(slot).end };
+        if bytes < enough.min(WRITE_BYTES) && !self.failing {
             return Ok(());
         }
         self.write_waiting().inspect_err(|_| {

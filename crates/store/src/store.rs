@@ -230,8 +230,15 @@ impl Store {
 
     /// Durably keeps a proof or an epoch.
     fn keep(&mut self, dir: &str, slot: Slot, payload: &[u8]) -> Result<()> {
-        let folder = &self.index.folder;
-        self.slots.files.replace(&folder.numbered(dir, slot), &Pages::twice(folder.salt, payload))
+        let (folder, files) = (&self.index.folder, &mut self.slots.files);
+        let path = folder.numbered(dir, slot);
+        let is_new = folder.file(&path)?.is_none();
+        files.replace(&path, &Pages::twice(folder.salt, payload)).inspect_err(|_| {
+            // An epoch that was refused must not come back to contradict a later one.
+            if is_new {
+                let _ = files.remove(&path);
+            }
+        })
     }
 }
 
