@@ -7,6 +7,7 @@ mod client;
 mod config;
 mod doctor;
 mod init;
+mod inspect;
 mod keygen;
 mod log;
 mod node;
@@ -35,6 +36,7 @@ enum Command {
     #[command(flatten)]
     Client(client::Command),
     VerifyProof(verify_proof::Args),
+    Inspect(inspect::Args),
     Sim(sim::Args),
 }
 
@@ -49,6 +51,7 @@ fn main() -> ExitCode {
         Command::Node(args) => node::run(args),
         Command::Client(command) => on_runtime(client::run(command)),
         Command::VerifyProof(args) => verify_proof::run(args),
+        Command::Inspect(args) => inspect::run(args),
         Command::Sim(args) => sim::run(args),
     };
     outcome.unwrap_or_else(complain)

@@ -1,0 +1,95 @@
+//! `kestrel inspect`.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use kestrel_protocol::{BlockInfo, Cluster};
+use kestrel_shred::Slot;
+use kestrel_store::Reader;
+
+use crate::Outcome;
+
+/// How many slots of the rooted chain are listed unless more are asked for.
+const RECENT_SLOTS: u64 = 20;
+
+/// List the rooted chain, forks and proofs in a data folder, and verify it. Changes nothing.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A node's data folder.
+    folder: PathBuf,
+    /// List the rooted chain from this slot, and not just its end.
+    #[arg(long, value_name = "SLOT")]
+    from: Option<u64>,
+    /// Read everything back, and check it against the signed Merkle roots. Stop the node first, or
+    /// a fork that it prunes meanwhile will look damaged.
+    #[arg(long)]
+    verify: bool,
+    /// The validator file, to check the leaders' signatures too.
+    #[arg(long, value_name = "FILE", requires = "verify")]
+    validators: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let reader = Reader::open(&args.folder)?;
+    let cluster = args.validators.map(|file| read_cluster(&file, &reader)).transpose()?;
+    let out = &mut io::stdout().lock();
+    let listed = list(out, &reader, args.from)?;
+    let verified = !args.verify || verify(out, &reader, cluster.as_ref())?;
+    Ok(if listed && verified { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The cluster as the folder's node knew it: its validator file, and the epochs that it was given.
+fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
+    let cluster = kestrel_node::read_validator_file(file)?;
+    let (given, found) = (cluster.id(), reader.cluster());
+    ensure!(given == found, "the validator file is for cluster {given}, the folder for {found}");
+    Ok(reader.epochs()?.into_iter().try_fold(cluster, |cluster, spec| cluster.with_epoch(spec))?)
+}
+
+/// Says whether the chain could be listed to its end.
+fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Result<bool> {
+    writeln!(out, "cluster {}", reader.cluster())?;
+    writeln!(out, "root    {}", reader.root().map_or("genesis".into(), |root| root.to_string()))?;
+
+    let after_root = reader.root().map_or(0, |root| root.slot.next().0);
+    let first = Slot(from.unwrap_or(after_root.saturating_sub(RECENT_SLOTS)));
+    writeln!(out, "\nrooted chain, from slot {first}:")?;
+    let mut is_whole = true;
+    for info in reader.walk_chain(first) {
+        is_whole &= info.is_ok();
+        writeln!(out, "{}", info.map_or_else(|error| error.to_string(), describe))?;
+    }
+
+    let forks = reader.forks();
+    writeln!(out, "\nblocks off the rooted chain: {}", forks.len())?;
+    forks.into_iter().try_for_each(|info| writeln!(out, "{}", describe(info)))?;
+
+    let proofs = reader.proof_slots()?;
+    writeln!(out, "\nproofs of equivocation: {}", proofs.len())?;
+    for slot in proofs {
+        let conflict = reader.read_proof(slot).map(|proof| proof.conflict().to_string());
+        writeln!(out, "{slot:>10}  {}", conflict.as_deref().unwrap_or("damaged"))?;
+    }
+    Ok(is_whole)
+}
+
+fn describe(BlockInfo { block, parent, len }: BlockInfo) -> String {
+    let parent = parent.map_or("genesis".into(), |parent| parent.to_string());
+    format!("{:>10}  {}  {len:>8} bytes  on {parent}", block.slot, block.id)
+}
+
+/// Says whether the folder is sound.
+fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> io::Result<bool> {
+    let verdict = reader.verify(&|slot| cluster.map(|cluster| *cluster.key(cluster.leader(slot))));
+    let signatures = match cluster {
+        Some(_) => "and their signatures",
+        None => "but no signatures (give --validators for that)",
+    };
+    let (blocks, bytes, proofs) = (verdict.blocks, verdict.bytes, verdict.proofs);
+    writeln!(out, "\nchecked {blocks} blocks ({bytes} bytes) and {proofs} proofs, {signatures}")?;
+    writeln!(out, "flaws: {}", verdict.flaws.len())?;
+    verdict.flaws.iter().try_for_each(|flaw| writeln!(out, "  {flaw}"))?;
+    Ok(verdict.flaws.is_empty())
+}
