@@ -15,7 +15,7 @@ use crate::index::{Found, Index};
 use crate::page::Pages;
 use crate::recovery::Survey;
 use crate::slots::Slots;
-use crate::state::State;
+use crate::state::{STATE_FILES, State};
 use crate::{Access, Disk, Error, OsDisk, Reader};
 
 /// The blocks in one commit. Each holds a file open, and is read back if a crash follows.
@@ -63,7 +63,18 @@ impl Store {
         survey.clean_up(&mut slots)?;
         let recovered = survey.recovered()?;
         let Survey { index, state, commit, .. } = survey;
-        Ok((Self { index, slots, state, commit, _lock: lock }, recovered))
+        let mut store = Self { index, slots, state, commit, _lock: lock };
+        if commit == 0 {
+            // Whatever fails here is made when it is first needed.
+            let _ = store.furnish();
+        }
+        Ok((store, recovered))
+    }
+
+    /// Makes a new folder's files and directories, so that its first blocks need not wait for them.
+    fn furnish(&mut self) -> Result<()> {
+        self.slots.files.create_dir(&self.index.folder.bucket(Slot(0)))?;
+        STATE_FILES.iter().try_for_each(|_| self.save(self.state.clone()))
     }
 
     /// A reader, which other threads can use while this store writes.
@@ -189,6 +200,7 @@ impl Store {
 
         state.unsettled = Vec::from_iter(unsettled);
         state.commit = self.commit;
+        // Any blocks that follow in this group are written after the save, so they count as later.
         self.commit += 1;
         state.chain.spill(&self.index.folder, &mut self.slots.files)?;
         state.save(&self.index.folder, &mut self.slots.files)?;
