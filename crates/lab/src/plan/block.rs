@@ -106,9 +106,10 @@ impl Plan {
         )
     }
 
-    /// When the leader is asked to publish: when its own clock shows the slot's start.
+    /// When the leader is asked to publish: when the slot has started, by its own clock too.
+    /// Any sooner, and a fault that ends with the slot before could spoil a block that is measured.
     pub fn publish_at(&self, slot: &PlannedSlot) -> Micros {
-        self.span_of(slot.slot).from - self.world.nodes[slot.leader].clock_skew
+        self.span_of(slot.slot).from - self.world.nodes[slot.leader].clock_skew.min(0)
     }
 
     /// When the block's last byte is due to the leader.

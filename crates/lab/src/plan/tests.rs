@@ -151,3 +151,12 @@ fn only_honest_nodes_that_are_up_at_the_end_must_catch_up() {
     assert_eq!([0, 1, 2, 3].map(|node| plan.must_catch_up(node)), [true, false, false, true]);
     assert!(plan.earliest_end() > plan.time_of(60.0));
 }
+
+#[test]
+fn no_leader_is_asked_to_publish_before_its_slot_by_either_clock() {
+    let plan = plan("network.clock_skew_ms = 100");
+    for slot in &plan.slots {
+        let (start, at) = (plan.span_of(slot.slot).from, plan.publish_at(slot));
+        assert_eq!(start, at.min(at + plan.world.nodes[slot.leader].clock_skew));
+    }
+}
