@@ -8,7 +8,7 @@ use std::iter::successors;
 
 use kestrel_shred::{BlockRef, Slot};
 
-use super::{ANSWER_TIME, Cheat, Plan, PlannedFault, PlannedSlot};
+use super::{ANSWER_TIME, Cheat, ON_TIME, Plan, PlannedFault, PlannedSlot};
 use crate::dice;
 use crate::scenario::{FaultKind, Finalize};
 use crate::time::{Micros, NEVER, Span};
@@ -143,22 +143,36 @@ fn ancestry(plan: &Plan, tip: Option<BlockRef>) -> impl Iterator<Item = BlockRef
 
 /// As each slot ends, the root moves to the newest block of the chain that is `finalize_after`
 /// slots older. It stands still from a fork's first slot until that long after its last, so the
-/// losers get as long to complete as any other block.
+/// losers get as long to complete as any other block. Nor does it pass a block that consensus
+/// skipped before that has had its time to arrive: nodes rightly drop whatever the root has passed.
 fn roots(plan: &Plan) -> Vec<(Micros, BlockRef)> {
     let trail = plan.scenario.blocks.finalize_after;
     let mut roots: Vec<(Micros, BlockRef)> = Vec::new();
     let mut still_until = 0;
-    for ended in 0..=plan.scenario.slots + trail {
+    let mut skipped = plan
+        .slots
+        .iter()
+        .filter(|slot| slot.cheat.is_none() && !plan.on_chain(slot.block()))
+        .peekable();
+    for ended in 0.. {
+        if roots.last().map(|(_, root)| root) == plan.chain.last() {
+            break;
+        }
+        let now = plan.span_of(Slot(ended)).until;
+        while skipped.next_if(|slot| plan.sent_by(slot) + ON_TIME <= now).is_some() {}
+        let arriving = skipped.peek().map_or(Slot(u64::MAX), |slot| slot.slot);
         let forked = |slot| slot < plan.scenario.slots && fork_count(plan, Slot(slot)).is_some();
         if forked(ended) {
             still_until = ended + trail.max(1);
         }
-        let old = plan.chain.partition_point(|block| block.slot.0 + trail <= ended);
+        let old = plan
+            .chain
+            .partition_point(|block| block.slot.0 + trail <= ended && block.slot < arriving);
         if let Some(&root) = plan.chain[..old].last()
             && ended >= still_until
             && roots.last().is_none_or(|&(_, last)| last != root)
         {
-            roots.push((plan.span_of(Slot(ended)).until, root));
+            roots.push((now, root));
         }
     }
     roots

@@ -160,3 +160,15 @@ fn no_leader_is_asked_to_publish_before_its_slot_by_either_clock() {
         assert_eq!(start, at.min(at + plan.world.nodes[slot.leader].clock_skew));
     }
 }
+
+#[test]
+fn the_root_passes_a_skipped_block_only_once_it_has_had_time_to_arrive() {
+    let plan = plan("blocks.finalize_after = 0\n[[fault]]\npick = 'nodes:0'\nfrom_slot = 20");
+    let skipped = Vec::from_iter(plan.slots.iter().filter(|slot| !plan.on_chain(slot.block())));
+    assert!(!skipped.is_empty());
+    for slot in skipped {
+        let root = plan.root_at(plan.last_byte_at(slot) + ON_TIME - 1);
+        assert!(root.is_none_or(|root| root.slot < slot.slot));
+    }
+    assert_eq!(plan.root_at(plan.earliest_end()), plan.chain.last().copied());
+}
