@@ -133,7 +133,12 @@ fn has_recovered(plan: &Plan, slot: &PlannedSlot, fault: &PlannedFault) -> bool 
     };
     let mbit = f64::from(link_mbit) * (1.0 - plan.scenario.network.loss);
     let fetching = (8.0 * bytes as f64 / mbit).min(NEVER as f64) as Micros;
-    plan.settings.repair && reach.until + ANSWER_TIME + fetching <= now
+    let recovering = Span::new(now - ANSWER_TIME - fetching, now);
+    // A restarted node does not lead until it has heard from half of the others.
+    let nodes = plan.world.nodes.len();
+    let heard = || (0..nodes).filter(|&node| is_untouched(plan, node, recovering)).count();
+    let restarted = matches!(fault.kind, FaultKind::Crash { .. });
+    plan.settings.repair && reach.until <= recovering.from && (!restarted || 2 * heard() > nodes)
 }
 
 /// `tip` and its ancestors, newest first.

@@ -172,3 +172,12 @@ fn the_root_passes_a_skipped_block_only_once_it_has_had_time_to_arrive() {
     }
     assert_eq!(plan.root_at(plan.earliest_end()), plan.chain.last().copied());
 }
+
+#[test]
+fn consensus_skips_a_restarted_leader_that_has_nobody_to_catch_up_with() {
+    let plan = plan(
+        "fault = [{ pick = 'nodes:0', until_slot = 1 }, { kind = 'cut', pick = 'nodes:2-19' }]",
+    );
+    assert!(plan.slots[20..].iter().any(|slot| slot.leader == 0));
+    assert!(plan.slots.iter().all(|slot| slot.leader != 0 || !plan.on_chain(slot.block())));
+}
