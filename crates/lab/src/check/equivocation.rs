@@ -11,7 +11,7 @@ use crate::record::{Digest, What};
 use crate::report::Concern::Equivocation;
 use crate::report::Equivocations;
 use crate::scenario::FaultKind;
-use crate::time::{self, Micros, Span};
+use crate::time::{self, Micros, NEVER, Span};
 
 /// When each node first gave a valid proof for each slot.
 type Proved = BTreeMap<(Slot, usize), Micros>;
@@ -65,7 +65,8 @@ fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
     }
 }
 
-/// A node that a fault touched meanwhile has until the end of the run, if it is up by then.
+/// A node that a fault touched meanwhile has until the end of the run, if it is up by then and
+/// there is anyone to tell it: an honest node that is up too, and has kept a proof.
 fn unreported(
     run: &Run,
     slot: &PlannedSlot,
@@ -73,6 +74,10 @@ fn unreported(
     proved: &Proved,
     findings: &mut Findings,
 ) -> usize {
+    let has_witness = proved.iter().any(|(&(proven, node), &at)| {
+        let forgot = || run.nodes[node].touched_by(Span::new(at, NEVER), FaultKind::loses_data);
+        proven == slot.slot && run.plan.must_catch_up(node) && !forgot()
+    });
     let mut count = 0;
     for (node, history) in run.histories() {
         if node == slot.leader || history.touched_by(waiting, FaultKind::is_dishonest) {
@@ -84,7 +89,7 @@ fn unreported(
                 format!("proved the equivocation {ms:.0} ms past its 3 s")
             }
             (None, true) => "never proved the equivocation".into(),
-            (None, false) if run.plan.must_catch_up(node) => {
+            (None, false) if has_witness && run.plan.must_catch_up(node) => {
                 "was away for the equivocation, and had not learnt of it by the end".into()
             }
             _ => continue,

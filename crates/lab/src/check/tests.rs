@@ -178,6 +178,16 @@ mod equivocation {
     }
 
     #[test]
+    fn what_no_honest_node_was_there_to_see_is_not_owed() {
+        let others = "{ kind = 'cut', from_slot = 2.001, until_slot = 20, share = 1.0 }";
+        let mut record = with_fault(&format!("{CHEAT}, {others}"));
+        erase(&mut record, proves);
+        expect(&record, &[Concern::Equivocation]);
+        record.parts[0].entries.retain(|entry| !proves(&entry.what));
+        expect(&record, &[]);
+    }
+
+    #[test]
     fn a_bad_proof_or_an_accused_honest_leader_breaks_it() {
         let record = with_fault(CHEAT);
         let (plan, slots) = (&record.plan, &record.plan.slots);

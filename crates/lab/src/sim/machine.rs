@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use kestrel_protocol::Shelf;
+
 use super::client::Client;
 use super::disk::Drive;
 use super::post::{Letter, Outbox};
@@ -183,11 +185,16 @@ impl Machine {
         self.backup.0 = coming.next().map_or(NEVER, |fault| now.max(0).midpoint(fault.span.from));
     }
 
-    /// Reads the whole chain, as a client would, so the node also learns of any damage to it.
+    /// Whether the node has rooted the chain, and has every proof. It reads each block, as a client
+    /// would, so the node also learns of any damage.
     fn has_caught_up(&mut self) -> bool {
-        let (chain, store) = (&self.stage.plan.chain, &mut self.around.drive.store);
+        let (plan, store) = (&self.stage.plan, &mut self.around.drive.store);
+        let chain = &plan.chain;
         let lacking = chain.iter().filter(|&&block| store.read(block).is_none()).count();
-        lacking == 0 && store.root() == chain.last().copied()
+        let mut equivocated = plan.slots.iter().filter(|slot| slot.equivocation().is_some());
+        lacking == 0
+            && store.root() == chain.last().copied()
+            && equivocated.all(|slot| store.proof(slot.slot).is_some())
     }
 
     /// Ends the run at `end`. `addressed` has the bytes that were sent to each node.
