@@ -107,7 +107,11 @@ impl Repair {
     ) -> Result<(), Counter> {
         let need =
             self.requests.asked(from, nonce).filter(|need| matches!(need, Need::Headers(..)));
-        self.requests.got(cx, from, need.ok_or(Counter::PacketUnsolicited)?);
+        match need {
+            Some(need) => _ = self.requests.got(cx, from, need),
+            None if self.is_lacking(headers.first()) => {}
+            None => return Err(Counter::PacketUnsolicited),
+        }
         for header in headers {
             let id = header.id();
             if self.catalogue.insert(id, header).is_none() {
@@ -120,6 +124,16 @@ impl Repair {
         }
         self.stir(cx.now);
         Ok(())
+    }
+
+    /// Whether an answer that starts with `first` is still of use, though its request has timed
+    /// out. Without this, peers that are further away than the timeout could never help.
+    fn is_lacking(&self, first: Option<&Header>) -> bool {
+        first.is_some_and(|header| {
+            let id = header.id();
+            self.requests.is_open(Need::Headers(header.slot, id))
+                && !self.catalogue.contains_key(&id)
+        })
     }
 
     pub(crate) fn got_nothing(

@@ -1,4 +1,7 @@
-use kestrel_protocol::{Body, Counter, Event, PublishError, Route};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kestrel_protocol::{Body, Counter, Event, Message, PublishError, Route};
 use kestrel_shred::{Shred, Slot};
 
 use crate::net::{Disk, Net, bytes, ms};
@@ -127,4 +130,29 @@ fn a_damaged_block_is_fetched_again_without_a_word_to_the_client() {
     net.run(1000);
     assert!(chain.iter().all(|&b| net.nodes[1].disk.read(b) == net.nodes[2].disk.read(b)));
     assert_eq!(net.nodes[1].events[told..], []);
+}
+
+#[test]
+fn headers_that_come_after_their_request_timed_out_are_still_used() {
+    let mut net = Net::of(3);
+    net.nodes[2].linked = false;
+    let block = net.publish(0, None, &bytes(200_000, 1));
+    net.run(5000);
+    let delayed = Rc::new(RefCell::new(Vec::new()));
+    let held_back = delayed.clone();
+    net.meddler = Box::new(move |from, _, body| match Message::parse(body.as_bytes()) {
+        Ok(Message::Headers(..)) => {
+            held_back.borrow_mut().push((from, body));
+            None
+        }
+        _ => Some(body),
+    });
+    net.nodes[2].linked = true;
+    net.set_root(2, block);
+    net.run(1000);
+    assert_eq!(net.nodes[2].completed(block), None);
+    let (from, first_answer) = delayed.borrow_mut().remove(0);
+    net.inject(from, 2, first_answer);
+    net.run(1000);
+    assert_eq!(net.nodes[2].completed(block), Some(true));
 }
