@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 
 use kestrel_lab::check::check;
+use kestrel_lab::explore::{draw, explore};
 use kestrel_lab::record::{Record, What};
 use kestrel_lab::report::Report;
 use kestrel_lab::scenario::Scenario;
@@ -81,4 +82,18 @@ fn a_design_that_cannot_keep_the_promise_is_seen_to_break_it() {
          protocol = { coding = '32:8', fanout = 4, relay_rebuilt = false, repair = false }",
     );
     assert!(!report.promises.timeliness && report.promises.integrity && report.silent == 0);
+}
+
+#[test]
+fn a_drawn_scenario_reads_back_from_its_file() {
+    for scenario in (0..200).map(draw) {
+        assert_eq!(Scenario::parse(&scenario.to_toml().unwrap()).unwrap(), scenario);
+    }
+}
+
+#[test]
+fn the_promises_hold_in_three_hundred_random_scenarios() {
+    let failures = explore(0..300, std::thread::available_parallelism().unwrap(), |_| {});
+    let first_findings = failures.iter().map(|it| (it.scenario.seed, it.findings[0].to_string()));
+    assert_eq!(Vec::from_iter(first_findings), []);
 }

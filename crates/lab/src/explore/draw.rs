@@ -4,7 +4,8 @@
 //!
 //! - The timeliness promise is for random loss of up to 15%. Damaged packets are lost too, so loss
 //!   and damage together stay within that, and losses come in runs only beyond it.
-//! - Links can carry the blocks, except where a `slow` fault says otherwise.
+//! - Links can carry the blocks, except during a `slow` fault. That always ends, since the checker
+//!   has a slow node catch up, and nothing is promised of a link that stays bad.
 //! - Clocks are within 100 ms of true time, and no packet takes over 200 ms on a healthy link.
 //! - Repair is on, and the code has at least as much parity as data.
 
@@ -103,7 +104,8 @@ fn fault(rng: &mut Rng, slots: u64, nodes: usize) -> Fault {
     Fault {
         kind,
         from_slot,
-        until_slot: (rng.u8(..8) > 0).then_some(from_slot + length),
+        until_slot: (rng.u8(..8) > 0 || matches!(kind, FaultKind::Slow { .. }))
+            .then_some(from_slot + length),
         pick: one_of(rng, &[Pick::Random, Pick::Random, Pick::TopStake, Pick::Leader, region]),
         amount: Some(one_of(rng, &[few, few, Amount::Share(0.1), Amount::Stake(0.3), many])),
         external_margin_ms: None,
