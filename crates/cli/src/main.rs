@@ -4,13 +4,16 @@
 //! was broken, a check failed, the node refused), and with 2 if its input or set-up is at fault.
 
 mod client;
+mod cluster;
 mod config;
 mod doctor;
+mod experiment;
 mod init;
 mod inspect;
 mod keygen;
 mod log;
 mod node;
+mod report;
 mod sim;
 mod verify_proof;
 
@@ -37,7 +40,13 @@ enum Command {
     Client(client::Command),
     VerifyProof(verify_proof::Args),
     Inspect(inspect::Args),
+    Cluster(cluster::Args),
     Sim(sim::Args),
+    Report(report::Args),
+    #[command(hide = true, name = kestrel_lab::cluster::NODE_COMMAND)]
+    ClusterNode(cluster::NodeArgs),
+    #[command(hide = true, name = kestrel_lab::cluster::JANITOR_COMMAND)]
+    ClusterJanitor(cluster::JanitorArgs),
 }
 
 /// How a subcommand ended. An error is printed, and exits with 2, or with 1 if it is a node's.
@@ -52,7 +61,11 @@ fn main() -> ExitCode {
         Command::Client(command) => on_runtime(client::run(command)),
         Command::VerifyProof(args) => verify_proof::run(args),
         Command::Inspect(args) => inspect::run(args),
+        Command::Cluster(args) => cluster::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::Report(args) => report::run(args),
+        Command::ClusterNode(args) => cluster::run_node(args),
+        Command::ClusterJanitor(args) => cluster::run_janitor(args),
     };
     outcome.unwrap_or_else(complain)
 }

@@ -4,43 +4,21 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_lab::explore::{self, Failure};
-use kestrel_lab::report::html;
-use kestrel_lab::scenario::{Overrides, Scenario, Size};
+use kestrel_lab::sim;
 use kestrel_lab::time::MILLI;
-use kestrel_lab::{check, sim};
 
 use crate::Outcome;
+use crate::experiment::{ReportArgs, ScenarioArgs};
 
 /// Run a scenario in virtual time, on the node's own protocol code
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario file; without one, every key has its default
-    #[arg(long, value_name = "FILE")]
-    scenario: Option<PathBuf>,
-    /// Replaces the scenario's number of validators
-    #[arg(long, value_name = "N")]
-    nodes: Option<usize>,
-    /// Replaces the scenario's block size, as in 8MB
-    #[arg(long, value_name = "SIZE")]
-    block_size: Option<Size>,
-    /// Replaces the scenario's number of slots
-    #[arg(long, value_name = "N")]
-    slots: Option<u64>,
-    /// Replaces the scenario's seed; with --explore, the first seed to try
-    #[arg(long, value_name = "N")]
-    seed: Option<u64>,
-    /// Replaces any key of the scenario, as in network.link_mbit=2000; may be repeated
-    #[arg(long, value_name = "KEY=VALUE")]
-    set: Vec<String>,
-    /// Write the report here, as JSON
-    #[arg(long, value_name = "OUT.json")]
-    report: Option<PathBuf>,
-    /// Draw the report as one self-contained web page
-    #[arg(long, value_name = "OUT.html")]
-    html: Option<PathBuf>,
+    #[command(flatten)]
+    scenario: ScenarioArgs,
+    #[command(flatten)]
+    output: ReportArgs,
     /// Keep the record of every call, event and fault here
     #[arg(long, value_name = "OUT.jsonl")]
     events: Option<PathBuf>,
@@ -50,7 +28,7 @@ pub struct Args {
     /// The most threads to use; it does not change the result [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Try N small random scenarios, and print a scenario file for each that fails
+    /// Try N small random scenarios from --seed on, and print a scenario file for each that fails
     #[arg(long, value_name = "N")]
     #[arg(conflicts_with_all = ["scenario", "nodes", "block_size", "slots", "set", "report", "html", "events"])]
     explore: Option<u32>,
@@ -64,11 +42,8 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn simulate(args: Args) -> Outcome {
-    let Args { nodes, block_size, slots, seed, threads, events, .. } = args;
-    let scenario = args.scenario.as_deref().map(Scenario::load).transpose()?.unwrap_or_default();
-    let scenario = scenario.with(Overrides { nodes, block_size, slots, seed })?;
-    let scenario = args.set.iter().try_fold(scenario, |scenario, set| scenario.set(set))?;
-
+    let Args { threads, events, .. } = args;
+    let scenario = args.scenario.load()?;
     let bar = progress_bar(0, "{bar:40} {pos} of {len} simulated ms, {elapsed}")?;
     let run = sim::run(scenario, &sim::Options { threads, events }, |now, end| {
         bar.set_length((end.max(now) / MILLI) as u64);
@@ -77,25 +52,16 @@ fn simulate(args: Args) -> Outcome {
     bar.finish_and_clear();
     let run = run?;
 
-    let report = check::check(&run.record);
     if args.counters {
         let counted = run.counters.iter().filter(|&(_, &count)| count > 0);
         counted.for_each(|(name, count)| println!("{name:<28}{count:>14}"));
         println!();
     }
-    println!("{report}");
-    if let Some(path) = &args.report {
-        report.write_json(path).with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    if let Some(path) = &args.html {
-        std::fs::write(path, html::page(&run.record, &report))
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    Ok(report.exit_code().into())
+    args.output.judge(&run.record)
 }
 
 fn search(count: u64, args: &Args) -> Outcome {
-    let first = args.seed.unwrap_or(0);
+    let first = args.scenario.seed.unwrap_or(0);
     anyhow::ensure!(first <= i64::MAX as u64 - count, "--seed is too large");
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let bar = progress_bar(count, "{bar:40} {pos} of {len} scenarios, {elapsed}")?;

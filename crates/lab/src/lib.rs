@@ -5,6 +5,7 @@
 //! [`record::Record`]. From that alone, [`check::check`] makes a [`report::Report`].
 
 pub mod check;
+pub mod cluster;
 pub mod dice;
 pub mod explore;
 pub mod link;

@@ -39,8 +39,9 @@ pub enum RecordError {
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "what", rename_all = "snake_case")]
 enum Frame {
-    Start { format: u32, mode: Mode, host: usize, plan: Arc<Plan> },
+    Start { format: u32, mode: Mode, host: usize, genesis_unix_ms: Option<u64>, plan: Arc<Plan> },
     Proof { bytes: Hex },
+    Clock { offset: Option<Micros> },
     End { at: Micros, entries: usize },
 }
 
@@ -51,6 +52,7 @@ struct Hex(#[serde(with = "hex")] Vec<u8>);
 pub struct Recorder {
     mode: Mode,
     plan: Arc<Plan>,
+    genesis_unix_ms: Option<u64>,
     part: Part,
     proofs: BTreeMap<Digest, Vec<u8>>,
     file: Option<(PathBuf, BufWriter<File>)>,
@@ -62,7 +64,13 @@ impl Recorder {
     /// A record in memory only.
     pub fn new(mode: Mode, plan: Arc<Plan>, host: usize) -> Self {
         let part = Part { host, ..Part::default() };
-        Self { mode, plan, part, proofs: BTreeMap::new(), file: None, failure: None }
+        let proofs = BTreeMap::new();
+        Self { mode, plan, genesis_unix_ms: None, part, proofs, file: None, failure: None }
+    }
+
+    /// Says when the run was made, so that its record is never merged with that of a repeat.
+    pub fn at_genesis(self, unix_ms: u64) -> Self {
+        Self { genesis_unix_ms: Some(unix_ms), ..self }
     }
 
     /// Also writes to `path`, replacing what is there. Call it before noting anything.
@@ -81,7 +89,8 @@ impl Recorder {
         let file = file.map_err(|error| RecordError::Io(path.to_owned(), error))?;
         self.file = Some((path.to_owned(), BufWriter::new(file)));
         let (mode, host, plan) = (self.mode, self.part.host, self.plan.clone());
-        self.write(&Frame::Start { format: FORMAT, mode, host, plan });
+        let genesis_unix_ms = self.genesis_unix_ms;
+        self.write(&Frame::Start { format: FORMAT, mode, host, genesis_unix_ms, plan });
         self.sync();
         self.failure.take().map_or(Ok(self), Err)
     }
@@ -101,6 +110,13 @@ impl Recorder {
             self.write(&Frame::Proof { bytes: Hex(proof.to_vec()) });
         }
         self.note(at, node, What::Equivocation { slot, proof: digest });
+    }
+
+    /// Notes the latest estimate of [`Part::clock_offset`].
+    pub fn set_clock_offset(&mut self, offset: Option<Micros>) {
+        if std::mem::replace(&mut self.part.clock_offset, offset) != offset {
+            self.write(&Frame::Clock { offset });
+        }
     }
 
     /// The entries so far.
@@ -154,9 +170,9 @@ impl Record {
         }
         files.sort();
         files.dedup();
-        let mut record = None;
+        let (mut record, mut genesis) = (None, None);
         for path in &files {
-            read_file(path, &mut record)?;
+            read_file(path, &mut record, &mut genesis)?;
         }
         record.ok_or(RecordError::Nothing)
     }
@@ -176,7 +192,11 @@ fn find_files(path: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
     Ok(())
 }
 
-fn read_file(path: &Path, record: &mut Option<Record>) -> Result<(), RecordError> {
+fn read_file(
+    path: &Path,
+    record: &mut Option<Record>,
+    genesis: &mut Option<u64>,
+) -> Result<(), RecordError> {
     let failed = |error| RecordError::Io(path.to_owned(), error);
     // Lines before this file's first start belong to no part.
     let mut started = false;
@@ -193,14 +213,17 @@ fn read_file(path: &Path, record: &mut Option<Record>) -> Result<(), RecordError
             (Ok(Frame::Start { format, .. }), _) if format != FORMAT => {
                 return Err(RecordError::Format(path.to_owned(), format));
             }
-            (Ok(Frame::Start { mode, host, plan, .. }), _) => {
+            (Ok(Frame::Start { mode, host, genesis_unix_ms, plan, .. }), _) => {
                 let record = record.get_or_insert_with(|| Record {
                     mode,
                     plan: plan.clone(),
                     parts: Vec::new(),
                     proofs: BTreeMap::new(),
                 });
-                if record.mode != mode || !record.plan.is_same_run(&plan) {
+                *genesis = genesis.or(genesis_unix_ms);
+                if (record.mode, *genesis) != (mode, genesis_unix_ms)
+                    || !record.plan.is_same_run(&plan)
+                {
                     return Err(RecordError::OtherRun(path.to_owned()));
                 }
                 record.parts.push(Part { host, ..Part::default() });
@@ -211,6 +234,7 @@ fn read_file(path: &Path, record: &mut Option<Record>) -> Result<(), RecordError
                     record.proofs.insert(Digest::of(&bytes), bytes);
                 }
             }
+            (Ok(Frame::Clock { offset }), Some(part)) => part.clock_offset = offset,
             (Ok(Frame::End { at, entries }), Some(part)) if entries == part.entries.len() => {
                 part.ended = Some(at);
             }

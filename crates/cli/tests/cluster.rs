@@ -1,0 +1,223 @@
+//! `kestrel cluster` and `kestrel report`, on real processes.
+//!
+//! A busy machine makes blocks late, so no test here asks for timeliness. Slots are long, because
+//! a leader that misses its slot altogether fails the whole run.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const SMALL: &str = r#"
+    slots = 8
+    slot_ms = 800
+    validators.count = 9
+    blocks.size = ["0B", "30kB", "300kB"]
+    blocks.finalize_after = 2
+    network = { latency = "10ms", loss = 0.05, duplicate = 0.01, corrupt = 0.01 }
+"#;
+
+/// A folder for one test's scenario, records and nodes.
+struct Bench(TempDir);
+
+impl Bench {
+    fn new(faults: &str) -> Self {
+        let bench = Self(TempDir::new().unwrap());
+        fs::write(bench.path("scenario.toml"), format!("{SMALL}\n{faults}")).unwrap();
+        fs::create_dir(bench.path("events")).unwrap();
+        bench
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn kestrel(&self, args: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        command.current_dir(self.0.path()).args(args.split_whitespace());
+        command
+    }
+
+    fn cluster(&self, more: &str) -> Command {
+        self.kestrel(&format!(
+            "cluster --scenario scenario.toml --data data --events events {more}"
+        ))
+    }
+
+    /// The report that `command` writes.
+    fn report(&self, mut command: Command) -> Value {
+        let output = command.args(["--report", "report.json"]).output().unwrap();
+        println!("{}", text(&output));
+        let report: Value =
+            serde_json::from_slice(&fs::read(self.path("report.json")).unwrap()).unwrap();
+        let held = report["promises"].as_object().unwrap().values().all(|held| held == true);
+        assert_eq!(output.status.code(), Some(i32::from(!held)));
+        report
+    }
+
+    /// The processes that name this bench's data folder, and their states.
+    fn processes(&self) -> Vec<char> {
+        let data = self.path("data").canonicalize().unwrap().display().to_string();
+        let ours = |process: &Path| {
+            fs::read_to_string(process.join("cmdline")).ok().filter(|line| line.contains(&data))?;
+            fs::read_to_string(process.join("stat")).ok()?.rsplit(") ").next()?.chars().next()
+        };
+        fs::read_dir("/proc").unwrap().filter_map(|entry| ours(&entry.ok()?.path())).collect()
+    }
+
+    fn is_clean(&self) -> bool {
+        self.processes().is_empty() && fs::read_dir(self.path("data")).unwrap().next().is_none()
+    }
+}
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned()
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    assert!((0..6000).any(|_| holds() || (sleep(Duration::from_millis(20)), false).1), "{what}");
+}
+
+fn signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_child(child), signal).unwrap();
+}
+
+fn assert_safe(report: &Value) {
+    for promise in ["integrity", "immutability", "durability"] {
+        assert_eq!(report["promises"][promise], true, "{promise}: {:#}", report["findings"]);
+    }
+}
+
+#[test]
+fn nodes_come_back_from_every_disk_and_hold_the_chain() {
+    let crash = |disk| {
+        format!("[[fault]]\nfrom_slot = 5.5\nuntil_slot = 6.5\ncount = 1\ndisk = '{disk}'\n")
+    };
+    let others =
+        |kind| format!("[[fault]]\nkind = '{kind}'\nfrom_slot = 5.5\nuntil_slot = 7\ncount = 1\n");
+    let faults = ["kept", "empty", "old", "corrupt"].map(crash).concat();
+    let bench = Bench::new(&(faults + &["pause", "disk-full", "cut"].map(others).concat()));
+    let report = bench.report(bench.cluster(""));
+    assert_safe(&report);
+    assert!(report["cpu_ms_per_node_per_mb"].as_f64().unwrap() > 0.0);
+    assert!(report["measured_loss"].as_f64().unwrap() > 0.01);
+    assert!(bench.is_clean());
+
+    let record = fs::read_to_string(bench.path("events/host-0.jsonl")).unwrap();
+    assert!(record.contains(r#""what":"disk_fault""#) && record.contains(r#""restarted""#));
+    assert_eq!(bench.report(bench.kestrel("report events")), report);
+}
+
+/// Starts a long run, and returns once one of its nodes is frozen.
+fn launch_with_a_frozen_node(bench: &Bench) -> Child {
+    fs::create_dir(bench.path("data")).unwrap();
+    let launcher = bench.cluster("--slots 500 --block-size 1kB").spawn().unwrap();
+    eventually("a node is frozen", || bench.processes().contains(&'T'));
+    launcher
+}
+
+const FREEZE: &str = "[[fault]]\nkind = 'pause'\nfrom_slot = 1\ncount = 1";
+
+#[test]
+fn ctrl_c_leaves_no_process_and_no_data() {
+    let bench = Bench::new(FREEZE);
+    let mut launcher = launch_with_a_frozen_node(&bench);
+    signal(&launcher, Signal::INT);
+    assert_eq!(launcher.wait().unwrap().code(), Some(130));
+    assert!(bench.is_clean());
+    assert_eq!(bench.report(bench.kestrel("report events"))["whole"], false);
+}
+
+#[test]
+fn a_launcher_that_is_killed_leaves_no_process_and_no_data() {
+    let bench = Bench::new(FREEZE);
+    let mut launcher = launch_with_a_frozen_node(&bench);
+    signal(&launcher, Signal::KILL);
+    launcher.wait().unwrap();
+    eventually("all is gone", || bench.is_clean());
+}
+
+#[test]
+fn a_machine_that_is_too_small_says_so_before_it_starts_anything() {
+    let bench = Bench::new("");
+    let script = "ulimit -n 100; exec \"$0\" cluster --nodes 50 --slots 1 --data data";
+    let mut shell = Command::new("sh");
+    shell.current_dir(bench.0.path()).args(["-c", script, env!("CARGO_BIN_EXE_kestrel")]);
+    let output = shell.output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(text(&output).contains("file descriptors"), "{}", text(&output));
+    assert!(bench.is_clean());
+}
+
+#[test]
+fn three_hosts_make_one_run_and_one_of_them_rejoins_it() {
+    let power_cut = "settle_s = 15\n[[fault]]\npick = 'hosts:2'\nfrom_slot = 6\nuntil_slot = 9\n\
+                     external = true\nmargin_ms = 2000";
+    let bench = Bench::new(power_cut);
+    // A loopback address that no other run has.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let hosts = [1, 2, 3].map(|n| format!("127.{}.{middle}.{low}:{n}0100", 128 + high)).join(",");
+    let start_at = UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(6);
+    let start = |index| {
+        let at = start_at.as_secs_f64();
+        bench.cluster(&format!("--hosts {hosts} --host-index {index} --start-at {at}")).spawn()
+    };
+    let wait_for_slot = |slot: u32| {
+        let time = start_at + slot * Duration::from_millis(800);
+        sleep(time.saturating_sub(UNIX_EPOCH.elapsed().unwrap()));
+    };
+    let mut launchers = [0, 1, 2].map(|index| start(index).unwrap());
+    wait_for_slot(6);
+    signal(&launchers[2], Signal::KILL);
+    launchers[2].wait().unwrap();
+    wait_for_slot(9);
+    launchers[2] = start(2).unwrap();
+    for launcher in &mut launchers {
+        assert!(launcher.wait().unwrap().success());
+    }
+    assert!(bench.is_clean());
+
+    let report = bench.report(bench.kestrel("report events"));
+    assert_safe(&report);
+    assert_eq!(report["clock_offsets_ms"].as_object().unwrap().len(), 3);
+    assert!(fs::read_to_string(bench.path("events/host-2.jsonl")).unwrap().contains("restarted"));
+
+    let record = fs::read(bench.path("events/host-1.jsonl")).unwrap();
+    fs::write(bench.path("events/host-1.jsonl"), &record[..record.len() - 100]).unwrap();
+    let findings = || bench.report(bench.kestrel("report events"))["findings"].to_string();
+    assert!(findings().contains("host 1 has a record that is cut short"));
+    fs::remove_file(bench.path("events/host-1.jsonl")).unwrap();
+    assert!(findings().contains("host 1 has no record"));
+}
+
+#[test]
+fn a_kept_devnet_carries_a_file_by_the_commands_that_it_prints() {
+    let bench = Bench::new("");
+    let mut launcher = bench.cluster("--slots 1 --keep").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(launcher.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut printed = |command: &str| {
+        let line = lines.find(|line| line.contains(&format!("kestrel {command} "))).unwrap();
+        line.rsplit_once("kestrel ").unwrap().1.to_owned()
+    };
+    let (publish, get) = (printed("publish"), printed("get"));
+    let file = "a block of the user's own\n".repeat(1000);
+    fs::write(bench.path("FILE"), &file).unwrap();
+    let published = bench.kestrel(&publish).output().unwrap();
+    assert!(published.status.success(), "{}", text(&published));
+
+    let shown = lines.find(|line| line.contains(&format!(" {} bytes", file.len()))).unwrap();
+    let get = get.replace("SLOT", shown.split_whitespace().nth(1).unwrap());
+    eventually("another node has it", || {
+        bench.kestrel(&get).output().unwrap().stdout == file.as_bytes()
+    });
+    signal(&launcher, Signal::INT);
+    lines.for_each(drop);
+    launcher.wait().unwrap();
+    assert!(bench.is_clean());
+}

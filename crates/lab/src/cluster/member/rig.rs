@@ -1,0 +1,145 @@
+//! Stands between a node and its socket, and plays the network and the node's mischief.
+//!
+//! A packet from the node passes its [`Mischief`], if it has any, and then its [`Link`]. It waits
+//! out its delay here at the sender, and then really crosses the kernel. So a node that is killed
+//! or frozen takes its packets in flight with it, which is harsher than a real network.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use kestrel_node::{Hook, Wire};
+use kestrel_protocol::{Cluster, Direct, Packet, Time, Transmit, ValidatorIndex};
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::{Note, Tally};
+use crate::link::{Link, Network};
+use crate::mischief::{Datagram, Mischief};
+use crate::plan::Plan;
+use crate::time::{MILLI, Micros, NEVER};
+
+/// Delays are rounded up to a multiple of this, so that one wake-up serves many packets.
+const GRAIN: Micros = MILLI;
+
+/// A packet that is being delayed.
+enum Held {
+    Leaving(ValidatorIndex, Datagram),
+    Arriving(Packet),
+}
+
+pub(super) struct Rig {
+    link: Link,
+    mischief: Option<Mischief>,
+    /// By the time of their release. It holds what the node sends during the longest delay.
+    held: BTreeMap<Micros, Vec<Held>>,
+    /// What the node's clock shows at genesis, in microseconds since the Unix epoch.
+    genesis: Micros,
+    tally: Arc<Mutex<Tally>>,
+    notes: UnboundedSender<Note>,
+}
+
+impl Rig {
+    /// The rig of `node`, whose clock is ahead by `skew_ms`.
+    pub fn new(
+        plan: &Arc<Plan>,
+        cluster: &Cluster,
+        node: usize,
+        now: Micros,
+        skew_ms: i64,
+        tally: Arc<Mutex<Tally>>,
+        notes: UnboundedSender<Note>,
+    ) -> Self {
+        tally.lock().expect("no holder panics").addressed = vec![0; plan.world.nodes.len()];
+        Self {
+            link: Link::new(Network::new(plan.clone()), node),
+            mischief: Mischief::new(plan, &Arc::new(cluster.clone()), node, &Direct, now),
+            held: BTreeMap::new(),
+            genesis: (cluster.clock().genesis.0 / 1_000) as Micros + skew_ms * MILLI,
+            tally,
+            notes,
+        }
+    }
+
+    fn now(&self, wire: &Wire) -> Micros {
+        (wire.now().0 / 1_000) as Micros - self.genesis
+    }
+
+    fn send(&mut self, wire: &mut Wire, to: usize, datagram: Datagram) {
+        let len = datagram.wire_len();
+        for arrival in self.link.send(self.now(wire), to, len) {
+            let copy = arrival.damage.map_or_else(
+                || datagram.clone(),
+                |damage| {
+                    let mut bytes = datagram.to_bytes();
+                    damage.apply(&mut bytes);
+                    Datagram::Raw(bytes.into())
+                },
+            );
+            self.hold(wire, arrival.at, Held::Leaving(ValidatorIndex(to as u32), copy));
+        }
+        let mut tally = self.tally.lock().expect("no holder panics");
+        tally.counters = self.link.counters();
+        tally.addressed[to] += len as u64;
+    }
+
+    fn hold(&mut self, wire: &mut Wire, until: Micros, held: Held) {
+        if until <= self.now(wire) {
+            release(wire, held);
+        } else {
+            self.held.entry(until + (-until).rem_euclid(GRAIN)).or_default().push(held);
+        }
+    }
+
+    fn drain_mischief(&mut self, wire: &mut Wire) {
+        while let Some((to, datagram)) = self.mischief.as_mut().and_then(Mischief::poll_send) {
+            self.send(wire, to, datagram);
+        }
+        while let Some(slot) = self.mischief.as_mut().and_then(Mischief::poll_cheated) {
+            // Nobody listens only once the process is ending.
+            let _ = self.notes.send(Note::Cheated(slot));
+        }
+    }
+}
+
+fn release(wire: &mut Wire, held: Held) {
+    match held {
+        Held::Leaving(to, Datagram::Packet(packet)) => wire.send(Transmit { to, packet }),
+        Held::Leaving(to, Datagram::Raw(bytes)) => wire.send_raw(to, bytes),
+        Held::Arriving(packet) => wire.deliver(packet),
+    }
+}
+
+impl Hook for Rig {
+    fn outgoing(&mut self, wire: &mut Wire, Transmit { to, packet }: Transmit) {
+        let now = self.now(wire);
+        match &mut self.mischief {
+            Some(mischief) => mischief.pass(now, to.get(), packet),
+            None => return self.send(wire, to.get(), Datagram::Packet(packet)),
+        }
+        self.drain_mischief(wire);
+    }
+
+    fn incoming(&mut self, wire: &mut Wire, packet: Packet) {
+        if let Some(at) = self.link.receive(self.now(wire), packet.wire_len()) {
+            self.hold(wire, at, Held::Arriving(packet));
+        }
+    }
+
+    fn tick(&mut self, wire: &mut Wire) {
+        let now = self.now(wire);
+        while let Some(due) = self.held.first_entry().filter(|first| *first.key() <= now) {
+            due.remove().into_iter().for_each(|held| release(wire, held));
+        }
+        if let Some(mischief) = &mut self.mischief {
+            mischief.tick(now);
+            self.drain_mischief(wire);
+        }
+    }
+
+    fn next_deadline(&self) -> Time {
+        let held = self.held.keys().next().copied().unwrap_or(NEVER);
+        match held.min(self.mischief.as_ref().map_or(NEVER, Mischief::next_deadline)) {
+            NEVER.. => Time::NEVER,
+            at => Time((at + self.genesis) as u64 * 1_000),
+        }
+    }
+}

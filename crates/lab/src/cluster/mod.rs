@@ -1,0 +1,104 @@
+//! Runs a scenario on real node processes, with real sockets and disks. Linux only.
+//!
+//! The *launcher* runs one host's share of a [`Plan`], which on one machine is all of it:
+//!
+//! - `launcher` checks the machine (`preflight`), makes the run's folder (`scratch`), and gives
+//!   each node a `minder`, which starts, kills and freezes its process (`life`) on cue;
+//! - that process (`member`) is the ordinary node, with links, mischief and disk wrapped around it;
+//! - `consensus` publishes, sets roots, listens and reads back, all through the public API;
+//! - the `scribe` keeps the record, and the [checker](crate::check) judges it afterwards.
+//!
+//! Launchers give each other no orders: all follows from the seed and the time of genesis. They
+//! exchange only `clock` probes. However a launcher ends, its nodes end with it.
+
+mod addresses;
+mod clock;
+mod consensus;
+mod devnet;
+mod disks;
+mod launcher;
+mod life;
+mod member;
+mod minder;
+mod preflight;
+mod process;
+mod progress;
+mod scratch;
+mod scribe;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+pub use self::launcher::{Cluster, launch};
+pub use self::member::run as run_node;
+pub use self::preflight::Shortage;
+pub use self::scratch::janitor;
+use crate::plan::Plan;
+use crate::record::{Entry, RecordError, What};
+
+/// The subcommand, followed by a folder and a number, by which [`Options::program`] must call
+/// [`run_node`].
+pub const NODE_COMMAND: &str = "cluster-node";
+
+/// The subcommand, followed by a folder, by which [`Options::program`] must call [`janitor`].
+pub const JANITOR_COMMAND: &str = "cluster-janitor";
+
+/// How to run a plan.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `kestrel` program.
+    pub program: PathBuf,
+    /// Where the run's own folder is made.
+    pub data: PathBuf,
+    /// Where to keep the record.
+    pub events: Option<PathBuf>,
+    /// Set if this machine is one of several.
+    pub share: Option<Share>,
+}
+
+/// One host's part in a run across several. All hosts must agree on all but `index`.
+#[derive(Clone, Debug)]
+pub struct Share {
+    /// Every host's name or address, with its base port unless that is 9000.
+    pub hosts: Vec<String>,
+    /// Which of them this is.
+    pub index: usize,
+    /// When slot 0 starts. A launcher that is started later joins the run where it stands, and
+    /// takes over the data and the record of the one before it.
+    pub genesis_unix_ms: u64,
+}
+
+/// Why a run could not be made.
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterError {
+    /// The machine is too small.
+    #[error(transparent)]
+    Shortage(#[from] Shortage),
+    /// The record could not be kept.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    /// Something else failed, such as a node's start.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// A signal asked the launcher to stop. It has cleaned up.
+    #[error("interrupted")]
+    Interrupted,
+}
+
+/// What all the tasks of a launcher share.
+struct Run {
+    plan: Arc<Plan>,
+    program: PathBuf,
+    layout: scratch::Layout,
+    clock: clock::Clock,
+    scribe: scribe::Scribe,
+    /// The threads that read blocks back.
+    readers: tokio::runtime::Handle,
+}
+
+impl Run {
+    fn note(&self, node: usize, what: What) {
+        self.scribe.note(Entry { at: self.clock.now(), node, what }, None);
+    }
+}
