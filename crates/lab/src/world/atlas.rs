@@ -27,6 +27,9 @@ const fn city(name: &'static str, region: Region, at: [f64; 2], weights: [f64; 2
     City { name, region, latitude: at[0], longitude: at[1], weights }
 }
 
+/// The cables from Europe to Asia come by way of it.
+const SINGAPORE: City = city("Singapore", Asia, [1.3, 103.8], [2.0, 3.3]);
+
 const CITIES: [City; 24] = [
     city("Frankfurt", Europe, [50.1, 8.7], [22.0, 23.0]),
     city("Amsterdam", Europe, [52.4, 4.9], [16.0, 23.0]),
@@ -44,7 +47,7 @@ const CITIES: [City; 24] = [
     city("SaltLakeCity", NorthAmerica, [40.8, -111.9], [1.0, 3.0]),
     city("LosAngeles", NorthAmerica, [34.1, -118.2], [1.0, 2.0]),
     city("Mexico", NorthAmerica, [19.4, -99.1], [0.0, 1.5]),
-    city("Singapore", Asia, [1.3, 103.8], [2.0, 3.3]),
+    SINGAPORE,
     city("Tokyo", Asia, [35.7, 139.7], [5.0, 2.3]),
     city("HongKong", Asia, [22.3, 114.2], [1.0, 0.3]),
     city("NewDelhi", Asia, [28.6, 77.2], [2.0, 0.3]),
@@ -63,13 +66,15 @@ impl City {
             return WITHIN_A_CITY;
         }
         // Light in fibre takes 5 µs a kilometre.
-        let micros_per_km = match (self.region.min(to.region), self.region.max(to.region)) {
-            (Europe, NorthAmerica) | (NorthAmerica, Asia) => 7.4,
-            (Europe, Europe | Asia) | (Asia, Asia) => 12.0,
-            (Asia | SouthAmerica, Africa) => 17.0,
-            _ => 9.0,
+        let direct = self.kilometres(to);
+        let travel = match (self.region.min(to.region), self.region.max(to.region)) {
+            (Europe, Asia) => 8.2 * (self.kilometres(&SINGAPORE) + SINGAPORE.kilometres(to)),
+            (Europe, NorthAmerica) | (NorthAmerica, Asia) => 7.4 * direct,
+            (Europe, Europe) | (Asia, Asia) => 11.5 * direct,
+            (Asia | SouthAmerica, Africa) => 17.0 * direct,
+            _ => 9.0 * direct,
         };
-        BETWEEN_CITIES + (self.kilometres(to) * micros_per_km) as Micros
+        BETWEEN_CITIES + travel as Micros
     }
 
     fn kilometres(&self, to: &Self) -> f64 {
