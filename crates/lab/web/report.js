@@ -102,7 +102,7 @@ function drawEgress() {
   const dots = (faulty, color) => ({ type: "scatter", data: points(faulty), color, symbolSize, progressive: 0 });
   chart("egress", {
     tooltip: { formatter: ({ value: [, egress, index] }) => lines(describe(index), `sent ${digits(egress)}×`) },
-    xAxis: axis("share of stake", 28, { type: "log", axisLabel: { formatter: (x) => `${digits(x)}%` } }),
+    xAxis: axis("share of stake", 28, { type: "log", axisLabel: { formatter: (x) => `${digits(x)}%`, hideOverlap: true } }),
     yAxis: axis("bytes sent per block byte", 44, { type: "log" }),
     series: [dots(true, GREY), dots(false, BLUE)],
   });
