@@ -14,7 +14,7 @@ runners counting their own failures, would have put one definition in two places
 - Corrupted packets do not count toward the 15% of loss.
 - A leader that is behind after a fault is measured anyway if it sends its block, or if consensus relied on it. Otherwise a
   node that never says `Ready` would never be measured.
-- A node that was away for an equivocation must have the proof by the end of the run.
+- A node that was away for an equivocation must have the proof by the end of the run, if any honest node still has it.
 - A second `Complete` for a block, after a restart and before it is read back, is a lost block: repair was quicker than
   the reader.
 

@@ -152,32 +152,24 @@ fn ancestry(plan: &Plan, tip: Option<BlockRef>) -> impl Iterator<Item = BlockRef
 /// skipped before that has had its time to arrive: nodes rightly drop whatever the root has passed.
 fn roots(plan: &Plan) -> Vec<(Micros, BlockRef)> {
     let trail = plan.scenario.blocks.finalize_after;
-    let mut roots: Vec<(Micros, BlockRef)> = Vec::new();
-    let mut still_until = 0;
-    let mut skipped = plan
-        .slots
-        .iter()
-        .filter(|slot| slot.cheat.is_none() && !plan.on_chain(slot.block()))
-        .peekable();
+    let is_skipped = |slot: &&PlannedSlot| slot.cheat.is_none() && !plan.on_chain(slot.block());
+    let mut skipped = plan.slots.iter().filter(is_skipped).peekable();
+    let (mut roots, mut rooted, mut still_until) = (Vec::new(), 0, 0);
     for ended in 0.. {
-        if roots.last().map(|(_, root)| root) == plan.chain.last() {
+        if rooted == plan.chain.len() {
             break;
+        }
+        if ended < plan.scenario.slots && fork_count(plan, Slot(ended)).is_some() {
+            still_until = ended + trail.max(1);
         }
         let now = plan.span_of(Slot(ended)).until;
         while skipped.next_if(|slot| plan.sent_by(slot) + ON_TIME <= now).is_some() {}
-        let arriving = skipped.peek().map_or(Slot(u64::MAX), |slot| slot.slot);
-        let forked = |slot| slot < plan.scenario.slots && fork_count(plan, Slot(slot)).is_some();
-        if forked(ended) {
-            still_until = ended + trail.max(1);
-        }
-        let old = plan
-            .chain
-            .partition_point(|block| block.slot.0 + trail <= ended && block.slot < arriving);
-        if let Some(&root) = plan.chain[..old].last()
-            && ended >= still_until
-            && roots.last().is_none_or(|&(_, last)| last != root)
-        {
-            roots.push((now, root));
+        let arriving = skipped.peek().map_or(u64::MAX, |slot| slot.slot.0);
+        let is_ripe = |block: &BlockRef| block.slot.0 + trail <= ended && block.slot.0 < arriving;
+        let ripe = plan.chain.partition_point(is_ripe);
+        if ripe > rooted && ended >= still_until {
+            rooted = ripe;
+            roots.push((now, plan.chain[ripe - 1]));
         }
     }
     roots
