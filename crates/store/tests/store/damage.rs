@@ -9,7 +9,7 @@ use kestrel_shred::Slot;
 use kestrel_store::{Error, Reader, Scrubber, Store};
 use tempfile::{TempDir, tempdir};
 
-use crate::blocks::{Block, CLUSTER, SET, apply, chain, epoch, open, proof, store_rooted};
+use crate::blocks::{Block, CLUSTER, SET, apply, chain, epoch, open, proof, root, store_rooted};
 
 pub fn flip(path: &Path, offset: u64) {
     let file = File::options().read(true).write(true).open(path).unwrap();
@@ -38,16 +38,16 @@ fn assert_whole(reader: &Reader, blocks: &[Block]) {
 fn a_damaged_block_is_never_returned_and_is_mended_by_writing_it_again() {
     let blocks = chain(0..3, None, 2 * SET + 100);
     let (victim, id) = (&blocks[1], blocks[1].info.block);
-    let harms: [fn(&Path); 5] = [
+    let ways: [fn(&Path); 5] = [
         |file| flip(file, SET as u64 + 7),
         |file| flip(file, 2 * SET as u64 + 4096 + 50),
         |file| flip(file, fs::metadata(file).unwrap().len() - 10),
         |file| File::options().write(true).open(file).unwrap().set_len(5000).unwrap(),
         |file| fs::remove_file(file).unwrap(),
     ];
-    for harm in harms {
+    for damage in ways {
         let folder = folder_with(&blocks);
-        harm(&Reader::open(folder.path()).unwrap().locate(id).unwrap().0);
+        damage(&Reader::open(folder.path()).unwrap().locate(id).unwrap().0);
         let (mut store, recovered) = open(folder.path());
         let mut reader = store.reader();
         assert_eq!(recovered.root, Some(blocks[2].info.block));
@@ -158,4 +158,41 @@ fn a_folder_of_an_unknown_format_or_with_no_identity_is_refused_by_name() {
 
     fs::remove_file(folder.path().join("identity")).unwrap();
     assert!(matches!(Store::open(folder.path(), CLUSTER), Err(Error::NoIdentity(_))));
+}
+
+/// Flips a bit in the file, zeroes a stretch of it, cuts it short, or removes it.
+fn harm(path: &Path, random: &mut fastrand::Rng) {
+    let Ok(mut bytes) = fs::read(path) else { return };
+    let at = random.usize(..=bytes.len());
+    match random.u8(..4) {
+        0 => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1),
+        1 => bytes.iter_mut().skip(at).take(6000).for_each(|byte| *byte = 0),
+        2 => bytes.truncate(at),
+        _ => return fs::remove_file(path).unwrap(),
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn after_random_damage_the_store_opens_gives_nothing_wrong_and_can_be_mended() {
+    let blocks = chain(0..70, None, 3000);
+    let folder = folder_with(&blocks);
+    let random = &mut fastrand::Rng::with_seed(1);
+    for _ in 0..40 {
+        let slots = [(); 4].map(|()| format!("blocks/0/{}", random.u8(..70)));
+        for name in slots.iter().map(String::as_str).chain(["chain", "state-a", "state-b"]) {
+            if random.bool() {
+                harm(&folder.path().join(name), random);
+            }
+        }
+        let (mut store, _) = open(folder.path());
+        let is_lost = |block: &&Block| {
+            let read = store.reader().read_block(block.info.block);
+            read.inspect(|bytes| assert_eq!(*bytes, block.bytes)).is_err()
+        };
+        let lost = Vec::from_iter(blocks.iter().filter(is_lost).flat_map(Block::writes));
+        apply(&mut store, &[lost, vec![root(&blocks)]].concat());
+        store.reader().take_damaged();
+        assert_whole(&store.reader(), &blocks);
+    }
 }
