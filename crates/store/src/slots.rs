@@ -19,7 +19,7 @@ use crate::manifest::{Entry, Manifest};
 use crate::page::{self, Pages};
 use crate::{DiskFile, Error};
 
-/// The most that waits in memory for a write. Sets wait, since a write costs more than its bytes do.
+/// The most that waits in memory. Sets wait, since a write costs more than its bytes do.
 const WRITE_BYTES: u64 = 1 << 20;
 
 /// A file is copied once more than one part in this many of it is waste.

@@ -76,6 +76,19 @@ fn a_power_cut_at_any_step_loses_nothing_acknowledged() {
 }
 
 #[test]
+fn however_a_root_is_torn_the_root_before_it_stands() {
+    let (disk, mut store, _) = open(Image::default());
+    let blocks = chain(0..2, None, 10);
+    store_rooted(&mut store, &blocks[..1]);
+    apply(&mut store, &blocks[1].writes());
+    for image in record(&disk, || apply(&mut store, &[root(&blocks)])) {
+        for seed in 0..1000 {
+            assert!(open(image.after_power_cut(seed)).2.root >= Some(blocks[0].info.block));
+        }
+    }
+}
+
+#[test]
 fn a_second_power_cut_during_recovery_loses_nothing_either() {
     let script = Script::new();
     for (step, (image, ledger)) in (0..).zip(every_instant(&script)) {

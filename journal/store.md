@@ -1,0 +1,87 @@
+# The store: one file for each slot, and no database
+
+[docs/storage.md](../docs/storage.md) has the format. This is why.
+
+All figures are from a 32-core virtual machine with one virtio disk (ext4 with no journal, mounted with `discard`;
+1.3 GB/s of direct writes). **Other builds and tests ran throughout**, with load averages from 10 to 100, so only
+large or repeated differences mean anything. *Wait* is from a block's last set being due to its sync returning, as
+p50 / p99 in ms. Each store is a thread that takes sets evenly over 400 ms and then saves a root; the stores' blocks
+end within 150 ms of each other. Rows marked C are a bare program that makes only the system calls.
+
+## The layout
+
+`Complete` waits for the disk, and a database for the index would add a second sync to that wait.
+
+| layout (C, writes of 512 KiB) | 50 stores, 8 MB: wait | CPU ms a block |
+| --- | --- | --- |
+| **a file for each slot, direct, ending in its manifest** | 0.7 / 2.2 | 2.5 |
+| one log for all slots, direct | 0.8 / 2.3 | 2.7 |
+| a file for each slot, and a second sync for an index | 1.6 / 22.7 | 3.0 |
+| a file for each slot, through the page cache, synced at the end | 99 / 169 | 29 |
+
+We expected the log to win with 1,000 stores, since it creates no files. With each set written as it came, three
+alternating runs at 250 kB gave 6.4 / 234, 2.1 / 12 and 2.7 / 17 for the log, and 2.2 / 14, 1.5 / 3.6 and 1.7 / 3.5
+for files, which made about 15% more writes. An earlier pair, each run right after deleting thousands of files, went
+the other way (1.9 / 57 against 30 / 428): on this file system deletions slow the creations that follow.
+
+With nothing to choose in speed, files win on simplicity. A slot's path is computed, so there is no map to keep,
+damage or rebuild, and pruning is `unlink` where a log needs holes or compaction. The price is an inode for each slot,
+a second sync (the directory's) for a block of one set, and a copy when one of two versions of a slot is pruned.
+
+The root changes every slot on every node, so it overwrites pages that exist, which needs no allocation and worked on
+a full disk. The list of rooted blocks rides along in that page, and costs its own sync once in 32 slots.
+
+## When to write
+
+A write costs more than its bytes. One store, 8 MB (C): 10.6 ms of CPU at 128 KiB a write, 5.5 at 512 KiB, 2.4 at
+2 MiB. So the first version held sets back until it had 512 KiB.
+
+That was wrong for small blocks. A 250 kB block was then written all at its end, and 1,000 of those within 150 ms
+are 1.7 GB/s, more than the disk takes. Three alternating runs (C):
+
+| 1,000 stores, 250 kB | wait |
+| --- | --- |
+| all at the end | 94 / 173, 48 / 116, 7 / 506 |
+| **the first set at once** | 2.2 / 14, 1.5 / 3.6, 1.7 / 3.5 |
+
+Now the first set is written at once, which also gets the file's name synced early, and each later write doubles the
+file, up to 1 MiB a write. A new folder's directories and state files are made on opening, for the same reason.
+
+## What it comes to
+
+`cargo run --release -p kestrel-store --example load -- FOLDER STORES BLOCK_BYTES SLOTS`, the last run of each:
+
+| stores | block | wait | saving a root | CPU ms a block |
+| --- | --- | --- | --- | --- |
+| 1 | 8 MB | 1.3 / 1.7 | 0.3 / 0.4 | 4.8 |
+| 50 | 8 MB | 3.1 / 9.3 | 2.3 / 10.4 | 5.0 |
+| 1,000 | 250 kB | 0.8 / 10.6 | 0.6 / 9.9 | 0.5 |
+
+Three other runs of the same code with 1,000 stores gave 2.5 / 30, 4.2 / 452 and 12 / 770. That load is half of what
+the disk can take, and twice as much at its peaks, so anything else on the disk shows in the tail.
+
+**The aim of 1 to 2 ms of CPU for 8 MB is missed**: runs ranged from 4.4 to 7.9. The bare calls alone took 2.5 to
+5.5 here. In a profile, switching tasks and ringing the virtual disk's doorbell were the largest items. The checksum
+and the copy into an aligned buffer were each half the size of the first. The copy could go if sets were built in
+aligned memory; larger writes would save more, at the cost of memory and of a longer last write.
+
+| history (blocks of 100 bytes) | opening, ms | RSS, MB |
+| --- | --- | --- |
+| 1,000 | 1.1 | 6.1 |
+| 10,000 | 2.6 | 6.2 |
+| 50,000 | 1.5 | 6.2 |
+| 50,000, and 20 forks of 8 MB | 15 | |
+
+Those are reopenings, with the directories still cached. Reading 8 MB back took 14 ms.
+
+## Do the crash tests bite?
+
+They run one script on a disk in memory, and at each of its writes, syncs and changes of name they cut the power
+(losing or tearing what is unsynced), kill the process, or start failing. Twelve safeguards were removed in turn:
+each of five syncs, the check of data checksums, the check for torn blocks on opening, forgetting after a failed sync,
+noting a write behind the root, never replacing a sound set, the salt, and the second state file. Each removal failed a
+test. The last was caught only by a damage test, since few random cuts tear both copies in a state file, so a test
+now tears one save a thousand ways.
+
+The suite also passed on ramfs, which refuses direct I/O. On a 15 MB tmpfs, a block failed with the real `ENOSPC`, the
+leader record could still be saved, and the block went through once a file was removed.
