@@ -49,7 +49,7 @@ function drawSummary() {
   const found = (concern) => count(report.finding_counts[concern] ?? 0);
   const details = {
     integrity: `${found("integrity")} blocks other than signed`,
-    equivocation: `${slots} slots; ${count(unreported_pairs)} unreported, ${count(false_reports)} false`,
+    equivocation: `${slots} staged; ${count(unreported_pairs)} missed, ${count(false_reports)} false`,
     timeliness: `${count(report.repaired)} repaired, ${count(report.silent)} silent`,
     immutability: `${found("immutability")} blocks changed`,
     durability: `${report.lost_rooted_blocks + report.unsafe_prunes} lost, ${report.not_caught_up} nodes behind`,

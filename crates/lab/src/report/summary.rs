@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Concern, Costs, Finding, Percentiles, Report};
+use super::{Concern, Costs, Equivocations, Finding, Percentiles, Report};
 use crate::record::Mode;
 
 /// The findings of one concern that the summary lists. The JSON report has more.
@@ -71,9 +71,16 @@ impl Report {
         let offsets = self.clock_offsets_ms.values().copied();
         let range = offsets.clone().reduce(f64::min).zip(offsets.reduce(f64::max));
         let clocks = [range.map(|(least, most)| format!("hosts {least:.1} to {most:.1} ms ahead"))];
-        for (label, parts) in
-            [("traffic", &traffic[..]), ("processes", &processes), ("clocks", &clocks)]
-        {
+        let Equivocations { slots, unreported_pairs, .. } = self.equivocations;
+        let cheats = [(slots > 0).then(|| {
+            format!("{slots} of the slots signed twice, {unreported_pairs} proofs late or absent")
+        })];
+        for (label, parts) in [
+            ("cheating", &cheats[..]),
+            ("traffic", &traffic),
+            ("processes", &processes),
+            ("clocks", &clocks),
+        ] {
             let parts: Vec<&str> = parts.iter().flatten().map(String::as_str).collect();
             if !parts.is_empty() {
                 writeln!(f, "{label:<14}{}", parts.join(", "))?;
