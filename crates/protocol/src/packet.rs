@@ -129,7 +129,9 @@ impl Packet {
     pub fn parse_each(datagrams: &[&[u8]]) -> Vec<Result<Self, BadPacket>> {
         let opened: Vec<_> = datagrams.iter().map(|datagram| Opened::new(datagram)).collect();
         let bodies = opened.iter().flatten().filter_map(|open| open.route.map(|_| open.body));
-        let mut shreds = Shred::parse_each(&Vec::from_iter(bodies)).into_iter();
+        let mut shreds = Vec::with_capacity(datagrams.len());
+        shreds.extend(bodies);
+        let mut shreds = Shred::parse_each(&shreds).into_iter();
         let finish = |opened: Result<Opened, BadPacket>| {
             let Opened { sender, tag, route, body } = opened?;
             let body = match route {

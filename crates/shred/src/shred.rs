@@ -7,6 +7,8 @@ use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
+use bytes::BufMut;
+
 use crate::coding::Payload;
 use crate::hash::{self, Hash, padded};
 use crate::merkle::{self, Tree};
@@ -24,13 +26,14 @@ pub struct Malformed;
 #[derive(Clone)]
 pub struct Shred(Arc<Parsed>);
 
-/// The bytes, and everything that follows from them alone.
+/// The bytes, and everything that follows from them alone, in one allocation.
 struct Parsed {
     header: SignedHeader,
     index: u8,
     leaf: Hash,
     digest: Hash,
-    bytes: Box<[u8]>,
+    /// The encoding, then zeros. The header's shape says how long it is.
+    bytes: [u8; Shred::MAX_BYTES],
 }
 
 /// A shred's fields, before any hashing. The header lacks its Merkle root.
@@ -77,7 +80,9 @@ impl Shred {
     /// Reads many shreds, several times faster than one by one, since they are hashed together.
     pub fn parse_each(inputs: &[&[u8]]) -> Vec<Result<Self, Malformed>> {
         let split: Vec<_> = inputs.iter().map(|bytes| Fields::split(bytes)).collect();
-        let mut shreds = Self::hash_each(&Vec::from_iter(split.iter().flatten())).into_iter();
+        let mut sound = Vec::with_capacity(split.len());
+        sound.extend(split.iter().flatten());
+        let mut shreds = Self::hash_each(&sound).into_iter();
         let in_place = |fields: &Option<_>| fields.as_ref().and_then(|_| shreds.next());
         split.iter().map(in_place).map(|shred| shred.ok_or(Malformed)).collect()
     }
@@ -102,7 +107,7 @@ impl Shred {
             index: all[i].index,
             leaf: leaves[i],
             digest: digests[i],
-            bytes: all[i].bytes.into(),
+            bytes: padded(&[all[i].bytes]),
         });
         parsed.map(|parsed| Self(Arc::new(parsed))).collect()
     }
@@ -114,16 +119,22 @@ impl Shred {
         tree: &Tree,
         payload: &Payload,
     ) -> VerifiedShred {
-        let mut bytes = Vec::with_capacity(Self::len_in_set_of(header.shape.total()));
-        bytes.extend_from_slice(&header.to_bytes()[..SENT_HEADER_BYTES]);
-        bytes.extend_from_slice(&header.signature);
-        bytes.push(index);
-        tree.path(index).for_each(|sibling| bytes.extend_from_slice(sibling));
-        bytes.extend_from_slice(payload);
-        Self::verified(header, index, tree.leaf(index), bytes.into())
+        let mut bytes = [0; Self::MAX_BYTES];
+        let mut out = bytes.as_mut_slice();
+        out.put_slice(&header.to_bytes()[..SENT_HEADER_BYTES]);
+        out.put_slice(&header.signature);
+        out.put_u8(index);
+        tree.path(index).for_each(|sibling| out.put_slice(sibling));
+        out.put_slice(payload);
+        Self::verified(header, index, tree.leaf(index), bytes)
     }
 
-    fn verified(header: &SignedHeader, index: u8, leaf: Hash, bytes: Box<[u8]>) -> VerifiedShred {
+    fn verified(
+        header: &SignedHeader,
+        index: u8,
+        leaf: Hash,
+        bytes: [u8; Self::MAX_BYTES],
+    ) -> VerifiedShred {
         let digest = hash::DIGEST.hash(&digest_input(header, index));
         VerifiedShred(Self(Arc::new(Parsed { header: *header, index, leaf, digest, bytes })))
     }
@@ -145,7 +156,7 @@ impl Shred {
 
     /// The shred's encoding.
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0.bytes
+        &self.0.bytes[..Self::len_in_set_of(self.0.header.shape.total())]
     }
 
     pub(crate) fn leaf(&self) -> Hash {
@@ -153,7 +164,7 @@ impl Shred {
     }
 
     pub(crate) fn payload(&self) -> &Payload {
-        self.0.bytes.last_chunk().expect("a shred ends in its payload")
+        self.as_bytes().last_chunk().expect("a shred ends in its payload")
     }
 }
 
@@ -218,7 +229,7 @@ fn admit(checked: &SignedHeader, shred: Shred) -> Option<VerifiedShred> {
     }
     // A leader can sign one header in many ways, and a relay can spoil a signature. The contents
     // are right in either case, so keep them, under the signature that is known to be good.
-    let mut bytes: Box<[u8]> = shred.as_bytes().into();
+    let mut bytes = shred.0.bytes;
     bytes[SENT_HEADER_BYTES..][..size_of::<Signature>()].copy_from_slice(&checked.signature);
     Some(Shred::verified(checked, shred.index(), shred.leaf(), bytes))
 }
