@@ -3,6 +3,7 @@
 //! Every subcommand exits with 0 if all is well, with 1 if it ran and the answer is no (a promise
 //! was broken, a check failed, the node refused), and with 2 if its input or set-up is at fault.
 
+mod bench;
 mod client;
 mod cluster;
 mod config;
@@ -42,7 +43,10 @@ enum Command {
     Inspect(inspect::Args),
     Cluster(cluster::Args),
     Sim(sim::Args),
+    Bench(bench::Args),
     Report(report::Args),
+    #[command(hide = true, name = kestrel_lab::bench::NODE_COMMAND)]
+    BenchNode(bench::NodeArgs),
     #[command(hide = true, name = kestrel_lab::cluster::NODE_COMMAND)]
     ClusterNode(cluster::NodeArgs),
     #[command(hide = true, name = kestrel_lab::cluster::JANITOR_COMMAND)]
@@ -63,7 +67,9 @@ fn main() -> ExitCode {
         Command::Inspect(args) => inspect::run(args),
         Command::Cluster(args) => cluster::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::Bench(args) => bench::run(args),
         Command::Report(args) => report::run(args),
+        Command::BenchNode(args) => bench::run_node(args),
         Command::ClusterNode(args) => cluster::run_node(args),
         Command::ClusterJanitor(args) => cluster::run_janitor(args),
     };

@@ -4,6 +4,7 @@
 //! and what consensus does with them. A runner acts the plan out and notes what happens in a
 //! [`record::Record`]. From that alone, [`check::check`] makes a [`report::Report`].
 
+pub mod bench;
 pub mod check;
 pub mod cluster;
 pub mod dice;

@@ -21,9 +21,9 @@ mod life;
 mod member;
 mod minder;
 mod preflight;
-mod process;
+pub(crate) mod process;
 mod progress;
-mod scratch;
+pub(crate) mod scratch;
 mod scribe;
 
 use std::io;

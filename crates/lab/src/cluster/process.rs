@@ -17,13 +17,13 @@ use tokio::process::{Child, ChildStdout, Command};
 const LAUNCHER_PID: &str = "KESTREL_LAUNCHER_PID";
 
 /// A running child. Dropping it kills it.
-pub(super) struct Process {
+pub(crate) struct Process {
     child: Child,
 }
 
 /// What a process has used since it started.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Usage {
+pub(crate) struct Usage {
     /// User and system time.
     pub cpu_us: u64,
     /// Peak resident memory.
@@ -101,7 +101,7 @@ impl Process {
 }
 
 /// Called by a child before anything else: has the kernel kill it when the launcher ends.
-pub(super) fn die_with_launcher() -> io::Result<()> {
+pub(crate) fn die_with_launcher() -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     // The launcher may have ended before the request was made.
     let parent = std::os::unix::process::parent_id().to_string();

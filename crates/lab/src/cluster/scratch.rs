@@ -25,7 +25,7 @@ const LONGEST_PATH: usize = 90;
 
 /// Where things are in a run's folder.
 #[derive(Clone, Debug)]
-pub(super) struct Layout(pub PathBuf);
+pub(crate) struct Layout(pub PathBuf);
 
 impl Layout {
     pub fn plan(&self) -> PathBuf {
@@ -55,7 +55,7 @@ impl Layout {
 }
 
 /// A run's folder. Dropping it removes it.
-pub(super) struct Scratch {
+pub(crate) struct Scratch {
     path: PathBuf,
     janitor: Option<Child>,
     /// The folder itself, locked.

@@ -1,0 +1,133 @@
+//! What the benchmark found, as JSON and as a table beside the targets.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use super::{Floor, Trial};
+
+/// One node's trials, and its floor.
+#[derive(Clone, Debug, Serialize)]
+pub struct Role {
+    /// Receiving, relaying and storing.
+    pub plain: Trial,
+    /// The same while peers ask it for repair.
+    pub serving: Trial,
+    /// The floor of the plain trial.
+    pub floor: Floor,
+}
+
+/// The benchmark's result. CPU times are in ms for each block, user and system.
+#[derive(Clone, Debug, Serialize)]
+pub struct Figures {
+    /// The CPU time of the node of median stake.
+    pub median_node_ms: f64,
+    /// Its floor.
+    pub median_floor_ms: f64,
+    /// The CPU time of the node of most stake.
+    pub top_node_ms: f64,
+    /// Its floor.
+    pub top_floor_ms: f64,
+    /// The CPU time of coding and signing.
+    pub leader_ms: f64,
+    /// The CPU time of the median node's trees.
+    pub tree_ms: f64,
+    /// The same among 10,000 validators.
+    pub tree_ms_at_10000: f64,
+    /// From packet in to packet out: the worst p99 of the four trials.
+    pub relay_p99_ms: f64,
+    /// From the last needed packet to `Complete`: the worst p99 of the four trials.
+    pub complete_p99_ms: f64,
+    /// The highest block rate that the median node kept up with, if any was.
+    pub sustained_mb_s: Option<f64>,
+    /// Whether the node completed every block and relayed exactly what it owed, in all four.
+    pub right: bool,
+    /// The details for the node of median stake.
+    pub median: Role,
+    /// The details for the node of most stake.
+    pub top: Role,
+}
+
+impl Figures {
+    pub(super) fn new(
+        median: Role,
+        top: Role,
+        leader_ms: f64,
+        [tree_ms, tree_ms_at_10000]: [f64; 2],
+        sustained_mb_s: Option<f64>,
+    ) -> Self {
+        let trials = [&median.plain, &median.serving, &top.plain, &top.serving];
+        let worst = |figure: fn(&Trial) -> f64| trials.map(figure).into_iter().fold(0.0, f64::max);
+        Self {
+            median_node_ms: median.plain.cpu_ms,
+            median_floor_ms: median.floor.total_ms(),
+            top_node_ms: top.plain.cpu_ms,
+            top_floor_ms: top.floor.total_ms(),
+            leader_ms,
+            tree_ms,
+            tree_ms_at_10000,
+            relay_p99_ms: worst(|trial| trial.relay_ms.p99),
+            complete_p99_ms: worst(|trial| trial.complete_ms.p99),
+            sustained_mb_s,
+            right: trials.iter().all(|trial| trial.is_right()),
+            median,
+            top,
+        }
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = [
+            ("node of median stake, CPU", self.median_node_ms, 1.4 * self.median_floor_ms),
+            ("node of most stake, CPU", self.top_node_ms, 1.4 * self.top_floor_ms),
+            ("leader's coding and signing, CPU", self.leader_ms, 15.0),
+            ("trees, CPU", self.tree_ms, 3.0),
+            ("trees among 10,000, CPU", self.tree_ms_at_10000, 2.0 * self.tree_ms),
+            ("packet in to packet out, p99", self.relay_p99_ms, 3.0),
+            ("last needed packet to Complete, p99", self.complete_p99_ms, 15.0),
+        ];
+        let verdict = |met| if met { "met" } else { "MISSED" };
+        writeln!(f, "{:<38}{:>9}{:>9}", "for each 8 MB block", "ms", "target")?;
+        for (name, ms, target) in rows {
+            writeln!(f, "{name:<38}{ms:>9.2}{target:>9.2}  {}", verdict(ms <= target))?;
+        }
+        if let Some(rate) = self.sustained_mb_s {
+            let name = "highest block rate, MB/s";
+            writeln!(f, "{name:<38}{rate:>9.0}{:>9}  {}", 80, verdict(rate >= 80.0))?;
+        }
+        write!(f, "\nmedian stake: {}\nmost stake: {}", self.median, self.top)
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { plain, serving, floor } = self;
+        let (total, ratio) = (floor.total_ms(), plain.cpu_ms / floor.total_ms());
+        writeln!(
+            f,
+            "{} packets in and {} out a block, {:.0} MB of memory, {ratio:.2} times the floor",
+            plain.packets_in, plain.packets_out, plain.max_rss_mb
+        )?;
+        writeln!(
+            f,
+            "  floor {total:.1} = receive {:.1} + send {:.1} + coding {:.1} + hashing {:.1} \
+             + signatures {:.1} + write {:.1}",
+            floor.receive_ms,
+            floor.send_ms,
+            floor.coding_ms,
+            floor.hashing_ms,
+            floor.signatures_ms,
+            floor.write_ms
+        )?;
+        for trial in [plain, serving].into_iter().filter(|trial| !trial.is_right()) {
+            let Trial { failed_blocks, unrelayed, wrong_packets, .. } = trial;
+            writeln!(
+                f,
+                "  FAILED: {failed_blocks} blocks late or wrong, {unrelayed} shreds not relayed, \
+                 {wrong_packets} packets that were not owed"
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! The sockets of the played validators. They take what the node sends, and note it.
+//!
+//! The kernel stamps each datagram as it arrives, so the sockets are swept at leisure. Nobody waits
+//! on them: on loopback, waking a receiver would be charged to the sender.
+
+use std::io::{self, IoSliceMut};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use kestrel_protocol::{Ask, Body, Message, Packet, Route, Time, ValidatorIndex};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::{TimeVal, TimeValLike};
+
+use super::generator::fingerprint;
+use super::stage::Stage;
+
+const SWEEPERS: usize = 4;
+const SWEEP_PAUSE: Duration = Duration::from_millis(10);
+
+/// A shred that reached a played validator down a tree.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Relayed {
+    pub shred: u64,
+    pub to: ValidatorIndex,
+    pub at: Time,
+}
+
+/// All that the played validators received.
+#[derive(Default)]
+pub(super) struct Heard {
+    pub relayed: Vec<Relayed>,
+    /// Shreds that answered repair requests.
+    pub served: usize,
+    /// Datagrams that were malformed, or not sealed by the node for their receiver.
+    pub bad: usize,
+}
+
+/// One socket for each validator.
+pub(super) struct Peers(Vec<UdpSocket>);
+
+impl Peers {
+    pub fn bind(count: usize) -> io::Result<Self> {
+        let bind = |_| {
+            let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+            socket.set_nonblocking(true)?;
+            setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
+            setsockopt(&socket, sockopt::RcvBuf, &(4 << 20))?;
+            Ok(socket)
+        };
+        (0..count).map(bind).collect::<io::Result<_>>().map(Self)
+    }
+
+    pub fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        self.0.iter().map(UdpSocket::local_addr).collect()
+    }
+
+    /// Listens for as long as `work` takes.
+    pub fn listen<T>(&self, stage: &Stage, work: impl FnOnce() -> T) -> (T, Heard) {
+        let done = AtomicBool::new(false);
+        thread::scope(|scope| {
+            let done = &done;
+            let start = |first| scope.spawn(move || self.sweep(stage, first, done));
+            let sweepers = Vec::from_iter((0..SWEEPERS).map(start));
+            let result = work();
+            done.store(true, Relaxed);
+            let mut all = Heard::default();
+            for heard in sweepers.into_iter().map(|sweeper| sweeper.join().expect("no panics")) {
+                all.relayed.extend(heard.relayed);
+                (all.served, all.bad) = (all.served + heard.served, all.bad + heard.bad);
+            }
+            (result, all)
+        })
+    }
+
+    fn sweep(&self, stage: &Stage, first: usize, done: &AtomicBool) -> Heard {
+        let (mut heard, mut control) = (Heard::default(), nix::cmsg_space!(TimeVal));
+        loop {
+            let is_last = done.load(Relaxed);
+            let mut arrivals = Vec::new();
+            for (peer, socket) in (0..).zip(&self.0).skip(first).step_by(SWEEPERS) {
+                let waiting = std::iter::from_fn(|| receive(socket, &mut control));
+                arrivals.extend(waiting.map(|(at, bytes)| (ValidatorIndex(peer), at, bytes)));
+            }
+            let datagrams = Vec::from_iter(arrivals.iter().map(|(_, _, bytes)| &bytes[..]));
+            for (&(to, at, _), packet) in arrivals.iter().zip(Packet::parse_each(&datagrams)) {
+                let packet = packet.ok().filter(|packet| stage.link(to).is_from_node(packet));
+                match packet.map(|packet| packet.body) {
+                    Some(Body::Shred(Route::Tree(_), shred)) => {
+                        heard.relayed.push(Relayed { shred: fingerprint(&shred), to, at });
+                    }
+                    Some(Body::Shred(..)) => heard.served += 1,
+                    Some(Body::Message(bytes)) => self.answer(stage, to, &bytes),
+                    None => heard.bad += 1,
+                }
+            }
+            if is_last {
+                return heard;
+            }
+            thread::sleep(SWEEP_PAUSE);
+        }
+    }
+
+    /// Answers as a validator would that is alive, and has nothing that the node lacks.
+    fn answer(&self, stage: &Stage, peer: ValidatorIndex, message: &[u8]) {
+        let answer = match Message::parse(message) {
+            Ok(Message::Probe(nonce)) => Message::Alive(nonce),
+            Ok(Message::Request(nonce, Ask::Status { .. })) => Message::Tip(nonce, None),
+            Ok(Message::Request(nonce, _)) => Message::Nothing(nonce),
+            _ => return,
+        };
+        let datagram = stage.link(peer).seal(answer.encode()).to_bytes();
+        // To the node, a failure is one more lost packet.
+        let _ = self.0[peer.get()].send_to(&datagram, stage.address);
+    }
+}
+
+/// The next datagram and when it arrived, if one is waiting.
+fn receive(socket: &UdpSocket, control: &mut [u8]) -> Option<(Time, Vec<u8>)> {
+    let mut buffer = [0; 1500];
+    let vectors = &mut [IoSliceMut::new(&mut buffer)];
+    let message =
+        recvmsg::<()>(socket.as_raw_fd(), vectors, Some(control), MsgFlags::empty()).ok()?;
+    let Some(ControlMessageOwned::ScmTimestamp(stamp)) = message.cmsgs().ok()?.next() else {
+        return None;
+    };
+    let len = message.bytes;
+    Some((Time(stamp.num_nanoseconds() as u64), buffer[..len].to_vec()))
+}

@@ -1,0 +1,44 @@
+//! The two figures that need no process: a leader's coding, and a node's trees.
+
+use std::hint::black_box;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use kestrel_protocol::{Cluster, Forest, Settings, ValidatorIndex, View};
+use kestrel_shred::{ClusterId, CodedSet, SecretKey, Shredder, Slot};
+
+use super::stage::Cast;
+use super::{BLOCK_BYTES, cpu_ms};
+
+/// The CPU ms to code and sign a block, and to lay out every shred of it as it is sent.
+pub(super) fn leader_ms(settings: &Settings, blocks: u64) -> f64 {
+    let (key, mut bytes) = (SecretKey::from_seed([1; 32]), vec![0; BLOCK_BYTES]);
+    let lead = |slot| {
+        fastrand::Rng::with_seed(slot).fill(&mut bytes);
+        let shredder =
+            Shredder::new(ClusterId::default(), key.clone(), settings.coding, Slot(slot), None);
+        let lay_out = |set: CodedSet| set.shreds().for_each(|shred| drop(black_box(shred)));
+        cpu_ms(|| shredder.sets(&bytes).for_each(lay_out)).1
+    };
+    (0..blocks).map(lead).sum::<f64>() / blocks as f64
+}
+
+/// The CPU ms that the median of `count` validators spends on a block's trees: laying them out
+/// under the empty view and under the leader's, and finding its children for every shred.
+pub(super) fn tree_ms(settings: &Settings, count: usize, blocks: u64) -> io::Result<f64> {
+    let nowhere = |i| SocketAddr::from((Ipv4Addr::from_bits(i as u32), 1));
+    let cast = Cast::new(&Vec::from_iter((0..count).map(nowhere)))?;
+    let node = ValidatorIndex(count as u32 / 2);
+    let cluster = Cluster::new(cast.file(node, settings)).map_err(io::Error::other)?;
+    let (view, rule) = (cast.view(node), settings.coding);
+    let children = |slot| {
+        black_box(Forest::new(&cluster, slot, &View::default()));
+        let forest = Forest::new(&cluster, slot, &view);
+        let sets = 0..rule.sets(BLOCK_BYTES) as u16;
+        let shreds = sets.flat_map(|set| rule.full().indices().map(move |index| (set, index)));
+        let trees = shreds.map(|(set, index)| forest.tree(set, index));
+        let owed = trees.filter(|tree| tree.has_duty(node));
+        owed.map(|tree| tree.children(node).map(black_box).count()).sum::<usize>()
+    };
+    Ok(cpu_ms(|| black_box((0..blocks).map(Slot).map(children).sum::<usize>())).1 / blocks as f64)
+}
