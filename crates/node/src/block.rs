@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockId, Slot};
+use kestrel_shred::{BlockId, Set, Slot};
 use kestrel_store::{BlockSets, Reader};
 
 use crate::Error;
@@ -14,8 +14,10 @@ pub struct BlockReader {
     info: BlockInfo,
     rooted: bool,
     reads: Reads,
-    /// The read of the next set, which is started ahead; or else how the block ended.
-    ahead: Result<Reply<Option<(Bytes, BlockSets)>>, Option<Error>>,
+    /// Sets that have been read and not yet given: at most 1 MiB.
+    run: std::vec::IntoIter<Set>,
+    /// The read of the next run, which is started ahead; or else how the block ended.
+    ahead: Result<Reply<(Vec<Set>, BlockSets)>, Option<Error>>,
 }
 
 impl BlockReader {
@@ -26,7 +28,8 @@ impl BlockReader {
     ) -> Result<Self, Error> {
         let (sets, rooted) = reads.start(move |reader| find(reader, slot, id)).await?;
         let info = sets.info();
-        Ok(Self { info, rooted, ahead: Ok(read_next(reads, sets)), reads: reads.clone() })
+        let (run, ahead) = (Default::default(), Ok(read_next(reads, sets)));
+        Ok(Self { info, rooted, run, ahead, reads: reads.clone() })
     }
 
     /// Which block it is, its parent and its length.
@@ -46,15 +49,22 @@ impl BlockReader {
     /// [`Error::Damaged`] in place of a damaged part; the node then fetches the block again.
     /// [`Error::NotFound`] if the block is pruned meanwhile. Either is final.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        let next = match &mut self.ahead {
-            Ok(reply) => reply.await,
-            Err(end) => return end.clone().map_or(Ok(None), Err),
-        };
-        self.ahead = Err(next.as_ref().err().cloned());
-        Ok(next?.map(|(bytes, sets)| {
-            self.ahead = Ok(read_next(&self.reads, sets));
-            bytes
-        }))
+        loop {
+            if let Some(set) = self.run.next() {
+                return Ok(Some(set.data().clone()));
+            }
+            let read = match &mut self.ahead {
+                Ok(reply) => reply.await,
+                Err(end) => return end.clone().map_or(Ok(None), Err),
+            };
+            self.ahead = match read {
+                Ok((run, sets)) if !run.is_empty() => {
+                    self.run = run.into_iter();
+                    Ok(read_next(&self.reads, sets))
+                }
+                end => Err(end.err()),
+            };
+        }
     }
 
     /// All the bytes that are left.
@@ -81,6 +91,6 @@ fn find(reader: &Reader, slot: Slot, id: Option<BlockId>) -> Result<(BlockSets, 
     }
 }
 
-fn read_next(reads: &Reads, mut sets: BlockSets) -> Reply<Option<(Bytes, BlockSets)>> {
-    reads.start(move |_| Ok(sets.next().transpose()?.map(|set| (set.data().clone(), sets))))
+fn read_next(reads: &Reads, mut sets: BlockSets) -> Reply<(Vec<Set>, BlockSets)> {
+    reads.start(move |_| Ok((sets.next_run()?, sets)))
 }

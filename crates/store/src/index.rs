@@ -15,6 +15,7 @@ use crate::chain::Chain;
 use crate::error::Result;
 use crate::folder::Folder;
 use crate::manifest::{Entry, Manifest};
+use crate::page::Pages;
 use crate::{Access, Error};
 
 /// The manifests kept for readers. That of an 8 MB block takes about 25 kB.
@@ -22,6 +23,9 @@ const CACHED_MANIFESTS: usize = 32;
 
 /// The damaged blocks that can wait to be taken. Others are found again by the next read or scrub.
 const MAX_DAMAGED: usize = 1024;
+
+/// The most that is read at once. Waiting for the disk costs more CPU than the bytes of a set do.
+const RUN_BYTES: u64 = 1 << 20;
 
 /// Where a set is.
 #[derive(Clone, Debug)]
@@ -184,6 +188,33 @@ impl Index {
             }
         }
         Ok(None)
+    }
+
+    /// Reads as many of the first of these sets as lie end to end, with one call to the disk.
+    /// It stops short of any set that is not sound, and leaves that one for [`Self::set`] to judge.
+    pub fn run(&self, slot: Slot, ids: &[SetId]) -> Option<Vec<Set>> {
+        let mut tables = self.lock();
+        let (mut entries, mut len) = (Vec::<Entry>::new(), 0);
+        for &id in ids {
+            let Ok(Some(Place::Written(entry))) = tables.place(&self.folder, slot, id) else {
+                break;
+            };
+            let follows = entries.first().is_none_or(|first| entry.offset == first.offset + len);
+            if !follows || len + entry.space() > RUN_BYTES {
+                break;
+            }
+            len += entry.space();
+            entries.push(entry);
+        }
+        let start = entries.first()?.offset;
+        let file = self.folder.file(&self.folder.slot_file(slot)).ok()??;
+        drop(tables);
+        let data = Pages::read(&*file, start, len as usize).ok()?;
+        let sets = Vec::from_iter(entries.iter().map_while(|entry| {
+            let at = (entry.offset - start) as usize;
+            entry.check(data.slice(at..at + entry.header.len as usize))
+        }));
+        (!sets.is_empty()).then_some(sets)
     }
 
     /// Notes that a block is damaged, and gives the error that says so.

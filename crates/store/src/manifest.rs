@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Header, Set, SetId, SignedHeader, Slot};
 
@@ -33,7 +33,11 @@ impl Entry {
 
     /// The set, unless it is unreadable or fails its checksum.
     pub fn read(&self, file: &dyn DiskFile) -> Option<Set> {
-        let data = Pages::read(file, self.offset, self.header.len as usize).ok()?;
+        self.check(Pages::read(file, self.offset, self.header.len as usize).ok()?)
+    }
+
+    /// The set, if `data` passes its checksum.
+    pub fn check(&self, data: Bytes) -> Option<Set> {
         (page::checksum(&data) == self.checksum).then_some(())?;
         Set::from_storage(self.header, data).ok()
     }

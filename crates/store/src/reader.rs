@@ -101,10 +101,10 @@ impl Reader {
 
     /// A whole block's bytes.
     pub fn read_block(&self, block: BlockRef) -> Result<Vec<u8>> {
-        let sets = self.block_sets(block)?;
+        let mut sets = self.block_sets(block)?;
         let mut bytes = Vec::with_capacity(sets.info().len as usize);
-        for set in sets {
-            bytes.extend_from_slice(set?.data());
+        while let run @ [_, ..] = &sets.next_run()?[..] {
+            run.iter().for_each(|set| bytes.extend_from_slice(set.data()));
         }
         Ok(bytes)
     }
@@ -191,6 +191,15 @@ impl BlockSets {
     /// The block.
     pub fn info(&self) -> BlockInfo {
         self.info
+    }
+
+    /// The next sets, up to 1 MiB of them, far more cheaply than one by one. Empty after the last.
+    pub fn next_run(&mut self) -> Result<Vec<Set>> {
+        let Some(run) = self.reader.index.run(self.info.block.slot, self.ids.as_slice()) else {
+            return self.next().into_iter().collect();
+        };
+        self.ids.nth(run.len() - 1);
+        Ok(run)
     }
 }
 
