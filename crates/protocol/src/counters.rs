@@ -67,6 +67,8 @@ pub enum Counter {
     SignedSets,
     /// Sets that it sent again, since many relays had died.
     ResentSets,
+    /// Sets that it sent again by a shortcut.
+    ShortcutSets,
     /// Views that it announced.
     Views,
     /// The validators that those views marked as down, added up.

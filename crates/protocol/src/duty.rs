@@ -9,7 +9,8 @@ use crate::{Cluster, Epoch, MAX_DATAGRAM_BYTES, Member, ValidatorIndex, View};
 /// Certainty, as a chance; or one copy of every shred, as a load.
 pub const ONE: u64 = 1 << 32;
 
-/// Each member's duty, by rank. The leader and followers have none.
+/// Each member's duty, by rank. The leader and followers have none. If nobody has any, the leader
+/// sends to everyone itself.
 #[derive(Clone, Debug)]
 pub struct Duty {
     /// The number of relays in each tree.
@@ -29,32 +30,47 @@ pub fn stream_bits_per_slot(cluster: &Cluster) -> u64 {
     (shreds * MAX_DATAGRAM_BYTES * 8) as u64
 }
 
+/// What bounds each member's duty. It does not depend on the view.
+struct Caps {
+    /// The share of a tree that reaches everyone, out of [`ONE`].
+    share: u64,
+    /// The load, by rank.
+    budgets: Vec<u64>,
+}
+
 impl Duty {
     /// Shares out the duty for a slot of `epoch` that `leader` leads.
     pub fn new(cluster: &Cluster, epoch: &Epoch, leader: ValidatorIndex, view: &View) -> Self {
-        let members = epoch.members();
-        let able: Vec<usize> =
-            (0..epoch.staked().len()).filter(|&rank| members[rank].index != leader).collect();
-        let receivers = members.len() as u64 - 1;
-        let fanout = u64::from(cluster.settings().fanout).max(ceil_sqrt(receivers));
-        let relays = fanout.min(able.len() as u64);
-        let none = vec![0; members.len()];
-        let mut duty = Self {
+        let (members, settings) = (epoch.members(), cluster.settings());
+        let others = || (0..members.len()).filter(|&rank| members[rank].index != leader);
+        let (everyone, reached) = (others().count(), others().filter(|&r| view.reaches(r)).count());
+        let mut able = Vec::from_iter(others().filter(|&rank| members[rank].stake > 0));
+        let set_share = (settings.duty_cap_percent / 100.0 * ONE as f64) as u64;
+        let mut caps = Caps {
+            share: set_share.max(ONE * 3 / 2 / able.len().max(1) as u64),
+            budgets: link_budgets(cluster, members, &able),
+        };
+        able.retain(|&rank| view.reaches(rank));
+        let fanout = if view.is_shortcut() { 0 } else { settings.fanout.into() };
+        let relays = ceil_sqrt(reached as u64).max(fanout).min(able.len() as u64);
+        let unshared = |relays| Self {
             relays,
-            leaves: receivers - relays,
-            relay_chance: none.clone(),
-            head_chance: none,
+            leaves: reached as u64 - relays,
+            relay_chance: vec![0; members.len()],
+            head_chance: vec![0; members.len()],
         };
         if relays == 0 {
-            return duty;
+            return unshared(0);
         }
-
-        let set_cap = (cluster.settings().duty_cap_percent / 100.0 * ONE as f64) as u64;
-        let share_cap = set_cap.max(ONE * 3 / 2 / able.len() as u64);
-        let mut budgets = link_budgets(cluster, members, &able);
-        // Links that are too slow, or too uneven, to carry the duty are all overloaded alike.
-        while !duty.share_out(members, &able, view, share_cap, &budgets) {
-            budgets.iter_mut().for_each(|budget| *budget = budget.saturating_add(*budget / 8 + 1));
+        // A smaller tree is less work, so the same load is a larger share of it.
+        caps.share = ONE.min(caps.share * everyone as u64 / reached as u64);
+        let mut duty = unshared(relays);
+        while !duty.share_out(members, &able, view, &caps) {
+            if view.is_shortcut() {
+                return unshared(0);
+            }
+            // Links that are too slow, or too uneven, to carry the duty are all overloaded alike.
+            caps.budgets.iter_mut().for_each(|b| *b = b.saturating_add(*b / 8 + 1));
         }
         duty
     }
@@ -69,32 +85,25 @@ impl Duty {
     }
 
     /// Returns whether the caps had room for all the duty.
-    fn share_out(
-        &mut self,
-        members: &[Member],
-        able: &[usize],
-        view: &View,
-        share_cap: u64,
-        budgets: &[u64],
-    ) -> bool {
+    fn share_out(&mut self, members: &[Member], able: &[usize], view: &View, caps: &Caps) -> bool {
         let (down, up): (Vec<usize>, Vec<usize>) = able.iter().partition(|&&r| view.is_down(r));
-        let (near, far) = up.iter().partition(|&&rank| view.is_near(rank));
-        let (relays, leaves) = (self.relays, self.leaves);
+        let (far, near) = up.iter().partition(|&&rank| view.is_far(rank));
+        let (tiers, relays) = ([near, far, down], self.relays);
+        // Relaying leaves room on each link for being the head, which must not go to a later tier.
+        let spread = self.leaves + if self.leaves > relays { 2 * relays } else { 0 };
 
         let relay_cap = |rank: usize| {
-            let by_link = budgets[rank].saturating_mul(relays).checked_div(leaves);
-            ONE.min(share_cap * relays).min(by_link.unwrap_or(ONE))
+            let by_link = caps.budgets[rank].saturating_mul(relays).checked_div(spread);
+            ONE.min(caps.share * relays).min(by_link.unwrap_or(ONE))
         };
-        let caps = Vec::from_iter((0..members.len()).map(relay_cap));
-        let Some(chances) = fill(relays * ONE, [up, down.clone()], members, &caps) else {
+        let Some(chances) = fill(relays * ONE, tiers.clone(), members, relay_cap) else {
             return false;
         };
         self.relay_chance = chances;
 
-        let head_cap =
-            |rank: usize| share_cap.min((budgets[rank] - self.relay_load(rank)) / relays);
-        let caps = Vec::from_iter((0..members.len()).map(head_cap));
-        fill(ONE, [near, far, down], members, &caps).map(|all| self.head_chance = all).is_some()
+        let spare = |rank: usize| caps.budgets[rank] - self.relay_load(rank);
+        let chances = fill(ONE, tiers, members, |rank| caps.share.min(spare(rank) / relays));
+        chances.map(|chances| self.head_chance = chances).is_some()
     }
 }
 
@@ -126,12 +135,13 @@ fn link_budgets(cluster: &Cluster, members: &[Member], able: &[usize]) -> Vec<u6
 }
 
 /// Shares `total` among the first tier by stake, passing on what its caps have no room for.
-fn fill<const TIERS: usize>(
+fn fill(
     mut total: u64,
-    tiers: [Vec<usize>; TIERS],
+    tiers: [Vec<usize>; 3],
     members: &[Member],
-    caps: &[u64],
+    cap: impl Fn(usize) -> u64,
 ) -> Option<Vec<u64>> {
+    let caps = Vec::from_iter((0..members.len()).map(cap));
     let stake = |rank: usize| u128::from(members[rank].stake);
     let mut shares = vec![0; members.len()];
     for mut open in tiers {

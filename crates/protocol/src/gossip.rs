@@ -29,6 +29,10 @@ const SURVEY_LIFETIME: Duration = ms(10_000);
 /// Requests that may still be answered.
 const MAX_OPEN: usize = 64;
 
+/// The round trips from which a node tells how remote it is. It is in a hurry for the first few.
+const ROUND_TRIPS: usize = 31;
+const FIRST_ROUND_TRIPS: usize = 9;
+
 #[derive(Default)]
 struct Survey {
     tips: BTreeMap<ValidatorIndex, Option<Slot>>,
@@ -50,6 +54,7 @@ impl Survey {
 pub(crate) struct Gossip {
     pub(crate) wake_at: Time,
     open: VecDeque<(ValidatorIndex, Nonce)>,
+    round_trips: VecDeque<Duration>,
     /// Where the next request's page of proofs starts.
     page_from: Slot,
     /// `None` once the node is ready.
@@ -66,11 +71,19 @@ impl Gossip {
             cx.emit(Event::Ready);
             wake_at = wake_at + PERIOD.mul_f64(cx.rng.f64());
         }
-        Self { wake_at, open: VecDeque::new(), page_from: Slot(0), survey }
+        let (open, round_trips) = Default::default();
+        Self { wake_at, open, round_trips, page_from: Slot(0), survey }
     }
 
     pub(crate) fn is_ready(&self) -> bool {
         self.survey.is_none()
+    }
+
+    /// The median round trip to other validators; 0 until a few have answered.
+    pub(crate) fn remoteness_ms(&self) -> u16 {
+        let mut all = Vec::from_iter(self.round_trips.iter().map(|trip| trip.as_millis() as u16));
+        all.sort_unstable();
+        if all.len() < 3 { 0 } else { all[(all.len() - 1) / 2] }
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context, evidence: &Evidence) {
@@ -79,7 +92,8 @@ impl Gossip {
             *survey = Survey { started: cx.now, ..Survey::default() };
         }
         let surveying = self.survey.as_ref().is_some_and(|survey| survey.target(cx).is_none());
-        self.wake_at = cx.now + if surveying { SURVEY_PERIOD } else { PERIOD };
+        let hurried = surveying || (1..FIRST_ROUND_TRIPS).contains(&self.round_trips.len());
+        self.wake_at = cx.now + if hurried { SURVEY_PERIOD } else { PERIOD };
 
         let (from, proofs) = (self.page_from, evidence.page(self.page_from));
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
@@ -111,6 +125,8 @@ impl Gossip {
             return false;
         };
         self.open.remove(at);
+        self.round_trips.truncate(ROUND_TRIPS - 1);
+        self.round_trips.push_front(cx.now - nonce);
         if let Some(survey) = self.survey.as_mut().filter(|survey| survey.target(cx).is_none()) {
             survey.tips.insert(from, tip.map(|tip| tip.slot));
         }

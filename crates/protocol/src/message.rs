@@ -19,8 +19,8 @@ pub(crate) const PROOF_SLOTS_PER_MESSAGE: usize = 128;
 pub enum Message {
     /// Are you there?
     Probe(Nonce),
-    /// Yes.
-    Alive(Nonce),
+    /// Yes, and this is my median round trip to other validators, in ms; 0 if I do not know it.
+    Alive(Nonce, u16),
     /// A leader's view for one of its slots.
     View(SignedView),
     /// A request.
@@ -91,7 +91,9 @@ impl Message {
     pub fn encode(&self) -> Body {
         let bytes = match self {
             Self::Probe(nonce) => start(PROBE, nonce.0),
-            Self::Alive(nonce) => start(ALIVE, nonce.0),
+            Self::Alive(nonce, remoteness) => {
+                [start(ALIVE, nonce.0), remoteness.to_le_bytes().into()].concat()
+            }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, ask) => ask.encode(*nonce),
             Self::View(SignedView { slot, number, view, signature }) => {
@@ -120,7 +122,7 @@ impl Message {
         let nonce = Time(word);
         Some(match kind {
             PROBE => Self::Probe(nonce),
-            ALIVE => Self::Alive(nonce),
+            ALIVE => Self::Alive(nonce, rest.try_get_u16_le().ok()?),
             NOTHING => Self::Nothing(nonce),
             VIEW => Self::View(SignedView {
                 slot: Slot(word),

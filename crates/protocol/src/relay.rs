@@ -120,7 +120,11 @@ impl Relay {
         let Some(passages) = relay.passages.get(usize::from(header.number)) else { return };
         // Only the view that most shreds named: a few mislabelled ones must not double the traffic.
         let arrivals = |view: &ViewNumber| passages[view.get()].arrived.count();
-        let busiest = ViewNumber::all().max_by_key(arrivals).filter(|view| arrivals(view) > 0);
+        let is_shortcut = |view: &ViewNumber| {
+            relay.forests[view.get()].as_ref().is_some_and(|forest| forest.is_shortcut())
+        };
+        let views = ViewNumber::all().filter(|view| arrivals(view) > 0 && !is_shortcut(view));
+        let busiest = views.max_by_key(arrivals);
         let Some(view) = busiest else { return };
         let (Some(forest), passage) = relay.under(cx, header.slot, header.number, view) else {
             return;

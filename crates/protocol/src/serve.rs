@@ -75,11 +75,11 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    /// Answers a probe. Old ones cost the prober nothing, or by replaying them anyone could have
+    /// Decides whether to answer a probe. Old ones cost the prober nothing, or by replaying them anyone could have
     /// this node taken for dead.
-    pub(crate) fn take_probe(
+    pub(crate) fn admit_probe(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         peer: ValidatorIndex,
         nonce: Nonce,
     ) -> Result<(), Counter> {
@@ -92,7 +92,6 @@ impl Server {
             return Err(Counter::PacketOverBudget);
         }
         asker.last_probe = nonce;
-        cx.tell(peer, &Message::Alive(nonce));
         Ok(())
     }
 

@@ -18,8 +18,12 @@ pub struct Settings {
     pub second_copy: bool,
     /// Whether a leader probes the validators, and takes relay duty from those that are down.
     pub views: bool,
-    /// Whether a leader's view prefers heads that are near it. Needs `views`.
-    pub near_heads: bool,
+    /// The share of the stake, in percent, that a leader's view marks as far: those by way of whom
+    /// its shreds would take longest. They relay only what the others cannot. Needs `views`.
+    pub far_percent: u8,
+    /// Whether a leader that is far from most validators sends its last sets once more, by a short
+    /// way, to those that the ordinary trees reach last. Needs `views`.
+    pub shortcut: bool,
     /// The most of all relay duty, in percent, that one validator carries. In a small cluster it
     /// is raised to one and a half times an equal share.
     pub duty_cap_percent: f64,
@@ -42,7 +46,8 @@ impl Default for Settings {
             relay_rebuilt: true,
             second_copy: true,
             views: true,
-            near_heads: true,
+            far_percent: 30,
+            shortcut: true,
             duty_cap_percent: 2.0,
             link_cap_percent: 60,
             sets_per_tree: 1,
@@ -77,7 +82,8 @@ impl Settings {
             coding: CodingRule::new(32, 32).ok()?,
             second_copy: false,
             views: false,
-            near_heads: false,
+            far_percent: 0,
+            shortcut: false,
             duty_cap_percent: 100.0,
             ..Self::default()
         };
@@ -110,6 +116,7 @@ impl Settings {
     pub(crate) fn check(&self) -> Result<(), BadSettings> {
         let require = |holds: bool, rule| holds.then_some(()).ok_or(BadSettings::Range(rule));
         require(self.fanout > 0, "fanout must be at least 1")?;
+        require(self.far_percent <= 50, "far_percent must be at most 50")?;
         require(self.sets_per_tree > 0, "sets_per_tree must be at least 1")?;
         require((1..=100).contains(&self.link_cap_percent), "link_cap_percent must be 1 to 100")?;
         require((0.0..=100.0).contains(&self.duty_cap_percent), "duty_cap_percent must be 0 to 100")

@@ -19,9 +19,10 @@ const STEPS: [u64; 3] = [0x9e37_79b9_7f4a_7c15, 0x6a09_e667_f3bc_c909, 0xbb67_ae
 pub struct Forest {
     leader: ValidatorIndex,
     duty: Duty,
+    is_shortcut: bool,
     seed: u64,
     sets_per_tree: u16,
-    /// Everyone but the leader, shuffled. A *place* is a position here.
+    /// The receivers, shuffled. A *place* is a position here.
     order: Vec<ValidatorIndex>,
     /// By validator index.
     places: Vec<Option<u32>>,
@@ -56,7 +57,8 @@ impl Forest {
         let duty = Duty::new(cluster, epoch, leader, view);
         let seed = epoch::seed("kestrel turbine v1 trees", cluster.id(), slot);
 
-        let mut ranks = Vec::from_iter((0..members.len()).filter(|&r| members[r].index != leader));
+        let receives = |&rank: &usize| members[rank].index != leader && view.reaches(rank);
+        let mut ranks = Vec::from_iter((0..members.len()).filter(receives));
         for place in 1..ranks.len() {
             ranks.swap(place, scale(split_mix(seed as u64, place as u64), place + 1));
         }
@@ -74,6 +76,7 @@ impl Forest {
         };
         Self {
             leader,
+            is_shortcut: view.is_shortcut(),
             seed: (seed >> 64) as u64,
             sets_per_tree: cluster.settings().sets_per_tree,
             order,
@@ -87,6 +90,16 @@ impl Forest {
     /// The slot's leader.
     pub fn leader(&self) -> ValidatorIndex {
         self.leader
+    }
+
+    /// Whether these trees reach only some members.
+    pub fn is_shortcut(&self) -> bool {
+        self.is_shortcut
+    }
+
+    /// Whether these trees bring shreds to `validator`.
+    pub fn reaches(&self, validator: ValidatorIndex) -> bool {
+        self.place(validator).is_some()
     }
 
     /// Everyone's duty in these trees.
@@ -121,7 +134,7 @@ impl Forest {
     }
 }
 
-/// One shred's tree. It reaches every member but the leader exactly once.
+/// One shred's tree. It reaches each receiver exactly once.
 #[derive(Clone, Copy, Debug)]
 pub struct Tree<'a> {
     forest: &'a Forest,

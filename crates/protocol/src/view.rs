@@ -1,8 +1,10 @@
-//! A leader's view: who it believes is down, and who is near it. Trees are laid out under a view.
+//! A leader's view: who it believes is down, and who is out of the way. Trees are laid out under a view.
 //!
 //! A view is signed apart from the block, so that sending a set again under a new view is no
-//! equivocation. It can only move relay duty within the caps: everyone still gets every shred.
+//! equivocation. It can only move relay duty within the caps, and those marked down still get
+//! every shred.
 
+use bytes::Buf;
 use kestrel_shred::{BadSignature, ClusterId, PublicKey, SecretKey, Signature, Slot};
 
 /// Which of a slot's views. Number 0 is the empty view, which needs no announcing.
@@ -11,7 +13,10 @@ pub struct ViewNumber(u8);
 
 impl ViewNumber {
     /// How many views a slot may have, and so how often a leader can have one shred relayed.
-    pub const COUNT: usize = 4;
+    pub const COUNT: usize = 5;
+
+    /// The number that this implementation keeps for its shortcut.
+    pub(crate) const SHORTCUT: Self = Self(Self::COUNT as u8 - 1);
 
     /// The view number `number`, if a slot may have that many.
     pub fn new(number: u8) -> Option<Self> {
@@ -28,29 +33,50 @@ impl ViewNumber {
     }
 
     pub(crate) fn next(self) -> Option<Self> {
-        Self::new(self.0 + 1)
+        Some(Self(self.0 + 1)).filter(|&next| next < Self::SHORTCUT)
     }
 }
 
-/// Two bitmaps over the epoch's members, by rank. Bits past their ends are zero.
+/// Bitmaps over the epoch's members, by rank. Bits past their ends are zero.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct View {
-    pub(crate) down: Vec<u8>,
-    pub(crate) near: Vec<u8>,
+    down: Vec<u8>,
+    /// If this is not empty, the view is a *shortcut*: its trees reach these members only.
+    audience: Vec<u8>,
+    far: Vec<u8>,
 }
 
 impl View {
-    /// The room for both bitmaps in one datagram, and the most of it that `down` takes.
+    /// The room for the bitmaps in one datagram, and the most of it that any but `far` takes.
     const BYTES: usize = 1344;
-    const DOWN_BYTES: usize = 1280;
+    const LARGEST_BITMAP: usize = 1280;
 
     /// The view with these ranks. Those that do not fit a datagram, the lightest, are left out.
     pub fn new(
         down: impl IntoIterator<Item = usize>,
-        near: impl IntoIterator<Item = usize>,
+        far: impl IntoIterator<Item = usize>,
     ) -> Self {
-        let down = bitmap(down, Self::DOWN_BYTES);
-        Self { near: bitmap(near, Self::BYTES - down.len()), down }
+        let down = bitmap(down, Self::LARGEST_BITMAP);
+        Self { far: bitmap(far, Self::BYTES - down.len()), down, audience: Vec::new() }
+    }
+
+    /// A shortcut to `audience`.
+    pub fn shortcut(
+        audience: impl IntoIterator<Item = usize>,
+        far: impl IntoIterator<Item = usize>,
+    ) -> Self {
+        let Self { down: audience, far, .. } = Self::new(audience, far);
+        Self { audience, far, down: Vec::new() }
+    }
+
+    /// Whether the view's trees reach only some members.
+    pub fn is_shortcut(&self) -> bool {
+        !self.audience.is_empty()
+    }
+
+    /// Whether the view's trees reach the member of this rank.
+    pub fn reaches(&self, rank: usize) -> bool {
+        !self.is_shortcut() || bit(&self.audience, rank)
     }
 
     /// Whether the member of this rank is to be spared relay duty.
@@ -58,19 +84,23 @@ impl View {
         bit(&self.down, rank)
     }
 
-    /// Whether the member of this rank is to be preferred as a head.
-    pub fn is_near(&self, rank: usize) -> bool {
-        bit(&self.near, rank)
+    /// Whether the member of this rank is a detour, and is to relay only what others cannot.
+    pub fn is_far(&self, rank: usize) -> bool {
+        bit(&self.far, rank)
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        [(self.down.len() as u16).to_le_bytes().as_slice(), &self.down, &self.near].concat()
+        let len = |bitmap: &[u8]| (bitmap.len() as u16).to_le_bytes();
+        let Self { down, audience, far } = self;
+        [len(down).as_slice(), down, &len(audience), audience, far].concat()
     }
 
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (len, bitmaps) = bytes.split_first_chunk()?;
-        let (down, near) = bitmaps.split_at_checked(u16::from_le_bytes(*len).into())?;
-        Some(Self { down: down.into(), near: near.into() })
+    pub(crate) fn from_bytes(mut bytes: &[u8]) -> Option<Self> {
+        let mut bitmap = || {
+            let len = bytes.try_get_u16_le().ok()?;
+            bytes.split_off(..usize::from(len)).map(Vec::from)
+        };
+        Some(Self { down: bitmap()?, audience: bitmap()?, far: bytes.into() })
     }
 }
 

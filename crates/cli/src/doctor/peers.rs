@@ -120,7 +120,7 @@ impl Prober<'_> {
 
     fn note(&mut self, from: ValidatorIndex, message: Message) {
         match message {
-            Message::Alive(asked) => _ = self.round_trips.insert(from, now() - asked),
+            Message::Alive(asked, _) => _ = self.round_trips.insert(from, now() - asked),
             // Peers ask things of every member now and then, and a nonce is the asker's clock.
             Message::Probe(sent) | Message::Request(sent, _) => {
                 self.clocks.insert(from, (sent, now()));

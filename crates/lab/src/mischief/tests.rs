@@ -92,8 +92,8 @@ fn an_honest_node_gets_no_wrapper() {
 fn a_withholder_answers_probes_and_sends_no_shred() {
     let mut bench = Bench::bystander("withhold");
     bench.pass_block();
-    bench.pass(Message::Alive(Time(1)).encode());
-    assert_eq!(bench.authentic_until(SECOND), [Message::Alive(Time(1)).encode()]);
+    bench.pass(Message::Alive(Time(1), 0).encode());
+    assert_eq!(bench.authentic_until(SECOND), [Message::Alive(Time(1), 0).encode()]);
 }
 
 #[test]

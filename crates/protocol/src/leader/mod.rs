@@ -5,8 +5,10 @@
 //! did. The last two hold even on an empty disk, unless the clock is stepped back across a restart.
 
 mod outflow;
+mod outlook;
 mod probes;
 mod scout;
+mod shortcut;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,13 +18,13 @@ use bytes::{Buf, BytesMut};
 use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
 
 use self::outflow::{Outflow, Trees};
+use self::probes::Probes;
 use self::scout::Scout;
+use self::shortcut::Shortcut;
 use crate::context::Context;
 use crate::meter::Meter;
 use crate::time::ms;
-use crate::{
-    Counter, Event, Nonce, PublishError, Time, ValidatorIndex, View, ViewNumber, Write, WriteFailed,
-};
+use crate::{Counter, Event, PublishError, Time, View, ViewNumber, Write, WriteFailed};
 
 /// How long after its slot a block may still be begun, and by when it must have been sent.
 const BEGIN_BY: Duration = ms(1000);
@@ -48,6 +50,7 @@ struct Publication {
     len: usize,
     recorded: bool,
     trees: Trees,
+    shortcut: Option<Shortcut>,
     outflow: Outflow,
 }
 
@@ -83,7 +86,7 @@ impl Publication {
         while self.outflow.is_drained()
             && let Some(coded) = self.sign_next(cx)
         {
-            self.outflow.start(cx.now, coded.clone(), &self.trees);
+            self.outflow.start(coded.clone(), &self.trees);
             signed.push(coded);
             blocked = self.outflow.send_first(cx, pace);
         }
@@ -92,6 +95,9 @@ impl Publication {
         {
             self.feed = Feed::Over;
             cx.emit(Event::Sent(block));
+            if let Some(shortcut) = &self.shortcut {
+                self.outflow.take_shortcut(cx, shortcut);
+            }
         }
         blocked.into_iter().chain(self.outflow.send_rest(cx, pace)).min()
     }
@@ -146,7 +152,8 @@ impl Leader {
             unsigned: BytesMut::new(),
             len: 0,
             recorded: false,
-            trees: self.scout.trees(slot).cloned().unwrap_or_else(unviewed),
+            trees: self.scout.outlook(slot).map_or_else(unviewed, |outlook| outlook.trees.clone()),
+            shortcut: None,
             outflow: Outflow::default(),
         };
         self.publications.insert(slot, publication);
@@ -208,8 +215,8 @@ impl Leader {
         }
     }
 
-    pub(crate) fn probe_answered(&mut self, now: Time, from: ValidatorIndex, asked: Nonce) {
-        self.scout.answered(now, from, asked);
+    pub(crate) fn probes(&mut self) -> &mut Probes {
+        &mut self.scout.probes
     }
 
     /// A new epoch governs the slots from `first` on.
@@ -230,8 +237,9 @@ impl Leader {
         let mut signed = Vec::new();
         self.send_at = Time::NEVER;
         for (&slot, publication) in &mut self.publications {
-            if let Some(trees) = self.scout.trees(slot) {
-                publication.trees = trees.clone();
+            if let Some(outlook) = self.scout.outlook(slot) {
+                publication.trees = outlook.trees.clone();
+                publication.shortcut = outlook.shortcut.clone();
             }
             if alarmed.contains(&slot) {
                 publication.outflow.resend(cx, &publication.trees);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use kestrel_shred::{CodedSet, Slot};
 
+use super::shortcut::Shortcut;
 use crate::context::Context;
 use crate::duty::{self, ONE};
 use crate::meter::{Meter, Rate};
@@ -59,7 +60,6 @@ struct Pass {
     coded: Arc<CodedSet>,
     trees: Trees,
     sent: usize,
-    began: Time,
 }
 
 impl Pass {
@@ -84,7 +84,7 @@ pub(super) struct Outflow {
     sent: Vec<(Arc<CodedSet>, Time)>,
     /// These two are stacks, with the latest set on top.
     resends: Vec<Pass>,
-    second_copies: Vec<Pass>,
+    second_copies: Vec<(Pass, Time)>,
 }
 
 impl Outflow {
@@ -93,19 +93,29 @@ impl Outflow {
         self.first.is_none()
     }
 
-    pub(super) fn start(&mut self, now: Time, coded: Arc<CodedSet>, trees: &Trees) {
-        self.first = Some(Pass { coded, trees: trees.clone(), sent: 0, began: now });
+    pub(super) fn start(&mut self, coded: Arc<CodedSet>, trees: &Trees) {
+        self.first = Some(Pass { coded, trees: trees.clone(), sent: 0 });
     }
 
-    /// Queues the recent sets to be sent again, down other trees.
+    /// Queues the recent sets to be sent again, since the trees that they took have died.
     pub(super) fn resend(&mut self, cx: &mut Context, trees: &Trees) {
-        let now = cx.now;
-        let recent = self.sent.iter().filter(|(_, at)| now < *at + RESEND_AGE).map(|(set, _)| set);
-        let sets = recent.chain(self.first.as_ref().map(|pass| &pass.coded));
-        let pass = |coded| Pass { coded, trees: trees.clone(), sent: 0, began: now };
-        self.resends = sets.cloned().map(pass).collect();
+        self.resends = self.passes_since(cx.now - RESEND_AGE, trees).collect();
         self.second_copies.clear();
         cx.counters.add(Counter::ResentSets, self.resends.len());
+    }
+
+    /// Queues the block's last sets to be sent again, by a shortcut.
+    pub(super) fn take_shortcut(&mut self, cx: &mut Context, shortcut: &Shortcut) {
+        let passes = Vec::from_iter(self.passes_since(cx.now - shortcut.gain, &shortcut.trees));
+        cx.counters.add(Counter::ShortcutSets, passes.len());
+        // A resend is needed, and a shortcut is only nice to have.
+        self.resends.splice(..0, passes);
+    }
+
+    fn passes_since(&self, since: Time, trees: &Trees) -> impl Iterator<Item = Pass> {
+        let recent = self.sent.iter().filter(move |(_, at)| *at >= since).map(|(coded, _)| coded);
+        let sets = recent.chain(self.first.as_ref().map(|pass| &pass.coded));
+        sets.map(move |coded| Pass { coded: coded.clone(), trees: trees.clone(), sent: 0 })
     }
 
     /// Sends the current set as far as the pace allows. Returns when to go on, if it is not done.
@@ -129,21 +139,21 @@ impl Outflow {
             }
             self.repeat(cx, pass);
         }
-        self.second_copies.retain(|pass| cx.now < pass.began + SECOND_COPY_AGE);
-        while let Some(pass) = self.second_copies.last_mut() {
+        self.second_copies.retain(|(_, stale_at)| cx.now < *stale_at);
+        while let Some((pass, _)) = self.second_copies.last_mut() {
             if cx.link.backlog(cx.now) > SECOND_BACKLOG {
                 let room_at = cx.link.drains_to(SECOND_BACKLOG / 2);
                 return Some(wake_at.map_or(room_at, |at: Time| at.min(room_at)));
             }
             pass.send_next(cx);
-            self.second_copies.pop_if(|pass| pass.is_done());
+            self.second_copies.pop_if(|(pass, _)| pass.is_done());
         }
         wake_at
     }
 
     fn repeat(&mut self, cx: &Context, pass: Pass) {
-        if cx.cluster.settings().second_copy {
-            self.second_copies.push(Pass { sent: 0, began: cx.now, ..pass });
+        if cx.cluster.settings().second_copy && !pass.trees.forest.is_shortcut() {
+            self.second_copies.push((Pass { sent: 0, ..pass }, cx.now + SECOND_COPY_AGE));
         }
     }
 }

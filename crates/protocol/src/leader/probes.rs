@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::duty::{Duty, ONE};
 use crate::time::ms;
-use crate::{Epoch, Message, Nonce, Time, ValidatorIndex};
+use crate::{Epoch, Member, Message, Nonce, Time, ValidatorIndex};
 
 /// A validator that has not answered is asked again this often, and less once it is down.
 const RETRY: Duration = ms(40);
@@ -30,6 +30,8 @@ struct Probed {
     due: Time,
     asked: Time,
     round_trip: Option<Duration>,
+    /// Its median round trip to the others, as it tells it.
+    remoteness: Duration,
 }
 
 impl Probed {
@@ -38,8 +40,16 @@ impl Probed {
     }
 }
 
+/// A validator that is answering.
+#[derive(Clone, Copy)]
+pub(super) struct Sighting {
+    pub(super) rank: usize,
+    pub(super) round_trip: Duration,
+    pub(super) remoteness: Duration,
+}
+
 #[derive(Default)]
-pub(super) struct Probes {
+pub(crate) struct Probes {
     /// By validator index.
     all: Vec<Probed>,
 }
@@ -78,7 +88,13 @@ impl Probes {
     }
 
     /// Takes the answer to the probe sent at `asked`. A replayed answer moves nothing forward.
-    pub(super) fn answered(&mut self, now: Time, from: ValidatorIndex, asked: Nonce) {
+    pub(crate) fn answered(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        asked: Nonce,
+        remoteness: Duration,
+    ) {
         if let Some(probed) = self.all.get_mut(from.get())
             && let Some(gap) = probed.gap
             && asked <= probed.asked
@@ -86,6 +102,7 @@ impl Probes {
         {
             probed.due = asked + gap;
             probed.round_trip = Some((now - asked).min(ms(1000)));
+            probed.remoteness = remoteness;
         }
     }
 
@@ -95,7 +112,15 @@ impl Probes {
         probed.map_or(Duration::ZERO, |probed| probed.silence(now))
     }
 
-    pub(super) fn round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
-        self.all.get(peer.get())?.round_trip
+    /// The members of `epoch` that are answering, nearest first.
+    pub(super) fn answering(&self, now: Time, epoch: &Epoch) -> Vec<Sighting> {
+        let sighting = |(rank, member): (usize, &Member)| {
+            let probed = self.all.get(member.index.get()).filter(|probed| probed.gap.is_some())?;
+            let round_trip = probed.round_trip.filter(|_| probed.silence(now) <= SUSPECT_AFTER)?;
+            Some(Sighting { rank, round_trip, remoteness: probed.remoteness })
+        };
+        let mut all = Vec::from_iter(epoch.staked().iter().enumerate().filter_map(sighting));
+        all.sort_by_key(|sighting| sighting.round_trip);
+        all
     }
 }

@@ -123,8 +123,13 @@ impl Protocol {
     fn take_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {
         let cx = &mut self.cx;
         match Message::parse(bytes).or(Err(Counter::PacketMalformed))? {
-            Message::Probe(nonce) => self.server.take_probe(cx, from, nonce)?,
-            Message::Alive(nonce) => self.leader.probe_answered(cx.now, from, nonce),
+            Message::Probe(nonce) => {
+                self.server.admit_probe(cx, from, nonce)?;
+                cx.tell(from, &Message::Alive(nonce, self.gossip.remoteness_ms()));
+            }
+            Message::Alive(nonce, remoteness) => {
+                self.leader.probes().answered(cx.now, from, nonce, ms(remoteness.into()));
+            }
             Message::View(view) => self.relay.learn_view(cx, from, view)?,
             Message::Request(nonce, ask) => {
                 self.server.take_request(cx, (&self.forks, &self.evidence), from, nonce, ask)?;

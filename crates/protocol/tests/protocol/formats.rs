@@ -18,7 +18,7 @@ fn messages() -> Vec<Message> {
     let (number, view) = (ViewNumber::new(1).unwrap(), View::new([2, 9], [1]));
     vec![
         Message::Probe(nonce),
-        Message::Alive(nonce),
+        Message::Alive(nonce, 300),
         Message::View(SignedView::new(net.cluster.id(), &key(0), slot, number, view)),
         Message::Request(nonce, Ask::Shreds { slot, set, held: Indices([5; 32]), count: 7 }),
         Message::Request(nonce, Ask::Headers { slot, set, oldest: Slot(1) }),
@@ -51,19 +51,27 @@ fn vectors() -> Value {
         Body::Shred(Route::Tree(ViewNumber::default()), sets[set].shred(index).into())
     };
     let proof = Proof::new(sets[0].shred(0).into(), shredder().next_set(b"").shred(0).into());
-    let tree = |down: &[usize], near: &[usize], set, index| {
-        let view = View::new(down.iter().copied(), near.iter().copied());
+    let tree = |view: View, set, index| {
+        let ranks = |marked: fn(&View, usize) -> bool| {
+            Vec::from_iter((0..12).filter(|&rank| marked(&view, rank)))
+        };
         let forest = Forest::new(&cluster, slot, &view);
         let parents =
             (0..12).map(|n| forest.tree(set, index).parent(ValidatorIndex(n)).map(|p| p.0));
-        json!({"down": down, "near": near, "set": set, "index": index, "parents": Vec::from_iter(parents),
+        json!({"down": ranks(View::is_down), "far": ranks(View::is_far), "reached": ranks(View::reaches),
+            "set": set, "index": index, "parents": Vec::from_iter(parents),
             "relay_chance": forest.duty().relay_chance, "head_chance": forest.duty().head_chance})
     };
     json!({
         "validator_file": file,
         "test_only_key_seeds": Vec::from_iter((0..12).map(|n| hex::encode(key(n).seed()))),
         "leaders_of_slots_0_to_15": Vec::from_iter((0..16).map(|slot| cluster.leader(Slot(slot)).0)),
-        "trees_of_slot_5": [tree(&[], &[], 0, 0), tree(&[], &[], 1, 200), tree(&[1, 3], &[2, 5], 0, 7)],
+        "trees_of_slot_5": [
+            tree(View::default(), 0, 0),
+            tree(View::default(), 1, 200),
+            tree(View::new([1, 3], [2, 5]), 0, 7),
+            tree(View::shortcut(3..12, [4, 5]), 1, 3),
+        ],
         "block": {"slot": slot, "parent": PARENT, "len": block.len(), "byte_i": "i mod 251"},
         "headers": Vec::from_iter(sets.iter().map(|set| hex::encode(set.header().to_bytes()))),
         "set_ids": Vec::from_iter(sets.iter().map(|set| set.header().id())),

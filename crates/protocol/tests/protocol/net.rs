@@ -151,6 +151,8 @@ pub struct Net {
     pub nodes: Vec<Node>,
     pub loss: f64,
     pub meddler: Meddler,
+    /// The one-way time between two nodes, in ms, before jitter.
+    pub distance: fn(usize, usize) -> u64,
     flights: BTreeMap<(Time, u64), (usize, Packet)>,
     rng: fastrand::Rng,
 }
@@ -169,6 +171,7 @@ impl Net {
             nodes: Vec::new(),
             loss: 0.0,
             meddler: Box::new(|_, _, body| Some(body)),
+            distance: |_, _| 20,
             flights: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(1),
         };
@@ -222,7 +225,9 @@ impl Net {
         assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
         let Some(body) = (self.meddler)(from, to.get(), packet.body) else { return };
         if self.nodes[from].linked && self.rng.f64() >= self.loss {
-            let at = self.now + Duration::from_micros(self.rng.u64(20_000..25_000));
+            let at = self.now
+                + ms((self.distance)(from, to.get()))
+                + Duration::from_micros(self.rng.u64(..5000));
             let packet = self.authenticator(from).seal(to, body);
             self.flights.insert((at, self.rng.u64(..)), (to.get(), packet));
         }

@@ -186,3 +186,35 @@ fn nodes_that_missed_a_view_ask_for_it_and_relay_all_the_same() {
     assert!(net.nodes[1..].iter().all(|node| node.count(Counter::UnknownViewShreds) > 0));
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
 }
+
+/// Nodes 0 to 9 are close together, and 120 ms from the other 90. Returns how long after the leader
+/// has sent a block node 1 completes it.
+fn wait_in_a_remote_region(shortcut: bool) -> u128 {
+    let mut file = file([1; 100]);
+    (file.protocol.fanout, file.protocol.shortcut) = (10, shortcut);
+    let mut net = Net::new(file);
+    net.distance = |a, b| if (a < 10) == (b < 10) { 5 } else { 120 };
+    net.run_to_slot(5);
+    let block = net.publish(5, None, &bytes(100_000, 1));
+    let sent = net.now;
+    net.run(600);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    let complete = net.nodes[1].when(|event| matches!(event, Event::Complete { .. })).unwrap();
+    (complete - sent).as_millis()
+}
+
+#[test]
+fn a_shortcut_spares_a_remote_leaders_neighbours_the_trip_to_the_others_and_back() {
+    assert!(wait_in_a_remote_region(false) > 240);
+    assert!(wait_in_a_remote_region(true) < 50);
+}
+
+#[test]
+fn validators_that_are_a_detour_are_spared_relaying() {
+    let mut net = unaided([1; 100], true);
+    net.distance = |a, b| if a < 90 && b < 90 { 5 } else { 120 };
+    let block = net.publish(5, None, &bytes(100_000, 1));
+    net.run(600);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    assert!(net.nodes[90..].iter().all(|node| node.count(Counter::RelayedShreds) == 0));
+}

@@ -31,12 +31,14 @@ proptest! {
         fanout in 1..200u32,
         links in prop::collection::vec(prop_oneof![0..3u32, 100..20_000u32], 151),
         down in prop::collection::vec(0..150usize, 0..200),
-        near in prop::collection::vec(0..150usize, 0..50),
+        far in prop::collection::vec(0..150usize, 0..50),
+        shortcut in any::<bool>(),
         (slot, set, index) in any::<(u64, u16, u8)>(),
     ) {
         let stakes = [&[5], others.as_slice()].concat();
         let cluster = cluster(&stakes, fanout, |n| links[n]);
-        let forest = Forest::new(&cluster, Slot(slot), &View::new(down, near));
+        let view = if shortcut { View::shortcut(down, far) } else { View::new(down, far) };
+        let forest = Forest::new(&cluster, Slot(slot), &view);
         let tree = forest.tree(set, index);
 
         let mut reached = vec![0; stakes.len()];
@@ -51,8 +53,10 @@ proptest! {
                 layer.push(child);
             }
         }
-        prop_assert_eq!(reached[0], 0);
-        prop_assert!(reached[1..].iter().all(|&times| times == 1));
+        for (rank, member) in cluster.epoch(Slot(0)).members().iter().enumerate() {
+            let receives = member.index.0 != 0 && view.reaches(rank);
+            prop_assert_eq!(reached[member.index.get()], i32::from(receives));
+        }
     }
 
     #[test]
@@ -99,8 +103,10 @@ fn no_view_makes_a_node_send_more_than_its_link_allows() {
     let link_mbit = |n| if n < 30 { 10_000 } else { 1000 };
     let cluster = cluster(&zipf(300), 30, link_mbit);
     let stream_mbit = stream_bits_per_slot(&cluster) as f64 / 0.4e6;
-    let all_but_one = View::new((0..300).filter(|&rank| rank != 40), [40]);
-    for view in [View::default(), View::new(0..30, []), all_but_one] {
+    let others = || (0..300).filter(|&rank| rank != 40);
+    let aimed =
+        [View::new(others(), []), View::new([], others()), View::shortcut(35..300, others())];
+    for view in [View::default(), View::new(0..30, [])].into_iter().chain(aimed) {
         let forest = Forest::new(&cluster, Slot(0), &view);
         for rank in 1..300 {
             let mbit = forest.duty().load(rank) as f64 / ONE as f64 * stream_mbit;
