@@ -58,6 +58,8 @@ pub(super) struct Requests {
     attempts: BTreeMap<Need, Attempt>,
     pub(super) peers: Peers,
     pace: Meter,
+    /// The peer that last gave part of a block which others had said that they lack.
+    holder: Option<(Slot, ValidatorIndex)>,
     /// The share of the packets asked for that arrive, when any do.
     delivery: f64,
 }
@@ -65,7 +67,7 @@ pub(super) struct Requests {
 impl Default for Requests {
     fn default() -> Self {
         let (attempts, peers, pace) = Default::default();
-        Self { attempts, peers, pace, delivery: 0.9 }
+        Self { attempts, peers, pace, holder: None, delivery: 0.9 }
     }
 }
 
@@ -140,13 +142,18 @@ impl Requests {
     }
 
     /// After a refusal the block may be rare, so look further afield, and to its leader, though
-    /// not so often that a large cluster would swamp it.
+    /// not so often that a large cluster would swamp it. Once found, a holder is mostly kept to.
     fn choose(&self, cx: &mut Context, slot: Slot, attempt: &Attempt) -> Option<ValidatorIndex> {
+        if let Some((_, holder)) = self.holder.filter(|&(held, _)| held == slot)
+            && cx.rng.u8(..3) > 0
+        {
+            return Some(holder);
+        }
         if attempt.refusals == 0 {
             return self.peers.choose(cx, 8);
         }
         let leader = cx.cluster.leader(slot);
-        let one_in = (cx.cluster.epoch(slot).members().len() / 32).max(4);
+        let one_in = (cx.cluster.epoch(slot).members().len() / 32).max(2);
         if Some(leader) != cx.me && cx.rng.usize(..one_in) == 0 {
             return Some(leader);
         }
@@ -162,6 +169,10 @@ impl Requests {
         }
         if attempt.asked.contains(&from) {
             attempt.packets_got += 1;
+            let (Need::Shreds(slot, _) | Need::Headers(slot, _) | Need::Tail(slot)) = need;
+            if attempt.refusals > 0 || self.holder.is_some_and(|(held, _)| held == slot) {
+                self.holder = Some((slot, from));
+            }
             // A peer that drips out an answer must not hold up the next try for long.
             attempt.retry_at = (cx.now + STRAGGLERS).min(attempt.nonce + ms(1000));
         }
@@ -186,6 +197,7 @@ impl Requests {
         let at = attempt.awaited.iter().position(|&peer| peer == from)?;
         attempt.awaited.swap_remove(at);
         attempt.refusals += 1;
+        self.holder.take_if(|(_, holder)| *holder == from);
         self.peers.missed(from);
         if attempt.awaited.is_empty() {
             attempt.retry_at = cx.now + attempt.backoff();

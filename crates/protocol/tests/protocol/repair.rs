@@ -156,3 +156,22 @@ fn headers_that_come_after_their_request_timed_out_are_still_used() {
     net.run(1000);
     assert_eq!(net.nodes[2].completed(block), Some(true));
 }
+
+#[test]
+fn the_one_peer_that_has_a_block_is_kept_to_once_it_is_found() {
+    let mut net = Net::of(60);
+    // Only node 1 gets the block, and nobody hears of it from a tip.
+    net.meddler = Box::new(|_, _, body| match Message::parse(body.as_bytes()) {
+        Ok(Message::Request(..) | Message::Nothing(_) | Message::Headers(..)) => Some(body),
+        _ => matches!(body, Body::Shred(Route::Repair, _)).then_some(body),
+    });
+    net.nodes[0].linked = false;
+    let data = bytes(2_000_000, 1);
+    let block = net.publish(0, None, &data);
+    net.run(6000);
+    let disk = net.nodes[0].disk.clone();
+    net.restart(1, disk);
+    net.set_root(2, block);
+    net.run(20_000);
+    assert_eq!(net.nodes[2].completed(block), Some(true));
+}
