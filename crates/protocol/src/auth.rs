@@ -33,13 +33,14 @@ pub struct Authenticator {
 impl Authenticator {
     /// Agrees on a key with everyone in `cluster`, at about 40 µs each.
     pub fn new(cluster: &Cluster, own: &SecretKey, compute: &dyn Compute) -> Self {
-        Self { prefix: (&own.public()).into(), keys: Arc::new([]) }.extended(cluster, own, compute)
+        let keys = compute.pair_keys(cluster.id(), own, cluster.keys());
+        Self { prefix: (&own.public()).into(), keys }
     }
 
     /// The same, with keys for those who have joined `cluster` since.
     pub fn extended(&self, cluster: &Cluster, own: &SecretKey, compute: &dyn Compute) -> Self {
         let agreed = compute.pair_keys(cluster.id(), own, &cluster.keys()[self.keys.len()..]);
-        Self { prefix: self.prefix, keys: self.keys.iter().copied().chain(agreed).collect() }
+        Self { prefix: self.prefix, keys: [&*self.keys, &*agreed].concat().into() }
     }
 
     /// The packet that carries `body` to `to`.

@@ -42,7 +42,12 @@ pub trait Compute: Send + Sync {
     }
 
     /// The key that `own` shares with each of `peers`.
-    fn pair_keys(&self, cluster: ClusterId, own: &SecretKey, peers: &[PublicKey]) -> Vec<PairKey> {
+    fn pair_keys(
+        &self,
+        cluster: ClusterId,
+        own: &SecretKey,
+        peers: &[PublicKey],
+    ) -> Arc<[PairKey]> {
         peers.iter().map(|peer| auth::pair_key(cluster, own, peer)).collect()
     }
 }

@@ -166,17 +166,20 @@ impl Link {
 
     /// Sends a datagram with `len` bytes of UDP payload, and gives the copies that arrive: none,
     /// one or two.
+    #[inline]
     pub fn send(
         &mut self,
         now: Micros,
         to: usize,
         len: usize,
-    ) -> impl Iterator<Item = Arrival> + use<> {
+    ) -> impl ExactSizeIterator<Item = Arrival> + use<> {
         self.counters.bytes_sent += len as u64;
-        let earliest = self.travel(now, to, len);
-        let first = earliest.map(|at| self.arrival(at));
-        let second = earliest.filter(|_| self.happens(|network| network.duplicate));
-        first.into_iter().chain(second.map(|at| self.arrival(at)))
+        let (mut arrivals, mut copies) = ([Arrival { at: now, damage: None }; 2], 0);
+        if let Some(earliest) = self.travel(now, to, len) {
+            copies = 1 + usize::from(self.happens(|network| network.duplicate));
+            arrivals[..copies].fill_with(|| self.arrival(earliest));
+        }
+        arrivals.into_iter().take(copies)
     }
 
     /// Takes a datagram that arrived `at`, and says when the node gets it; `None` if the queue is

@@ -68,7 +68,7 @@ impl Machine {
     /// Takes a letter that arrived since the last step.
     pub fn deliver(&mut self, letter: Letter) {
         if let Some(process) = &mut self.process
-            && let Some(at) = self.around.link.receive(letter.at, letter.datagram.wire_len())
+            && let Some(at) = self.around.link.receive(letter.at, letter.len.into())
             && !process.enqueue(at, letter.at, letter.datagram)
             && self.pauses == 0
         {

@@ -59,6 +59,7 @@ pub(super) struct Memo {
     rebuilt: Table<(SetId, Signature), Coded>,
     encoded: Table<(SetId, Address), (Bytes, Coded)>,
     forests: Table<(Slot, View), Arc<Forest>>,
+    pair_keys: Table<usize, Arc<[PairKey]>>,
     digests: Table<Vec<Address>, (Arc<[Bytes]>, Digest)>,
 }
 
@@ -138,10 +139,10 @@ impl Compute for Meter {
         self.memo.forests.get((slot, view.clone()), || Direct.forest(cluster, slot, view))
     }
 
-    /// A stand-in that both ends agree on, and that anyone could work out. No simulated node tries.
-    fn pair_keys(&self, _: ClusterId, own: &SecretKey, peers: &[PublicKey]) -> Vec<PairKey> {
+    /// One stand-in key for every pair, which no simulated node takes advantage of. Every MAC is
+    /// still made and checked, but the keys stay in cache.
+    fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
         self.charge(rates::PAIR_KEY, peers.len());
-        let own = own.public();
-        peers.iter().map(|peer| std::array::from_fn(|i| own.0[i] ^ peer.0[i])).collect()
+        self.memo.pair_keys.get(peers.len(), || vec![PairKey::default(); peers.len()].into())
     }
 }

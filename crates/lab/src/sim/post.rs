@@ -19,6 +19,7 @@ pub(super) struct Letter {
     pub at: Micros,
     pub from: u16,
     pub to: u16,
+    pub len: u16,
     pub datagram: Datagram,
 }
 

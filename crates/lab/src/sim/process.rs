@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_protocol::{Action, Identity, Packet, Protocol, Recovered, Time};
+use kestrel_protocol::{Action, Body, Identity, Packet, Protocol, Recovered, Time};
 use kestrel_shred::PAYLOAD_BYTES;
 
 use super::client::Client;
@@ -113,6 +113,7 @@ impl Process {
         self.thread = self.thread.max(step * MICRO);
         self.sent_this_turn = 0;
         let (now, clock) = (self.now(), self.clock());
+        self.warm_cache(step);
         while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
             self.thread += rates::RECEIVE;
             let packet = match datagram {
@@ -144,6 +145,19 @@ impl Process {
         }
         self.transmit(with, out);
         self.act(with);
+    }
+
+    /// Other cores made these shreds. Touching them all first lets the misses overlap.
+    fn warm_cache(&self, step: Micros) {
+        let due = self.inbox.iter().take_while(|(at, _)| *at <= step);
+        let touched = due.map(|(_, datagram)| match datagram {
+            Datagram::Packet(Packet { body: Body::Shred(_, shred), .. }) => {
+                let header = shred.signed_header();
+                shred.digest()[0] ^ header.id().0[0] ^ header.signature()[0] ^ header.slot.0 as u8
+            }
+            _ => 0,
+        });
+        std::hint::black_box(touched.fold(0, u8::wrapping_add));
     }
 
     /// A leader codes its block without going through the meter.
@@ -191,17 +205,15 @@ impl Process {
         };
         let len = datagram.wire_len();
         out.bytes_addressed[to] += len as u64;
-        let mut arrivals = with.link.send(left.div_euclid(MICRO), to, len);
-        let (first, second) = (arrivals.next(), arrivals.next());
-        let copy = second.map(|arrival| (arrival, datagram.clone()));
-        for (arrival, mut datagram) in first.map(|first| (first, datagram)).into_iter().chain(copy)
-        {
+        let arrivals = with.link.send(left.div_euclid(MICRO), to, len);
+        for (mut datagram, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
             if let Some(damage) = arrival.damage {
                 let mut bytes = datagram.to_bytes();
                 damage.apply(&mut bytes);
                 datagram = Datagram::Raw(bytes.into());
             }
-            out.push(Letter { at: arrival.at, from: with.node as u16, to: to as u16, datagram });
+            let (from, to, len) = (with.node as u16, to as u16, len as u16);
+            out.push(Letter { at: arrival.at, from, to, len, datagram });
         }
     }
 
