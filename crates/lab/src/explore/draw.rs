@@ -23,7 +23,8 @@ fn one_of<T: Clone>(rng: &mut Rng, options: &[T]) -> T {
 /// The scenario that `seed` stands for.
 pub fn draw(seed: u64) -> Scenario {
     let rng = &mut dice::rng(seed, "explore", 0);
-    let slots = rng.u64(4..=24);
+    let slots = one_of(rng, &[4..=12, 8..=24, 8..=24, 20..=50]);
+    let slots = rng.u64(slots);
     let count = one_of(rng, &[2..=9, 10..=20, 10..=20, 21..=40]);
     let count = rng.usize(count);
     Scenario {
@@ -46,8 +47,10 @@ pub fn draw(seed: u64) -> Scenario {
 fn blocks(rng: &mut Rng) -> Blocks {
     // Among them are the edges of a shred and of a set.
     let sizes = [0, 1, 1024, 3_000, 32_768, 50_000, 131_071, 131_072, 140_000, 400_000].map(Size);
+    let mut size = Sizes((0..rng.usize(1..=4)).map(|_| one_of(rng, &sizes)).collect());
+    size.0.extend((rng.u8(..25) == 0).then_some(Size(4_000_000)));
     Blocks {
-        size: Sizes((0..rng.usize(1..=4)).map(|_| one_of(rng, &sizes)).collect()),
+        size,
         feed: one_of(rng, &[Feed::Stream, Feed::Burst]),
         finalize_after: one_of(rng, &[0, 1, 4, 4, 8]),
     }
