@@ -56,9 +56,14 @@ impl Node {
     pub fn start(config: Config) -> Result<Self, StartError> {
         let key = config.key.public();
         let disk = config.disk.unwrap_or_else(|| Arc::new(OsDisk));
-        let (store, recovered) = Store::open_on(disk, &config.data_dir, config.cluster.id())?;
+        let (store, mut recovered) = Store::open_on(disk, &config.data_dir, config.cluster.id())?;
 
         let mut clock = Clock::new(config.clock_offset_ms);
+        // Opening reads only the last page of the chain, which may be too short.
+        let undue = config.cluster.clock().first_undue(clock.now());
+        if let Ok(rooted) = store.reader().chain(undue.., usize::MAX) {
+            recovered.recently_rooted = rooted.iter().map(|info| info.block.slot).collect();
+        }
         let identity = Identity { key: config.key, seed: u64::from_le_bytes(files::random()) };
         let (cluster, compute) = (Arc::new(config.cluster), Arc::new(Direct));
         let protocol = Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use kestrel_shred::Slot;
 
 use crate::context::Context;
-use crate::{Event, SlotClock, Time};
+use crate::{Event, Recovered, SlotClock, Time};
 
 /// After a long pause or a clock step, the overdue slots are reported this many at a time.
 const REPORTS_PER_TICK: usize = 1024;
@@ -19,12 +19,11 @@ pub(crate) struct Deadlines {
 }
 
 impl Deadlines {
-    /// Answers for the slots after `root` whose deadlines are still to come.
-    pub(crate) fn new(cx: &Context, root: Option<Slot>) -> Self {
-        let clock = cx.clock();
-        let allowance = clock.missing_at(Slot(0)) - clock.genesis;
-        let next = clock.next_after(cx.now - allowance).max(root.map_or(Slot(0), Slot::next));
-        Self { next, settled: BTreeSet::new() }
+    /// Answers for the slots whose deadlines are still to come.
+    pub(crate) fn new(cx: &Context, recovered: &Recovered) -> Self {
+        let forks = recovered.blocks.iter().map(|info| info.block.slot);
+        let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
+        Self { next: cx.clock().first_undue(cx.now), settled }
     }
 
     /// Returns whether the slot was unsettled until now.

@@ -113,7 +113,7 @@ fn ceil_sqrt(n: u64) -> u64 {
 
 /// The load that each member's link may be given, by rank.
 fn link_budgets(cluster: &Cluster, members: &[Member], able: &[usize]) -> Vec<u64> {
-    let whole_job = (members.len() as u64 - 1) * ONE;
+    let whole_job = (members.len() as u64 - 1).max(1) * ONE;
     let slot_ms = cluster.clock().slot_len.as_millis();
     let bits_per_mbit = slot_ms * 10 * u128::from(cluster.settings().link_cap_percent);
     let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(cluster));

@@ -104,7 +104,9 @@ impl Server {
         ask: Ask,
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
-        if (nonce - cx.now).max(cx.now - nonce) > FRESHNESS || !asker.is_new(nonce) {
+        // What was made before this process started, an earlier one may have answered.
+        let fresh = cx.started.max(cx.now - FRESHNESS)..=cx.now + FRESHNESS;
+        if !fresh.contains(&nonce) || !asker.is_new(nonce) {
             return Err(Counter::PacketReplayed);
         }
         // Even being told to go elsewhere has a limit.

@@ -48,6 +48,9 @@ pub struct WriteFailed;
 pub struct Recovered {
     /// The end of the rooted chain.
     pub root: Option<BlockRef>,
+    /// The latest rooted slots, which must not be reported missing. It must have all those from
+    /// [`SlotClock::first_undue`](crate::SlotClock::first_undue) on.
+    pub recently_rooted: Vec<Slot>,
     /// Every completed block that is not on the rooted chain, whatever its slot.
     pub blocks: Vec<BlockInfo>,
     /// The slots that have a proof.

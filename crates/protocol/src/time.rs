@@ -89,6 +89,11 @@ impl SlotClock {
         (self.start(slot) + ms(2600)).max(self.end(slot) + ms(800))
     }
 
+    /// The first slot that is not yet due to be reported missing at `time`.
+    pub fn first_undue(&self, time: Time) -> Slot {
+        self.next_after(time - (self.missing_at(Slot(0)) - self.genesis))
+    }
+
     /// When a node takes and relays the shreds of `slot` without having asked for them.
     pub fn live(&self, slot: Slot) -> Range<Time> {
         self.start(slot) - ms(1500)..self.end(slot) + ms(4000)

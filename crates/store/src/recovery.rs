@@ -94,6 +94,7 @@ impl Survey {
         let blocks = self.index.lock().forks.values().copied().collect();
         Ok(Recovered {
             root: self.state.chain.root(),
+            recently_rooted: self.state.chain.recent.iter().map(|info| info.block.slot).collect(),
             blocks,
             proofs: folder.numbers(PROOFS)?,
             last_led: self.state.last_led,

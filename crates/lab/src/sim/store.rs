@@ -123,8 +123,10 @@ impl Store {
         self.slots.values_mut().for_each(StoredSlot::discard);
         self.found_damaged.clear();
         let proven = self.slots.iter().filter(|(_, stored)| stored.proof.is_some());
+        let rooted = self.all_blocks().filter(|held| held.rooted);
         Recovered {
             root: self.root,
+            recently_rooted: rooted.map(|held| held.info.block.slot).collect(),
             blocks: self.all_blocks().filter(|held| !held.rooted).map(|held| held.info).collect(),
             proofs: proven.map(|(&slot, _)| slot).collect(),
             last_led: self.last_led,

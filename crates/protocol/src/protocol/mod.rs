@@ -71,7 +71,7 @@ impl Protocol {
         compute: Arc<dyn Compute>,
         now: Time,
     ) -> Result<Self, StartError> {
-        for spec in recovered.epochs {
+        for spec in recovered.epochs.iter().cloned() {
             cluster = Arc::new(cluster.with_epoch(spec)?);
         }
         let mut cx = Context::new(now, cluster, identity.key, identity.seed, compute);
@@ -80,7 +80,7 @@ impl Protocol {
             relay: Relay::default(),
             assembly: Assembly::default(),
             disk: Disk::default(),
-            deadlines: Deadlines::new(&cx, recovered.root.map(|root| root.slot)),
+            deadlines: Deadlines::new(&cx, &recovered),
             forks: Forks::new(recovered.root, &recovered.blocks),
             finality: Finality::default(),
             evidence: Evidence::new(recovered.proofs),
@@ -93,7 +93,6 @@ impl Protocol {
         // A crash may have come between moving the root and dropping the losers.
         this.finality.rooted(&mut this.cx, &mut this.forks, &[]);
         for (info, _) in this.forks.iter() {
-            this.deadlines.settle(info.block.slot);
             if let Some(parent) = info.parent.filter(|&parent| this.forks.lacks(parent)) {
                 this.repair.wants.add(parent, Reason::Ancestor);
             }

@@ -81,6 +81,11 @@ impl Requests {
         self.attempts.get(&need).is_some_and(|attempt| !attempt.awaited.is_empty())
     }
 
+    /// Whether the last try has brought no word at all.
+    fn timed_out(&self, need: Need) -> bool {
+        self.attempts.get(&need).is_some_and(|attempt| attempt.awaited == attempt.asked)
+    }
+
     pub(super) fn refusals(&self, need: Need) -> u32 {
         self.attempts.get(&need).map_or(0, |attempt| attempt.refusals)
     }
@@ -97,7 +102,9 @@ impl Requests {
             return attempt.retry_at;
         }
         let (slot, packets, hedge) = match ask {
-            Ask::Shreds { slot, count, .. } => (slot, count.into(), if count < 4 { 2 } else { 1 }),
+            Ask::Shreds { slot, count, .. } => {
+                (slot, count.into(), if count < 4 || self.timed_out(need) { 2 } else { 1 })
+            }
             Ask::Headers { slot, .. } => (slot, 16, HEDGE),
             Ask::Tail(slot) | Ask::View(slot, _) | Ask::Status { from: slot, .. } => {
                 (slot, 1, HEDGE)
@@ -113,7 +120,7 @@ impl Requests {
         let mut asked = Vec::from_iter((0..hedge).filter_map(|_| self.choose(cx, slot, &attempt)));
         asked.sort();
         asked.dedup();
-        let wait = asked.iter().map(|&peer| self.peers.timeout(peer)).max().unwrap_or(ms(1000));
+        let wait = asked.iter().map(|&peer| self.peers.timeout(peer)).min().unwrap_or(ms(1000));
         let (nonce, retry_at) = (cx.nonce(), cx.now + wait + attempt.backoff());
         let request = Message::Request(nonce, ask).encode();
         asked.iter().for_each(|&peer| cx.send(peer, request.clone()));

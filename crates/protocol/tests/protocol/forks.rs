@@ -98,3 +98,16 @@ fn a_block_is_connected_only_after_its_ancestors() {
     let connected = net.nodes[1].events.iter().filter(|(_, e)| matches!(e, Event::Connected(_)));
     assert!(connected.map(|(_, event)| event).eq(&[parent, child].map(Event::Connected)));
 }
+
+#[test]
+fn a_restart_just_after_rooting_still_accounts_for_the_skipped_slots() {
+    let mut net = Net::of(3);
+    let first = net.publish(0, None, b"first");
+    let root = net.publish(2, Some(first), b"second");
+    net.run(300);
+    net.set_root(1, root);
+    net.restart(1, net.nodes[1].disk.clone());
+    net.run(3000);
+    let missing = [0, 1, 2].map(|slot| net.nodes[1].saw(&Event::Missing(Slot(slot))));
+    assert_eq!(missing, [false, true, false]);
+}

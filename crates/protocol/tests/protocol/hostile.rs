@@ -134,6 +134,18 @@ fn a_replayed_request_is_never_served_again() {
 }
 
 #[test]
+fn a_restart_does_not_make_an_answered_request_new() {
+    let mut net = started(3);
+    let block = net.publish(0, None, &bytes(100_000, 1));
+    net.run(300);
+    let request = Message::Request(net.now, ask_for(block)).encode();
+    net.run(1);
+    net.restart(1, net.nodes[1].disk.clone());
+    net.inject(2, 1, request);
+    assert_eq!(net.nodes[1].count(Counter::RepairsServed), 0);
+}
+
+#[test]
 fn a_greedy_asker_is_limited_and_does_not_shut_out_others() {
     let mut net = started(30);
     let block = net.publish(0, None, &bytes(100_000, 1));

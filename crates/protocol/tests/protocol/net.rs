@@ -79,6 +79,7 @@ impl Disk {
         let loose = self.blocks.values().filter(|(info, _)| !self.rooted.contains(&info.block));
         Recovered {
             root: self.rooted.last().copied(),
+            recently_rooted: self.rooted.iter().map(|block| block.slot).collect(),
             blocks: loose.map(|(info, _)| *info).collect(),
             proofs: self.proofs.keys().copied().collect(),
             ..self.rest.clone()

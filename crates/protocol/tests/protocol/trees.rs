@@ -136,3 +136,9 @@ fn leaders_are_drawn_by_stake_whatever_the_order_of_the_file() {
     assert!(led.iter().zip([1.0, 3.0, 0.0, 6.0]).all(|(led, stake)| (led - stake).abs() < 0.2));
     assert_eq!(led[2], 0.0);
 }
+
+#[test]
+fn a_lone_validator_with_a_declared_link_has_nobody_to_send_to() {
+    let forest = Forest::new(&cluster(&[1], 200, |_| 1000), Slot(0), &View::default());
+    assert_eq!(forest.tree(0, 0).children(ValidatorIndex(0)).count(), 0);
+}
