@@ -48,7 +48,8 @@ impl Config {
             bind: None,
             socket_buffer_bytes: 32 << 20,
             offloads: true,
-            max_send_threads: 4,
+            max_send_threads: std::thread::available_parallelism()
+                .map_or(1, |cores| cores.get().min(8)),
             scrub_bytes_per_second: 2_000_000,
             hook: None,
             clock_offset_ms: 0,

@@ -18,11 +18,15 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::{BATCH, Parcel, Socket};
 use crate::NetworkStats;
 
-/// The parcels that one thread takes at a time: about half a millisecond of sending.
-const SHARE: usize = 192;
+/// The most parcels that the packet thread sends alone in a turn: under a millisecond's worth.
+const ALONE: usize = 256;
 
-/// The shares that may wait for a send thread: some tens of milliseconds of sending.
-const QUEUED_SHARES: usize = 256;
+/// Beyond that they are cut into shares of one system call each, and this many may wait for a
+/// send thread: a tenth of a second of sending, or so.
+const QUEUED_SHARES: usize = 1024;
+
+/// Another send thread is started when this many shares are waiting for each that there is.
+const SHARES_PER_THREAD: usize = 3;
 
 /// How long a send thread waits for room in the socket buffer, before it drops its share.
 const PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
@@ -194,12 +198,12 @@ impl Outbox {
         if gso {
             self.letters.sort_by_key(|letter| (letter.peer, letter.len));
         }
-        if self.max_threads > 0 && self.letters.len() > SHARE {
+        if self.max_threads > 0 && runs(&self.letters, gso).nth(ALONE).is_some() {
             let starts = runs(&self.letters, gso).scan(0, |end, run| {
                 *end += run.len();
                 Some(*end - run.len())
             });
-            let cuts = Vec::from_iter(starts.step_by(SHARE).skip(1));
+            let cuts = Vec::from_iter(starts.step_by(BATCH).skip(1));
             cuts.into_iter().rev().for_each(|cut| self.hand_over(cut));
         }
         let sent = self.courier.send(&self.letters);
@@ -213,7 +217,8 @@ impl Outbox {
     fn hand_over(&mut self, first: usize) {
         let share = self.letters.split_off(first);
         let (queue, shares) = &self.shares;
-        if queue.len() >= self.threads.len() && self.threads.len() < self.max_threads {
+        let threads = self.threads.len();
+        if queue.len() >= SHARES_PER_THREAD * threads && threads < self.max_threads {
             let (courier, shares) = (self.courier.clone(), shares.clone());
             let builder = thread::Builder::new().name("kestrel-send".into());
             self.threads.extend(builder.spawn(move || courier.serve(shares)));
@@ -246,5 +251,65 @@ impl Drop for Outbox {
         self.shares.1.try_iter().for_each(drop);
         self.shares = crossbeam_channel::bounded(0);
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::Inbox;
+
+    fn bind() -> Socket {
+        Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, true).unwrap()
+    }
+
+    /// Sends `each` datagrams to every one of `count` peers in one turn, and checks what they get.
+    fn exchange(count: u8, each: u8, length: fn(u8) -> usize) -> NetworkStats {
+        let peers = Vec::from_iter((0..count).map(|_| bind()));
+        let mut outbox = Outbox::new(Arc::new(bind()), 2);
+        let datagram = |peer: u8, nth: u8| [peer, nth].repeat(length(nth) / 2);
+        for (nth, peer) in (0..each).flat_map(|nth| (0..count).map(move |peer| (nth, peer))) {
+            let (index, address) =
+                (ValidatorIndex(peer.into()), peers[usize::from(peer)].address());
+            outbox.push(index, address, Datagram::Raw(datagram(peer, nth).into()));
+        }
+        outbox.flush();
+        let mut inbox = Inbox::default();
+        for (peer, socket) in (0..).zip(&peers) {
+            let mut received = Vec::new();
+            while received.len() < each.into() {
+                socket.receive(&mut inbox);
+                received.extend(inbox.datagrams().map(<[u8]>::to_vec));
+            }
+            received.sort();
+            assert_eq!(received, Vec::from_iter((0..each).map(|nth| datagram(peer, nth))));
+        }
+        outbox.stats()
+    }
+
+    #[test]
+    fn datagrams_of_one_length_for_one_peer_share_a_parcel_and_need_no_thread() {
+        let stats = exchange(3, 60, |nth| if nth == 7 { 100 } else { 1452 });
+        assert_eq!(stats.packets_sent_with_gso, if stats.gso { 3 * 59 } else { 0 });
+        assert_eq!((stats.packets_sent, stats.send_threads), (180, 0));
+    }
+
+    #[test]
+    fn a_large_turn_is_shared_with_send_threads_and_every_datagram_arrives_once() {
+        let stats = exchange(40, 50, |nth| 2 + 2 * usize::from(nth));
+        assert!((1..=2).contains(&stats.send_threads));
+    }
+
+    #[test]
+    fn a_peer_that_cannot_be_reached_costs_the_others_nothing() {
+        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 0));
+        let wrong_family = "[::1]:9".parse().unwrap();
+        for (index, address) in [(0, wrong_family), (0, wrong_family), (1, peer.address())] {
+            outbox.push(ValidatorIndex(index), address, Datagram::Raw("hello".into()));
+        }
+        let gso = outbox.stats().gso;
+        outbox.flush();
+        let stats = outbox.stats();
+        assert_eq!((stats.packets_sent, stats.send_errors, stats.gso), (1, 2, gso));
     }
 }
