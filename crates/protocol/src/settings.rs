@@ -30,7 +30,8 @@ pub struct Settings {
     /// The most of a validator's declared link, in percent, that relaying full blocks takes.
     pub link_cap_percent: u8,
     /// How many consecutive sets send the shred at one index down the same tree. Above 1, relays
-    /// have several packets for one peer at a time, which the kernel sends more cheaply.
+    /// have several packets for one peer at a time, which the kernel sends more cheaply. The leader
+    /// then waits until it has the bytes for all those sets.
     pub sets_per_tree: u16,
     /// Whether a node asks peers for what the trees did not bring.
     pub repair: bool,

@@ -14,7 +14,7 @@ use kestrel_node::net::{BATCH, Parcel, Socket};
 use kestrel_protocol::{
     Ask, Body, Forest, Indices, Message, Route, SignedView, Time, ValidatorIndex, ViewNumber,
 };
-use kestrel_shred::{BlockRef, CodedSet, SetId, Shred, Shredder, Slot};
+use kestrel_shred::{BlockRef, CodedSet, MAX_SHREDS, SetId, Shred, Shredder, Slot};
 
 use super::stage::{Stage, now};
 use super::{BLOCK_BYTES, LOSS};
@@ -69,6 +69,7 @@ struct Block {
 /// One datagram of a slot's script.
 struct Cue {
     due: Time,
+    from: ValidatorIndex,
     bytes: Vec<u8>,
     /// For a shred: the number of its set, and its place among the duties if it is one.
     shred: Option<(usize, Option<usize>)>,
@@ -76,7 +77,7 @@ struct Cue {
 
 /// Plays `slots` slots at the node, with repair requests or without.
 pub(super) fn play(stage: &Stage, slots: u64, requests: bool) -> io::Result<Vec<Played>> {
-    let socket = &Socket::bind(SocketAddr::new(stage.address.ip(), 0), 4 << 20, false)?;
+    let socket = &Socket::bind(SocketAddr::new(stage.address.ip(), 0), 4 << 20, true)?;
     thread::scope(|scope| {
         let start_player = |_| {
             let (queue, blocks) = mpsc::sync_channel(0);
@@ -112,50 +113,81 @@ fn blocks(stage: &Stage, slots: u64, requests: bool) -> impl Iterator<Item = Blo
     })
 }
 
+impl Cue {
+    fn new(stage: &Stage, due: Time, from: ValidatorIndex, body: Body) -> Self {
+        Self { due, from, bytes: stage.link(from).seal(body).to_bytes(), shred: None }
+    }
+
+    /// Whether the two would have left their sender in one parcel.
+    fn joins(&self, other: &Self) -> bool {
+        (self.due, self.from, self.bytes.len()) == (other.due, other.from, other.bytes.len())
+    }
+}
+
+/// The messages of one slot: its leader's probe and view, and any requests for repair.
+fn messages(stage: &Stage, slot: Slot, block: &Block) -> Vec<Cue> {
+    let Stage { cluster, cast, node, .. } = stage;
+    let (start, leader) = (cluster.clock().start(slot), cluster.leader(slot));
+    let key = &cast.keys[leader.get()];
+    let view = SignedView::new(cluster.id(), key, slot, announced(), cast.view(*node));
+    let opening = [Message::Probe(start), Message::View(view)].map(|first| (start, leader, first));
+
+    let (mut rng, peers) = (dice::rng(0, "bench askers", slot.0), cast.keys.len() as u32);
+    let requests = (0..REQUESTS).zip(&block.wanted).map(|(nth, &(slot, set))| {
+        let due = start + cluster.clock().slot_len * nth / REQUESTS;
+        let ask = Ask::Shreds { slot, set, held: Indices::default(), count: REQUESTED_SHREDS };
+        (due, ValidatorIndex((node.0 + rng.u32(1..peers)) % peers), Message::Request(due, ask))
+    });
+    let all = opening.into_iter().chain(requests);
+    all.map(|(due, from, message)| Cue::new(stage, due, from, message.encode())).collect()
+}
+
+/// The view that every shred travels under.
+fn announced() -> ViewNumber {
+    ViewNumber::new(1).expect("a slot may have an announced view")
+}
+
 /// What the node is sent in one slot, in order, and what it owes in return.
 fn script(stage: &Stage, slot: Slot, block: &Block) -> (Vec<Cue>, Vec<Duty>) {
     let Stage { cluster, cast, node, .. } = stage;
     let (start, slot_len) = (cluster.clock().start(slot), cluster.clock().slot_len);
-    let (leader, view) = (cluster.leader(slot), cast.view(*node));
-    let forest = Forest::new(cluster, slot, &view);
-    let number = ViewNumber::new(1).expect("a slot may have an announced view");
-    let view = SignedView::new(cluster.id(), &cast.keys[leader.get()], slot, number, view);
-    let cue =
-        |due, from, body, shred| Cue { due, bytes: stage.link(from).seal(body).to_bytes(), shred };
-
-    let mut cues = vec![
-        cue(start, leader, Message::Probe(start).encode(), None),
-        cue(start, leader, Message::View(view).encode(), None),
-    ];
-    let (mut duties, mut rng) = (Vec::new(), dice::rng(0, "bench links", slot.0));
-    for (at, set) in block.sets.iter().enumerate() {
-        let left = start + slot_len * (at as u32 + 1) / block.sets.len() as u32;
-        for shred in set.shreds().map(Shred::from) {
-            let tree = forest.tree(at as u16, shred.index());
+    let forest = Forest::new(cluster, slot, &cast.view(*node));
+    let (mut cues, mut duties) = (messages(stage, slot, block), Vec::new());
+    let mut rng = dice::rng(0, "bench links", slot.0);
+    // Sets that share their trees leave together, and their shreds of one index stay together.
+    for group in block.sets.chunks(cluster.settings().sets_per_tree.into()) {
+        let sets_so_far = u32::from(group[group.len() - 1].header().number) + 1;
+        let left = start + slot_len * sets_so_far / block.sets.len() as u32;
+        let dues = [(); MAX_SHREDS].map(|()| left + Duration::from_micros(rng.u64(JOURNEY_US)));
+        for shred in group.iter().flat_map(CodedSet::shreds).map(Shred::from) {
+            let (number, index) = (shred.signed_header().number, shred.index());
+            let tree = forest.tree(number, index);
             let children = Vec::from_iter(tree.children(*node));
             let duty = (!children.is_empty()).then_some(duties.len());
             duties.extend(duty.map(|_| Duty { shred: fingerprint(&shred), children, sent: None }));
             if rng.f64() >= LOSS {
-                let due = left + Duration::from_micros(rng.u64(JOURNEY_US));
                 let from = tree.parent(*node).expect("the node does not lead");
-                cues.push(cue(
-                    due,
-                    from,
-                    Body::Shred(Route::Tree(number), shred),
-                    Some((at, duty)),
-                ));
+                let body = Body::Shred(Route::Tree(announced()), shred);
+                let cue = Cue::new(stage, dues[usize::from(index)], from, body);
+                cues.push(Cue { shred: Some((number.into(), duty)), ..cue });
             }
         }
     }
-    for (nth, &(slot, set)) in (0..REQUESTS).zip(&block.wanted) {
-        let due = start + slot_len * nth / REQUESTS;
-        let peers = cast.keys.len() as u32;
-        let from = ValidatorIndex((node.0 + rng.u32(1..peers)) % peers);
-        let ask = Ask::Shreds { slot, set, held: Indices::default(), count: REQUESTED_SHREDS };
-        cues.push(cue(due, from, Message::Request(due, ask).encode(), None));
-    }
     cues.sort_by_key(|cue| cue.due);
     (cues, duties)
+}
+
+/// Sends up to a batch of the cues that are due `at`, and says how many.
+fn send(stage: &Stage, socket: &Socket, cues: &[Cue], at: Time) -> io::Result<usize> {
+    let most = if socket.has_gso() { Parcel::MAX_DATAGRAMS } else { 1 };
+    let runs = cues.chunk_by(Cue::joins).flat_map(|run| run.chunks(most));
+    let runs = runs.take(BATCH).take_while(|run| run[0].due <= at);
+    let join = |run: &[Cue]| Vec::from_iter(run.iter().map(|cue| &cue.bytes[..])).concat();
+    let joined = Vec::from_iter(runs.map(|run| (join(run), run[0].bytes.len())));
+    let parcels =
+        joined.iter().map(|(bytes, len)| Parcel { to: stage.address, bytes, datagram_len: *len });
+    let parcels = Vec::from_iter(parcels);
+    Ok(parcels[..socket.send(&parcels)?].iter().map(Parcel::datagrams).sum())
 }
 
 fn perform(stage: &Stage, socket: &Socket, block: Block) -> io::Result<Played> {
@@ -176,13 +208,8 @@ fn perform(stage: &Stage, socket: &Socket, block: Block) -> io::Result<Played> {
             continue;
         }
         played.lateness = played.lateness.max(at - first.due);
-        let due = cues.iter().take(BATCH).take_while(|cue| cue.due <= at).map(|cue| Parcel {
-            to: stage.address,
-            bytes: &cue.bytes,
-            datagram_len: cue.bytes.len(),
-        });
         let sent;
-        (sent, cues) = cues.split_at(socket.send(&Vec::from_iter(due))?);
+        (sent, cues) = cues.split_at(send(stage, socket, cues, at)?);
         for (set, duty) in sent.iter().filter_map(|cue| cue.shred) {
             if let Some(duty) = duty {
                 played.duties[duty].sent = Some(at);

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
 
-use self::outflow::{Outflow, Trees};
+use self::outflow::{Group, Outflow, Trees};
 use self::probes::Probes;
 use self::scout::Scout;
 use self::shortcut::Shortcut;
@@ -59,20 +59,27 @@ impl Publication {
         self.len > self.unsigned.len() || matches!(self.feed, Feed::Signed(_) | Feed::Over)
     }
 
-    fn sign_next(&mut self, cx: &mut Context) -> Option<Arc<CodedSet>> {
-        let full = cx.cluster.settings().coding.set_bytes();
-        let len = match self.feed {
-            Feed::Open if self.unsigned.len() >= full => full,
-            Feed::Closed => self.unsigned.len().min(full),
+    /// Signs the next sets that share their trees, once it has the bytes for all of them.
+    fn sign_next(&mut self, cx: &mut Context) -> Option<Group> {
+        let settings = cx.cluster.settings();
+        let (full, count) = (settings.coding.set_bytes(), usize::from(settings.sets_per_tree));
+        match self.feed {
+            Feed::Open if self.unsigned.len() >= full * count => {}
+            Feed::Closed => {}
             _ => return None,
-        };
-        let coded = self.shredder.next_set(&self.unsigned[..len]);
-        self.unsigned.advance(len);
-        if let Some(block) = coded.header().block() {
-            (self.feed, self.unsigned) = (Feed::Signed(block), BytesMut::new());
         }
-        cx.count(Counter::SignedSets);
-        Some(Arc::new(coded))
+        let mut group = Vec::new();
+        while group.len() < count && !matches!(self.feed, Feed::Signed(_)) {
+            let len = self.unsigned.len().min(full);
+            let coded = self.shredder.next_set(&self.unsigned[..len]);
+            self.unsigned.advance(len);
+            if let Some(block) = coded.header().block() {
+                (self.feed, self.unsigned) = (Feed::Signed(block), BytesMut::new());
+            }
+            group.push(Arc::new(coded));
+        }
+        cx.counters.add(Counter::SignedSets, group.len());
+        Some(group)
     }
 
     /// Signs and sends what it can, and adds the new sets to `signed`. Returns when to go on.
@@ -84,10 +91,10 @@ impl Publication {
     ) -> Option<Time> {
         let mut blocked = self.outflow.send_first(cx, pace);
         while self.outflow.is_drained()
-            && let Some(coded) = self.sign_next(cx)
+            && let Some(group) = self.sign_next(cx)
         {
-            self.outflow.start(coded.clone(), &self.trees);
-            signed.push(coded);
+            self.outflow.start(group.clone(), &self.trees);
+            signed.extend(group);
             blocked = self.outflow.send_first(cx, pace);
         }
         if let Feed::Signed(block) = self.feed

@@ -55,22 +55,34 @@ impl Trees {
     }
 }
 
-/// One sending of one set.
+/// Consecutive sets that share their trees: one, unless `sets_per_tree` says otherwise.
+pub(super) type Group = Vec<Arc<CodedSet>>;
+
+/// One sending of one group. It goes index by index, so that the shreds of one tree stay together
+/// all the way down, and every relay can hand them to the kernel at once.
 struct Pass {
-    coded: Arc<CodedSet>,
+    group: Group,
     trees: Trees,
+    /// The indices that have been sent.
     sent: usize,
 }
 
 impl Pass {
+    /// The sets that have a shred at the next index.
+    fn unsent(&self) -> impl Iterator<Item = &Arc<CodedSet>> {
+        self.group.iter().filter(|coded| self.sent < coded.header().shape.total())
+    }
+
     fn is_done(&self) -> bool {
-        self.sent == self.coded.header().shape.total()
+        self.unsent().next().is_none()
     }
 
     fn send_next(&mut self, cx: &mut Context) {
         let (index, leader) = (self.sent as u8, self.trees.forest.leader());
-        let tree = self.trees.forest.tree(self.coded.header().number, index);
-        send_down(cx, &tree, leader, self.trees.view, &self.coded.shred(index));
+        for coded in self.unsent() {
+            let tree = self.trees.forest.tree(coded.header().number, index);
+            send_down(cx, &tree, leader, self.trees.view, &coded.shred(index));
+        }
         self.sent += 1;
     }
 }
@@ -78,10 +90,10 @@ impl Pass {
 /// Holds one block's sets at most.
 #[derive(Default)]
 pub(super) struct Outflow {
-    /// The set that is being sent for the first time.
+    /// The group that is being sent for the first time.
     first: Option<Pass>,
     /// Those that have been, and when.
-    sent: Vec<(Arc<CodedSet>, Time)>,
+    sent: Vec<(Group, Time)>,
     /// These two are stacks, with the latest set on top.
     resends: Vec<Pass>,
     second_copies: Vec<(Pass, Time)>,
@@ -93,36 +105,36 @@ impl Outflow {
         self.first.is_none()
     }
 
-    pub(super) fn start(&mut self, coded: Arc<CodedSet>, trees: &Trees) {
-        self.first = Some(Pass { coded, trees: trees.clone(), sent: 0 });
+    pub(super) fn start(&mut self, group: Group, trees: &Trees) {
+        self.first = Some(Pass { group, trees: trees.clone(), sent: 0 });
     }
 
     /// Queues the recent sets to be sent again, since the trees that they took have died.
     pub(super) fn resend(&mut self, cx: &mut Context, trees: &Trees) {
         self.resends = self.passes_since(cx.now - RESEND_AGE, trees).collect();
         self.second_copies.clear();
-        cx.counters.add(Counter::ResentSets, self.resends.len());
+        cx.counters.add(Counter::ResentSets, count_sets(&self.resends));
     }
 
     /// Queues the block's last sets to be sent again, by a shortcut.
     pub(super) fn take_shortcut(&mut self, cx: &mut Context, shortcut: &Shortcut) {
         let passes = Vec::from_iter(self.passes_since(cx.now - shortcut.gain, &shortcut.trees));
-        cx.counters.add(Counter::ShortcutSets, passes.len());
+        cx.counters.add(Counter::ShortcutSets, count_sets(&passes));
         // A resend is needed, and a shortcut is only nice to have.
         self.resends.splice(..0, passes);
     }
 
     fn passes_since(&self, since: Time, trees: &Trees) -> impl Iterator<Item = Pass> {
-        let recent = self.sent.iter().filter(move |(_, at)| *at >= since).map(|(coded, _)| coded);
-        let sets = recent.chain(self.first.as_ref().map(|pass| &pass.coded));
-        sets.map(move |coded| Pass { coded: coded.clone(), trees: trees.clone(), sent: 0 })
+        let recent = self.sent.iter().filter(move |(_, at)| *at >= since).map(|(group, _)| group);
+        let groups = recent.chain(self.first.as_ref().map(|pass| &pass.group));
+        groups.map(move |group| Pass { group: group.clone(), trees: trees.clone(), sent: 0 })
     }
 
-    /// Sends the current set as far as the pace allows. Returns when to go on, if it is not done.
+    /// Sends the current group as far as the pace allows. Returns when to go on, if it is not done.
     pub(super) fn send_first(&mut self, cx: &mut Context, pace: &mut Meter) -> Option<Time> {
         let blocked = send_paced(cx, pace, self.first.as_mut()?);
         if let Some(pass) = self.first.take_if(|pass| pass.is_done()) {
-            self.sent.push((pass.coded.clone(), cx.now));
+            self.sent.push((pass.group.clone(), cx.now));
             self.repeat(cx, pass);
         }
         blocked
@@ -158,6 +170,10 @@ impl Outflow {
     }
 }
 
+fn count_sets(passes: &[Pass]) -> usize {
+    passes.iter().map(|pass| pass.group.len()).sum()
+}
+
 /// Returns when to go on, if the pass is not done.
 fn send_paced(cx: &mut Context, pace: &mut Meter, pass: &mut Pass) -> Option<Time> {
     let cost = pass.trees.pace.time_for(MAX_DATAGRAM_BYTES);
@@ -166,7 +182,7 @@ fn send_paced(cx: &mut Context, pace: &mut Meter, pass: &mut Pass) -> Option<Tim
         if cx.link.backlog(cx.now) > FIRST_BACKLOG {
             return Some(cx.link.drains_to(FIRST_BACKLOG - ms(2)));
         }
-        if !pace.admit(cx.now, cost, burst) {
+        if !pace.admit(cx.now, cost * pass.unsent().count() as u32, burst) {
             return Some(pace.drains_to(burst * 3 / 4));
         }
         pass.send_next(cx);

@@ -218,3 +218,25 @@ fn validators_that_are_a_detour_are_spared_relaying() {
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
     assert!(net.nodes[90..].iter().all(|node| node.count(Counter::RelayedShreds) == 0));
 }
+
+#[test]
+fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
+    let mut file = file([1; 10]);
+    file.protocol.sets_per_tree = 2;
+    file.protocol.second_copy = false;
+    let mut net = Net::new(file);
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let log = sent.clone();
+    net.meddler = Box::new(move |from, to, body| {
+        if let (0, Body::Shred(_, shred)) = (from, &body) {
+            log.borrow_mut().push((shred.signed_header().number, shred.index(), to));
+        }
+        Some(body)
+    });
+    let block = net.publish(0, None, &bytes(300_000, 1));
+    net.run(390);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    for (index, pair) in (0..=255).zip(sent.borrow().chunks(2)) {
+        assert_eq!(pair, [(0, index, pair[0].2), (1, index, pair[0].2)]);
+    }
+}
