@@ -54,8 +54,9 @@ pub fn run(args: Args) -> Outcome {
         println!("    kestrel node {} 2>{} &", config(node), log.display());
     }
     println!("\nThen publish a file at one, and see it arrive at another:\n");
+    println!("    kestrel status {} --wait 60", config(0));
     println!("    kestrel publish {} {dir}/validators.toml", config(0));
-    println!("    kestrel watch {} --from 0", config(last));
+    println!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
     Ok(ExitCode::SUCCESS)
 }
 

@@ -20,6 +20,8 @@ pub fn run(args: Args) -> Outcome {
     let file = NodeFile::read(&args.config)?;
     let (config, api) = (file.node()?, file.api()?);
     file.log.install();
-    kestrel_api::server::run(Node::start(config)?, &api)?;
+    let (node, version) = (Node::start(config)?, env!("CARGO_PKG_VERSION"));
+    tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
+    kestrel_api::server::run(node, &api)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -76,6 +76,10 @@ pub struct Client {
 impl Client {
     /// Connects, on the current tokio runtime.
     pub async fn connect(target: &Target) -> Result<Self, Status> {
+        if target.address.starts_with("http://") || target.address.starts_with("https://") {
+            let why = format!("give {} as HOST:PORT, with no scheme", target.address);
+            return Err(Status::invalid_argument(why));
+        }
         let channel = target.connect().await.map_err(|error| {
             let error: &dyn std::error::Error = &error;
             let cause = std::iter::successors(Some(error), |error| error.source()).last();

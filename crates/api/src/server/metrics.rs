@@ -111,7 +111,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ("root_slot", "The root's slot; -1 for genesis.", slot_of(status.root)),
         ("stake", "This node's stake in the current epoch.", status.stake as f64),
         ("validators", "The members of the current epoch.", status.validators as f64),
-        ("subscribers", "Open subscriptions and byte streams.", stats.subscribers as f64),
+        ("subscribers", "Open event and byte streams; one is ours.", stats.subscribers as f64),
         ("socket_buffer_bytes", "The receive buffer that the system granted.", buffer),
         ("send_threads", "Threads started to help sending.", stats.network.send_threads as f64),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),

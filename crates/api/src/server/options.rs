@@ -1,10 +1,10 @@
 //! Where a node's API listens, and who may do what there.
 //!
-//! | listener     | may read        | may change the node                 |
-//! | ------------ | --------------- | ----------------------------------- |
-//! | Unix socket  | owner and group | owner and group                     |
-//! | loopback     | anyone          | the token's holders, if there is one |
-//! | anywhere else | the token's holders, over TLS | the same             |
+//! | listener      | may read                      | may change the node                  |
+//! | ------------- | ----------------------------- | ------------------------------------ |
+//! | Unix socket   | its owner and group           | the same                             |
+//! | loopback      | anyone                        | the token's holders, if there is one |
+//! | anywhere else | the token's holders, over TLS | the same                             |
 
 use std::net::SocketAddr;
 

@@ -70,7 +70,13 @@ impl Args {
         let parent = match &self.parent {
             Some(parent) => Some(parent.find(client).await?),
             None if self.genesis => None,
-            None => client.status().await?.tip,
+            None => match client.status().await?.tip {
+                Some(tip) if tip.slot >= slot => {
+                    let why = format!("slot {slot} is past: the node's tip is {tip}");
+                    return Err(Status::failed_precondition(why));
+                }
+                tip => tip,
+            },
         };
         let len = bytes.len();
         let block = client.publish(slot, parent, bytes).await?;

@@ -86,7 +86,7 @@ pub fn clock(mut offsets_ms: Vec<i64>) -> Finding {
     offsets_ms.sort();
     let Some(&offset) = offsets_ms.get(offsets_ms.len() / 2) else { return synchronized() };
     let (ms, way) = (offset.unsigned_abs(), if offset > 0 { "behind" } else { "ahead of" });
-    let seen = format!("this clock is {ms} ms {way} the median of {} peers'", offsets_ms.len());
+    let seen = format!("this clock is {ms} ms {way} the median of {} peers", offsets_ms.len());
     match ms {
         0..=SKEW_MS => Finding::Good(seen),
         _ => Finding::Warning(seen, SYNCHRONIZE.into()),

@@ -1,5 +1,7 @@
 //! Publishing, following, reading and finalizing blocks.
 
+use std::time::Duration;
+
 use kestrel_api::Code;
 use kestrel_api::client::Event;
 use kestrel_api::proto::publish_request::{Begin, Part};
@@ -7,6 +9,7 @@ use kestrel_api::proto::turbine_client::TurbineClient;
 use kestrel_api::proto::{PublishRequest, SubscribeRequest};
 use kestrel_node::{BlockId, BlockRef, EpochSpec, SetId, Slot, ValidatorFile};
 use rustix::process::Signal;
+use tokio::time::timeout;
 use tonic::transport::Endpoint;
 
 use crate::devnet::*;
@@ -29,6 +32,7 @@ async fn a_published_file_reaches_every_validator_and_a_follower_with_no_stake()
     }
     net.at(3, "watch --from 0 --blocks 3").says(0, &format!("complete       {parent}"));
     net.at(3, "watch --from 0 --blocks 3 --json").says(0, r#""length":3000000"#);
+    net.at(1, "publish block --slot 0").says(1, "slot 0 is past");
     net.at(3, "publish block").says(1, "its stake is 0");
     let counters = clients[3].status().await.unwrap().counters;
     assert_eq!(counters["relayed_shreds"] + counters["relayed_rebuilt_shreds"], 0);
@@ -84,25 +88,20 @@ async fn a_node_that_was_away_gets_a_block_that_it_is_asked_to_fetch_or_root() {
 async fn verified_bytes_arrive_in_order_before_the_leader_has_the_whole_block() {
     let (_net, clients) = Devnet::init(2, 0).launch().await;
     let bytes = random_bytes(500_000);
-    let mut pieces = clients[1].follow_bytes().await.unwrap();
-    let pieces = tokio::sync::Mutex::new(&mut pieces);
-    let (block, mut all) = in_own_slot(&clients[0], async |slot| {
+    let (block, first, mut pieces) = in_own_slot(&clients[0], async |slot| {
+        let mut pieces = clients[1].follow_bytes().await?;
         let mut publisher = clients[0].begin_block(slot, None);
         publisher.append(bytes[..200_000].to_vec()).await?;
-        let mut pieces = pieces.lock().await;
-        let first = loop {
-            match tokio::time::timeout(std::time::Duration::from_secs(10), pieces.next()).await {
-                Ok(piece) if piece.as_ref().is_ok_and(|piece| piece.slot != slot) => {}
-                piece => break piece,
-            }
-        };
+        // If the slot was overslept nothing comes, and the calls below say so.
+        let first = timeout(Duration::from_secs(10), pieces.next()).await;
         publisher.append(bytes[200_000..].to_vec()).await?;
-        Ok((publisher.finish().await?, vec![first.expect("nothing came before the end")?]))
+        Ok((publisher.finish().await?, first, pieces))
     })
     .await
     .unwrap();
+    let mut all = vec![first.expect("nothing came before the end").unwrap()];
     while !all.last().unwrap().last {
-        all.push(patiently(pieces.lock().await.next()).await.unwrap());
+        all.push(patiently(pieces.next()).await.unwrap());
     }
     assert!(Vec::from_iter(all.iter().flat_map(|piece| piece.data.clone())) == bytes);
     assert!(all.windows(2).all(|pair| pair[1].previous == pair[0].set));

@@ -16,11 +16,14 @@ async fn follow(guide: &str) {
         .replace("kestrel init ", &format!("kestrel init --port {port} "))
         .replace("127.0.0.1:750", &format!("127.0.0.1:{}", port / 10));
     assert!(script.contains("kestrel node"));
+    run(&script).await;
+}
 
+async fn run(script: &str) {
     let dir = tempfile::tempdir().unwrap();
     let bin = Path::new(KESTREL).parent().unwrap().display();
     let mut bash = Command::new("bash");
-    bash.args(["-euxo", "pipefail", "-c", &script]).current_dir(&dir).process_group(0);
+    bash.args(["-euxo", "pipefail", "-c", script]).current_dir(&dir).process_group(0);
     bash.env_clear().env("PATH", format!("{bin}:{}", std::env::var("PATH").unwrap()));
     let log = std::fs::File::create(dir.path().join("transcript")).unwrap();
     let mut bash = bash.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
@@ -36,6 +39,12 @@ impl Drop for Group {
     fn drop(&mut self) {
         let _ = kill_process_group(self.0, Signal::KILL);
     }
+}
+
+#[tokio::test]
+async fn the_commands_that_init_prints_work() {
+    let port = free_ports();
+    run(&format!("eval \"$(kestrel init net --port {port} | grep '^    kestrel')\"")).await;
 }
 
 #[tokio::test]

@@ -65,10 +65,7 @@ fn keys_are_private_and_never_overwritten() {
 #[tokio::test]
 async fn a_node_is_live_at_once_and_ready_only_when_it_has_caught_up() {
     let mut net = Devnet::init(3, 0);
-    // With a history that it may have missed, a lone node cannot know that it has caught up.
-    let genesis = net.text("validators.toml").lines().nth(1).unwrap().to_string();
-    let hour_ago = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() - 3_600_000;
-    net.edit("validators.toml", &genesis, &format!("genesis_unix_ms = {hour_ago}"));
+    // Alone, it cannot know what it has missed.
     net.start(0);
     let (client, http) = (net.up(0).await, net.port + 3);
     assert_eq!(health(&client, "").await, ServingStatus::Serving);
