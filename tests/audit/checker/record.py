@@ -1,0 +1,154 @@
+"""The record of a run, and what follows from it about blocks and nodes.
+
+A record is a list of entries in the order in which the client made or saw them. Each has a time
+`t` and an `op`. A block is named "SLOT/ID", and genesis is None. Its bytes are given by a *recipe*:
+a list of [seed, length] pieces. A *life* is one process of a node, counted from 1.
+
+    setup      file, nodes                     the validator file, and the honest nodes
+    start      node, life, disk                disk is "kept", "empty", "old" or "damaged"
+    up, kill, crashed, pause, resume, cut, heal, syncs_stop, syncs_work     node
+    offer      node, slot, parent, recipe      all of a block is about to be given to its leader
+    published  node, slot, parent, recipe, code, block
+    signed     block, parent, recipe, valid    the dishonest validator made this block
+    overheard  headers                         every signed header that reached it
+    event      node, life, kind, at, replayed, slot, and by kind: block, parent, length, proof
+    read       node, life, began, slot, asked, code, block, length, hash
+    ask_root   node, block
+    set_root   node, life, began, block, code, rooted
+    status     node, life, began, ready, root
+    proofs     node, life, began, proofs       pairs of slot and proof
+    forks      node, life, began, blocks
+    due        kind, slot, block, live         every node owes this event; the live ones, soon
+    measure    nodes, slots, within, repair    these nodes were live for these slots
+    behind     node, root                      the node begins to fetch all of this chain
+    bad_datagrams  count, flaw
+    settle     slot, root                      faults have ended, and this root is final
+"""
+
+import json
+import threading
+import time
+from collections import defaultdict, namedtuple
+
+from blake3 import blake3
+
+from spec.cluster import Rules
+
+Block = namedtuple("Block", "parent recipe")
+
+
+def name(slot, block_id):
+    return f"{slot}/{block_id.hex()}"
+
+
+def slot_of(block):
+    return -1 if block is None else int(block.split("/")[0])
+
+
+def unname(block):
+    return block and (slot_of(block), bytes.fromhex(block.split("/")[1]))
+
+
+def payload(recipe):
+    return b"".join(blake3(str(seed).encode()).digest(length) for seed, length in recipe)
+
+
+def size(recipe):
+    return sum(length for _, length in recipe)
+
+
+class Entry(dict):
+    """An entry, whose fields read as attributes, and as None if absent."""
+
+    __getattr__ = dict.get
+
+
+class Record(list):
+    """A record that many threads add to."""
+
+    def __init__(self):
+        super().__init__()
+        self._lock = threading.Lock()
+
+    def note(self, op, **fields):
+        with self._lock:
+            self.append(Entry(t=time.time(), op=op, **fields))
+            return self[-1]
+
+    def save(self, path):
+        path.write_text("".join(json.dumps(entry) + "\n" for entry in list(self)))
+
+
+class History:
+    """A record, indexed. `blocks` has each valid block that a leader is known to have signed."""
+
+    def __init__(self, record):
+        self.entries = list(record)
+        self.rules = Rules(self.entries[0].file)
+        self.nodes = self.entries[0].nodes
+        self._by_op, self._by_node = defaultdict(list), defaultdict(list)
+        for entry in self.entries:
+            self._by_op[entry.op].append(entry)
+            self._by_node[entry.node].append(entry)
+        self.blocks = self._signed_blocks()
+        self._chains = {}
+
+    def all(self, op):
+        return self._by_op[op]
+
+    def events(self, kind):
+        return [entry for entry in self.all("event") if entry.kind == kind]
+
+    def _signed_blocks(self):
+        blocks = {e.block: Block(e.parent, e.recipe) for e in self.all("signed") if e.valid}
+        accepted = {e.slot: e for e in self.all("published") if e.code == "OK"}
+        blocks |= {e.block: Block(e.parent, e.recipe) for e in accepted.values()}
+        # A leader that died before it answered may still have sent its block: the first report
+        # that fits what it was offered gives the id.
+        offers = [offer for offer in self.all("offer") if offer.slot not in accepted]
+        for offer in offers:
+            fits = (offer.slot, offer.parent, size(offer.recipe))
+            reports = (e for e in self.events("complete") if (e.slot, e.parent, e.length) == fits)
+            if report := next(reports, None):
+                blocks[report.block] = Block(offer.parent, offer.recipe)
+        return blocks
+
+    def chain(self, block):
+        """The block and its known ancestors."""
+        if block not in self._chains:
+            chain, link = set(), block
+            while link is not None:
+                chain.add(link)
+                link = self.blocks[link].parent if link in self.blocks else None
+            self._chains[block] = chain
+        return self._chains[block]
+
+    def loses(self, block, root):
+        """Whether the block is neither the root, nor an ancestor, nor a descendant."""
+        return root is not None and block not in self.chain(root) and root not in self.chain(block)
+
+    def _split(self, node, begins):
+        """A node's entries in runs, without replies that came after their process was replaced."""
+        runs, life = [], None
+        for entry in self._by_node[node]:
+            if entry.op == "start":
+                life = entry.life
+                if begins(entry) or not runs:
+                    runs.append([])
+            if runs and entry.life in (None, life):
+                runs[-1].append(entry)
+        return runs
+
+    def lives(self, node):
+        """The node's entries, in one list for each process."""
+        return self._split(node, lambda start: True)
+
+    def disks(self, node):
+        """The node's entries, in one list for each time that its disk was left as it wrote it."""
+        return self._split(node, lambda start: start.disk != "kept")
+
+    def every_life(self):
+        return [life for node in self.nodes for life in self.lives(node)]
+
+    def every_disk(self):
+        return [disk for node in self.nodes for disk in self.disks(node)]

@@ -1,0 +1,75 @@
+"""Gives tests their clusters, and judges the record of each once the test's body has run."""
+
+import os
+
+import pytest
+
+from checker import liveness, timing
+from harness import REPOSITORY
+from harness.cluster import Cluster
+
+_CLUSTERS = pytest.StashKey[list]()
+
+
+def pytest_addoption(parser):
+    parser.addoption("--benchmark", action="store_true", help="full load, and assert the timings")
+
+
+@pytest.fixture
+def benchmark(request):
+    return request.config.getoption("--benchmark")
+
+
+@pytest.fixture
+def make_cluster(request):
+    """Makes the test's cluster. Its record and logs are left in target/audit/."""
+    if not os.environ.get("AUDIT_NAMESPACE"):
+        pytest.skip("needs a network namespace of its own: use tests/audit/run")
+    clusters = request.node.stash[_CLUSTERS] = []
+
+    def make(*arguments, **options):
+        clusters.append(Cluster(*arguments, **options))
+        return clusters[-1]
+
+    yield make
+    for cluster in clusters:
+        cluster.remove(REPOSITORY / "target/audit" / request.node.name)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item):
+    clusters = item.stash.get(_CLUSTERS, [])
+    try:
+        yield
+        for cluster in clusters:
+            cluster.settle()
+    finally:
+        for cluster in clusters:
+            cluster.stop()
+    for cluster in clusters:
+        figures = timing.figures(cluster.record)
+        item.user_properties += [("figure", str(figure)) for figure in figures]
+        item.user_properties += [("entries", len(cluster.record))]
+        wrong = [f"{rule}: {text}" for rule, text in liveness.verdict(cluster.record)]
+        if item.config.getoption("--benchmark"):
+            wrong += [str(figure) for figure in figures if not figure.kept]
+        if wrong:
+            pytest.fail("\n".join([f"{len(wrong)} violations", *wrong[:20]]), pytrace=False)
+
+
+def pytest_terminal_summary(terminalreporter, config):
+    reports = terminalreporter.getreports("passed") + terminalreporter.getreports("failed")
+    reports = sorted((r for r in reports if r.user_properties), key=lambda report: report.nodeid)
+    if not reports:
+        return
+    asserted = "asserted" if config.getoption("--benchmark") else "asserted only with --benchmark"
+    terminalreporter.section(f"timings, {asserted}")
+    entries = 0
+    for report in reports:
+        terminalreporter.line(report.head_line)
+        for kind, value in report.user_properties:
+            if kind == "figure":
+                terminalreporter.line(f"    {value}")
+            else:
+                entries += value
+    terminalreporter.line(f"{entries} recorded calls, events and faults were checked")

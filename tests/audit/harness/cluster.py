@@ -1,0 +1,169 @@
+"""A cluster of honest nodes, perhaps with one dishonest validator, and the record of its run."""
+
+import itertools
+import json
+import os
+import random
+import shutil
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from nacl.signing import SigningKey
+
+from checker import liveness
+from checker.record import History, Record
+from harness import PATIENCE, sleep_until, wait_for
+from harness.network import Network
+from harness.node import Node
+from harness.rogue import Rogue
+from spec.cluster import Rules
+
+_WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
+_BASE_PORTS = itertools.cycle(range(10_000 + 1000 * _WORKER, 11_000 + 1000 * _WORKER, 100))
+
+
+def each(items, action):
+    """Does something to all the items at once, and gives the results."""
+    with ThreadPoolExecutor(max(1, len(items))) as pool:
+        return list(pool.map(action, items))
+
+
+def _toml(file):
+    def lines(table):
+        return [f"{key} = {json.dumps(value)}" for key, value in table.items()]
+
+    text = lines({k: v for k, v in file.items() if k not in ("protocol", "validator")})
+    text += ["[protocol]", *lines(file["protocol"])]
+    for validator in file["validator"]:
+        text += ["[[validator]]", *lines(validator)]
+    return "\n".join(text) + "\n"
+
+
+class Cluster:
+    """Validators are numbered as in `stakes`. With `rogue`, the audit itself plays the last."""
+
+    def __init__(
+        self, stakes, rogue=False, leaders=(), slot_ms=400, limit=8_000_000, link_mbit=0, **protocol
+    ):
+        self.folder = Path(tempfile.mkdtemp(prefix="kestrel-audit-"))
+        self.base_port = next(_BASE_PORTS)
+        self.reads_at_once = True
+        self.root = None
+        self.keys = [SigningKey(random.Random(n).randbytes(32)) for n in range(len(stakes))]
+        self.file = dict(
+            cluster=os.urandom(32).hex(),
+            genesis_unix_ms=int(time.time() * 1000) + 500,
+            slot_ms=slot_ms,
+            max_block_bytes=limit,
+            protocol=protocol,
+            validator=[
+                dict(
+                    key=self.key(n).hex(), stake=stake, address=self.address(n), link_mbit=link_mbit
+                )
+                for n, stake in enumerate(stakes)
+            ],
+        )
+        if leaders:
+            self.file["leaders"] = [self.key(n).hex() for n in leaders]
+        (self.folder / "validators.toml").write_text(_toml(self.file))
+        self.rules = Rules(self.file)
+        honest = range(len(stakes) - rogue)
+        self.record = Record()
+        self.record.note("setup", file=self.file, nodes=list(honest))
+        self.network = Network(self.base_port, len(stakes))
+        self.nodes = [Node(self, n, self.keys[n]) for n in honest]
+        self.rogue = Rogue(self, len(honest)) if rogue else None
+
+    def key(self, index):
+        return bytes(self.keys[index].verify_key)
+
+    def address(self, index):
+        return f"127.0.0.1:{self.base_port + index}"
+
+    def index_of(self, rank):
+        return [self.key(n) for n in range(len(self.keys))].index(self.rules.members[rank].key)
+
+    def leader(self, slot):
+        return self.index_of(self.rules.leader(slot))
+
+    def slot(self):
+        return self.rules.slot_at(time.time())
+
+    def next_slot(self, leader, after=0.0):
+        """The first slot of a validator's that starts more than `after` seconds from now."""
+        first = max(0, self.rules.slot_at(time.time() + after) + 1)
+        return next(slot for slot in itertools.count(first) if self.leader(slot) == leader.index)
+
+    def running(self):
+        return [node for node in self.nodes if node.process]
+
+    def start(self):
+        each(self.nodes, lambda node: node.start("empty"))
+        each(self.nodes, Node.wait_ready)
+        return self
+
+    def publish(self, node, parent, recipe):
+        """Gets a block published in one of a node's slots, going on to the next if too late."""
+
+        def once():
+            slot = self.next_slot(node)
+            sleep_until(self.rules.start_of(slot) - 0.3)
+            result = node.publish(slot, parent, recipe)
+            assert result.code in ("OK", "FAILED_PRECONDITION", "UNAVAILABLE"), result
+            return result.block
+
+        return wait_for(once, f"node {node.index} to publish")
+
+    def wait_complete(self, block, nodes=None):
+        for node in nodes or self.running():
+            wait_for(lambda: block in node.blocks("complete"), f"node {node.index} to get {block}")
+
+    def finalize(self, block):
+        self.root = block
+        for node in self.running():
+            node.set_root(block)
+            wait_for(lambda: block in node.blocks("rooted"), f"node {node.index} to root {block}")
+
+    def due(self, kind, slot, block=None):
+        live = [node.index for node in self.running()]
+        self.record.note("due", kind=kind, slot=slot, block=block, live=live)
+
+    def settle(self):
+        """Ends the faults, and questions every node until none owes anything, or patience ends."""
+        self.network.lose(0)
+        each([node for node in self.nodes if not node.process], Node.start)
+        self.record.note("settle", slot=self.slot(), root=self.root)
+        chain, deadline = History(self.record).chain(self.root), time.monotonic() + PATIENCE
+        unread = {node: set(chain) for node in self.nodes}
+
+        def question(node):
+            if self.root and self.root not in node.blocks("rooted"):
+                node.set_root(self.root)
+            unread[node] = {block for block in unread[node] if node.read(block).code != "OK"}
+            for block in node.blocks("complete") - chain:
+                node.read(block)
+            node.forks(), node.proofs(), node.status()
+
+        each(self.nodes, question)
+        while liveness.outstanding(self.record) and time.monotonic() < deadline:
+            time.sleep(0.5)
+            each(self.nodes, question)
+
+    def stop(self):
+        each(self.running(), Node.kill)
+        if self.rogue:
+            self.rogue.stop()
+        if count := self.network.counters()["oversized"]:
+            self.record.note("bad_datagrams", count=count, flaw="over 1,452 bytes")
+        self.network.close()
+
+    def remove(self, evidence):
+        """Removes its files, but for the record and the logs, which go to the folder `evidence`."""
+        shutil.rmtree(evidence, ignore_errors=True)
+        evidence.mkdir(parents=True)
+        self.record.save(evidence / "record.jsonl")
+        for log in self.folder.glob("node-*/log"):
+            shutil.copy(log, evidence / f"{log.parent.name}.log")
+        shutil.rmtree(self.folder, ignore_errors=True)

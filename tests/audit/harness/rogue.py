@@ -1,0 +1,162 @@
+"""A validator that the audit plays itself, with the second implementation.
+
+Left alone, it answers probes, serves the blocks in `served`, relays nothing, and keeps all that it
+hears. Tests make it sign and send whatever they like.
+"""
+
+import itertools
+import socket
+import threading
+import time
+from collections import Counter, namedtuple
+
+from checker.record import name, payload, slot_of, unname
+from harness import sleep_until, wait_for
+from spec import shreds, wire
+from spec.trees import Trees
+
+Heard = namedtuple("Heard", "sender kind body datagram")
+Version = namedtuple("Version", "block sets")
+
+
+class Rogue:
+    def __init__(self, cluster, index):
+        self.cluster, self.index = cluster, index
+        self.key, self.rules = cluster.keys[index], cluster.rules
+        self.links = [wire.Link(self.rules.id, self.key, cluster.key(n)) for n in range(index)]
+        self.heard, self.served, self._flaws = [], {}, Counter()
+        self._nonces = itertools.count()
+        self._socket = socket.socket(type=socket.SOCK_DGRAM)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+        self._socket.bind(("127.0.0.1", cluster.base_port + index))
+        self._socket.settimeout(0.1)
+        # The source address means nothing, so it sends from elsewhere; replies must not follow.
+        self.outlet = socket.socket(type=socket.SOCK_DGRAM)
+        self._listening = True
+        self._listener = threading.Thread(target=self._listen)
+        self._listener.start()
+
+    def stop(self):
+        self._listening = False
+        self._listener.join()
+        self._socket.close()
+        self.outlet.close()
+        signed = {h.body.header: h.body.signature for h in self.heard if h.kind != wire.MESSAGE}
+        for header, signature in signed.items():
+            leader = self.rules.members[self.rules.leader(header.slot)].key
+            if not shreds.verifies(leader, header.message(self.rules.id), signature):
+                self._flaws["shreds that their slot's leader did not sign"] += 1
+        self.cluster.record.note("overheard", headers=[bytes(header).hex() for header in signed])
+        for flaw, count in self._flaws.items():
+            self.cluster.record.note("bad_datagrams", count=count, flaw=flaw)
+
+    # Hearing
+
+    def _listen(self):
+        senders = {link.peer[:8]: index for index, link in enumerate(self.links)}
+        while self._listening:
+            try:
+                datagram = self._socket.recv(65536)
+                sender = senders[datagram[2:10]]
+                kind, body = self.links[sender].open(datagram)
+            except TimeoutError:
+                continue
+            except (KeyError, shreds.Malformed) as flaw:
+                self._flaws[f"not as specified: {flaw}"] += 1
+                continue
+            self.heard.append(Heard(sender, kind, body, datagram))
+            if kind == wire.MESSAGE:
+                self.answer(sender, *wire.split_message(body))
+
+    def answer(self, asker, request, nonce, rest):
+        if request == wire.PROBE:
+            self.say(asker, wire.ALIVE, nonce, bytes(2))
+        elif request == wire.ASK_STATUS:
+            self.say(asker, wire.TIP, nonce)
+        elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS) and rest[8:40] in self.served:
+            asked = self.served[rest[8:40]]
+            if request == wire.ASK_SHREDS:
+                held = wire.bits(rest[40:72])
+                self.send(asker, [s for s in asked if s.index not in held][: rest[72]], wire.ANSWER)
+            else:
+                headers = [asked[0].header]
+                while len(headers) < 16 and headers[-1].previous in self.served:
+                    headers.append(self.served[headers[-1].previous][0].header)
+                self.say(asker, wire.HEADERS, nonce, b"".join(map(bytes, headers)))
+        elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL):
+            self.say(asker, wire.NOTHING, nonce)
+
+    def shreds_heard(self, kinds=wire.VIEWS, since=0):
+        return [heard for heard in self.heard[since:] if heard.kind in kinds]
+
+    def messages_heard(self, kind, word=None):
+        """The word and the rest of each message of a type."""
+        messages = (wire.split_message(h.body) for h in self.heard[:] if h.kind == wire.MESSAGE)
+        return [
+            message[1:] for message in messages if message[0] == kind and word in (None, message[1])
+        ]
+
+    # Sending
+
+    def raw(self, to, datagram):
+        self.outlet.sendto(datagram, ("127.0.0.1", self.cluster.base_port + to))
+
+    def send(self, to, bodies, kind=wire.TREE):
+        for body in bodies:
+            self.raw(to, self.links[to].seal(kind, body))
+
+    def nonce(self):
+        return time.time_ns() + next(self._nonces) % 1000
+
+    def say(self, to, kind, word, rest=b""):
+        self.send(to, [wire.message(kind, word, rest)], wire.MESSAGE)
+
+    # Leading
+
+    def sign(self, slot, parent, recipe, spoil=None, valid=True):
+        sets = shreds.cut(self.rules, self.key, slot, unname(parent), payload(recipe), spoil)
+        block = name(slot, sets[-1][0].header.id)
+        self.cluster.record.note("signed", block=block, parent=parent, recipe=recipe, valid=valid)
+        return Version(block, sets)
+
+    def head_of(self, trees, shred):
+        parents = trees.parents(shred.header.number, shred.index)
+        return self.cluster.index_of(parents.index(trees.leader))
+
+    def wait_live(self, slot):
+        """A slot is live from 1.5 s before it. Sending early leaves a slow node most time."""
+        sleep_until(self.rules.start_of(slot) - 1.2)
+
+    def broadcast(self, sets):
+        """Sends shreds of one slot down their trees, as an honest leader would."""
+        trees = Trees(self.rules, sets[0][0].header.slot)
+        self.wait_live(sets[0][0].header.slot)
+        for shred in itertools.chain(*sets):
+            self.send(self.head_of(trees, shred), [shred])
+
+    def serve(self, version):
+        self.served |= {shreds[0].header.id: shreds for shreds in version.sets}
+
+    def lead(self, parent, recipe):
+        """Gets one honest block to every running node, by repair if the trees are too slow."""
+        version = self.sign(self.next_slot(), parent, recipe)
+        self.serve(version)
+        self.broadcast(version.sets)
+        over = self.rules.start_of(slot_of(version.block) + 3)
+
+        def everywhere():
+            lacking = [
+                n for n in self.cluster.running() if version.block not in n.blocks("complete")
+            ]
+            for node in lacking if time.time() > over else ():
+                node.fetch(version.block)
+            return not lacking
+
+        wait_for(everywhere, f"every node to complete {version.block}")
+        return version
+
+    def next_slot(self):
+        """A coming slot of its own that it has not used."""
+        used = [slot_of(e.block) for e in self.cluster.record[:] if e.op == "signed"]
+        after = self.rules.start_of(max(used, default=0)) - time.time() + 0.01
+        return self.cluster.next_slot(self, max(0.8, after))

@@ -1,0 +1,189 @@
+"""Sections 2 to 4: headers, Merkle trees, shreds and proofs of equivocation."""
+
+import struct
+from dataclasses import dataclass
+from functools import cached_property
+
+from blake3 import blake3
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+from spec.coding import PAYLOAD, recovery, shape
+
+GENESIS = (2**64 - 1, bytes(32))
+_HEADER = struct.Struct("<QQHBBIB32s32s")
+
+
+class Malformed(ValueError):
+    """The bytes are not what the protocol says."""
+
+
+def _hash(key, data):
+    return blake3(data, key=key).digest()
+
+
+def _leaf(payload):
+    return _hash(b"kestrel turbine v1 merkle leaf..", payload)
+
+
+def _node(left, right):
+    return _hash(b"kestrel turbine v1 merkle node..", left + right)
+
+
+def verifies(key, message, signature):
+    try:
+        VerifyKey(key).verify(message, signature)
+    except BadSignatureError:
+        return False
+    return True
+
+
+@dataclass(frozen=True)
+class Header:
+    slot: int
+    parent_slot: int
+    number: int
+    k: int
+    r: int
+    length: int
+    last: int
+    previous: bytes
+    merkle_root: bytes
+
+    @classmethod
+    def parse(cls, data):
+        return cls(*_HEADER.unpack(data))
+
+    def __bytes__(self):
+        return _HEADER.pack(
+            self.slot, self.parent_slot, self.number, self.k, self.r,
+            self.length, self.last, self.previous, self.merkle_root,
+        )  # fmt: skip
+
+    @cached_property
+    def id(self):
+        return _hash(b"kestrel turbine v1 set header...", bytes(self).ljust(128, b"\0"))
+
+    def message(self, cluster):
+        """What the leader signs."""
+        return b"kestrel v1 set.." + cluster + self.id
+
+    def well_formed(self):
+        return (
+            (self.parent_slot < self.slot or self.parent_slot == GENESIS[0])
+            and min(self.k, self.r) >= 1
+            and self.k + self.r <= 256
+            and self.length <= PAYLOAD * self.k
+            and self.last in (0, 1)
+        )
+
+
+def conflict(a, b):
+    """The number of the first rule of section 3 by which two headers conflict, or None."""
+    if a.slot != b.slot or a == b:
+        return None
+    a, b = sorted((a, b), key=lambda header: header.number)
+    rules = (
+        a.number == b.number,
+        a.parent_slot != b.parent_slot,
+        bool(a.last),
+        a.number + 1 == b.number and b.previous != a.id,
+    )
+    return rules.index(True) + 1 if any(rules) else None
+
+
+@dataclass(frozen=True)
+class Shred:
+    header: Header
+    signature: bytes
+    index: int
+    path: bytes
+    payload: bytes
+
+    @classmethod
+    def parse(cls, data):
+        if len(data) < 122:
+            raise Malformed("a shred is cut short")
+        count, index = data[18] + data[19], data[121]
+        depth = (count - 1).bit_length()
+        if len(data) != 122 + 32 * depth + PAYLOAD or index >= count:
+            raise Malformed("a shred's length or index does not fit its set")
+        path, payload = data[122:-PAYLOAD], data[-PAYLOAD:]
+        top = _leaf(payload)
+        for height in range(depth):
+            sibling = path[32 * height : 32 * height + 32]
+            top = _node(sibling, top) if index >> height & 1 else _node(top, sibling)
+        header = Header.parse(data[:57] + top)
+        if not header.well_formed():
+            raise Malformed("a shred's header is malformed")
+        return cls(header, data[57:121], index, path, payload)
+
+    def __bytes__(self):
+        fixed = bytes(self.header)[:57] + self.signature + bytes([self.index])
+        return fixed + self.path + self.payload
+
+    @cached_property
+    def digest(self):
+        named = self.header.id + self.signature + bytes([self.index])
+        return _hash(b"kestrel turbine v1 shred digest.", named.ljust(128, b"\0"))
+
+
+def encode(data, k, r):
+    """All the payloads of a set that holds `data`."""
+    padded = data.ljust(k * PAYLOAD, b"\0")
+    payloads = [padded[at : at + PAYLOAD] for at in range(0, len(padded), PAYLOAD)]
+    return payloads + recovery(payloads, r)
+
+
+def sign_set(key, cluster, payloads, **fields):
+    """The shreds of a set, whatever its payloads and header fields are."""
+    depth = (len(payloads) - 1).bit_length()
+    levels = [[_leaf(p) for p in payloads] + [bytes(32)] * (2**depth - len(payloads))]
+    for _ in range(depth):
+        levels.append([_node(*pair) for pair in zip(levels[-1][::2], levels[-1][1::2])])
+    header = Header(merkle_root=levels[-1][0], **fields)
+    signature = key.sign(header.message(cluster)).signature
+    return [
+        Shred(header, signature, i, b"".join(levels[h][i >> h ^ 1] for h in range(depth)), payload)
+        for i, payload in enumerate(payloads)
+    ]
+
+
+def cut(rules, key, slot, parent, data, spoil=None):
+    """A block as a list of sets, each a list of shreds.
+
+    A dishonest leader passes `spoil(fields, payloads)`, which may change both before each signing.
+    """
+    parent_slot, previous = parent or GENESIS
+    sets = []
+    for number in range(len(data) // rules.set_bytes + 1):
+        piece = data[number * rules.set_bytes : (number + 1) * rules.set_bytes]
+        k, r = shape(len(piece), rules.coding)
+        fields = dict(
+            slot=slot, parent_slot=parent_slot, number=number, k=k, r=r,
+            length=len(piece), last=int(len(piece) < rules.set_bytes), previous=previous,
+        )  # fmt: skip
+        payloads = encode(piece, k, r)
+        if spoil:
+            spoil(fields, payloads)
+        sets.append(sign_set(key, rules.id, payloads, **fields))
+        previous = sets[-1][0].header.id
+    return sets
+
+
+def make_proof(first, second):
+    return b"\1" + struct.pack("<H", len(bytes(first))) + bytes(first) + bytes(second)
+
+
+def check_proof(rules, encoded):
+    """The two shreds of a sound proof. Raises Malformed for anything else."""
+    if len(encoded) < 3 or encoded[0] != 1:
+        raise Malformed("a proof of an unknown format")
+    split = 3 + int.from_bytes(encoded[1:3], "little")
+    pair = Shred.parse(encoded[3:split]), Shred.parse(encoded[split:])
+    if not conflict(pair[0].header, pair[1].header):
+        raise Malformed("the headers do not conflict")
+    leader = rules.members[rules.leader(pair[0].header.slot)].key
+    if not all(verifies(leader, s.header.message(rules.id), s.signature) for s in pair):
+        raise Malformed("the slot's leader did not sign both shreds")
+    return pair

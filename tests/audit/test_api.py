@@ -1,0 +1,165 @@
+"""What the .proto and the guides promise a client."""
+
+import signal
+import subprocess
+import threading
+
+import pytest
+from nacl.signing import SigningKey
+
+from checker.record import payload, slot_of, unname
+from harness import KESTREL, PATIENCE, sleep_until, wait_for
+from harness.api import attempt, connect, describe, pb, ref
+from harness.ledger import Ledger
+
+
+def test_bad_publishes_are_refused_and_lose_nothing(make_cluster):
+    cluster = make_cluster([1000] * 3, leaders=[0], slot_ms=1500, limit=300_000).start()
+    leader, other = cluster.nodes[:2]
+
+    def refusal(node, recipe=((0, 10),), ahead=0, parent=lambda slot: None, **how):
+        slot = cluster.next_slot(leader)
+        sleep_until(cluster.rules.start_of(slot) - 0.5)
+        return node.publish(slot + ahead, parent(slot), recipe, **how).code
+
+    assert refusal(other) == "FAILED_PRECONDITION"
+    assert refusal(leader, ahead=100) == "FAILED_PRECONDITION"
+    assert refusal(leader, parent=lambda slot: f"{slot}/{'ab' * 32}") == "INVALID_ARGUMENT"
+    assert refusal(leader, [[1, 300_001]]) == "INVALID_ARGUMENT"
+    sleep_until(cluster.rules.start_of(cluster.slot() + 2))
+    assert refusal(leader, [[2, 200_000]], before_finish=lambda: False) == "ABORTED"
+    sleep_until(cluster.rules.start_of(cluster.slot() + 2))
+    cluster.root = cluster.publish(leader, None, [[3, 300_000]])
+    again = leader.publish(slot_of(cluster.root), None, [[4, 10]])
+    assert again.code in ("ALREADY_EXISTS", "FAILED_PRECONDITION")
+
+
+def test_changes_over_tcp_need_the_token(make_cluster):
+    cluster = make_cluster([1000] * 2).start()
+    node = cluster.nodes[0]
+    block = ref(cluster.publish(node, None, [[0, 10]]))
+    _, api = connect(cluster.address(0))
+    changes = [
+        (api.Publish, iter([pb.PublishRequest(begin=pb.PublishRequest.Begin(slot=1))])),
+        (api.SetRoot, pb.SetRootRequest(block=block)),
+        (api.Fetch, pb.FetchRequest(block=block)),
+        (api.AddEpoch, pb.Epoch(first_slot=1000)),
+    ]
+    for metadata in [], [("authorization", "Bearer " + node.token[:-1])]:
+        for call, request in changes:
+            assert attempt(lambda: call(request, PATIENCE, metadata))[0] == "UNAUTHENTICATED"
+    api.Fetch(pb.FetchRequest(block=block), PATIENCE, [("authorization", "Bearer " + node.token)])
+    assert not api.GetStatus(pb.GetStatusRequest(), PATIENCE).HasField("root")
+
+
+def test_one_folder_has_one_node_and_sigterm_is_clean(make_cluster):
+    cluster = make_cluster([1000] * 2).start()
+    node = cluster.nodes[0]
+    cluster.root = cluster.publish(node, None, [[0, 100_000]])
+    config = (node.folder / "node.toml").read_text().split("[api]")[0]
+    twin = 'bind = "127.0.0.1:9999"\n' + config + '[api]\nlisten = ["unix:twin.sock"]\n'
+    (node.folder / "twin.toml").write_text(twin)
+    command = [KESTREL, "node", "--config", "twin.toml"]
+    run = subprocess.run(command, cwd=node.folder, capture_output=True, text=True, timeout=PATIENCE)
+    assert run.returncode != 0 and "disk/data" in run.stderr
+    assert node.kill(signal.SIGTERM) == 0
+
+
+def test_the_schedule_is_the_documented_one(make_cluster):
+    cluster = make_cluster([900, 50, 50, 0]).start()
+    request = pb.GetLeadersRequest(first_slot=7, count=2000)
+    expected = [cluster.key(cluster.leader(slot)) for slot in range(7, 2007)]
+    for node in cluster.nodes:
+        assert list(node.api.GetLeaders(request, PATIENCE).leaders) == expected
+
+
+def test_subscribers_resume_with_no_gap_and_streamed_bytes_are_the_block(make_cluster):
+    cluster = make_cluster([1000, 1000, 1000, 0]).start()
+    follower, pieces = cluster.nodes[3], {}
+    cluster.network.lose(15)
+    stream = follower.api.StreamBytes(pb.StreamBytesRequest())
+    stream.initial_metadata()
+
+    def collect():
+        for piece in stream:
+            before = pieces[piece.previous] if piece.number else b""
+            assert piece.offset == len(before)
+            pieces[piece.set_id] = before + piece.data
+
+    collector = threading.Thread(target=attempt, args=[collect])
+    collector.start()
+    with Ledger(cluster, 500_000, quorum=3) as ledger:
+        ledger.wait_for_progress()
+        first = slot_of(cluster.root)
+        resumed = follower.api.Subscribe(pb.SubscribeRequest(from_slot=first), 3 * PATIENCE)
+        ledger.wait_for_progress()
+    cluster.finalize(cluster.root)
+    kinds = "complete", "connected", "rooted"
+    owed = {(e.kind, e.block) for e in follower.events[:] if e.kind in kinds and e.slot >= first}
+    while owed:
+        event = describe(next(resumed))
+        owed.discard((event["kind"], event.get("block")))
+    for e in cluster.record[:]:
+        if e.op == "published" and e.block in follower.blocks("complete"):
+            streamed = wait_for(
+                lambda: [pieces[i] for i in unname(e.block)[1:] if i in pieces], "bytes"
+            )
+            assert streamed == [payload(e.recipe)]
+    stream.cancel()
+    collector.join()
+    assert follower.counter("relayed_shreds") == follower.counter("relayed_rebuilt_shreds") == 0
+
+
+@pytest.mark.parametrize("restart", [False, True], ids=["running", "restarted"])
+def test_no_block_is_lost_where_an_epoch_changes_the_stakes(make_cluster, restart):
+    cluster = make_cluster([4000, 1000, 1000, 0], leaders=[0, 1, 2]).start()
+    validators = [
+        pb.Validator(key=cluster.key(n), stake=stake, address=cluster.address(n))
+        for n, stake in enumerate([1, 1000, 3000, 5000])
+    ]
+    first = 3 * (cluster.slot() // 3 + 5)
+    leaders = [cluster.key(n) for n in range(3)]
+    for node in cluster.nodes:
+        node.api.AddEpoch(
+            pb.Epoch(first_slot=first, validators=validators, leaders=leaders), PATIENCE
+        )
+    if restart:
+        cluster.nodes[3].restart_alone()
+    with Ledger(cluster, 200_000, quorum=3, lag=10) as ledger:
+        wait_for(lambda: slot_of(cluster.root) > first, "the root to pass the boundary")
+    cluster.record.note("measure", nodes=[0, 1, 2], slots=ledger.slots, within=1, repair=False)
+    assert cluster.nodes[3].status().stake == 5000
+
+
+def test_a_subscriber_that_never_reads_is_cut_off_and_stops_nothing(make_cluster):
+    cluster = make_cluster([1000] * 2, coding="1:1", leaders=[0]).start()
+    node = cluster.nodes[1]
+    _, api = connect(cluster.address(1), [("grpc.http2.bdp_probe", 0)])
+    stream = api.StreamBytes(pb.StreamBytesRequest(), 3 * PATIENCE)
+    stream.initial_metadata()
+    with Ledger(cluster, 500_000, quorum=2, varied=False) as ledger:
+        wait_for(lambda: node.counter("subscribers_cut_off"), "the subscriber to be cut off")
+        ledger.wait_for_progress(1)
+    assert attempt(lambda: list(stream))[0] == "RESOURCE_EXHAUSTED"
+
+
+def test_unsafe_or_unknown_settings_are_refused_by_name(make_cluster):
+    cluster = make_cluster([1000] * 2)
+    node = cluster.nodes[0]
+    config = (node.folder / "node.toml").read_text()
+
+    def kestrel(*arguments):
+        options = dict(cwd=node.folder, capture_output=True, text=True, timeout=PATIENCE)
+        return subprocess.run([KESTREL, *arguments], **options)
+
+    for text, cause in (
+        ("colour = 1\n" + config, "colour"),
+        (config.replace("127.0.0.1", "0.0.0.0"), "TLS"),
+    ):
+        (node.folder / "bad.toml").write_text(text)
+        run = kestrel("node", "--config", "bad.toml")
+        assert run.returncode == 2 and cause in run.stderr
+    public, file = kestrel("keygen", "new.key").stdout, node.folder / "new.key"
+    assert kestrel("keygen", "new.key").returncode != 0
+    assert bytes(SigningKey(bytes.fromhex(file.read_text())).verify_key).hex() in public
+    assert file.stat().st_mode & 0o777 == 0o600
