@@ -23,6 +23,10 @@ const FAST_LINK: Rate = Rate::mbit(10_000);
 const FORGERY_COST: Duration = ms(100);
 const FORGERY_BURST: Duration = ms(1000);
 
+/// How long blocks are expected for: after the start, and after each one.
+const FIRST_BLOCK_WITHIN: Duration = ms(5000);
+const NEXT_BLOCK_WITHIN: Duration = ms(30_000);
+
 pub(crate) struct Context {
     pub(crate) now: Time,
     /// When this process started.
@@ -43,6 +47,7 @@ pub(crate) struct Context {
     /// This node's link, as everything sent so far has filled it.
     pub(crate) link: Meter,
     pub(crate) link_rate: Rate,
+    idle_at: Time,
     forgeries: PeerMeters,
     last_nonce: Nonce,
 }
@@ -58,6 +63,7 @@ impl Context {
         let mut cx = Self {
             now,
             started: now,
+            idle_at: now.max(cluster.clock().genesis) + FIRST_BLOCK_WITHIN,
             me: cluster.index_of(&key.public()),
             auth: Authenticator::new(&cluster, &key, &*compute),
             cluster,
@@ -93,6 +99,16 @@ impl Context {
 
     pub(crate) fn clock(&self) -> SlotClock {
         *self.cluster.clock()
+    }
+
+    /// Whether nobody seems to be publishing. Then it is not worth probing ahead of a slot, or
+    /// asking after each empty one.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.now >= self.idle_at
+    }
+
+    pub(crate) fn expect_blocks(&mut self) {
+        self.idle_at = self.now + NEXT_BLOCK_WITHIN;
     }
 
     pub(crate) fn count(&mut self, counter: Counter) {

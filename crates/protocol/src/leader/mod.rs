@@ -151,6 +151,8 @@ impl Leader {
         } else if clock.start(slot) <= cx.started {
             return Err(PublishError::BeforeStart(slot));
         }
+        cx.expect_blocks();
+        self.scout.start(cx, slot);
         let rule = cx.cluster.settings().coding;
         let unviewed = || Trees::new(cx, slot, ViewNumber::default(), &View::default());
         let publication = Publication {

@@ -92,7 +92,7 @@ impl Pass {
 pub(super) struct Outflow {
     /// The group that is being sent for the first time.
     first: Option<Pass>,
-    /// Those that have been, and when.
+    /// Those that have been, and when, for as long as they might be sent again.
     sent: Vec<(Group, Time)>,
     /// These two are stacks, with the latest set on top.
     resends: Vec<Pass>,
@@ -151,6 +151,7 @@ impl Outflow {
             }
             self.repeat(cx, pass);
         }
+        self.sent.retain(|(_, at)| cx.now < *at + RESEND_AGE);
         self.second_copies.retain(|(_, stale_at)| cx.now < *stale_at);
         while let Some((pass, _)) = self.second_copies.last_mut() {
             if cx.link.backlog(cx.now) > SECOND_BACKLOG {

@@ -43,6 +43,16 @@ impl Scout {
         self.outlooks.get(&slot)
     }
 
+    /// Starts watching one of this node's slots, if it is not watched yet.
+    pub(super) fn start(&mut self, cx: &mut Context, slot: Slot) {
+        if cx.cluster.settings().views && !self.outlooks.contains_key(&slot) {
+            let outlook = Outlook::new(cx, slot);
+            outlook.watch(cx, &mut self.probes);
+            self.outlooks.insert(slot, outlook);
+            self.wake_at = self.wake_at.min(cx.now);
+        }
+    }
+
     /// Looks at the slots from `first` on again, since a new epoch governs them.
     pub(super) fn reschedule(&mut self, first: Slot) {
         self.next = self.next.min(first);
@@ -63,10 +73,8 @@ impl Scout {
         }
         self.next = self.next.max(clock.slot_at(now).unwrap_or_default());
         while now >= watch(&clock, self.next).start {
-            if Some(cx.cluster.leader(self.next)) == cx.me {
-                let outlook = Outlook::new(cx, self.next);
-                outlook.watch(cx, &mut self.probes);
-                self.outlooks.insert(self.next, outlook);
+            if !cx.is_idle() && Some(cx.cluster.leader(self.next)) == cx.me {
+                self.start(cx, self.next);
             }
             self.next = self.next.next();
         }

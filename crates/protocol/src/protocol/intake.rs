@@ -117,7 +117,9 @@ impl Protocol {
         } else if self.cx.now >= live.end || !under_way {
             return Err(Counter::PacketShredLate);
         }
-        Ok(self.cx.verify(from, &header)?.admit(shred).expect("the header is the shred's own"))
+        let verified = self.cx.verify(from, &header)?;
+        self.cx.expect_blocks();
+        Ok(verified.admit(shred).expect("the header is the shred's own"))
     }
 
     fn take_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {

@@ -226,8 +226,8 @@ impl Round<'_> {
             return;
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);
-        let skipped = || self.requests.refusals(Need::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
-        if latest.map_or(!skipped(), |header| !header.last) {
+        let refused = self.requests.refusals(Need::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
+        if latest.map_or(!refused && !self.cx.is_idle(), |header| !header.last) {
             self.pursue(Need::Tail(slot), Ask::Tail(slot));
         }
         let mut unvisited = u16::MAX;

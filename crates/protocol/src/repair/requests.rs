@@ -19,6 +19,9 @@ const BURST: Duration = ms(15);
 /// A request for a few packets goes to several peers at once, since a timeout costs far more.
 const HEDGE: usize = 3;
 
+/// After this many refusals, few have what is needed, and everyone is asked in turn.
+const RARE: u32 = 6;
+
 /// An answer's packets come together, so after one of them the rest are not long.
 const STRAGGLERS: Duration = ms(25);
 
@@ -150,7 +153,12 @@ impl Requests {
 
     /// After a refusal the block may be rare, so look further afield, and to its leader, though
     /// not so often that a large cluster would swamp it. Once found, a holder is mostly kept to.
-    fn choose(&self, cx: &mut Context, slot: Slot, attempt: &Attempt) -> Option<ValidatorIndex> {
+    fn choose(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        attempt: &Attempt,
+    ) -> Option<ValidatorIndex> {
         if let Some((_, holder)) = self.holder.filter(|&(held, _)| held == slot)
             && cx.rng.u8(..3) > 0
         {
@@ -164,7 +172,7 @@ impl Requests {
         if Some(leader) != cx.me && cx.rng.usize(..one_in) == 0 {
             return Some(leader);
         }
-        self.peers.choose(cx, 2)
+        if attempt.refusals < RARE { self.peers.choose(cx, 2) } else { self.peers.next_in_turn(cx) }
     }
 
     /// Notes one packet of an answer. Returns when the need is next due, if it is open.

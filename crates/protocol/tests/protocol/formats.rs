@@ -71,6 +71,7 @@ fn vectors() -> Value {
             tree(View::default(), 1, 200),
             tree(View::new([1, 3], [2, 5]), 0, 7),
             tree(View::shortcut(3..12, [4, 5]), 1, 3),
+            tree(View::shortcut([1, 2, 3, 5, 7, 9, 10], [2, 10]), 0, 9),
         ],
         "block": {"slot": slot, "parent": PARENT, "len": block.len(), "byte_i": "i mod 251"},
         "headers": Vec::from_iter(sets.iter().map(|set| hex::encode(set.header().to_bytes()))),

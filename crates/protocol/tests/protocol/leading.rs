@@ -123,3 +123,19 @@ fn a_restart_cannot_have_a_slot_signed_twice_even_on_an_empty_disk() {
         assert_eq!(begin(&mut net, 0, 4), Ok(()));
     }
 }
+
+#[test]
+fn while_nobody_publishes_nodes_only_keep_in_touch() {
+    let mut net = Net::of(10);
+    net.run(10_000);
+    let sent =
+        |net: &Net| net.nodes.iter().map(|node| node.count(Counter::SentPackets)).sum::<u64>();
+    let before = sent(&net);
+    net.run(10_000);
+    assert!(sent(&net) - before <= 10 * 42);
+
+    (8..10).for_each(|node| net.nodes[node].linked = false);
+    let block = net.publish(50, None, &bytes(200_000, 1));
+    net.run(1000);
+    assert!(net.linked().all(|node| node.completed(block) == Some(false)));
+}
