@@ -100,10 +100,13 @@ impl Relay {
         };
         let relay = self.slots.entry(header.slot).or_default();
         let (forest, passage) = relay.under(cx, header.slot, header.number, view);
-        passage.arrived.insert(index);
+        let is_first = passage.arrived.insert(index);
         let Some(forest) = forest else {
-            cx.count(Counter::UnknownViewShreds);
-            return self.stranded.keep(cx.now, from, view, shred.clone());
+            if is_first {
+                cx.count(Counter::UnknownViewShreds);
+                self.stranded.keep(cx.now, from, view, shred.clone());
+            }
+            return;
         };
         let tree = forest.tree(header.number, index);
         if tree.has_duty(me) && tree.parent(me) == Some(from) && passage.relayed.insert(index) {

@@ -13,8 +13,8 @@ use crate::context::Context;
 use crate::time::ms;
 use crate::{Ask, Message, Time, ValidatorIndex, ViewNumber};
 
-/// The most shreds that wait, which is a round trip's worth of full blocks, and for how long.
-const MAX_WAITING: usize = 4096;
+/// The most shreds that wait, and for how long. A whole 8 MB block can come within a round trip.
+const MAX_WAITING: usize = 16_384;
 const PATIENCE: Duration = ms(1000);
 
 /// This many senders are asked at a time, this often.

@@ -240,3 +240,19 @@ fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
         assert_eq!(pair, [(0, index, pair[0].2), (1, index, pair[0].2)]);
     }
 }
+
+#[test]
+fn a_large_block_that_comes_before_its_view_is_still_relayed_whole() {
+    let mut net = unaided([1; 3], true);
+    net.meddler = Box::new(|_, _, body| {
+        let is_view = matches!(Message::parse(body.as_bytes()), Ok(Message::View(_)));
+        (!is_view).then_some(body)
+    });
+    let block = net.publish(0, None, &bytes(6_000_000, 1));
+    net.run(300);
+    net.meddler = Box::new(|_, _, body| Some(body));
+    net.run(300);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    let relayed: u64 = net.nodes.iter().map(|node| node.count(Counter::RelayedShreds)).sum();
+    assert!(relayed > 11_000, "{relayed}");
+}
