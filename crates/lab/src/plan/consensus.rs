@@ -79,16 +79,18 @@ fn plan_slot(plan: &Plan, slot: Slot, leader: usize, parent: Option<BlockRef>) -
     planned
 }
 
-/// A node other than the leader; if there is one, a node that no fault touches meanwhile.
+/// A node other than the leader that no fault touches meanwhile, or else the last to be touched.
 fn victim(plan: &Plan, slot: Slot, leader: usize) -> usize {
     let count = plan.world.nodes.len();
     let span = plan.span_of(slot);
     let span = Span::new(span.from, span.until + 2 * ANSWER_TIME);
     let first = dice::rng(plan.scenario.seed, "victim", slot.0).usize(..count);
-    (first..count)
-        .chain(0..first)
-        .find(|&node| node != leader && is_untouched(plan, node, span))
-        .unwrap_or((leader + 1) % count)
+    let touched_at = |&node: &usize| {
+        let reaches = plan.faults_of(node).map(|(_, fault)| fault.reach());
+        reaches.filter(|reach| reach.overlaps(span)).map(|reach| reach.from).fold(NEVER, i64::min)
+    };
+    let others = (first..count).chain(0..first).filter(|&node| node != leader);
+    others.rev().max_by_key(touched_at).expect("there are at least two nodes")
 }
 
 fn is_untouched(plan: &Plan, node: usize, span: Span) -> bool {

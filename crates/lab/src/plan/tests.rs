@@ -181,3 +181,14 @@ fn consensus_skips_a_restarted_leader_that_has_nobody_to_catch_up_with() {
     assert!(plan.slots[20..].iter().any(|slot| slot.leader == 0));
     assert!(plan.slots.iter().all(|slot| slot.leader != 0 || !plan.on_chain(slot.block())));
 }
+
+#[test]
+fn a_victim_is_honest_even_if_every_node_is_touched_sooner_or_later() {
+    let plan = plan(
+        "fault = [{ kind = 'garble', pick = 'nodes:0-17' }, { from_slot = 12, share = 1.0 },
+                  { kind = 'equivocate', how = 'victim', until_slot = 3 }]",
+    );
+    for slot in &plan.slots[..3] {
+        assert!(matches!(slot.cheat, Some(Cheat::Equivocate { victim: 18 | 19, .. })));
+    }
+}
