@@ -71,16 +71,18 @@ impl Equivocator {
             How::Tail | How::Victim | How::Late => 0,
         };
         out.seal(head, self.body(version, route, place));
-        if !self.unsent.remove(&place) {
-            return;
-        }
+        let is_first = self.unsent.remove(&place);
         match self.how {
-            How::Split | How::Interleave => {}
+            // Also when it is sent again, since the first heads may all have been dead.
             How::Tail => self.send_later_versions(head, route, place, out),
+            _ if !is_first => {}
+            How::Split | How::Interleave => {}
             How::Victim => self.send_later_versions(self.victim, route, place, out),
             How::Late => self.postponed.push_back((now + LATE_VERSION, head, route, place)),
         }
-        self.note_if_done(out);
+        if is_first {
+            self.note_if_done(out);
+        }
     }
 
     /// Sends what is due, and says whether there may be more to do.

@@ -177,3 +177,12 @@ fn a_truncated_block_has_no_last_set() {
     assert_eq!(ids(&sent), BTreeSet::from([bench.sets(0)[0].header().id()]));
     assert_eq!(bench.mischief.poll_cheated(), Some(Slot(0)));
 }
+
+#[test]
+fn a_tail_that_is_sent_again_is_sent_in_every_version_again() {
+    let mut bench = Bench::new("kind = 'equivocate'\nhow = 'tail'");
+    bench.pass_block();
+    let first = bench.shreds_until(0);
+    bench.pass_block();
+    assert_eq!(bench.shreds_until(0), first);
+}
