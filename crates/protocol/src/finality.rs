@@ -6,6 +6,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::context::Context;
 use crate::forks::{Forks, Trace};
+use crate::pruning::Pruning;
 use crate::{Event, RootError, RootStatus, Write};
 
 /// Roots that wait for blocks. Beyond this the oldest is forgotten: a later one covers it.
@@ -17,8 +18,7 @@ pub(crate) struct Finality {
     waiting: BTreeSet<BlockRef>,
     /// The one that is being written.
     writing: Option<BlockRef>,
-    /// Losers that the store failed to drop.
-    undropped: Vec<BlockRef>,
+    pub(crate) pruning: Pruning,
 }
 
 impl Finality {
@@ -90,10 +90,7 @@ impl Finality {
             self.waiting.remove(block);
             cx.emit(Event::Rooted(*block));
         }
-        let losers = forks.advance(path);
-        if !losers.is_empty() {
-            cx.write(Write::Prune(losers));
-        }
+        self.pruning.add(cx, forks.advance(path));
         self.refuse_lost(cx, forks);
         self.write_next(cx, forks);
     }
@@ -107,17 +104,5 @@ impl Finality {
 
     pub(crate) fn root_failed(&mut self) {
         self.writing = None;
-    }
-
-    pub(crate) fn prune_failed(&mut self, losers: Vec<BlockRef>) {
-        self.undropped.extend(losers);
-    }
-
-    /// Tries the failed writes again.
-    pub(crate) fn retry(&mut self, cx: &mut Context, forks: &Forks) {
-        if !self.undropped.is_empty() {
-            cx.write(Write::Prune(std::mem::take(&mut self.undropped)));
-        }
-        self.write_next(cx, forks);
     }
 }

@@ -6,7 +6,7 @@
 //! | to follow | read |
 //! | --- | --- |
 //! | a shred from the socket | `packet`, `auth`, `protocol/intake`, `relay`, `assembly` |
-//! | a block to the disk and the root | `protocol/keeping`, `storage`, `forks`, `finality` |
+//! | a block to the disk and the root | `protocol/keeping`, `storage`, `forks`, `finality`, `pruning` |
 //! | a block from its leader | `leader`, `leader/outflow`, `leader/scout` |
 //! | who relays what | `epoch`, `view`, `duty`, `tree` |
 //! | what happens when that fails | `repair`, `serve`, `query`, `gossip`, `deadlines` |
@@ -34,6 +34,7 @@ mod message;
 mod meter;
 mod packet;
 mod protocol;
+mod pruning;
 mod query;
 mod relay;
 mod repair;

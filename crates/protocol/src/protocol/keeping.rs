@@ -41,13 +41,13 @@ impl Protocol {
             }
             (Write::Root(path), Ok(())) => self.finality.rooted(cx, &mut self.forks, &path),
             (Write::Root(_), Err(_)) => self.finality.root_failed(),
-            (Write::Prune(losers), Ok(())) => {
-                for block in losers {
+            (Write::Prune(losers), _) => {
+                self.finality.pruning.written(cx, &losers, result);
+                for block in losers.into_iter().filter(|_| result.is_ok()) {
                     self.repair.wants.remove(block);
                     cx.emit(Event::Pruned(block));
                 }
             }
-            (Write::Prune(losers), Err(_)) => self.finality.prune_failed(losers),
             (Write::Proof(proof), _) => {
                 self.evidence.written(cx, proof, result);
                 self.repair.stir(now);
@@ -67,7 +67,7 @@ impl Protocol {
         }
         if !self.forks.lacks(block) {
             // It was pruned while it was being mended.
-            return cx.write(Write::Prune(vec![block]));
+            return self.finality.pruning.add(cx, vec![block]);
         }
         self.deadlines.settle(block.slot);
         cx.emit(Event::Complete { info, repaired: self.assembly.was_repaired(block) });

@@ -122,6 +122,7 @@ impl Protocol {
         if now >= self.repair.wake_at {
             self.repair_round();
         }
+        self.finality.pruning.tick(&mut self.cx);
         if now >= self.sweep_at {
             self.sweep();
         }
@@ -144,7 +145,8 @@ impl Protocol {
         self.assembly.sweep(&mut self.cx);
         self.evidence.sweep(&mut self.cx);
         self.server.sweep(&self.cx);
-        self.finality.retry(&mut self.cx, &self.forks);
+        // In case the last try failed.
+        self.finality.write_next(&mut self.cx, &self.forks);
     }
 
     /// When [`tick`](Self::tick) is next needed.
@@ -152,7 +154,11 @@ impl Protocol {
         let missing_at = self.deadlines.wake_at(self.cx.cluster.clock());
         let peers_at =
             self.gossip.wake_at.min(self.repair.wake_at).min(self.relay.stranded.wake_at());
-        self.leader.wake_at().min(missing_at).min(peers_at).min(self.sweep_at)
+        self.leader
+            .wake_at()
+            .min(missing_at)
+            .min(peers_at)
+            .min(self.sweep_at.min(self.finality.pruning.wake_at()))
     }
 
     /// The next packet to send.

@@ -39,6 +39,22 @@ fn losers_are_dropped_only_once_the_new_root_is_durable() {
 }
 
 #[test]
+fn a_store_that_is_slow_to_drop_one_loser_is_left_alone_before_the_next() {
+    let (mut net, _, odd, even) = forked();
+    net.nodes[1].stalled = Some(Vec::new());
+    set_root(&mut net, even[0]).unwrap();
+    let root = net.nodes[1].stalled.as_mut().unwrap().remove(0);
+    net.with(1, |protocol, now| protocol.written(now, root, Ok(())));
+    net.run(50);
+    net.unstall(1);
+    let pruned = |net: &Net| odd.map(|block| net.nodes[1].saw(&Event::Pruned(block)));
+    net.run(300);
+    assert_eq!(pruned(&net), [true, false]);
+    net.run(200);
+    assert_eq!(pruned(&net), [true, true]);
+}
+
+#[test]
 fn a_root_that_goes_back_or_leaves_the_chain_is_refused() {
     let (mut net, base, odd, even) = forked();
     net.nodes[1].stalled = Some(Vec::new());
