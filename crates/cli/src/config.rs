@@ -25,6 +25,7 @@ pub struct NodeFile {
     offloads: Option<bool>,
     max_send_threads: Option<usize>,
     scrub_bytes_per_second: Option<u64>,
+    cache_bytes: Option<usize>,
     #[serde(default)]
     pub api: Api,
     metrics: Option<Metrics>,
@@ -82,6 +83,7 @@ impl NodeFile {
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
+        config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =
             self.scrub_bytes_per_second.unwrap_or(config.scrub_bytes_per_second);
         Ok(config)

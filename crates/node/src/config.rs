@@ -30,6 +30,9 @@ pub struct Config {
     pub max_send_threads: usize,
     /// How fast stored blocks are read again in the background, to find damage; 0 for never.
     pub scrub_bytes_per_second: u64,
+    /// The memory for what was stored in the last second, which spares the disk a read of each
+    /// block. It should be one and a half of the usual block.
+    pub cache_bytes: usize,
     /// For test rigs: something to stand between the node and the network.
     pub hook: Option<Box<dyn Hook>>,
     /// For test rigs: how far to set the node's clock ahead of the system's.
@@ -51,6 +54,7 @@ impl Config {
             max_send_threads: std::thread::available_parallelism()
                 .map_or(1, |cores| cores.get().min(8)),
             scrub_bytes_per_second: 2_000_000,
+            cache_bytes: 12_000_000,
             hook: None,
             clock_offset_ms: 0,
             disk: None,

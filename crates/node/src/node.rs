@@ -56,7 +56,9 @@ impl Node {
     pub fn start(config: Config) -> Result<Self, StartError> {
         let key = config.key.public();
         let disk = config.disk.unwrap_or_else(|| Arc::new(OsDisk));
-        let (store, mut recovered) = Store::open_on(disk, &config.data_dir, config.cluster.id())?;
+        let (mut store, mut recovered) =
+            Store::open_on(disk, &config.data_dir, config.cluster.id())?;
+        store.keep_fresh(config.cache_bytes);
 
         let mut clock = Clock::new(config.clock_offset_ms);
         // Opening reads only the last page of the chain, which may be too short.

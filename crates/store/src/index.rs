@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
@@ -14,6 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::chain::Chain;
 use crate::error::Result;
 use crate::folder::Folder;
+use crate::fresh::Fresh;
 use crate::manifest::{Entry, Manifest};
 use crate::page::Pages;
 use crate::{Access, Error};
@@ -26,6 +28,9 @@ const MAX_DAMAGED: usize = 1024;
 
 /// The most that is read at once. Waiting for the disk costs more CPU than the bytes of a set do.
 const RUN_BYTES: u64 = 1 << 20;
+
+/// The most sets that make a run when they come from memory.
+const FRESH_RUN: usize = 4;
 
 /// Where a set is.
 #[derive(Clone, Debug)]
@@ -119,12 +124,13 @@ pub struct Index {
     tables: Mutex<Tables>,
     /// Apart from the tables, so that taking them never waits for the disk.
     damaged: Mutex<BTreeSet<BlockRef>>,
+    pub fresh: Mutex<Fresh>,
 }
 
 impl Index {
     pub fn new(folder: Folder, access: Access, chain: Chain) -> Self {
         let tables = Mutex::new(Tables { chain: Arc::new(chain), ..Tables::default() });
-        Self { folder, access, tables, damaged: Mutex::default() }
+        Self { folder, access, tables, damaged: Mutex::default(), fresh: Mutex::default() }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Tables> {
@@ -174,6 +180,10 @@ impl Index {
 
     /// Reads a set. If it is damaged, so is every block that has claimed it.
     pub fn set(&self, slot: Slot, id: SetId) -> Result<Option<Set>> {
+        let fresh = self.fresh.lock().get(Instant::now(), id);
+        if fresh.is_some() && self.header(slot, id)?.is_some() {
+            return Ok(fresh);
+        }
         let damaged = match self.find(slot, id)? {
             Found::Sound(set) => return Ok(Some(set)),
             Found::Absent => return Ok(None),
@@ -193,6 +203,12 @@ impl Index {
     /// Reads as many of the first of these sets as lie end to end, with one call to the disk.
     /// It stops short of any set that is not sound, and leaves that one for [`Self::set`] to judge.
     pub fn run(&self, slot: Slot, ids: &[SetId]) -> Option<Vec<Set>> {
+        let (fresh, now) = (self.fresh.lock(), Instant::now());
+        let run = Vec::from_iter(ids.iter().take(FRESH_RUN).map_while(|&id| fresh.get(now, id)));
+        drop(fresh);
+        if !run.is_empty() {
+            return Some(run);
+        }
         let mut tables = self.lock();
         let (mut entries, mut len) = (Vec::<Entry>::new(), 0);
         for &id in ids {

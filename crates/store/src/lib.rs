@@ -38,6 +38,7 @@ mod disk;
 mod error;
 mod files;
 mod folder;
+mod fresh;
 mod index;
 mod manifest;
 mod page;

@@ -1,7 +1,7 @@
 //! Reading a store, from any thread, while it is written.
 //!
-//! Every byte that is given out has just passed its checksum. A block shows here only once it is
-//! durable; a set shows as soon as it is written.
+//! Every byte that is given out has just passed its checksum, or has never left memory. A block
+//! shows here only once it is durable; a set shows as soon as it is written.
 
 use std::ops::{Bound, Range, RangeBounds};
 use std::path::{Path, PathBuf};

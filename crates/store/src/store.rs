@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use kestrel_protocol::{Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, Set, Slot};
@@ -77,6 +78,11 @@ impl Store {
         STATE_FILES.iter().try_for_each(|_| self.save(self.state.clone()))
     }
 
+    /// Has up to `bytes` of the sets written in the last second read from memory. At first none are.
+    pub fn keep_fresh(&mut self, bytes: usize) {
+        self.index.fresh.lock().limit = bytes;
+    }
+
     /// A reader, which other threads can use while this store writes.
     pub fn reader(&self) -> Reader {
         Reader::new(self.index.clone())
@@ -137,7 +143,7 @@ impl Store {
             return Ok(());
         }
         self.open_slot(slot)?;
-        self.slots.put(set)
+        self.slots.put(set).map(|()| self.index.fresh.lock().keep(Instant::now(), set))
     }
 
     /// Whether the slot's file would be looked at after a restart.

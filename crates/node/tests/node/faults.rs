@@ -148,6 +148,7 @@ fn flip_a_bit(folder: &Path, block: BlockRef) {
 async fn damaged(rig: &Rig, scrub: u64) -> Result<(Vec<Node>, BlockRef, Vec<u8>), Error> {
     let mut config = rig.config(1);
     config.scrub_bytes_per_second = scrub;
+    config.cache_bytes = 0;
     let nodes = vec![rig.start(0), Node::start(config).unwrap(), rig.start(2)];
     let bytes = contents(400_000, 5);
     let block = publish(&nodes[0], None, &bytes).await?;
