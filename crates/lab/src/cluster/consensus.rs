@@ -16,14 +16,18 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Run;
+use crate::plan::PlannedFault;
 use crate::record::{Digest, Entry, Occasion, What};
-use crate::time::Micros;
+use crate::time::{MILLI, Micros};
 
 /// The pause before something that failed is tried again.
 const RETRY: Duration = Duration::from_millis(50);
 
 /// A node that takes longer than this to give a block is not answering.
 const READ_TIME: Duration = Duration::from_secs(30);
+
+/// How long after its slot a block counts as a sign of trouble.
+const LATE: Micros = 300 * MILLI;
 
 /// An event, without the details that a replay may have forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -187,11 +191,26 @@ impl Consensus {
             if !is_news {
                 continue;
             }
-            if let What::Complete { block, .. } = what {
+            if let What::Complete { block, .. } = what
+                && !self.leaves_for_the_end(block, at)
+            {
                 completed.send(block).expect("the reader lasts as long as the listener");
             }
             self.run.scribe.note(Entry { at, node: self.node, what }, proof);
         }
+    }
+
+    /// A late block means a busy disk, which all nodes here share. Reading it now would make that
+    /// worse, so it is left to the last reading, if that is sure to cover it.
+    fn leaves_for_the_end(&self, block: BlockRef, completed: Micros) -> bool {
+        let plan = &self.run.plan;
+        let will_lose = |(_, fault): (_, &PlannedFault)| {
+            fault.kind.loses_data() && completed < fault.reach().until
+        };
+        completed > plan.span_of(block.slot).until + LATE
+            && plan.on_chain(block)
+            && plan.must_catch_up(self.node)
+            && !plan.faults_of(self.node).any(will_lose)
     }
 
     /// Reads blocks that the node held before it crashed.

@@ -17,12 +17,20 @@ use crate::scenario::Disk;
 const STAMP_ERROR: Duration = Duration::from_millis(20);
 
 /// Turns the folder of `node`, which is not running, into the `disk` that it is to come back to.
-pub(super) fn spoil(layout: &Layout, node: usize, disk: Disk, rng: &mut Rng) -> io::Result<()> {
+pub(super) fn spoil(
+    layout: &Layout,
+    node: usize,
+    fault: usize,
+    disk: Disk,
+    rng: &mut Rng,
+) -> io::Result<()> {
     let data = layout.data(node);
+    // Removing it now would hold up every node that shares the disk.
+    let set_aside = || fs::rename(&data, data.with_extension(format!("lost-{fault}")));
     match disk {
         Disk::Kept => Ok(()),
-        Disk::Empty => fs::remove_dir_all(&data).and(fs::create_dir(&data)),
-        Disk::Old => fs::remove_dir_all(&data).and(fs::rename(layout.old_data(node), &data)),
+        Disk::Empty => set_aside().and(fs::create_dir(&data)),
+        Disk::Old => set_aside().and(fs::rename(layout.old_data(node), &data)),
         Disk::Corrupt => flip_bits(&data, rng),
     }
 }

@@ -29,9 +29,6 @@ const WARM_UP: Micros = 800 * MILLI;
 /// How often the time allowed for starting is doubled, before the launcher gives up.
 const START_ATTEMPTS: u32 = 5;
 
-/// Reading back yields to the nodes, whose timing is what is being measured.
-const READER_NICENESS: i32 = 10;
-
 const TEST_KEYS_ONLY: &str =
     "# FOR TESTS ONLY: these keys follow from a scenario's seed, so anyone can sign with them.\n";
 
@@ -234,7 +231,6 @@ fn runtimes() -> io::Result<(Runtime, Runtime)> {
     let readers = Builder::new_multi_thread()
         .worker_threads(cores().div_ceil(4))
         .thread_name("read-back")
-        .on_thread_start(|| _ = rustix::process::nice(READER_NICENESS))
         .enable_all()
         .build()?;
     Ok((timed, readers))

@@ -180,7 +180,8 @@ impl Minder {
                 if span.until < NEVER {
                     let (layout, node) = (self.run.layout.clone(), self.node);
                     let mut rng = dice::rng(self.run.plan.scenario.seed, "disk", node as u64);
-                    spawn_blocking(move || disks::spoil(&layout, node, disk, &mut rng)).await??;
+                    spawn_blocking(move || disks::spoil(&layout, node, fault, disk, &mut rng))
+                        .await??;
                 }
             }
             _ => {}

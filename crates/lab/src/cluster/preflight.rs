@@ -8,7 +8,6 @@ use procfs::Current;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::plan::Plan;
-use crate::scenario::{Disk, FaultKind};
 
 /// What a node needs however small its blocks are.
 const NODE_DISK_BYTES: u64 = 4_000_000;
@@ -44,11 +43,11 @@ impl Resources {
         let nodes = plan.world.nodes_on(host).count() as u64;
         let stored = plan.slots.iter().map(|slot| (slot.len * slot.versions.len()) as u64);
         let largest = plan.slots.iter().map(|slot| slot.len as u64).max().unwrap_or(0);
-        let old_disks = (plan.faults.iter())
-            .filter(|fault| fault.kind == FaultKind::Crash { disk: Disk::Old })
+        let lost_disks = (plan.faults.iter())
+            .filter(|fault| fault.kind.loses_data() && fault.external_margin.is_none())
             .flat_map(|fault| &fault.nodes)
             .filter(|&&node| plan.world.host_of(node) == host);
-        let disks = nodes + old_disks.count() as u64;
+        let disks = nodes + lost_disks.count() as u64;
         Self {
             disk_bytes: disks * (NODE_DISK_BYTES + stored.sum::<u64>() * 21 / 20),
             memory_bytes: nodes * (NODE_MEMORY_BYTES + BLOCKS_IN_MEMORY * largest),

@@ -24,7 +24,6 @@ pub struct Network {
     plan: Arc<Plan>,
     /// By node: the faults that act on its link.
     troubles: Vec<Box<[Trouble]>>,
-    jitter: Micros,
     /// The chance of losing a packet after one that got through, and after one that was lost.
     loss_after: [f64; 2],
 }
@@ -55,7 +54,6 @@ impl Network {
         };
         Arc::new(Self {
             troubles: (0..plan.world.nodes.len()).map(troubles_of).collect(),
-            jitter: time::from_ms(plan.scenario.network.jitter_ms),
             loss_after: loss_after(&plan.scenario.network),
             plan,
         })
@@ -142,6 +140,7 @@ pub struct Link {
     network: Arc<Network>,
     node: usize,
     rng: Rng,
+    jitter: Micros,
     lost_last: bool,
     egress: Queue,
     ingress: Queue,
@@ -154,6 +153,7 @@ impl Link {
         let rng = dice::rng(network.plan.scenario.seed, "link", node as u64);
         let (egress, ingress) = (Queue::default(), Queue::default());
         Self {
+            jitter: time::from_ms(network.plan.scenario.network.jitter_ms),
             network,
             node,
             rng,
@@ -162,6 +162,11 @@ impl Link {
             ingress,
             counters: Counters::default(),
         }
+    }
+
+    /// For a runner whose own timing adds up to `jitter`: the link then adds that much less.
+    pub fn beside_jitter(self, jitter: Micros) -> Self {
+        Self { jitter: (self.jitter - jitter).max(0), ..self }
     }
 
     /// Sends a datagram with `len` bytes of UDP payload, and gives the copies that arrive: none,
@@ -210,7 +215,7 @@ impl Link {
 
     fn arrival(&mut self, earliest: Micros) -> Arrival {
         let external = self.network.plan.scenario.network.external;
-        let jitter = if external { 0 } else { self.rng.i64(0..=self.network.jitter) };
+        let jitter = if external { 0 } else { self.rng.i64(0..=self.jitter) };
         let damaged = self.happens(|network| network.corrupt);
         Arrival { at: earliest + jitter, damage: damaged.then(|| Damage(self.rng.u64(..))) }
     }

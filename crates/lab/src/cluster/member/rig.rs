@@ -15,10 +15,7 @@ use super::{Note, Tally};
 use crate::link::{Link, Network};
 use crate::mischief::{Datagram, Mischief};
 use crate::plan::Plan;
-use crate::time::{MILLI, Micros, NEVER};
-
-/// Delays are rounded up to a multiple of this, so that one wake-up serves many packets.
-const GRAIN: Micros = MILLI;
+use crate::time::{self, MILLI, Micros, NEVER};
 
 /// A packet that is being delayed.
 enum Held {
@@ -31,6 +28,9 @@ pub(super) struct Rig {
     mischief: Option<Mischief>,
     /// By the time of their release. It holds what the node sends during the longest delay.
     held: BTreeMap<Micros, Vec<Held>>,
+    /// Those times are rounded up to a multiple of this, so that one wake-up serves many packets.
+    /// The rounding stands in for up to half of the scenario's jitter.
+    grain: Micros,
     /// What the node's clock shows at genesis, in microseconds since the Unix epoch.
     genesis: Micros,
     tally: Arc<Mutex<Tally>>,
@@ -49,8 +49,10 @@ impl Rig {
         notes: UnboundedSender<Note>,
     ) -> Self {
         tally.lock().expect("no holder panics").addressed = vec![0; plan.world.nodes.len()];
+        let grain = time::from_ms((plan.scenario.network.jitter_ms / 2.0).clamp(1.0, 2.5));
         Self {
-            link: Link::new(Network::new(plan.clone()), node),
+            link: Link::new(Network::new(plan.clone()), node).beside_jitter(grain),
+            grain,
             mischief: Mischief::new(plan, &Arc::new(cluster.clone()), node, &Direct, now),
             held: BTreeMap::new(),
             genesis: (cluster.clock().genesis.0 / 1_000) as Micros + skew_ms * MILLI,
@@ -85,7 +87,7 @@ impl Rig {
         if until <= self.now(wire) {
             release(wire, held);
         } else {
-            self.held.entry(until + (-until).rem_euclid(GRAIN)).or_default().push(held);
+            self.held.entry(until + (-until).rem_euclid(self.grain)).or_default().push(held);
         }
     }
 
