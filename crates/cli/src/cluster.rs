@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{anyhow, ensure};
 use kestrel_lab::cluster::{self, ClusterError, Options, Share};
 use kestrel_lab::plan::Plan;
+use kestrel_lab::record::Record;
 
 use crate::Outcome;
 use crate::experiment::{ReportArgs, ScenarioArgs};
@@ -74,8 +75,7 @@ pub fn run(args: Args) -> Outcome {
 
 fn play(args: &Args) -> Outcome {
     let options = args.options()?;
-    let plan = Plan::new(args.scenario.load()?, args.hosts.len().max(1))?;
-    let mut cluster = cluster::launch(Arc::new(plan), &options)?;
+    let mut cluster = cluster::launch(plan(args, &options)?, &options)?;
     let record = cluster.play()?;
     if let (Some(path), 2..) = (&options.events, args.hosts.len()) {
         println!("This host's share is done, and its record is {}.", path.display());
@@ -87,6 +87,19 @@ fn play(args: &Args) -> Outcome {
         cluster.keep()?;
     }
     Ok(verdict)
+}
+
+/// Working out a long plan takes seconds, which a host that rejoins saves by using its record's.
+fn plan(args: &Args, options: &Options) -> anyhow::Result<Arc<Plan>> {
+    let (scenario, hosts) = (args.scenario.load()?, args.hosts.len().max(1));
+    let rejoins =
+        args.start_at.is_some_and(|at| (UNIX_EPOCH + Duration::from_millis(at)).elapsed().is_ok());
+    let earlier =
+        options.events.as_ref().filter(|_| rejoins).and_then(|path| Record::read(&[path]).ok());
+    match earlier.map(|record| record.plan) {
+        Some(plan) if plan.scenario == scenario && plan.world.hosts == hosts => Ok(plan),
+        _ => Ok(Arc::new(Plan::new(scenario, hosts)?)),
+    }
 }
 
 impl Args {
@@ -111,7 +124,7 @@ impl Args {
 
 fn unix_ms(text: &str) -> anyhow::Result<u64> {
     let since_epoch = match text.parse() {
-        Ok(seconds) => std::time::Duration::try_from_secs_f64(seconds)?,
+        Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
         Err(_) => humantime::parse_rfc3339_weak(text)?.duration_since(UNIX_EPOCH)?,
     };
     Ok(since_epoch.as_millis().try_into()?)
