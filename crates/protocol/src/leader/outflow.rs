@@ -142,6 +142,8 @@ impl Outflow {
 
     /// Sends resends, then second copies. Returns when to go on, if any are left.
     pub(super) fn send_rest(&mut self, cx: &mut Context, pace: &mut Meter) -> Option<Time> {
+        // A leader of slot after slot would otherwise hold seven blocks with their parity.
+        self.sent.retain(|(_, at)| cx.now <= *at + RESEND_AGE);
         let mut wake_at = None;
         while let Some(mut pass) = self.resends.pop() {
             wake_at = send_paced(cx, pace, &mut pass);
