@@ -28,7 +28,8 @@ pub(super) fn measure(run: &Run) -> Costs {
     let real = run.record.mode == Mode::Cluster;
     let live_mb = live_count * block_bytes / 1e6;
     Costs {
-        measured_loss: ratio(all.link_losses, all.link_packets as f64),
+        measured_loss: ratio(all.link_losses, all.link_packets as f64)
+            .filter(|_| !run.plan.scenario.network.external),
         wire_bytes_per_block_byte: ratio(live.bytes_addressed, live_count * block_bytes),
         max_egress_per_block_byte: ratio(most_sent, block_bytes),
         cpu_ms_per_node_per_mb: ratio(live.cpu_us, 1e3 * live_mb).filter(|_| real),

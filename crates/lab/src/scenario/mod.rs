@@ -160,6 +160,8 @@ pub struct Network {
     /// If given, host `i` and all its nodes stand in the city `sites[i % sites.len()]`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<String>,
+    /// How many hosts the simulator deals the nodes out to. `cluster` counts its `--hosts` instead.
+    pub hosts: usize,
 }
 
 impl Default for Network {
@@ -176,6 +178,7 @@ impl Default for Network {
             clock_skew_ms: 0.0,
             external: false,
             sites: Vec::new(),
+            hosts: 1,
         }
     }
 }

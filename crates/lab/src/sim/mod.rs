@@ -107,7 +107,11 @@ pub fn run(
 ) -> Result<Run, SimError> {
     scenario.network.external = false;
     scenario.faults.iter_mut().for_each(|fault| fault.external_margin_ms = None);
-    let stage = Arc::new(Stage::new(Plan::new(scenario, 1)?)?);
+    let hosts = scenario.network.hosts;
+    let mut plan = Plan::new(scenario, hosts)?;
+    // The hosts have placed the nodes and the faults, and there is one record all the same.
+    plan.world.hosts = 1;
+    let stage = Arc::new(Stage::new(plan)?);
     let mut recorder = Recorder::new(Mode::Sim, stage.plan.clone(), 0);
     if let Some(path) = &options.events {
         recorder = recorder.writing(path)?;
