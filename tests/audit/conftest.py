@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from checker import liveness, timing
+from checker import liveness, safety, timing
 from harness import REPOSITORY
 from harness.cluster import Cluster
 
@@ -13,6 +13,7 @@ _CLUSTERS = pytest.StashKey[list]()
 
 def pytest_addoption(parser):
     parser.addoption("--benchmark", action="store_true", help="full load, and assert the timings")
+    parser.addoption("--nodes", type=int, default=30, help="how many nodes a benchmark of loss has")
 
 
 @pytest.fixture
@@ -43,6 +44,12 @@ def pytest_runtest_call(item):
         yield
         for cluster in clusters:
             cluster.settle()
+    except Exception as failure:
+        # A test that gave up waiting may have done so because a promise was broken.
+        for cluster in clusters:
+            for rule, text in safety.violations(cluster.record)[:20]:
+                failure.add_note(f"{rule}: {text}")
+        raise
     finally:
         for cluster in clusters:
             cluster.stop()

@@ -232,7 +232,7 @@ SLOW = {
     ],
     "neither complete nor missing": [lambda s: s.remove(s.first(kind="complete"))],
     "share of slots that were published": [lambda s: s.remove(s.first(kind="sent"))],
-    "latest report of a missing slot": [lambda s: s.event(0, "missing", slot=10, t=7.1)],
+    "latest report of a missing slot": [lambda s: s.event(0, "missing", slot=10, t=7.1, at=7.1)],
     "longest wait for a proof": [lambda s: s.first(op="event", slot=3, block=None).update(t=6)],
     "slowest restart": [lambda s: s.last(op="up").update(t=9)],
     "catching up": [lambda s: s.add("behind", 1, root=WINNER, t=2)],

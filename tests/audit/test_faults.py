@@ -101,10 +101,10 @@ def test_every_fault_at_once_under_load(make_cluster):
 
 @pytest.mark.parametrize("loss, within, repair", [(15, 1, False), (30, 3, True)])
 def test_blocks_arrive_through_loss_with_a_tenth_down(
-    make_cluster, benchmark, loss, within, repair
+    make_cluster, benchmark, pytestconfig, loss, within, repair
 ):
-    count = 30 if benchmark else 20 if CORES >= 16 else 10
-    # The richest of those down, and as many more as make a tenth: crashed and cut off in turn.
+    count = pytestconfig.getoption("--nodes") if benchmark else 20 if CORES >= 16 else 10
+    # Every tenth by stake is down, from the richest on: crashed and cut off in turn.
     down = list(range(0, count, 10))
     live = [index for index in range(count) if index not in down]
     cluster = make_cluster(falling_stakes(count), leaders=live, fanout=6).start()

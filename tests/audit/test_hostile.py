@@ -342,7 +342,7 @@ def test_a_node_keeps_its_promise_under_a_flood_of_junk(make_cluster, benchmark)
     shred = shreds.cut(cluster.rules, rogue.key, 0, None, bytes(131_072))[0][0]
     junk = flip(rogue.links[0].seal(wire.TREE, shred), 10)
     rogue.outlet.setsockopt(socket.SOL_UDP, UDP_SEGMENT, len(junk))
-    began, floods = time.time(), 3
+    began, floods = time.time(), 6
 
     def flood(_):
         for burst in range(10 * rate // batch // floods):

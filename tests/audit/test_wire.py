@@ -35,7 +35,7 @@ def test_a_leaders_shreds_are_those_of_the_second_implementation(make_cluster, c
 
 def test_each_shred_comes_once_and_from_its_parent_in_the_tree(make_cluster):
     stakes = [5000, 900, 800, 700, 600, 500, 400, 0, 650]
-    cluster = make_cluster(stakes, rogue=True, fanout=2, coding="32:32").start()
+    cluster = make_cluster(stakes, rogue=True, leaders=[0, 1, 2], fanout=2, coding="32:32").start()
     rogue = cluster.rogue
     cluster.nodes[6].kill()
     for leader in cluster.nodes[:3] * 2:

@@ -56,13 +56,15 @@ def _delivery(history):
 
 def _missing(history):
     """Only of nodes that ran, unpaused, from before the slot."""
-    delays = []
+    delays, (settle,) = [], history.all("settle")
     for life in history.every_life():
         steady_from = inf
         for e in life:
             steady_from = {"up": e.t, "pause": inf, "resume": e.t}.get(e.op, steady_from)
             if e.kind == "missing" and history.rules.start_of(e.slot) > steady_from:
-                delays.append(e.t - history.rules.start_of(e.slot))
+                # From `settle` on the client is busy reading, and its own delay would count.
+                told = e.t if e.t < settle.t else e.at
+                delays.append(told - history.rules.start_of(e.slot))
     if delays and history.rules.slot_ms <= 1800:
         yield Figure("latest report of a missing slot, s", max(delays), at_most=3)
 
