@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_protocol::{Cluster, Time};
 use kestrel_shred::{PublicKey, SecretKey};
@@ -26,6 +27,9 @@ pub struct Config {
     pub socket_buffer_bytes: usize,
     /// Whether to use GSO and GRO, where the kernel has them.
     pub offloads: bool,
+    /// How long a busy node lets packets gather before it handles them; each hop waits up to that
+    /// long. A longer turn wakes it less often, which matters only where many nodes share a core.
+    pub turn: Duration,
     /// The most threads that may be started to help the packet thread with sending.
     pub max_send_threads: usize,
     /// How fast stored blocks are read again in the background, to find damage; 0 for never.
@@ -51,6 +55,7 @@ impl Config {
             bind: None,
             socket_buffer_bytes: 32 << 20,
             offloads: true,
+            turn: Duration::from_millis(1),
             max_send_threads: std::thread::available_parallelism()
                 .map_or(1, |cores| cores.get().min(8)),
             scrub_bytes_per_second: 2_000_000,

@@ -18,22 +18,8 @@ use crate::subscription::Audience;
 use crate::waiters::Waiters;
 use crate::{Hook, NetworkStats, Notice, Stats, Wire};
 
-/// How often a busy node takes a turn.
-const TURN: Duration = Duration::from_millis(1);
-
 /// After this many datagrams, a turn sends what it has before any more are read.
 const DATAGRAMS_PER_TURN: usize = 256;
-
-/// How much was waiting at the socket.
-#[derive(Clone, Copy, PartialEq)]
-enum Traffic {
-    /// At most one datagram.
-    Light,
-    /// Several, and all have been read.
-    Busy,
-    /// More than one turn takes.
-    Backlog,
-}
 
 /// Everything that the packet thread owns. Other threads reach it through the mailbox.
 pub(crate) struct Driver {
@@ -77,21 +63,23 @@ impl Driver {
         }
     }
 
-    /// Takes turns until it is stopped.
-    pub(crate) fn run(mut self, mailbox: Mailbox) {
-        let mut inbox = Inbox::default();
+    /// Takes turns until it is stopped: while it is busy, one in each `period`.
+    pub(crate) fn run(mut self, mailbox: Mailbox, period: Duration) {
+        let (mut inbox, mut began) = (Inbox::default(), Instant::now());
         while self.running {
-            let began = Instant::now();
-            let traffic = self.turn(&mailbox, &mut inbox);
+            let previous = std::mem::replace(&mut began, Instant::now());
+            let datagrams = self.turn(&mailbox, &mut inbox);
             let took = began.elapsed();
             self.stats.turn_time.record(took);
-            // Timers wait for the next turn too, or a stream of them would each wake the thread.
-            let idle = (self.next_deadline() - self.now).max(TURN);
-            match traffic {
-                _ if !self.running => {}
-                Traffic::Light => mailbox.wait(&self.socket, idle.saturating_sub(took)),
-                Traffic::Busy => thread::sleep(TURN.saturating_sub(took)),
-                Traffic::Backlog => {}
+            if inbox.is_full() || !self.running {
+                continue;
+            }
+            if datagrams > 1 || (datagrams == 1 && began - previous < 2 * period) {
+                thread::sleep(period.saturating_sub(took));
+            } else {
+                // Timers wait for the next turn too, or each of a stream would wake the thread.
+                let idle = (self.next_deadline() - self.now).max(period);
+                mailbox.wait(&self.socket, idle.saturating_sub(took));
             }
         }
     }
@@ -100,11 +88,12 @@ impl Driver {
         self.running = false;
     }
 
-    fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox) -> Traffic {
+    /// Takes one turn, and says how many datagrams it read.
+    fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox) -> usize {
         self.now = self.clock.now();
         mailbox.take().for_each(|work| work(self));
         // Packets go before timers, so that nothing is asked for that has already arrived.
-        let traffic = self.receive(inbox);
+        let datagrams = self.receive(inbox);
         if self.hook.next_deadline() <= self.now {
             let (hook, mut wire) = self.hook_and_wire();
             hook.tick(&mut wire);
@@ -114,14 +103,14 @@ impl Driver {
         }
         self.drain();
         self.outbox.flush();
-        traffic
+        datagrams
     }
 
     fn next_deadline(&self) -> Time {
         self.protocol.next_deadline().min(self.hook.next_deadline())
     }
 
-    fn receive(&mut self, inbox: &mut Inbox) -> Traffic {
+    fn receive(&mut self, inbox: &mut Inbox) -> usize {
         let mut count = 0;
         while count < DATAGRAMS_PER_TURN {
             self.socket.receive(inbox);
@@ -129,10 +118,10 @@ impl Driver {
             count += datagrams.len();
             self.deliver(&datagrams);
             if !inbox.is_full() {
-                return if count > 1 { Traffic::Busy } else { Traffic::Light };
+                break;
             }
         }
-        Traffic::Backlog
+        count
     }
 
     fn deliver(&mut self, datagrams: &[&[u8]]) {

@@ -25,7 +25,7 @@ pub trait Hook: Send {
     /// The node is telling its client of an event.
     fn event(&mut self, _wire: &mut Wire, _event: &Event) {}
 
-    /// [`Self::next_deadline`] has come. A busy node gets to it within about a millisecond.
+    /// [`Self::next_deadline`] has come. A busy node gets to it within one [turn](crate::Config::turn).
     fn tick(&mut self, _wire: &mut Wire) {}
 
     /// When to call [`Self::tick`], by the node's clock.

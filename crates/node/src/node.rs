@@ -86,7 +86,7 @@ impl Node {
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());
         let run = move || {
-            driver.run(mailbox);
+            driver.run(mailbox, config.turn);
             drop(alive);
         };
         packet_thread.spawn(run).map_err(StartError::Threads)?;

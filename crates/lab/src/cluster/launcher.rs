@@ -236,7 +236,7 @@ fn runtimes() -> io::Result<(Runtime, Runtime)> {
     Ok((timed, readers))
 }
 
-fn cores() -> usize {
+pub(super) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 

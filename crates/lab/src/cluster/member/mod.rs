@@ -21,11 +21,16 @@ use tokio::sync::mpsc;
 use self::disk::FillingDisk;
 use self::rig::Rig;
 use super::clock::Clock;
+use super::launcher::cores;
 use super::process;
 use super::scratch::Layout;
 use crate::plan::Plan;
 use crate::record::Counters;
 use crate::time::MILLI;
+
+/// The nodes that one core can wake at the usual pace, and the most that the pace is slowed by.
+const NODES_PER_CORE: usize = 4;
+const MOST_CROWDING: usize = 10;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
@@ -64,6 +69,7 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     config.hook = Some(Box::new(rig));
     config.disk = Some(Arc::new(FillingDisk::new(&plan, node, clock)));
     config.clock_offset_ms = skew_ms;
+    config.turn *= crowding(&plan, node);
     let api = Options { listen: vec![layout.api(node)], ..Options::default() };
     let node = Node::start(config)?;
 
@@ -75,6 +81,13 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
             failed = inform(&node, &tally, to_print) => failed,
         }
     })
+}
+
+/// How many times longer than usual the turns of `node` are. Waking costs more than a few packets
+/// do, and a core cannot wake dozens of processes every millisecond.
+fn crowding(plan: &Plan, node: usize) -> u32 {
+    let neighbours = plan.world.nodes_on(plan.world.host_of(node)).count();
+    neighbours.div_ceil(NODES_PER_CORE * cores()).min(MOST_CROWDING) as u32
 }
 
 /// Keeps the launcher informed. `notes` gets at most one for each slot of the plan.
