@@ -60,6 +60,8 @@ impl Node {
             Store::open_on(disk, &config.data_dir, config.cluster.id())?;
         store.keep_fresh(config.cache_bytes);
 
+        kestrel_shred::warm_up();
+
         let mut clock = Clock::new(config.clock_offset_ms);
         // Opening reads only the last page of the chain, which may be too short.
         let undue = config.cluster.clock().first_undue(clock.now());

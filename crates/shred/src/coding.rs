@@ -149,6 +149,13 @@ thread_local! {
         RefCell::new(Decoder::new(1, 1, PAYLOAD_BYTES).expect(SUPPORTED));
 }
 
+/// Builds the code's tables now. Otherwise the first set waits for them, for over 10 ms.
+pub fn warm_up() {
+    let (shape, payload) = (CodingRule::default().full(), [0; PAYLOAD_BYTES]);
+    let every_other = Vec::from_iter(shape.indices().map(|i| (i % 2 == 0).then_some(&payload)));
+    decode(shape, &every_other);
+}
+
 /// Every payload of a set, end to end: `data` padded with zeros, then its parity.
 pub(crate) fn encode(shape: Shape, data: &[u8]) -> Vec<u8> {
     let mut payloads = Vec::with_capacity(shape.total() * PAYLOAD_BYTES);

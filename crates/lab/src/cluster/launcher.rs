@@ -63,7 +63,7 @@ pub fn launch(plan: Arc<Plan>, options: &Options) -> Result<Cluster, ClusterErro
 fn launch_alone(plan: &Arc<Plan>, options: &Options) -> Result<Cluster, ClusterError> {
     let nodes = plan.world.nodes.len() as u32;
     // Most of a node's start goes on agreeing on a key with every other.
-    let work = (Duration::from_millis(20) + Duration::from_micros(120) * nodes) * nodes;
+    let work = (Duration::from_millis(50) + Duration::from_micros(120) * nodes) * nodes;
     let mut allowed = Duration::from_millis(400) + work / cores() as u32;
     for _ in 0..START_ATTEMPTS {
         let genesis = unix_now() + allowed + Duration::from_micros(WARM_UP as u64);
