@@ -13,6 +13,8 @@ use crate::mailbox::Reply;
 pub struct BlockReader {
     info: BlockInfo,
     rooted: bool,
+    /// Whether the node had caught up before the block was looked for.
+    ready: bool,
     reads: Reads,
     /// Sets that have been read and not yet given: at most 1 MiB.
     run: std::vec::IntoIter<Set>,
@@ -25,11 +27,13 @@ impl BlockReader {
         reads: &Reads,
         slot: Slot,
         id: Option<BlockId>,
+        ready: bool,
     ) -> Result<Self, Error> {
-        let (sets, rooted) = reads.start(move |reader| find(reader, slot, id)).await?;
+        let found = reads.start(move |reader| find(reader, slot, id)).await;
+        let (sets, rooted) = found.map_err(|error| claim(error, ready))?;
         let info = sets.info();
         let (run, ahead) = (Default::default(), Ok(read_next(reads, sets)));
-        Ok(Self { info, rooted, run, ahead, reads: reads.clone() })
+        Ok(Self { info, rooted, ready, run, ahead, reads: reads.clone() })
     }
 
     /// Which block it is, its parent and its length.
@@ -47,7 +51,7 @@ impl BlockReader {
     ///
     /// # Errors
     /// [`Error::Damaged`] in place of a damaged part; the node then fetches the block again.
-    /// [`Error::NotFound`] if the block is pruned meanwhile. Either is final.
+    /// [`Error::NotFound`] or [`Error::NotReady`] if the block is pruned meanwhile. Each is final.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
         loop {
             if let Some(set) = self.run.next() {
@@ -62,7 +66,7 @@ impl BlockReader {
                     self.run = run.into_iter();
                     Ok(read_next(&self.reads, sets))
                 }
-                end => Err(end.err()),
+                end => Err(end.err().map(|error| claim(error, self.ready))),
             };
         }
     }
@@ -74,6 +78,14 @@ impl BlockReader {
             bytes.extend_from_slice(&part);
         }
         Ok(bytes)
+    }
+}
+
+/// A node that is catching up never says that a block does not exist.
+fn claim(error: Error, ready: bool) -> Error {
+    match error {
+        Error::NotFound(slot) if !ready => Error::NotReady(slot),
+        other => other,
     }
 }
 

@@ -190,15 +190,9 @@ impl Node {
     /// # Errors
     /// If the block is not held: [`Error::NotFound`], or [`Error::NotReady`] while catching up.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
-        match BlockReader::open(&self.reads, slot, id).await {
-            Err(Error::NotFound(_)) => {}
-            found => return found,
-        }
-        if !self.mailer().call(|driver| Ok(driver.protocol.is_ready())).await? {
-            return Err(Error::NotReady(slot));
-        }
         // Only a look that is taken after the node was ready shows that the block is absent.
-        BlockReader::open(&self.reads, slot, id).await
+        let ready = self.mailer().call(|driver| Ok(driver.protocol.is_ready())).await?;
+        BlockReader::open(&self.reads, slot, id, ready).await
     }
 
     /// Makes `block` final. Once that is durable, the forks that lost are dropped.
