@@ -18,6 +18,9 @@ use crate::subscription::Audience;
 use crate::waiters::Waiters;
 use crate::{Hook, NetworkStats, Notice, Stats, Wire};
 
+/// Timers wake the thread no more often than this.
+const TIMER_GRAIN: Duration = Duration::from_millis(1);
+
 /// After this many datagrams, a turn sends what it has before any more are read.
 const DATAGRAMS_PER_TURN: usize = 256;
 
@@ -74,12 +77,13 @@ impl Driver {
             if inbox.is_full() || !self.running {
                 continue;
             }
+            // The protocol's timers pace a leader, so they cut a long turn short. The hook's wait.
+            let timer = (self.protocol.next_deadline() - self.now).max(TIMER_GRAIN);
             if datagrams > 1 || (datagrams == 1 && began - previous < 2 * period) {
-                thread::sleep(period.saturating_sub(took));
+                thread::sleep(period.min(timer).saturating_sub(took));
             } else {
-                // Timers wait for the next turn too, or each of a stream would wake the thread.
-                let idle = (self.next_deadline() - self.now).max(period);
-                mailbox.wait(&self.socket, idle.saturating_sub(took));
+                let hook_timer = (self.hook.next_deadline() - self.now).max(period);
+                mailbox.wait(&self.socket, hook_timer.min(timer).saturating_sub(took));
             }
         }
     }
@@ -104,10 +108,6 @@ impl Driver {
         self.drain();
         self.outbox.flush();
         datagrams
-    }
-
-    fn next_deadline(&self) -> Time {
-        self.protocol.next_deadline().min(self.hook.next_deadline())
     }
 
     fn receive(&mut self, inbox: &mut Inbox) -> usize {

@@ -28,9 +28,9 @@ use crate::plan::Plan;
 use crate::record::Counters;
 use crate::time::MILLI;
 
-/// The nodes that one core can wake at the usual pace, and the most that the pace is slowed by.
-const NODES_PER_CORE: usize = 4;
-const MOST_CROWDING: usize = 10;
+/// The cores that a node has to itself at the usual turn, and the most that turns are stretched by.
+const CORES_PER_NODE: usize = 2;
+const MOST_CROWDING: usize = 16;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
@@ -87,7 +87,7 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
 /// do, and a core cannot wake dozens of processes every millisecond.
 fn crowding(plan: &Plan, node: usize) -> u32 {
     let neighbours = plan.world.nodes_on(plan.world.host_of(node)).count();
-    neighbours.div_ceil(NODES_PER_CORE * cores()).min(MOST_CROWDING) as u32
+    (neighbours * CORES_PER_NODE / cores()).clamp(1, MOST_CROWDING) as u32
 }
 
 /// Keeps the launcher informed. `notes` gets at most one for each slot of the plan.
