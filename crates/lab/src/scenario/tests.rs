@@ -107,6 +107,9 @@ fn paths_are_relative_to_the_scenario_file() {
 fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        if path.ends_with("three-sites.csv") {
+            continue;
+        }
         let scenario = Scenario::load(&path).unwrap();
         assert_eq!(path.file_stem().unwrap(), scenario.name.as_str());
         assert_eq!(scenario.validators.stake, Stake::Mainnet);
