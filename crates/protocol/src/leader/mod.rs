@@ -6,8 +6,10 @@
 
 mod outflow;
 mod outlook;
+mod pass;
 mod probes;
 mod scout;
+mod second_copies;
 mod shortcut;
 
 use std::collections::BTreeMap;
@@ -17,7 +19,8 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
 
-use self::outflow::{Group, Outflow, Trees};
+use self::outflow::Outflow;
+use self::pass::{Group, MIXED_SETS, Trees};
 use self::probes::Probes;
 use self::scout::Scout;
 use self::shortcut::Shortcut;
@@ -59,15 +62,16 @@ impl Publication {
         self.len > self.unsigned.len() || matches!(self.feed, Feed::Signed(_) | Feed::Over)
     }
 
-    /// Signs the next sets that share their trees, once it has the bytes for all of them.
+    /// Signs the next few sets that it has the bytes for. Sets that share trees go together.
     fn sign_next(&mut self, cx: &mut Context) -> Option<Group> {
         let settings = cx.cluster.settings();
-        let (full, count) = (settings.coding.set_bytes(), usize::from(settings.sets_per_tree));
-        match self.feed {
-            Feed::Open if self.unsigned.len() >= full * count => {}
-            Feed::Closed => {}
-            _ => return None,
-        }
+        let (full, shared) = (settings.coding.set_bytes(), usize::from(settings.sets_per_tree));
+        let most = MIXED_SETS.next_multiple_of(shared);
+        let count = match self.feed {
+            Feed::Open => most.min(self.unsigned.len() / full / shared * shared),
+            Feed::Closed => most,
+            Feed::Signed(_) | Feed::Over => 0,
+        };
         let mut group = Vec::new();
         while group.len() < count && !matches!(self.feed, Feed::Signed(_)) {
             let len = self.unsigned.len().min(full);
@@ -79,7 +83,7 @@ impl Publication {
             group.push(Arc::new(coded));
         }
         cx.counters.add(Counter::SignedSets, group.len());
-        Some(group)
+        (!group.is_empty()).then_some(group)
     }
 
     /// Signs and sends what it can, and adds the new sets to `signed`. Returns when to go on.
@@ -106,7 +110,7 @@ impl Publication {
                 self.outflow.take_shortcut(cx, shortcut);
             }
         }
-        blocked.into_iter().chain(self.outflow.send_rest(cx, pace)).min()
+        blocked.into_iter().chain(self.outflow.send_rest(cx, pace, self.feed == Feed::Over)).min()
     }
 }
 

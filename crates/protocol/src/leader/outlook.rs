@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kestrel_shred::Slot;
 
-use super::outflow::Trees;
+use super::pass::Trees;
 use super::probes::{DOWN_AFTER, Probes, SUSPECT_AFTER, Sighting};
 use super::shortcut::{self, Shortcut};
 use crate::context::Context;

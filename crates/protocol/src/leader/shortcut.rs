@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::outflow::Trees;
+use super::pass::Trees;
 use super::probes::Sighting;
 use crate::View;
 use crate::time::ms;

@@ -236,6 +236,7 @@ fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
     let block = net.publish(0, None, &bytes(300_000, 1));
     net.run(390);
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    sent.borrow_mut().retain(|&(number, ..)| number < 2);
     for (index, pair) in (0..=255).zip(sent.borrow().chunks(2)) {
         assert_eq!(pair, [(0, index, pair[0].2), (1, index, pair[0].2)]);
     }
@@ -255,4 +256,27 @@ fn a_large_block_that_comes_before_its_view_is_still_relayed_whole() {
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
     let relayed: u64 = net.nodes.iter().map(|node| node.count(Counter::RelayedShreds)).sum();
     assert!(relayed > 11_000, "{relayed}");
+}
+
+#[test]
+fn no_run_of_losses_at_the_leader_takes_both_copies_of_a_set() {
+    for streamed in [false, true] {
+        let mut net = unaided([1; 6], true);
+        let mut sent = 0;
+        net.meddler = Box::new(move |from, _, body| {
+            sent += usize::from(from == 0 && matches!(body, Body::Shred(..)));
+            (from != 0 || !(3500..4100).contains(&sent)).then_some(body)
+        });
+        let data = bytes(3_000_000, 1);
+        net.run_to_slot(0);
+        net.with(0, |protocol, now| protocol.begin_block(now, Slot(0), None)).unwrap();
+        for chunk in data.chunks(if streamed { 50_000 } else { data.len() }) {
+            let chunk = chunk.to_vec().into();
+            net.with(0, |protocol, now| protocol.append_block(now, Slot(0), chunk)).unwrap();
+            net.run(6);
+        }
+        net.with(0, |protocol, now| protocol.finish_block(now, Slot(0))).unwrap();
+        net.run(500);
+        assert!(net.nodes.iter().all(|node| node.protocol.tip().is_some()));
+    }
 }
