@@ -149,7 +149,8 @@ fn admit(meter: &mut Meter, cx: &Context, proof: &Proof) -> bool {
 fn push(cx: &mut Context, proof: &Proof) {
     let members = cx.cluster.epoch_at(cx.now).members().iter().map(|member| member.index);
     let peers = cx.rng.choose_multiple(members.filter(|&peer| Some(peer) != cx.me), PUSH_TO);
-    for peer in peers {
+    // A small cluster has too few peers for one of them to be sure to hear, so they get repeats.
+    for &peer in peers.iter().cycle().take(PUSH_TO) {
         query::halves(proof).into_iter().for_each(|half| cx.send(peer, half));
     }
 }

@@ -114,3 +114,18 @@ fn a_badly_coded_block_is_invalid_on_every_node() {
         assert!(node.saw(&Event::Invalid(Slot(0))) && node.disk.blocks.is_empty());
     }
 }
+
+#[test]
+fn in_a_small_lossy_cluster_no_proof_has_to_wait_for_a_status_request() {
+    let mut net = Net::of(3);
+    net.loss = 0.15;
+    for slot in 0..100 {
+        net.run_to_slot(slot);
+        for version in [b"a", b"b"] {
+            let sets = net.shred(slot, None, version);
+            whisper(&mut net, 1, &sets[0]);
+        }
+        net.run(60);
+        assert!(net.nodes.iter().all(|node| reported(node, slot)), "slot {slot}");
+    }
+}
