@@ -134,6 +134,13 @@ def drop_before_any_root(story):
     story.move_last_before(story.first(op="ask_root"))
 
 
+def keep_a_loser_above_the_root(story):
+    stray = name(7, bytes(32))
+    story.add("signed", block=stray, parent=LOSER, recipe=[], valid=True)
+    story.event(0, "complete", stray, parent=LOSER, length=0)
+    story.move_last_before(story.first(kind="rooted"))
+
+
 def root_the_loser(story):
     story.add("ask_root", 0, block=LOSER)
     story.add("set_root", 0, block=LOSER, rooted=True)
@@ -222,6 +229,7 @@ BREAKS = {
         lambda s: s.read(0, LOSER),
         lambda s: s.remove(s.first(kind="pruned")),
         lambda s: s.last(op="forks").update(blocks=[LOSER]),
+        keep_a_loser_above_the_root,
     ],
     "nodes_become_ready": [lambda s: s.last(op="status").update(ready=False)],
 }

@@ -236,7 +236,7 @@ def test_a_leader_that_crashes_mid_block_will_not_sign_the_slot_again_on_a_disk(
 def test_each_of_hundreds_of_proofs_spreads_from_one_node_through_loss(make_cluster, benchmark):
     """In a small cluster every push of a proof may be lost, but only one time in some hundreds."""
     cluster = make_cluster([1000] * 6, rogue=True, leaders=[5], slot_ms=50).start()
-    rogue, first = cluster.rogue, cluster.slot() + 1
+    rogue, first = cluster.rogue, max(0, cluster.slot())
     cluster.network.lose(15)
     for slot in range(first, first + (1200 if benchmark else 100)):
         one, other = (rogue.sign(slot, None, [[seed, 2000]]).sets[0] for seed in "ab")

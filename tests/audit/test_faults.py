@@ -147,10 +147,12 @@ def test_a_partition_grows_two_forks_and_the_minority_joins_the_winner(make_clus
         tips[leader] = cluster.publish(cluster.nodes[leader], tips[leader], [[turn, BLOCK_BYTES]])
     cluster.wait_complete(tips[0], cluster.nodes[:1])
     assert tips[0] not in cluster.nodes[4].blocks("complete"), "the kernel did not part them"
-    cluster.root = tips[0]
     assert not cluster.nodes[5].set_root(tips[0]).rooted
     assert cluster.nodes[5].read(tips[5]).code == "OK", "it pruned for a root that it lacks"
     cluster.network.partition([])
+    cluster.finalize(tips[0])
+    wait_for(lambda: tips[5] in cluster.nodes[5].blocks("pruned"), "a loser above the root to go")
+    cluster.root = cluster.publish(cluster.nodes[5], tips[0], [["joined", BLOCK_BYTES]])
 
 
 def test_twenty_forks_stay_until_the_root_moves_and_then_leave_the_disk(make_cluster, benchmark):

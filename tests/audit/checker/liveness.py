@@ -1,6 +1,8 @@
 """What must have happened by the end of a record, in which faults ended at `settle`."""
 
-from checker.record import History
+from itertools import takewhile
+
+from checker.record import History, slot_of
 from checker.safety import violations as unsafe
 
 
@@ -28,8 +30,18 @@ def _losers_are_dropped(history, settle, life):
     last_read = {e.asked: e.code for e in life if e.op == "read"}
     listed = ([[]] + [e.blocks for e in life if e.op == "forks"])[-1]
     pruned = {e.block for e in life if e.kind == "pruned"}
+    before_root = takewhile(lambda e: (e.kind, e.block) != ("rooted", settle.root), life)
+    held = {e.block: e.parent for e in before_root if e.kind == "complete"}
+
+    def plainly_lost(block):
+        """Above the root, a block that came late or lacks a parent waits for the next root."""
+        link = block
+        while slot_of(link) > slot_of(settle.root) and link in held:
+            link = held[link]
+        return history.loses(block, settle.root) and slot_of(link) <= slot_of(settle.root)
+
     for block in {e.block for e in life if e.kind == "complete"} | set(listed):
-        if history.loses(block, settle.root):
+        if plainly_lost(block):
             if block in listed or last_read.get(block) != "NOT_FOUND" or block not in pruned:
                 yield f"has not dropped the loser {block}, or has not said so"
 
