@@ -19,7 +19,10 @@ use crate::{
 #[derive(Clone, Copy, Default)]
 struct Passage {
     relayed: Indices,
+    /// Those that came from their parents. Anyone can put any view's number on a shred.
     arrived: Indices,
+    /// Those that came before the view did.
+    stranded: Indices,
 }
 
 #[derive(Default)]
@@ -100,16 +103,19 @@ impl Relay {
         };
         let relay = self.slots.entry(header.slot).or_default();
         let (forest, passage) = relay.under(cx, header.slot, header.number, view);
-        let is_first = passage.arrived.insert(index);
         let Some(forest) = forest else {
-            if is_first {
+            if passage.stranded.insert(index) {
                 cx.count(Counter::UnknownViewShreds);
                 self.stranded.keep(cx.now, from, view, shred.clone());
             }
             return;
         };
         let tree = forest.tree(header.number, index);
-        if tree.has_duty(me) && tree.parent(me) == Some(from) && passage.relayed.insert(index) {
+        if tree.parent(me) != Some(from) {
+            return;
+        }
+        passage.arrived.insert(index);
+        if tree.has_duty(me) && passage.relayed.insert(index) {
             cx.count(Counter::RelayedShreds);
             send_down(cx, &tree, me, view, shred);
         }
