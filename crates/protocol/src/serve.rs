@@ -26,14 +26,18 @@ const CATCH_UP_RATE: Rate = Rate::mbit(1600);
 const LEAST_PEER_RATE: Rate = Rate::mbit(64);
 const PEER_BURST: Duration = ms(250);
 
+/// A light user is one that has had no more than this beyond an equal share of all that is served.
+const LIGHT_BYTES: usize = 512 << 10;
+
 /// What reading and coding a set is charged as, in bytes sent; and what any request is.
 const READ_COST: usize = 32 << 10;
 const REQUEST_COST: usize = 2 << 10;
 
+/// Comparisons may fill only half of these, and so cannot shut out requests.
 const MAX_OPEN_QUERIES: usize = 512;
 const PROOFS_PER_STATUS: usize = 4;
 
-/// A request is refused if its nonce is further than this from the clock, and is remembered for
+/// A request or probe is refused if its nonce is further than this from the clock, and is remembered for
 /// longer, so none is served twice.
 const FRESHNESS: Duration = ms(30_000);
 const NONCES_PER_PEER: usize = 64;
@@ -47,11 +51,19 @@ const COMPARISON_BURST: Duration = ms(13_000);
 const PROBE_COST: Duration = ms(10);
 const PROBE_BURST: Duration = ms(1000);
 
+/// Views are needed at once, so they are sent whatever else is being served, and have a budget of
+/// their own. An honest peer asks for at most 50 a second.
+const VIEW_COST: Duration = ms(10);
+const VIEW_BURST: Duration = ms(200);
+
 #[derive(Default)]
 struct Asker {
     last_probe: Nonce,
     probes: Meter,
+    views: Meter,
     spent: Meter,
+    /// What it has had as a light user.
+    favoured: Meter,
     /// The latest nonces. When there are no free places, older ones count as seen.
     nonces: BTreeSet<Nonce>,
     comparisons: Meter,
@@ -84,8 +96,7 @@ impl Server {
         nonce: Nonce,
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
-        // One from far ahead would have all later ones refused, long after the clock was mended.
-        if nonce <= asker.last_probe || nonce - cx.now > FRESHNESS {
+        if nonce <= asker.last_probe || !is_fresh(cx, nonce) {
             return Err(Counter::PacketReplayed);
         }
         if !asker.probes.admit(cx.now, PROBE_COST, PROBE_BURST) {
@@ -105,8 +116,7 @@ impl Server {
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
         // What was made before this process started, an earlier one may have answered.
-        let fresh = cx.started.max(cx.now - FRESHNESS)..=cx.now + FRESHNESS;
-        if !fresh.contains(&nonce) || !asker.is_new(nonce) {
+        if nonce < cx.started || !is_fresh(cx, nonce) || !asker.is_new(nonce) {
             return Err(Counter::PacketReplayed);
         }
         // Even being told to go elsewhere has a limit.
@@ -129,6 +139,9 @@ impl Server {
                 return Ok(());
             }
             Ask::View(slot, number) => {
+                if !asker.views.admit(cx.now, VIEW_COST, VIEW_BURST) {
+                    return Err(Counter::PacketOverBudget);
+                }
                 let view = cx.views.get(&(slot, number)).cloned();
                 cx.tell(peer, &view.map_or(Message::Nothing(nonce), Message::View));
                 return Ok(());
@@ -149,18 +162,23 @@ impl Server {
         lookup: Lookup,
         bytes: usize,
     ) -> Result<(), Counter> {
-        let (own, bytes) = (&mut self.askers.entry(peer).or_default().spent, bytes.max(READ_COST));
+        let (asker, bytes) = (self.askers.entry(peer).or_default(), bytes.max(READ_COST));
+        let rate = cx.link_rate.times(0.25).min(MAX_RATE);
+        let share = Rate(rate.0 / peers(cx));
         // The second half of the common burst is kept for light users, so heavy ones cannot shut
         // them out.
-        let burst = if own.backlog(cx.now) < PEER_BURST / 8 { BURST } else { BURST / 2 };
-        if own.backlog(cx.now) > PEER_BURST
-            || self.spent.backlog(cx.now) > burst
+        let is_light = asker.favoured.backlog(cx.now) < share.time_for(LIGHT_BYTES);
+        if asker.spent.backlog(cx.now) > PEER_BURST
+            || self.spent.backlog(cx.now) > if is_light { BURST } else { BURST / 2 }
             || self.open_queries >= MAX_OPEN_QUERIES
         {
             return Err(Counter::PacketOverBudget);
         }
-        own.charge(cx.now, peer_rate(cx).time_for(bytes));
-        self.spent.charge(cx.now, cx.link_rate.times(0.25).min(MAX_RATE).time_for(bytes));
+        if is_light {
+            asker.favoured.charge(cx.now, share.time_for(bytes));
+        }
+        asker.spent.charge(cx.now, peer_rate(cx).time_for(bytes));
+        self.spent.charge(cx.now, rate.time_for(bytes));
         cx.count(Counter::RepairsServed);
         self.query(cx, peer, lookup);
         Ok(())
@@ -178,7 +196,7 @@ impl Server {
         let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
         let last = &mut asker.compared[usize::from(header.number) % 8];
         if *last != mark
-            && self.open_queries < MAX_OPEN_QUERIES
+            && self.open_queries < MAX_OPEN_QUERIES / 2
             && asker.comparisons.admit(cx.now, COMPARISON_COST, COMPARISON_BURST)
         {
             *last = mark;
@@ -198,14 +216,22 @@ impl Server {
     /// Forgets the peers whose budgets are full, and whose requests could no longer be replayed.
     pub(crate) fn sweep(&mut self, cx: &Context) {
         self.askers.retain(|_, asker| {
-            let meters = [asker.spent, asker.comparisons, asker.probes];
-            asker.nonces.last().is_some_and(|&latest| cx.now <= latest + FRESHNESS)
+            let meters = [asker.spent, asker.favoured, asker.comparisons];
+            let latest = asker.last_probe.max(asker.nonces.last().copied().unwrap_or_default());
+            cx.now <= latest + FRESHNESS
                 || meters.iter().any(|meter| !meter.backlog(cx.now).is_zero())
         });
     }
 }
 
+fn is_fresh(cx: &Context, nonce: Nonce) -> bool {
+    (cx.now - FRESHNESS..=cx.now + FRESHNESS).contains(&nonce)
+}
+
+fn peers(cx: &Context) -> u64 {
+    cx.cluster.epoch_at(cx.now).members().len().max(2) as u64 - 1
+}
+
 fn peer_rate(cx: &Context) -> Rate {
-    let peers = cx.cluster.epoch_at(cx.now).members().len().max(2) - 1;
-    Rate(CATCH_UP_RATE.0 / peers as u64).max(LEAST_PEER_RATE)
+    Rate(CATCH_UP_RATE.0 / peers(cx)).max(LEAST_PEER_RATE)
 }
