@@ -127,7 +127,8 @@ impl Gossip {
         self.open.remove(at);
         self.round_trips.truncate(ROUND_TRIPS - 1);
         self.round_trips.push_front(cx.now - nonce);
-        if let Some(survey) = self.survey.as_mut().filter(|survey| survey.target(cx).is_none()) {
+        // In a small cluster the first few may be one liar, so later ones still count.
+        if let Some(survey) = self.survey.as_mut().filter(|s| s.tips.len() < SURVEY_TIPS) {
             survey.tips.insert(from, tip.map(|tip| tip.slot));
         }
         true
