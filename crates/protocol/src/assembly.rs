@@ -158,6 +158,12 @@ impl Assembly {
         }
     }
 
+    /// How many sets with this number are known in `slot`.
+    pub(crate) fn versions(&self, slot: Slot, number: u16) -> usize {
+        let place = self.slots.get(&slot).and_then(|state| state.places.get(usize::from(number)));
+        place.map_or(0, Vec::len)
+    }
+
     /// When a tree last brought a useful shred of `slot`.
     pub(crate) fn fed_by_tree(&self, slot: Slot) -> Time {
         self.slots.get(&slot).map_or(Time(0), |state| state.fed_by_tree)
@@ -170,7 +176,8 @@ impl Assembly {
         shred: VerifiedShred,
         repaired: bool,
     ) -> Gathered {
-        let state = self.slots.entry(shred.signed_header().slot).or_default();
+        let slot = shred.signed_header().slot;
+        let state = self.slots.entry(slot).or_default();
         let set = state.entry(&shred);
         let Stage::Gathering { held, shreds } = &mut set.stage else { return Gathered::Spare };
         if !held.insert(shred.index()) {
@@ -186,8 +193,11 @@ impl Assembly {
                 Err(_) => (Stage::Invalid, Gathered::Invalid),
             };
         }
-        state.touched = cx.now;
-        if !repaired {
+        if repaired {
+            state.touched = cx.now;
+        } else {
+            // Or a trickle of shreds that nobody asked for would keep the slot here for hours.
+            state.touched = cx.now.min(cx.clock().live(slot).end).max(state.touched);
             state.fed_by_tree = cx.now;
         }
         gathered

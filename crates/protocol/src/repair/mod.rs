@@ -5,6 +5,9 @@
 //! headers where it cannot see further. Walks start from wanted blocks, and from whatever is known
 //! of a recent slot that is overdue. Everything that comes back is checked against an id that was
 //! known beforehand, so a lying peer costs only time.
+//!
+//! A leader can name ancestors that do not exist, or begin a block and never finish it. So what
+//! lies behind a set that nobody will give gets only the capacity that other walks leave over.
 
 mod peers;
 mod requests;
@@ -27,6 +30,9 @@ use crate::{Ask, Counter, Indices, Nonce, Time, ValidatorIndex};
 
 /// The sets that may be on their way at once: enough to fill a link across the world.
 const WINDOW: usize = 192;
+
+/// How many may be on their way from behind hopeless sets.
+const LEFTOVER_WINDOW: usize = 64;
 
 /// How far one walk looks ahead, and how far all the walks of one round go together.
 const STEPS_PER_WALK: usize = 512;
@@ -175,15 +181,17 @@ impl Repair {
             requests: &mut self.requests,
             window: WINDOW,
             steps: STEPS_PER_ROUND,
+            pass: Pass::Asked,
+            held_back: false,
             wake_at: clock.end(running) + delay,
         };
         for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason >= Reason::Asked) {
             round.block(block, reason);
         }
-        let ended = (0..running.0).rev().map(Slot);
-        ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| round.slot(slot));
-        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason < Reason::Asked) {
-            round.block(block, reason);
+        round.unasked(Pass::Wary, running);
+        if round.held_back {
+            round.window = round.window.min(LEFTOVER_WINDOW);
+            round.unasked(Pass::Leftover, running);
         }
         self.wake_at = round.wake_at.max(now + SOON);
     }
@@ -191,6 +199,17 @@ impl Repair {
 
 /// A set to look at: its slot, its number if that is known, and its id.
 type Step = (Slot, Option<u16>, SetId);
+
+/// The parts of a round, in order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    /// What consensus or the store vouches for.
+    Asked,
+    /// Everything else. Each walk stops at its first hopeless set.
+    Wary,
+    /// The same, without stopping.
+    Leftover,
+}
 
 struct Round<'a> {
     cx: &'a mut Context,
@@ -201,10 +220,24 @@ struct Round<'a> {
     requests: &'a mut Requests,
     window: usize,
     steps: usize,
+    pass: Pass,
+    /// Whether a wary walk has stopped short.
+    held_back: bool,
     wake_at: Time,
 }
 
 impl Round<'_> {
+    /// Repairs the live slots before `running`, and then the blocks that peers or blocks have named.
+    fn unasked(&mut self, pass: Pass, running: Slot) {
+        self.pass = pass;
+        let (now, clock) = (self.cx.now, self.cx.clock());
+        let ended = (0..running.0).rev().map(Slot);
+        ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| self.slot(slot));
+        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason < Reason::Asked) {
+            self.block(block, reason);
+        }
+    }
+
     /// Whether the trees of `slot` are unlikely to bring more. If not, comes back when they are.
     fn trees_are_done(&mut self, slot: Slot) -> bool {
         let due = self.cx.clock().end(slot) + self.delay;
@@ -256,7 +289,7 @@ impl Round<'_> {
     }
 
     /// Walks back from `start`, into each parent that `enter` allows. Returns the number of the
-    /// last set that it could see.
+    /// last set that it could see, unless it was held back.
     fn walk(
         &mut self,
         start: Step,
@@ -267,6 +300,10 @@ impl Round<'_> {
         for _ in 0..STEPS_PER_WALK.min(self.steps) {
             self.steps -= 1;
             let Some(header) = self.visit(step, oldest) else { break };
+            if self.pass == Pass::Wary && self.requests.is_hopeless(Need::Shreds(step.0, step.2)) {
+                self.held_back = true;
+                return None;
+            }
             reached = Some(header.number);
             step = match header.number.checked_sub(1) {
                 Some(number) => (header.slot, Some(number), header.previous),
@@ -292,7 +329,11 @@ impl Round<'_> {
         if !in_place || !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
             return None;
         }
+        // Versions that are never finished take room too.
+        let crowded = self.pass != Pass::Asked
+            && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
         match known.map(|known| &known.stage) {
+            None if crowded => return None,
             None => self.fetch(&header, set, Indices::default()),
             Some(Stage::Gathering { held, .. }) => self.fetch(&header, set, *held),
             Some(Stage::Invalid) => return None,

@@ -25,6 +25,12 @@ const RARE: u32 = 6;
 /// An answer's packets come together, so after one of them the rest are not long.
 const STRAGGLERS: Duration = ms(25);
 
+/// Failed tries and refusals, added up, after which it seems that nobody will give a set.
+const HOPELESS: u32 = 10;
+
+/// Loss does not bring an answer below this share of what was asked for; a peer that drips does.
+const LEAST_ANSWER: f64 = 0.2;
+
 /// Something that is lacking.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Need {
@@ -41,7 +47,7 @@ struct Attempt {
     awaited: Vec<ValidatorIndex>,
     asked: Vec<ValidatorIndex>,
     retry_at: Time,
-    /// Tries in a row that brought nothing, and how many peers in them said that they had nothing.
+    /// Tries in a row that brought next to nothing, and how many peers in them said that they had nothing.
     failures: u32,
     refusals: u32,
     packets_asked: usize,
@@ -93,6 +99,10 @@ impl Requests {
         self.attempts.get(&need).map_or(0, |attempt| attempt.refusals)
     }
 
+    pub(super) fn is_hopeless(&self, need: Need) -> bool {
+        self.attempts.get(&need).is_some_and(|it| it.failures + it.refusals >= HOPELESS)
+    }
+
     /// How many shreds to ask for so that `lacking` arrive.
     pub(super) fn allow_for_loss(&self, lacking: usize) -> usize {
         (lacking as f64 / self.delivery).ceil() as usize
@@ -142,8 +152,8 @@ impl Requests {
             cx.count(Counter::RepairTimeouts);
             self.peers.missed(peer);
         }
-        if matches!(need, Need::Shreds(..)) && attempt.packets_got > 0 {
-            let share = attempt.packets_got as f64 / attempt.packets_asked as f64;
+        let share = attempt.packets_got as f64 / attempt.packets_asked.max(1) as f64;
+        if matches!(need, Need::Shreds(..)) && share >= LEAST_ANSWER {
             self.delivery = (0.8 * self.delivery + 0.2 * share).clamp(0.5, 1.0);
             (attempt.failures, attempt.refusals) = (0, 0);
         } else if !attempt.asked.is_empty() {
