@@ -162,3 +162,57 @@ fn a_greedy_asker_is_limited_and_does_not_shut_out_others() {
     net.inject(9, 1, Message::Request(net.now + ms(1), ask_for(block)).encode());
     assert_eq!(net.nodes[1].count(Counter::RepairsServed), served + 1);
 }
+
+#[test]
+fn replayed_probes_do_not_get_a_node_taken_for_dead() {
+    for age in [5000, 60_000] {
+        let mut net = Net::of(3);
+        net.nodes[2].linked = false;
+        let probe = |net: &mut Net| Message::Probe(net.now).encode();
+        let recorded = Vec::from_iter((0..200).map(|_| {
+            net.run(40);
+            let probe = probe(&mut net);
+            net.inject(2, 1, probe.clone());
+            probe
+        }));
+        net.nodes[0].linked = false;
+        net.run(age);
+        let sent = net.nodes[1].count(Counter::SentPackets);
+        for body in recorded.into_iter().chain([probe(&mut net)]) {
+            net.inject(2, 1, body);
+        }
+        assert_eq!(net.nodes[1].count(Counter::SentPackets), sent + 1);
+    }
+}
+
+#[test]
+fn shreds_under_a_made_up_view_do_not_cancel_a_relays_debts() {
+    let mut net = started(5);
+    let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
+    let forest = Forest::new(&net.cluster, Slot(0), &View::default());
+    let made_up = Route::Tree(ViewNumber::new(3).unwrap());
+    for index in 0..98 {
+        match forest.tree(0, index).parent(ValidatorIndex(1)).unwrap() {
+            parent if index < 30 => net.inject(parent.get(), 1, by_tree(&set, index)),
+            _ => net.inject(2, 1, Body::Shred(made_up, set.shred(index).into())),
+        }
+    }
+    assert!(net.nodes[1].count(Counter::RelayedRebuiltShreds) > 0);
+}
+
+#[test]
+fn shreds_under_a_made_up_view_do_not_push_out_those_that_wait_for_a_true_one() {
+    let mut net = started(5);
+    let sets = net.shred(0, None, &bytes(4_400_000, 1));
+    let [made_up @ .., number] = [2, 3, 4].map(|number| ViewNumber::new(number).unwrap());
+    let head = Forest::new(&net.cluster, Slot(0), &View::default()).tree(0, 0).head().get();
+    net.inject(0, head, Body::Shred(Route::Tree(number), sets[0].shred(0).into()));
+    for shred in sets.iter().flat_map(CodedSet::shreds) {
+        for view in made_up {
+            net.inject(head % 4 + 1, head, Body::Shred(Route::Tree(view), shred.clone().into()));
+        }
+    }
+    let view = SignedView::new(net.cluster.id(), &key(0), Slot(0), number, View::default());
+    net.inject(0, head, Message::View(view).encode());
+    assert_eq!(net.nodes[head].count(Counter::RelayedShreds), 1);
+}

@@ -8,4 +8,5 @@ mod leading;
 mod net;
 mod relaying;
 mod repair;
+mod starving;
 mod trees;

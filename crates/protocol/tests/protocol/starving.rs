@@ -1,0 +1,244 @@
+//! Peers that keep within the formats and the signatures, and try to use up what others need.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kestrel_protocol::{
+    Ask, Body, Counter, Event, Indices, Message, Nonce, Route, ValidatorFile, ValidatorIndex,
+    ViewNumber,
+};
+use kestrel_shred::{BlockId, BlockRef, CodedSet, Header, SetId, Slot};
+
+use crate::net::{Disk, Net, bytes, file, id_of, ms};
+
+const VICTIM: usize = 1;
+
+/// Takes over one node's answers to the victim's requests.
+struct Puppet {
+    node: usize,
+    asked: Rc<RefCell<Vec<(Nonce, Ask)>>>,
+}
+
+impl Puppet {
+    fn new(net: &mut Net, node: usize) -> Self {
+        let asked = Rc::new(RefCell::new(Vec::new()));
+        let inbox = asked.clone();
+        net.meddler = Box::new(move |from, to, body| match Message::parse(body.as_bytes()) {
+            Ok(Message::Request(nonce, ask)) if (from, to) == (VICTIM, node) => {
+                inbox.borrow_mut().push((nonce, ask));
+                None
+            }
+            _ => Some(body),
+        });
+        Self { node, asked }
+    }
+
+    /// Runs the cluster. The puppet answers sooner than any honest peer can.
+    fn run(&self, net: &mut Net, millis: u64, mut answer: impl FnMut(Nonce, Ask) -> Vec<Body>) {
+        for _ in 0..millis / 5 {
+            net.run(5);
+            for body in self.asked.take().into_iter().flat_map(|(nonce, ask)| answer(nonce, ask)) {
+                net.inject(self.node, VICTIM, body);
+            }
+        }
+    }
+}
+
+fn shred(route: Route, set: &CodedSet, index: u8) -> Body {
+    Body::Shred(route, set.shred(index).into())
+}
+
+fn by_tree(set: &CodedSet, index: u8) -> Body {
+    shred(Route::Tree(ViewNumber::default()), set, index)
+}
+
+/// `chain` is latest first.
+fn headers(nonce: Nonce, chain: &[Header], from: SetId) -> Vec<Body> {
+    let rest = Vec::from_iter(chain.iter().skip_while(|it| it.id() != from).take(256).copied());
+    rest.chunks(16).map(|part| Message::Headers(nonce, part.into()).encode()).collect()
+}
+
+/// The headers, latest first, of a full block in each of `slots`. Nobody has signed them.
+fn imaginary_chain(net: &Net, slots: std::ops::Range<u64>, seed: u8) -> Vec<Header> {
+    let rule = net.cluster.settings().coding;
+    let mut chain: Vec<Header> = Vec::new();
+    for (slot, number) in slots.flat_map(|slot| (0..60).map(move |number| (slot, number))) {
+        let len = if number < 59 { rule.set_bytes() } else { rule.set_bytes() - 1 };
+        chain.push(Header {
+            slot: Slot(slot),
+            parent_slot: Some(Slot(slot - 1)),
+            number,
+            shape: rule.shape(len),
+            len: len as u32,
+            last: number == 59,
+            previous: chain.last().map(Header::id).unwrap_or_default(),
+            merkle_root: [seed; 32],
+        });
+    }
+    chain.reverse();
+    chain
+}
+
+fn with_links(count: usize, mbit: u32) -> ValidatorFile {
+    let mut file = file(vec![1; count]);
+    file.validators.iter_mut().for_each(|validator| validator.link_mbit = mbit);
+    file
+}
+
+/// A cluster that has made `blocks` blocks of 1 MB and stopped. The victim has just lost them.
+fn left_behind(blocks: u64) -> (Net, BlockRef) {
+    let mut net = Net::new(with_links(6, 200));
+    let tip = *net.chain(0..blocks, 1_000_000).last().unwrap();
+    net.run_to_slot(40);
+    net.restart(VICTIM, Disk::default());
+    (net, tip)
+}
+
+#[test]
+fn a_trickle_of_shreds_does_not_keep_an_unfinished_block_in_memory() {
+    let mut net = Net::of(3);
+    net.run_to_slot(0);
+    let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
+    for index in 0..6 {
+        net.inject(0, VICTIM, by_tree(&set, index));
+        net.run(5000);
+    }
+    assert!(net.nodes[VICTIM].count(Counter::PacketShredLate) > 0);
+}
+
+#[test]
+fn unfinished_versions_offered_as_tips_do_not_pile_up() {
+    let mut net = Net::of(2);
+    net.run_to_slot(20);
+    let versions = Vec::from_iter((0..20).map(|seed| net.shred(0, None, &bytes(140_000, seed))));
+    let all = versions.iter().flat_map(|sets| sets.iter().rev());
+    let chain = Vec::from_iter(all.map(|set| **set.header()));
+    let mut tips = versions.iter().map(|sets| id_of(sets));
+    Puppet::new(&mut net, 0).run(&mut net, 8000, |nonce, ask| match ask {
+        Ask::Status { .. } => vec![Message::Tip(nonce, tips.next()).encode()],
+        Ask::Headers { set, .. } => headers(nonce, &chain, set),
+        Ask::Shreds { set, .. } => {
+            let set = versions.iter().flatten().find(|it| it.header().id() == set).unwrap();
+            let count = if set.header().last { 1 } else { 128 };
+            (0..count).map(|index| shred(Route::Repair, set, index)).collect()
+        }
+        _ => Vec::new(),
+    });
+    assert!((1..=4).contains(&net.nodes[VICTIM].disk.sets.len()));
+}
+
+#[test]
+fn imaginary_tips_do_not_hold_up_catching_up() {
+    let (mut net, tip) = left_behind(8);
+    let chains = Vec::from_iter((0..20).map(|seed| imaginary_chain(&net, 20..28, seed)));
+    let mut tips = chains.iter().cycle().map(|chain| chain[0].block());
+    Puppet::new(&mut net, 5).run(&mut net, 3000, |nonce, ask| match ask {
+        Ask::Status { .. } => vec![Message::Tip(nonce, tips.next().unwrap()).encode()],
+        Ask::Headers { set, .. } => chains.iter().flat_map(|it| headers(nonce, it, set)).collect(),
+        _ => Vec::new(),
+    });
+    assert_eq!(net.nodes[VICTIM].protocol.tip(), Some(tip));
+}
+
+#[test]
+fn an_orphan_with_imaginary_ancestors_does_not_hold_up_catching_up() {
+    let (mut net, tip) = left_behind(8);
+    let chain = imaginary_chain(&net, 20..28, 0);
+    net.inject(0, VICTIM, by_tree(&net.shred(39, chain[0].block(), b"orphan")[0], 0));
+    Puppet::new(&mut net, 0).run(&mut net, 5000, |nonce, ask| match ask {
+        Ask::Headers { set, .. } => headers(nonce, &chain, set),
+        _ => Vec::new(),
+    });
+    assert_eq!(net.nodes[VICTIM].protocol.tip(), Some(tip));
+}
+
+#[test]
+fn blocks_that_are_begun_and_then_dripped_do_not_hold_up_catching_up() {
+    let (mut net, tip) = left_behind(8);
+    let puppet = Puppet::new(&mut net, 0);
+    let mut sets = Vec::new();
+    for slot in [36, 44, 52] {
+        for set in net.shred(slot, None, &bytes(4_000_000, slot)) {
+            net.inject(0, VICTIM, by_tree(&set, 0));
+            sets.push(set);
+        }
+        puppet.run(&mut net, 2400, |_, ask| {
+            let Ask::Shreds { set, held, .. } = ask else { return Vec::new() };
+            let set = sets.iter().find(|it| it.header().id() == set);
+            let next = (0..=255).find(|&index| !held.contains(index)).unwrap();
+            Vec::from_iter(set.map(|set| shred(Route::Repair, set, next)))
+        });
+        if slot == 44 {
+            assert_eq!(net.nodes[VICTIM].protocol.tip(), Some(tip));
+        }
+    }
+}
+
+#[test]
+fn one_quick_liar_cannot_keep_a_node_from_being_ready() {
+    for claimed in [5, u64::MAX] {
+        let mut net = Net::of(4);
+        net.chain(0..2, 100);
+        net.run_to_slot(10);
+        let puppet = Puppet::new(&mut net, 3);
+        net.distance = |from, to| 20 + 100 * u64::from(from == 2 || to == 2);
+        net.restart(VICTIM, net.nodes[VICTIM].disk.clone());
+        let tip = Some(BlockRef { slot: Slot(claimed), id: BlockId([1; 32]) });
+        puppet.run(&mut net, 8000, |nonce, _| vec![Message::Tip(nonce, tip).encode()]);
+        assert!(net.nodes[VICTIM].saw(&Event::Ready));
+    }
+}
+
+#[test]
+fn askers_that_never_burst_cannot_take_all_that_is_served() {
+    let mut net = Net::new(with_links(30, 400));
+    let block = net.publish(0, None, &bytes(100_000, 1));
+    net.run(300);
+    let (slot, set) = (block.slot, block.id.into());
+    let ask = Ask::Shreds { slot, set, held: Indices::default(), count: 100 };
+    let is_served = |net: &mut Net, asker| {
+        let before = net.nodes[VICTIM].count(Counter::RepairsServed);
+        net.inject(asker, VICTIM, Message::Request(net.now, ask.clone()).encode());
+        net.nodes[VICTIM].count(Counter::RepairsServed) > before
+    };
+    let mut modest_served = 0;
+    for round in 0..600 {
+        net.run(5);
+        (2..8).for_each(|greedy| _ = is_served(&mut net, greedy));
+        if round >= 400 && round % 20 == 0 {
+            modest_served += u32::from(is_served(&mut net, round / 20 - 10));
+        }
+    }
+    assert!(modest_served >= 8, "{modest_served} of 10");
+}
+
+#[test]
+fn late_shreds_to_compare_leave_room_for_requests() {
+    let mut net = Net::of(6);
+    let block = net.publish(0, None, b"block");
+    net.run(20_000);
+    let sets = Vec::from_iter((0..2).map(|seed| net.shred(0, None, &[seed]).remove(0)));
+    let victim = ValidatorIndex(VICTIM as u32);
+    let seal = |from, body| net.authenticator(from).seal(victim, body);
+    let late = (0..900).map(|n| seal(2 + n % 3, by_tree(&sets[n % 2], 0)));
+    let request = seal(5, Message::Request(net.now, Ask::Tail(block.slot)).encode());
+    let packets = Vec::from_iter(late.chain([request]));
+    let served = net.with(VICTIM, |protocol, now| {
+        packets.into_iter().for_each(|packet| protocol.receive(now, packet));
+        protocol.counters()[Counter::RepairsServed]
+    });
+    assert_eq!(served, 1);
+}
+
+#[test]
+fn asking_for_a_view_again_and_again_gets_few_answers() {
+    let mut net = Net::of(3);
+    net.run_to_slot(0);
+    let sent = net.nodes[VICTIM].count(Counter::SentPackets);
+    let ask = Ask::View(Slot(0), ViewNumber::new(1).unwrap());
+    for _ in 0..1000 {
+        net.run(1);
+        net.inject(2, VICTIM, Message::Request(net.now + ms(1), ask.clone()).encode());
+    }
+    assert!(net.nodes[VICTIM].count(Counter::SentPackets) - sent < 400);
+}
