@@ -274,11 +274,13 @@ impl Assembly {
     }
 
     /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
-    pub(crate) fn sweep(&mut self, cx: &mut Context) {
+    /// One that is `mending` stays: a second copy of a rooted block would be taken for a loser.
+    pub(crate) fn sweep(&mut self, cx: &mut Context, mending: impl Fn(Slot) -> bool) {
         let (now, clock) = (cx.now, cx.clock());
         let over = |&slot: &Slot, state: &mut SlotState| {
             let finished = || state.sets().all(|set| set.claimed) && now > state.touched + ms(1000);
-            now > clock.live(slot).end && (now > state.touched + PATIENCE || finished())
+            let is_over = now > clock.live(slot).end && !mending(slot);
+            is_over && (now > state.touched + PATIENCE || finished())
         };
         for (slot, state) in self.slots.extract_if(.., over) {
             discard(cx, slot, &state);

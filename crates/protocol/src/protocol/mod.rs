@@ -142,7 +142,7 @@ impl Protocol {
         self.sweep_at = now + SWEEP_PERIOD;
         self.cx.follow_epoch();
         self.relay.forget(&mut self.cx, |slot| now >= clock.live(slot).end);
-        self.assembly.sweep(&mut self.cx);
+        self.assembly.sweep(&mut self.cx, |slot| self.repair.wants.is_mending(slot));
         self.evidence.sweep(&mut self.cx);
         self.server.sweep(&self.cx);
         // In case the last try failed.

@@ -175,3 +175,17 @@ fn the_one_peer_that_has_a_block_is_kept_to_once_it_is_found() {
     net.run(20_000);
     assert_eq!(net.nodes[2].completed(block), Some(true));
 }
+
+#[test]
+fn a_rooted_block_that_is_mended_on_a_stalled_disk_is_not_pruned() {
+    let mut net = Net::of(3);
+    let block = net.publish(0, None, b"block");
+    net.run(6000);
+    net.set_root(1, block);
+    net.nodes[1].stalled = Some(Vec::new());
+    net.with(1, |protocol, now| protocol.damaged(now, block));
+    net.run(5000);
+    net.unstall(1);
+    net.run(2000);
+    assert_eq!(net.nodes[1].disk.read(block).unwrap(), b"block");
+}
