@@ -149,6 +149,10 @@ impl Plan {
         let least = match cheat {
             Some(FaultKind::Truncate {}) => three_sets,
             Some(FaultKind::Equivocate(with)) if with.how == How::Interleave => three_sets,
+            // Each shred goes to one head only, and a mere few could all be lost or sent to the dead.
+            Some(FaultKind::Equivocate(with)) if matches!(with.how, How::Split | How::Late) => {
+                self.settings.coding.set_bytes()
+            }
             Some(_) => MARK_BYTES,
             None => 0,
         };

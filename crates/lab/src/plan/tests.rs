@@ -192,3 +192,9 @@ fn a_victim_is_honest_even_if_every_node_is_touched_sooner_or_later() {
         assert!(matches!(slot.cheat, Some(Cheat::Equivocate { victim: 18 | 19, .. })));
     }
 }
+
+#[test]
+fn a_block_that_is_split_has_shreds_enough_for_each_version_to_reach_someone() {
+    let plan = plan("[[fault]]\nkind = 'equivocate'\nuntil_slot = 1");
+    assert_eq!((plan.slots[0].len, plan.slots[1].len), (131_072, 2_000));
+}
