@@ -25,7 +25,7 @@ pub struct Args {
     /// Also print the protocol's counters, added up over the nodes
     #[arg(long)]
     counters: bool,
-    /// The most threads to use; it does not change the result [default: one for each core]
+    /// The threads to use; it does not change the result [default: up to one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Try N small random scenarios from --seed on, and print a scenario file for each that fails

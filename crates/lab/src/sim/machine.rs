@@ -37,7 +37,6 @@ pub(super) struct Machine {
     backup: (Micros, Store),
     /// When to look whether the node has caught up; [`NEVER`] once it has, or if it need not.
     look_at: Micros,
-    socket_drops: u64,
 }
 
 impl Machine {
@@ -55,7 +54,6 @@ impl Machine {
             start_at: stage.start,
             backup: (NEVER, Store::default()),
             look_at: if plan.must_catch_up(node) { stage.earliest_end } else { NEVER },
-            socket_drops: 0,
             stage,
         }
     }
@@ -69,10 +67,8 @@ impl Machine {
     pub fn deliver(&mut self, letter: Letter) {
         if let Some(process) = &mut self.process
             && let Some(at) = self.around.link.receive(letter.at, letter.len.into())
-            && !process.enqueue(at, letter.at, letter.datagram)
-            && self.pauses == 0
         {
-            self.socket_drops += 1;
+            process.enqueue(at, letter.at, letter.datagram);
         }
     }
 
@@ -203,11 +199,8 @@ impl Machine {
         if self.stage.plan.must_catch_up(*node) && self.process.is_some() {
             client.read_chain(end, &mut drive.store);
         }
-        let (bytes_addressed, uninjected_drops) = (addressed[*node], self.socket_drops);
-        client.note(
-            end,
-            What::Counters(Counters { bytes_addressed, uninjected_drops, ..link.counters() }),
-        );
+        let on_link = Counters { bytes_addressed: addressed[*node], ..link.counters() };
+        client.note(end, What::Counters(on_link));
         let counters = self.process.as_ref().map(|process| process.counters().clone());
         Outcome { node: *node, notes: std::mem::take(&mut client.notes), counters }
     }

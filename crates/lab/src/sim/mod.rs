@@ -47,14 +47,14 @@ const WARM_UP: Micros = 3 * SECOND;
 const GENESIS_UNIX_MS: u64 = 1_800_000_000_000;
 
 /// Fewer nodes than this are not worth a thread.
-const NODES_FOR_A_THREAD: usize = 4;
+const NODES_FOR_A_THREAD: usize = 32;
 
 const UNPOISONED: &str = "a panic in a shard ends the run";
 
 /// How to run a simulation. Nothing here changes its outcome.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// The most threads to use; `None` for one on each core.
+    /// The threads to use; `None` for one on each core, or fewer for a small cluster.
     pub threads: Option<NonZeroUsize>,
     /// A file to write the record to.
     pub events: Option<PathBuf>,
@@ -116,9 +116,11 @@ pub fn run(
     if let Some(path) = &options.events {
         recorder = recorder.writing(path)?;
     }
-    let cores = options.threads.or_else(|| std::thread::available_parallelism().ok());
-    let worthwhile = stage.plan.world.nodes.len().div_ceil(NODES_FOR_A_THREAD);
-    let (end, shards) = play(&stage, cores.map_or(1, usize::from).min(worthwhile), progress);
+    let nodes = stage.plan.world.nodes.len();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let worthwhile = cores.min(nodes.div_ceil(NODES_FOR_A_THREAD));
+    let threads = options.threads.map_or(worthwhile, usize::from).min(nodes);
+    let (end, shards) = play(&stage, threads, progress);
 
     let (mut notes, mut counters) = (Vec::new(), BTreeMap::new());
     for outcome in finish(shards, end) {

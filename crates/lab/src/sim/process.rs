@@ -85,12 +85,11 @@ impl Process {
     }
 
     /// Takes a datagram that came `now` and passes the link's queue `at`, if the socket has room.
-    pub fn enqueue(&mut self, at: Micros, now: Micros, datagram: Datagram) -> bool {
+    pub fn enqueue(&mut self, at: Micros, now: Micros, datagram: Datagram) {
         let full = self.inbox.get(rates::SOCKET_PACKETS - 1).is_some_and(|&(at, _)| at <= now);
         if !full {
             self.inbox.push_back((at, datagram));
         }
-        !full
     }
 
     /// When there will be something to do, and the thread is free to begin within a step.
@@ -113,22 +112,7 @@ impl Process {
         self.thread = self.thread.max(step * MICRO);
         self.sent_this_turn = 0;
         let (now, clock) = (self.now(), self.clock());
-        self.warm_cache(step);
-        while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
-            self.thread += rates::RECEIVE;
-            let packet = match datagram {
-                Datagram::Packet(packet) => Ok(packet),
-                Datagram::Raw(bytes) => Packet::parse(&bytes),
-            };
-            match packet {
-                Ok(packet) => self.protocol.receive(clock, packet),
-                Err(why) => self.protocol.count_bad_packet(why),
-            }
-        }
-        if self.inbox.is_empty() {
-            // Starting again at the front of the buffer keeps it in cache.
-            self.inbox.clear();
-        }
+        self.drain_socket(step, clock);
         while let Some((write, result)) = with.drive.poll_written(self.thread) {
             self.protocol.written(clock, write, result);
         }
@@ -145,6 +129,25 @@ impl Process {
         }
         self.transmit(with, out);
         self.act(with);
+    }
+
+    fn drain_socket(&mut self, step: Micros, clock: Time) {
+        self.warm_cache(step);
+        while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
+            self.thread += rates::RECEIVE;
+            let packet = match datagram {
+                Datagram::Packet(packet) => Ok(packet),
+                Datagram::Raw(bytes) => Packet::parse(&bytes),
+            };
+            match packet {
+                Ok(packet) => self.protocol.receive(clock, packet),
+                Err(why) => self.protocol.count_bad_packet(why),
+            }
+        }
+        if self.inbox.is_empty() {
+            // Starting again at the front of the buffer keeps it in cache.
+            self.inbox.clear();
+        }
     }
 
     /// Other cores made these shreds. Touching them all first lets the misses overlap.

@@ -36,8 +36,8 @@ pub(super) const QUERY: Nanos = 50 * MICRO;
 /// The packets that a socket holds for a node that is not reading.
 pub(super) const SOCKET_PACKETS: usize = 3_640;
 /// The packets of one turn that the packet thread sends itself.
-pub(super) const INLINE_SENDS: usize = 192;
+pub(super) const INLINE_SENDS: usize = 256;
 /// The threads that send the rest.
 pub(super) const SEND_THREADS: Nanos = 4;
 /// A packet that would wait longer than this for them is dropped.
-pub(super) const SEND_BACKLOG: Nanos = 25_000 * MICRO;
+pub(super) const SEND_BACKLOG: Nanos = 100_000 * MICRO;
