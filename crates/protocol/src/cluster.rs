@@ -155,6 +155,12 @@ impl Cluster {
         Ok(next)
     }
 
+    /// The same validators under other settings, to see what those would do.
+    pub fn with_settings(&self, settings: Settings) -> Result<Self, BadSettings> {
+        settings.check()?;
+        Ok(Self { settings, ..self.clone() })
+    }
+
     fn enrol(&mut self, key: PublicKey) -> Result<(), BadCluster> {
         let index = match self.senders.get(&(&key).into()) {
             Some(&(index, _)) if self.keys[index.get()] == key => index,

@@ -9,6 +9,9 @@ use crate::{Cluster, Epoch, MAX_DATAGRAM_BYTES, Member, ValidatorIndex, View};
 /// Certainty, as a chance; or one copy of every shred, as a load.
 pub const ONE: u64 = 1 << 32;
 
+/// The share of the duty whose loss makes a leader send again under a new view.
+pub const ALARM: f64 = 0.12;
+
 /// Each member's duty, by rank. The leader and followers have none. If nobody has any, the leader
 /// sends to everyone itself.
 #[derive(Clone, Debug)]

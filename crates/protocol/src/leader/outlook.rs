@@ -13,15 +13,12 @@ use super::pass::Trees;
 use super::probes::{DOWN_AFTER, Probes, SUSPECT_AFTER, Sighting};
 use super::shortcut::{self, Shortcut};
 use crate::context::Context;
-use crate::duty::ONE;
+use crate::duty::{ALARM, ONE};
 use crate::time::ms;
 use crate::{Body, Counter, Epoch, Message, SignedView, Time, View, ViewNumber};
 
 /// How long the validators are probed before the first view is made.
 const CENSUS: Duration = ms(550);
-
-/// The share of the duty whose loss calls for a new view.
-const ALARM: f64 = 0.12;
 
 /// A view goes to everyone three times, unacknowledged, and is used after the second.
 const ROUNDS: usize = 3;
