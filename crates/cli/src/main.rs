@@ -14,6 +14,7 @@ mod inspect;
 mod keygen;
 mod log;
 mod node;
+mod plan;
 mod report;
 mod sim;
 mod verify_proof;
@@ -33,6 +34,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Plan(plan::Args),
     Init(init::Args),
     Keygen(keygen::Args),
     Doctor(doctor::Args),
@@ -58,6 +60,7 @@ type Outcome = anyhow::Result<ExitCode>;
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Plan(args) => plan::run(args),
         Command::Init(args) => init::run(args),
         Command::Keygen(args) => keygen::run(args),
         Command::Doctor(args) => on_runtime(doctor::run(args)),

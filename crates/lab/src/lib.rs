@@ -12,6 +12,7 @@ pub mod explore;
 pub mod link;
 pub mod mischief;
 pub mod plan;
+pub mod planner;
 pub mod record;
 pub mod report;
 pub mod scenario;

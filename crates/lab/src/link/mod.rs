@@ -11,6 +11,7 @@ mod tests;
 
 use std::sync::Arc;
 
+pub(crate) use self::queue::OVERHEAD_BYTES;
 use self::queue::Queue;
 use crate::dice::{self, Rng};
 use crate::plan::Plan;

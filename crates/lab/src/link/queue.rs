@@ -6,7 +6,7 @@ use crate::time::{MILLI, Micros};
 const LONGEST_WAIT: Micros = 100 * MILLI;
 
 /// The IPv4 and UDP headers, which take capacity too.
-const OVERHEAD_BYTES: usize = 28;
+pub(crate) const OVERHEAD_BYTES: usize = 28;
 
 /// Packets take about a microsecond on a fast link, so the queue keeps a finer time.
 const NANOS_IN_A_MICRO: i64 = 1_000;

@@ -280,7 +280,7 @@ impl Scenario {
     }
 }
 
-fn within<T>(key: &str, value: T, range: RangeInclusive<T>) -> Result<(), String>
+pub(crate) fn within<T>(key: &str, value: T, range: RangeInclusive<T>) -> Result<(), String>
 where
     T: PartialOrd + Display,
 {

@@ -1,0 +1,100 @@
+//! `kestrel plan`: settings, risks and bandwidth for a ledger that is about to be launched.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use kestrel_lab::planner::{self, Conditions};
+use kestrel_lab::scenario::{Scenario, Size, Stake, Validators};
+use kestrel_protocol::{Cluster, Settings, ValidatorFile};
+
+use crate::Outcome;
+
+/// Work out a ledger's settings, the chance of a late block, and the bandwidth that it needs
+///
+/// It exits with 1 if no settings meet the target, or if a validator's link is too slow.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("who").required(true))]
+pub struct Args {
+    /// A validator file, with its stakes, links and settings
+    #[arg(group = "who", value_name = "VALIDATORS.toml")]
+    file: Option<PathBuf>,
+    /// Or a number of validators
+    #[arg(long, group = "who", value_name = "N")]
+    nodes: Option<usize>,
+    /// Their stakes: mainnet, equal, zipf:EXPONENT or file:PATH
+    #[arg(long, default_value = "mainnet", conflicts_with = "file", value_name = "MODEL")]
+    stake: Stake,
+    /// Their links, each way; 0 is unlimited
+    #[arg(long, default_value_t = 0, conflicts_with = "file", value_name = "MBIT")]
+    link_mbit: u32,
+    /// The links of the tenth with most stake
+    #[arg(long, conflicts_with = "file", value_name = "MBIT")]
+    top_link_mbit: Option<u32>,
+    /// The largest block [default: the file's, or 8MB]
+    #[arg(long, value_name = "SIZE")]
+    block_size: Option<Size>,
+    /// The length of a slot [default: the file's, or 400]
+    #[arg(long, value_name = "MS")]
+    slot_ms: Option<u32>,
+    /// The chance that a link loses a packet
+    #[arg(long, default_value_t = 0.15, value_name = "SHARE")]
+    loss: f64,
+    /// The share of the nodes that are down
+    #[arg(long, default_value_t = 0.1, value_name = "SHARE")]
+    down: f64,
+    /// The share of the live stake that looks alive and relays nothing, in random nodes
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
+    withholding: f64,
+    /// The largest acceptable chance that a block misses the promise
+    #[arg(long, default_value = "1e-6", value_name = "CHANCE")]
+    target: f64,
+    /// Change one of the given settings, as in coding=160:96; may be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Print everything as one JSON object, with each validator's bandwidth
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let mut file = args.validators()?;
+    file.slot_ms = args.slot_ms.unwrap_or(file.slot_ms);
+    file.max_block_bytes = args.block_size.map_or(file.max_block_bytes, |size| size.0 as usize);
+    file.protocol = args.settings(&file.protocol)?;
+    let Args { loss, down, withholding, target, .. } = args;
+    let conditions =
+        Conditions { block_bytes: file.max_block_bytes, loss, down, withholding, target };
+    let advice = planner::advise(&Cluster::new(file)?, conditions)?;
+    let text = if args.json { serde_json::to_string_pretty(&advice)? } else { advice.to_string() };
+    writeln!(io::stdout(), "{}", text.trim_end())?;
+    Ok(if advice.feasible { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Args {
+    fn validators(&self) -> anyhow::Result<ValidatorFile> {
+        if let Some(path) = &self.file {
+            let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+            return read().with_context(|| path.display().to_string());
+        }
+        let count = self.nodes.context("give a validator file, or --nodes")?;
+        let validators = Validators { count, stake: self.stake.clone() };
+        let mut scenario = Scenario { validators, ..Scenario::default() };
+        scenario.network.link_mbit = self.link_mbit;
+        scenario.network.top_link_mbit = self.top_link_mbit;
+        Ok(planner::made_up_file(&scenario)?)
+    }
+
+    fn settings(&self, given: &Settings) -> anyhow::Result<Settings> {
+        let mut table = toml::Table::try_from(given)?;
+        for assignment in &self.set {
+            let (key, value) = assignment.split_once('=').context("--set takes KEY=VALUE")?;
+            if key == "preset" {
+                table.clear();
+            }
+            table.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
+        }
+        Ok(Settings::from_table(table)?)
+    }
+}
