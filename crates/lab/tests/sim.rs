@@ -76,6 +76,19 @@ fn a_node_fetches_again_only_what_its_disk_lost() {
 }
 
 #[test]
+fn a_proof_that_was_stored_just_before_a_crash_is_still_told() {
+    for crash_ms in (20..36).step_by(2) {
+        let from_slot = f64::from(crash_ms) / 400.0;
+        let report = report(&format!(
+            "slots = 1\nblocks = {{ size = '1kB', feed = 'burst' }}\nnetwork.latency = '10ms'\n\
+             fault = [{{ kind = 'equivocate', how = 'tail' }},
+                      {{ from_slot = {from_slot}, until_slot = 2, share = 0.5 }}]"
+        ));
+        assert!(report.promises.equivocation, "{report}");
+    }
+}
+
+#[test]
 fn a_design_that_cannot_keep_the_promise_is_seen_to_break_it() {
     let report = report(
         "slots = 3\nnetwork.loss = 0.15\n\

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Protocol, Time};
+use kestrel_protocol::{Event, Protocol, Shelf, Time};
 use kestrel_shred::{BlockRef, Proof, Slot};
 
 use super::Stage;
@@ -128,6 +128,17 @@ impl Client {
             Event::DiskFault => What::DiskFault,
         };
         self.note(at, what);
+    }
+
+    /// A subscription that resumes is told of the stored proofs. One may be news, if the node was
+    /// killed between storing it and saying so.
+    pub fn resubscribe(&mut self, at: Micros, store: &mut Store) {
+        for proof in self.stage.plan.slots.iter().filter_map(|planned| store.proof(planned.slot)) {
+            let tells = |(_, note): &(_, Note)| matches!(note, Note::Equivocation(told) if told.slot() == proof.slot());
+            if !self.notes.iter().any(tells) {
+                self.notes.push((at, Note::Equivocation(proof)));
+            }
+        }
     }
 
     /// The node is back on a kept disk: reads every block of the chain that it had completed.

@@ -170,6 +170,7 @@ impl Machine {
         match Process::start(&self.stage, *node, now, drive.store.recover()) {
             Ok(process) => {
                 client.note(process.now(), What::Up);
+                client.resubscribe(process.now(), &mut drive.store);
                 client.read_after_restart(process.now(), &mut drive.store);
                 self.process = Some(process);
             }
