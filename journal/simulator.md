@@ -1,0 +1,82 @@
+# The simulator, and the search for bugs with it
+
+**The problem.** `promise.toml` is 335 million packets through 2,000 copies of the real protocol. It must take minutes
+at most, and give one answer on any number of threads.
+
+All times here were taken on a 32-core machine that others were building on, at the load given. They are upper bounds.
+
+## Steps of a millisecond
+
+The usual way to run in parallel is a window as long as the shortest link. That is 0.5 ms within a city, and nothing at
+all with `latency = "0ms"`. But a busy real node looks at its socket once a millisecond. So every simulated node does
+that too, on one common grid. What is sent in one step cannot be read before the next, whatever the latency, and a node
+takes a few dozen packets at a time while its state is in cache. Sends, arrivals and events keep finer times. The price: an
+idle real node wakes for a packet at once, so the simulator is about 0.5 ms a hop too slow for small blocks, and all its
+nodes turn in phase.
+
+A node gets its packets by time, then by sender. That does not depend on how nodes are dealt to threads, so the number of
+shards can follow the number of threads. A step waits for its shards, not for the threads, so a thread that has lost its
+core holds up only the shard in its hands.
+
+Packets travel parsed, and share their bytes. Signature checks, rebuilds, codings, tree layouts and read-back hashes are
+done once and remembered. Each node is still charged for them, and must show enough distinct shreds of the right set
+before it is given a rebuilt one.
+
+| what was tried | result |
+| --- | --- |
+| the first version, `promise.toml`, load 27 | 28 s, 547 s of CPU, 4.3 GB |
+| its profile | cache misses: the pair key 15%, finding the set 13%, first touch of a shred 7% |
+| one stand-in key for all pairs, touching a turn's shreds in one pass, and a simpler `Link::send` (3 slots, 16 threads, load 150, alternating) | 125 and 123 s of user CPU before, 100 and 101 after; kept |
+| huge pages for the heap | 69 s of CPU without, 73 with; dropped |
+| spinning for a moment before sleeping, against yielding (`first-light.toml`, 8 threads, load 130) | 21.7 s against 20.0; dropped |
+| that scenario on one thread | 23.6 s, for a third less CPU; so the default is a thread for each 32 nodes |
+| `ten-thousand.toml`, 4 of its 10 slots, load 100 | 151 s, 528 s of CPU, 3.4 GB; the whole was at 4.4 GB when it was stopped after 880 s of CPU |
+
+The shared key means that a MAC no longer names its receiver in the simulator. No simulated node makes use of that, and
+the protocol's own tests and real clusters use real keys.
+
+## What a node is charged
+
+`sim/rates.rs` has the figures. Coding, hashing, signatures and packets are the floor that was measured for the design,
+divided among a block's 16,384 shreds: 1.5 µs to receive one, 1.7 to send it, 0.55 for its part of a rebuild, and 40 µs a
+signature. A sync is 2 ms, near the store's median, with no tail. Every node has a core and a disk to itself, and four
+threads to help it send. So the simulator predicts separate machines, not processes that share one.
+
+The rates were not fitted to any run. Against real processes, the p99 after the last byte, in ms:
+
+| scenario | real | simulated |
+| --- | --- | --- |
+| `full-size`, 20 slots, one quiet machine, data in memory, turns of 1 and of 3 ms (`packet-io.md`) | 175, 162 | 157 |
+| the same, all 50 nodes on one disk | 402 | 157 |
+| `fifty-machines`, `thousand-on-fifty` and `ordeal` (`docs/benchmarks.md`) | 146, 165, 138 | 161, 137, 137 |
+
+So it is within 20% wherever nodes do not fight for a disk. **On `full-size` as it is run, on one disk, it is not**: the
+real run waits for what the simulator does not model. These are single runs, and the real ones are of other commits.
+
+## What `--explore` found
+
+A failing scenario is cut down, fault by fault, before it is printed. In the first 3,000 scenarios, 56 failed.
+
+| where | what | first seed |
+| --- | --- | --- |
+| protocol | A view was announced once. Nodes that were away just then, or all nodes if the leader was, relayed nothing of the slot. They now ask the sender for the view, and hold the shreds meanwhile. After this, 15 of the 3,000 failed. | 106 |
+| protocol | They held 4,096 shreds, second copies included, which a 4 MB burst overflows. | 9216 |
+| protocol | Headers that came after their request had timed out were dropped, so far peers could never help. | 1696 |
+| protocol | Each set of a version that one peer held was searched for afresh. Keeping to the holder took the median fetch from 6.3 to 4.7 s (27 nodes, 30% loss, 150 ms) and from 3.3 to 2.6 s (400 nodes, 1 MB); at 40 nodes and 8 MB it stayed at 2.4 to 2.5. | 5525 |
+| plan | A leader with a fast clock was asked to publish before its slot, inside a fault that ended as the slot began. | 289 |
+| plan | With a short `finalize_after`, the root passed a skipped block that was still in flight, and still measured. | 1583 |
+| plan | Consensus built on a restarted leader that could hear nobody, and so rightly did not lead. | 2925 |
+| plan | The victim of an equivocation could be a garbler, which passes no proof on. | 7017 |
+| plan | A split block of 21 shreds could lose a whole version to dead heads or to one run of losses. It now has a full set. | 12424 |
+| mischief | A `tail` equivocator's resends carried only the first version. | 5076 |
+| checker | A node that was away had to learn of an equivocation that no surviving node had seen. | 783 |
+| simulator | Its client was never told of a proof that was stored just before a crash. A real subscription replays those. | 1793 |
+| simulator | A run ended once every node held the chain, while proofs were still on their way to nodes that had been away. | 1660 |
+
+The seeds are of the generator as it was then; it has since gained longer runs and larger blocks. It was narrowed once: a
+`slow` fault now always ends. Seed 1696 kept ten nodes at 65% loss and 0.8 s of extra delay for ever, and nothing is
+promised of that. `explore/draw.rs` lists all that it leaves out.
+
+**No run of 10,000 has been clean on the final code yet.** Successive runs, each followed by fixes, had 56 failures in
+3,000, 6 in 4,000, 1 in 10,000, and then, with the wider generator, 3 in 10,000. Two more runs were cut short by a busy
+machine, and found the last three. A scenario takes 0.36 s of CPU on average.
