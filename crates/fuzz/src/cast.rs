@@ -1,0 +1,62 @@
+//! The small cluster in which the targets play. Its sets are tiny, so that inputs run quickly.
+
+use std::sync::{Arc, LazyLock};
+
+use kestrel_protocol::{
+    Authenticator, Cluster, Direct, EpochSpec, Settings, Validator, ValidatorFile,
+};
+use kestrel_shred::{BlockRef, ClusterId, CodedSet, CodingRule, SecretKey, Shredder, Slot};
+
+pub const ID: ClusterId = ClusterId([7; 32]);
+
+/// Validator 0 is the one under test, and the last is a follower.
+pub const STAKES: [u64; 7] = [30, 20, 20, 10, 5, 1, 0];
+
+/// Who leads each slot, repeated, in every epoch.
+const LEADERS: [usize; 3] = [1, 0, 2];
+
+pub static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| {
+    (0..STAKES.len()).map(|index| SecretKey::from_seed([index as u8; 32])).collect()
+});
+
+pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
+    let EpochSpec { validators, leaders, .. } = epoch(Slot(0), STAKES);
+    let coding = CodingRule::new(2, 2).unwrap();
+    let file = ValidatorFile {
+        leaders,
+        max_block_bytes: 7000,
+        protocol: Settings { coding, fanout: 3, ..Settings::default() },
+        ..ValidatorFile::new(ID, 1_700_000_000_000, validators)
+    };
+    Arc::new(Cluster::new(file).unwrap())
+});
+
+pub static AUTHENTICATORS: LazyLock<Vec<Authenticator>> =
+    LazyLock::new(|| KEYS.iter().map(|key| Authenticator::new(&CLUSTER, key, &Direct)).collect());
+
+/// The same members and the same schedule, with other stakes.
+pub fn epoch(first_slot: Slot, stakes: [u64; STAKES.len()]) -> EpochSpec {
+    let validators = KEYS.iter().zip(stakes).zip(1000..).map(|((key, stake), port)| Validator {
+        key: key.public(),
+        stake,
+        address: ([127, 0, 0, 1], port).into(),
+        link_mbit: 100,
+    });
+    let turns = (first_slot.0..).take(LEADERS.len());
+    let leaders = turns.map(|slot| KEYS[LEADERS[slot as usize % LEADERS.len()]].public());
+    EpochSpec { first_slot, validators: validators.collect(), leaders: leaders.collect() }
+}
+
+pub fn leader(slot: Slot) -> &'static SecretKey {
+    &KEYS[CLUSTER.leader(slot).get()]
+}
+
+/// The sets that `signer` makes of a block.
+pub fn shred(
+    signer: &SecretKey,
+    slot: Slot,
+    parent: Option<BlockRef>,
+    block: &[u8],
+) -> Vec<CodedSet> {
+    Shredder::new(ID, signer.clone(), CLUSTER.settings().coding, slot, parent).sets(block).collect()
+}

@@ -1,0 +1,64 @@
+//! What operators write. A file is either refused with an error, or can be run.
+
+use std::sync::Arc;
+
+use kestrel_api::{Address, Token};
+use kestrel_lab::scenario::Scenario;
+use kestrel_protocol::{
+    Cluster, Direct, EpochSpec, Forest, Identity, Protocol, Recovered, ValidatorFile, View,
+};
+use kestrel_shred::Slot;
+
+use crate::cast::{CLUSTER, KEYS};
+
+/// Reads text as a validator file, an epoch, and each value that a node's own file parses.
+pub fn config(input: &[u8]) {
+    let Ok(text) = str::from_utf8(input) else { return };
+    _ = (text.parse::<Address>(), text.parse::<Token>());
+    if let Ok(Ok(cluster)) = toml::from_str::<ValidatorFile>(text).map(Cluster::new) {
+        run(cluster);
+    }
+    if let Ok(Ok(cluster)) = toml::from_str::<EpochSpec>(text).map(|it| CLUSTER.with_epoch(it)) {
+        run(cluster);
+    }
+}
+
+/// Checks the latest epoch's first trees, and runs a node into its first slot.
+fn run(cluster: Cluster) {
+    let epoch = cluster.epochs().last().unwrap();
+    let slot = epoch.spec().first_slot;
+    for view in [View::default(), View::new([0, 2], [1])] {
+        check_tree(&cluster, slot, &view);
+    }
+    let mut now = cluster.clock().live(slot).start;
+    let identity = Identity { key: KEYS[0].clone(), seed: 0 };
+    let mut node =
+        Protocol::new(cluster.into(), identity, Recovered::default(), Arc::new(Direct), now)
+            .unwrap();
+    for _ in 0..50 {
+        node.tick(now);
+        now = node.next_deadline().max(now);
+    }
+}
+
+fn check_tree(cluster: &Cluster, slot: Slot, view: &View) {
+    let forest = Forest::new(cluster, slot, view);
+    let tree = forest.tree(0, 0);
+    let members = cluster.epoch(slot).members();
+    let mut reached = vec![forest.leader()];
+    for parent in members.iter().map(|member| member.index) {
+        for child in tree.children(parent) {
+            assert_eq!(tree.parent(child), Some(parent));
+            assert!(!reached.contains(&child));
+            reached.push(child);
+        }
+    }
+    assert_eq!(reached.len(), members.len());
+}
+
+/// Reads a scenario. One that is accepted can be written out, and reads back the same.
+pub fn scenario(input: &[u8]) {
+    let Ok(Ok(scenario)) = str::from_utf8(input).map(Scenario::parse) else { return };
+    let text = scenario.to_toml().unwrap();
+    assert_eq!(Scenario::parse(&text).unwrap().to_toml().unwrap(), text);
+}

@@ -1,0 +1,40 @@
+//! Fuzz targets. Each takes any bytes, and panics only if it has found a bug.
+//!
+//! They are ordinary code, so `cargo test` replays the inputs under `corpus/` on a stable
+//! compiler. `fuzz/run` hands them to libFuzzer, and `docs/testing.md` says what that has found.
+
+mod cast;
+mod files;
+mod memory_disk;
+mod node;
+mod recovery;
+mod wire;
+
+use std::fmt::Debug;
+
+use arbitrary::{Arbitrary, Unstructured};
+
+pub use files::{config, scenario};
+pub use node::protocol;
+pub use recovery::store;
+pub use wire::{datagram, message, proof};
+
+/// The steps that `input` spells out, up to `most` of them.
+/// With `FUZZ_TRACE` set, each is printed as it is taken.
+fn script<'a, Step: Arbitrary<'a> + Debug>(
+    input: &'a [u8],
+    most: usize,
+) -> impl Iterator<Item = Step> {
+    let (mut rest, trace) = (Unstructured::new(input), std::env::var_os("FUZZ_TRACE").is_some());
+    let next = move || if rest.is_empty() { None } else { rest.arbitrary().ok() };
+    std::iter::from_fn(next).take(most).inspect(move |step| {
+        if trace {
+            eprintln!("{step:?}");
+        }
+    })
+}
+
+/// Counts back from the newest item, so that a small number keeps its meaning as the list grows.
+fn pick<T>(items: &[T], back: u8) -> Option<&T> {
+    items.iter().rev().nth(usize::from(back).checked_rem(items.len())?)
+}

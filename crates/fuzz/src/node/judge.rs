@@ -1,0 +1,187 @@
+//! Knows everything that was ever signed, and holds the node to the requirements of
+//! `docs/protocol.md`, which the messages cite.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use kestrel_protocol::{
+    BlockInfo, Body, Event, MAX_DATAGRAM_BYTES, Recovered, Route, Time, Transmit, ValidatorIndex,
+    ViewNumber, Write,
+};
+use kestrel_shred::{BlockRef, CodedSet, Header, SetId, SignedHeader, Slot};
+use kestrel_store::Reader;
+
+use crate::cast::{CLUSTER, ID, leader};
+use crate::pick;
+
+#[derive(Default)]
+pub struct Judge {
+    /// Every set that anyone has made, forgeries too, oldest first.
+    pub sets: Vec<Rc<CodedSet>>,
+    /// The signatures of the slots' true leaders.
+    genuine: BTreeMap<SetId, SignedHeader>,
+    /// Slots that the node has recorded as its own.
+    led: BTreeSet<Slot>,
+    /// What the store has acknowledged as rooted, and the blocks whose bytes have been spoilt.
+    rooted: BTreeSet<BlockRef>,
+    damaged: BTreeSet<Slot>,
+    life: Life,
+}
+
+/// What one process has done.
+#[derive(Default)]
+struct Life {
+    relayed: BTreeSet<(Slot, u16, u8, ViewNumber, ValidatorIndex)>,
+    completed: BTreeMap<BlockRef, BlockInfo>,
+    root: Option<BlockRef>,
+}
+
+pub fn leads(slot: Slot) -> bool {
+    CLUSTER.leader(slot) == ValidatorIndex(0)
+}
+
+impl Judge {
+    pub fn signed(&mut self, set: CodedSet, by_leader: bool) {
+        if by_leader {
+            self.genuine.insert(set.header().id(), *set.header());
+        }
+        self.sets.push(set.into());
+    }
+
+    /// One of the blocks that have been made.
+    pub fn block(&self, back: u8) -> Option<BlockRef> {
+        let blocks = Vec::from_iter(self.sets.iter().filter_map(|set| set.header().block()));
+        pick(&blocks, back).copied()
+    }
+
+    /// The same, or genesis.
+    pub fn parent(&self, back: u8) -> Option<BlockRef> {
+        self.block(back).filter(|_| back < 192)
+    }
+
+    /// A set and those before it, on into earlier blocks.
+    pub fn chain(&self, id: SetId) -> impl Iterator<Item = &Rc<CodedSet>> {
+        let find = |id| self.sets.iter().rfind(|set| set.header().id() == id);
+        std::iter::successors(find(id), move |set| find(set.header().previous))
+    }
+
+    pub fn damaged(&mut self, slot: Slot) {
+        self.damaged.insert(slot);
+    }
+
+    pub fn lost_disk(&mut self) {
+        self.rooted.clear();
+    }
+
+    pub fn started(&mut self, recovered: &Recovered) {
+        assert_eq!(recovered.root, self.rooted.last().copied(), "D2: the root was lost");
+        let completed = recovered.blocks.iter().map(|info| (info.block, *info)).collect();
+        self.life = Life { root: recovered.root, completed, ..Life::default() };
+    }
+
+    /// Checks a header that the node stores or sends. Those of its own slots are new to the judge.
+    fn check_header(&mut self, header: &SignedHeader) {
+        if leads(header.slot) && !self.genuine.contains_key(&header.id()) {
+            assert!(header.verify(ID, &leader(header.slot).public()).is_ok(), "I2: a forgery");
+            assert!(self.led.contains(&header.slot), "L1: signed before it was recorded");
+            let conflicts = self.genuine.values().any(|other| other.conflict(header).is_some());
+            assert!(!conflicts, "L1: slot {} was signed twice", header.slot);
+            self.genuine.insert(header.id(), *header);
+        }
+        assert_eq!(self.genuine.get(&header.id()), Some(header), "I2: a forgery");
+    }
+
+    pub fn sent(&mut self, now: Time, Transmit { to, packet }: &Transmit) {
+        assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES && *to != ValidatorIndex(0));
+        let Body::Shred(route, shred) = &packet.body else { return };
+        let header = shred.signed_header();
+        self.check_header(header);
+        match *route {
+            Route::Tree(_) if leads(header.slot) => {
+                assert!(now >= CLUSTER.clock().start(header.slot), "L1: signed early");
+            }
+            Route::Tree(view) => {
+                let hop = (header.slot, header.number, shred.index(), view, *to);
+                assert!(is_within_rule(header), "I2: relayed a set outside the rule");
+                assert!(self.life.relayed.insert(hop), "R2: relayed twice: {hop:?}");
+            }
+            Route::Repair | Route::Evidence => {}
+        }
+    }
+
+    pub fn asked_to_write(&mut self, write: &Write) {
+        match write {
+            Write::Set(set) => {
+                self.check_header(set.header());
+                let coded = CodedSet::encode(set).expect("I4: stored a badly coded set");
+                assert!(is_within_rule(set.header()), "I2: stored a set outside the rule");
+                if self.chain(set.header().id()).next().is_none() {
+                    self.sets.push(coded.into());
+                }
+            }
+            Write::Prune(blocks) => {
+                let rooted = blocks.iter().find(|block| self.rooted.contains(block));
+                assert_eq!(rooted, None, "D2: pruned a rooted block");
+            }
+            _ => {}
+        }
+    }
+
+    pub fn written(&mut self, write: &Write, succeeded: bool) {
+        match write {
+            Write::Root(path) if succeeded => self.rooted.extend(path),
+            Write::Lead(slot) if succeeded => _ = self.led.insert(*slot),
+            // The trees of its slots have changed, and so has the node's duty in them.
+            Write::Epoch(spec) => self.life.relayed.retain(|hop| hop.0 < spec.first_slot),
+            _ => {}
+        }
+    }
+
+    pub fn told(&mut self, event: Event, reader: &Reader) {
+        match event {
+            Event::Complete { info, .. } => {
+                let bytes = self.signed_bytes(info);
+                match reader.read_block(info.block) {
+                    Ok(read) => assert!(read == bytes, "I5: wrong bytes"),
+                    Err(error) => assert!(self.damaged.contains(&info.block.slot), "I5: {error}"),
+                }
+                assert_eq!(self.life.completed.insert(info.block, info), None, "told twice");
+            }
+            Event::Rooted(block) => {
+                assert!(self.rooted.contains(&block), "D2: rooted, and not on disk");
+                assert_eq!(self.life.completed[&block].parent, self.life.root, "D1: a jump");
+                self.life.root = Some(block);
+            }
+            Event::Pruned(block) => {
+                assert!(!self.rooted.contains(&block), "D2: a rooted block was told as pruned");
+                assert!(self.life.root.is_some(), "D2: pruned with no root");
+                self.life.completed.remove(&block);
+            }
+            Event::Equivocation(proof) => {
+                assert!(!leads(proof.slot()), "E2: a proof against an honest leader");
+                proof.shreds().iter().for_each(|half| self.check_header(half.signed_header()));
+            }
+            _ => {}
+        }
+    }
+
+    /// The bytes of a block, which must be one whole chain of sets that its leader signed.
+    fn signed_bytes(&self, info: BlockInfo) -> Vec<u8> {
+        let mut chain = self.chain(info.block.id.into()).peekable();
+        let last = **chain.peek().expect("I5: nobody made this block").header();
+        let mut sets = Vec::from_iter(chain.take(usize::from(last.number) + 1));
+        sets.reverse();
+        assert_eq!((last.block(), sets[0].header().parent()), (Some(info.block), info.parent));
+        for (set, number) in sets.iter().map(|set| set.header()).zip(0..) {
+            assert!(self.genuine.contains_key(&set.id()), "I5: a forged set");
+            assert_eq!((set.slot, set.number, set.conflict(&last)), (last.slot, number, None));
+        }
+        let bytes = Vec::from_iter(sets.iter().flat_map(|set| set.set().data().to_vec()));
+        assert_eq!(bytes.len(), info.len as usize);
+        bytes
+    }
+}
+
+fn is_within_rule(header: &Header) -> bool {
+    CLUSTER.settings().coding.allows(header, CLUSTER.max_block_bytes())
+}

@@ -1,0 +1,119 @@
+//! One node, the real protocol on the real store, alone among hostile peers.
+//!
+//! The input is a script. The peers hold every key but the node's own, so their packets pass the
+//! MAC and their sets pass the signature check. The client, the disk and the clock are the
+//! script's too. [`judge`] says what must hold regardless.
+
+mod judge;
+mod peers;
+mod rig;
+
+use arbitrary::Arbitrary;
+use kestrel_shred::Slot;
+
+use self::peers::{Deed, Peers};
+use self::rig::Rig;
+use crate::cast::{self, CLUSTER, STAKES};
+use crate::script;
+
+/// Most steps name a slot by how far it is from the running one, and a block by how far back it is
+/// in the list of those signed.
+#[derive(Arbitrary, Debug)]
+enum Step {
+    Peer(u8, Deed),
+    /// The next slot's leader, whoever that is, adds a block of this length to the newest.
+    Grow(u16),
+    /// The peers answer every open request in good faith.
+    Help,
+    Begin {
+        slot: i8,
+        parent: u8,
+    },
+    Append {
+        slot: i8,
+        len: u16,
+        fill: u8,
+    },
+    Finish {
+        slot: i8,
+    },
+    Abort {
+        slot: i8,
+    },
+    SetRoot(u8),
+    Fetch(u8),
+    AddEpoch {
+        slot: i8,
+        stakes: [u8; STAKES.len()],
+    },
+    /// While the disk is slow, writes and queries wait.
+    SlowDisk(bool),
+    OneWrite,
+    FullDisk(bool),
+    Damage(u8),
+    /// The node is ticked whenever it asks, for this many hundredths of a second.
+    Wait(u8),
+    /// It is not ticked at all, for this many milliseconds.
+    Pause(u16),
+    Restart {
+        empty_disk: bool,
+    },
+}
+
+/// Plays the script that `input` spells out.
+pub fn protocol(input: &[u8]) {
+    let (mut rig, mut peers) = (Rig::new(), Peers::default());
+    for step in script::<Step>(input, 100) {
+        play(step, &mut rig, &mut peers);
+        rig.drain();
+    }
+}
+
+fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
+    let (now, node) = (rig.now, &mut rig.node);
+    let near = |offset| peers::slot_near(now, offset);
+    match step {
+        Step::Peer(from, deed) => peers.act(rig, from, deed),
+        Step::Grow(len) => grow(len, rig, peers),
+        Step::Help => peers.help(rig),
+        Step::Begin { slot, parent } => {
+            _ = node.begin_block(now, near(slot), rig.judge.parent(parent))
+        }
+        Step::Append { slot, len, fill } => {
+            _ = node.append_block(now, near(slot), vec![fill; usize::from(len % 8192)].into())
+        }
+        Step::Finish { slot } => _ = node.finish_block(now, near(slot)),
+        Step::Abort { slot } => node.abort_block(near(slot)),
+        Step::SetRoot(block) => _ = rig.judge.block(block).map(|block| node.set_root(now, block)),
+        Step::Fetch(block) => _ = rig.judge.block(block).map(|block| node.fetch(now, block)),
+        Step::AddEpoch { slot, stakes } => {
+            _ = node.add_epoch(now, cast::epoch(near(slot).max(Slot(1)), stakes.map(u64::from)))
+        }
+        Step::SlowDisk(slow) => rig.slow_disk = slow,
+        Step::OneWrite => rig.write(1),
+        Step::FullDisk(full) => rig.disk.0.lock().full = full,
+        Step::Damage(block) => _ = rig.judge.block(block).map(|block| rig.damage(block)),
+        Step::Wait(hundredths) => rig.run_until(now + ms(10 * u64::from(hundredths))),
+        Step::Pause(millis) => rig.now = now + ms(millis.into()),
+        Step::Restart { empty_disk } => rig.restart(empty_disk),
+    }
+}
+
+/// Random steps alone would seldom build a chain.
+fn grow(len: u16, rig: &mut Rig, peers: &mut Peers) {
+    rig.run_until(CLUSTER.clock().start(CLUSTER.clock().next_after(rig.now)));
+    let (slot, parent, fill) = (0, 0, 0);
+    let steps = if judge::leads(peers::slot_near(rig.now, slot)) {
+        vec![Step::Begin { slot, parent }, Step::Append { slot, len, fill }, Step::Finish { slot }]
+    } else {
+        vec![Step::Peer(0, Deed::Sign { slot, parent, len, fill, send: true })]
+    };
+    for step in steps.into_iter().chain([Step::Wait(1)]) {
+        play(step, rig, peers);
+        rig.drain();
+    }
+}
+
+fn ms(millis: u64) -> std::time::Duration {
+    std::time::Duration::from_millis(millis)
+}

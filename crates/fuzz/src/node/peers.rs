@@ -1,0 +1,267 @@
+//! What the hostile peers can do: sign anything for their own slots, forge for the node's, and
+//! send any of it, by any route, at any time.
+
+use arbitrary::Arbitrary;
+use kestrel_protocol::{
+    Ask, Body, Indices, Message, Nonce, Route, SignedView, Time, ValidatorIndex, View, ViewNumber,
+};
+use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
+
+use super::ms;
+use super::rig::Rig;
+use crate::cast::{self, CLUSTER, ID, KEYS, STAKES};
+use crate::pick;
+
+#[derive(Arbitrary, Debug)]
+pub enum Deed {
+    /// Makes a block, and perhaps sends all of it.
+    Sign {
+        slot: i8,
+        parent: u8,
+        len: u16,
+        fill: u8,
+        send: bool,
+    },
+    /// Signs an altered copy of a set.
+    Twist {
+        set: u8,
+        twist: Twist,
+    },
+    /// Sends the shreds of a set whose bits are set in `which`.
+    Shreds {
+        set: u8,
+        which: u8,
+        route: u8,
+    },
+    View {
+        slot: i8,
+        number: u8,
+        down: u8,
+        far: u8,
+        shortcut: bool,
+    },
+    Ask {
+        age: i16,
+        set: u8,
+        ask: Question,
+    },
+    /// Replies to one of the node's requests, in the name of whoever was asked.
+    Reply {
+        to: u8,
+        reply: Reply,
+    },
+    Raw(Vec<u8>),
+    Replay(u8),
+}
+
+#[derive(Arbitrary, Debug)]
+pub enum Twist {
+    Slot(u64),
+    ParentSlot(Option<u8>),
+    Number(u16),
+    Len(u16),
+    Last,
+    Previous(u8),
+    Payload(u16),
+    Signer,
+}
+
+#[derive(Arbitrary, Debug)]
+pub enum Question {
+    Probe,
+    Shreds { held: u8, count: u8 },
+    Headers { oldest: u8 },
+    Tail,
+    Status { from: u8, proofs: Vec<u8> },
+    View(u8),
+}
+
+#[derive(Arbitrary, Debug)]
+pub enum Reply {
+    Honest,
+    Nothing,
+    Alive(u16),
+    Headers(u8),
+    Tip { block: u8, slot: Option<u64> },
+}
+
+#[derive(Default)]
+pub struct Peers {
+    sent: Vec<(ValidatorIndex, Body)>,
+}
+
+/// A slot within a few of the running one.
+pub fn slot_near(now: Time, offset: i8) -> Slot {
+    let running = CLUSTER.clock().slot_at(now).unwrap_or_default();
+    Slot(running.0.saturating_add_signed((offset % 20).into()))
+}
+
+/// The best key that the peers have for `slot`, and whether it is the leader's.
+fn signer(slot: Slot) -> (&'static SecretKey, bool) {
+    let leader = CLUSTER.leader(slot).get();
+    (&KEYS[leader.max(1)], leader != 0)
+}
+
+fn view_number(number: u8) -> ViewNumber {
+    ViewNumber::new(number % ViewNumber::COUNT as u8).unwrap()
+}
+
+fn bits(byte: u8) -> impl Iterator<Item = usize> {
+    (0..8).filter(move |bit| byte >> bit & 1 == 1)
+}
+
+impl Peers {
+    pub fn act(&mut self, rig: &mut Rig, from: u8, deed: Deed) {
+        let mut from = ValidatorIndex(u32::from(from) % (STAKES.len() as u32 - 1) + 1);
+        let bodies = match deed {
+            Deed::Sign { slot, parent, len, fill, send } => {
+                let shreds = sign(rig, slot, parent, &vec![fill; usize::from(len % 8192)]);
+                if send { shreds } else { Vec::new() }
+            }
+            Deed::Twist { set, twist } => return twist.apply(rig, set),
+            Deed::Shreds { set, which, route } => {
+                let route = match route % 7 {
+                    5 => Route::Repair,
+                    6 => Route::Evidence,
+                    view => Route::Tree(view_number(view)),
+                };
+                let Some(set) = pick(&rig.judge.sets, set) else { return };
+                let indices = bits(which).filter(|&index| index < set.header().shape.total());
+                indices.map(|index| Body::Shred(route, set.shred(index as u8).into())).collect()
+            }
+            Deed::View { slot, number, down, far, shortcut } => {
+                let make = if shortcut { View::shortcut } else { View::new };
+                let (slot, view) = (slot_near(rig.now, slot), make(bits(down), bits(far)));
+                let signed = SignedView::new(ID, signer(slot).0, slot, view_number(number), view);
+                vec![Message::View(signed).encode()]
+            }
+            Deed::Ask { age, set, ask } => {
+                let Some(set) = pick(&rig.judge.sets, set) else { return };
+                let nonce = rig.now + ms(32_768) - ms((i64::from(age) + 32_768) as u64);
+                vec![ask.about(set, nonce).encode()]
+            }
+            Deed::Reply { to, reply } => {
+                let Some((asked, request)) = pick(&rig.heard, to) else { return };
+                from = *asked;
+                reply.to(rig, request)
+            }
+            Deed::Raw(bytes) => vec![Body::Message(bytes.into())],
+            Deed::Replay(back) => {
+                let Some((sender, body)) = pick(&self.sent, back) else { return };
+                from = *sender;
+                vec![body.clone()]
+            }
+        };
+        self.send(rig, from, bodies);
+    }
+
+    pub fn help(&mut self, rig: &mut Rig) {
+        for (asked, request) in std::mem::take(&mut rig.heard) {
+            let bodies = Reply::Honest.to(rig, &request);
+            self.send(rig, asked, bodies);
+        }
+    }
+
+    fn send(&mut self, rig: &mut Rig, from: ValidatorIndex, bodies: Vec<Body>) {
+        for body in bodies {
+            self.sent.push((from, body.clone()));
+            rig.deliver(from, body);
+        }
+    }
+}
+
+fn sign(rig: &mut Rig, slot: i8, parent: u8, block: &[u8]) -> Vec<Body> {
+    let slot = slot_near(rig.now, slot);
+    let parent = rig.judge.parent(parent).filter(|parent| parent.slot < slot);
+    let (key, is_leader) = signer(slot);
+    let sets = cast::shred(key, slot, parent, block);
+    let shreds = sets.iter().flat_map(CodedSet::shreds);
+    let bodies = shreds.map(|shred| Body::Shred(Route::Tree(view_number(0)), shred.into()));
+    let bodies = bodies.collect();
+    sets.into_iter().for_each(|set| rig.judge.signed(set, is_leader));
+    bodies
+}
+
+impl Twist {
+    fn apply(self, rig: &mut Rig, set: u8) {
+        let sets = &rig.judge.sets;
+        let Some(set) = pick(sets, set) else { return };
+        let (mut header, mut payloads) = (**set.header(), set.payloads().to_vec());
+        match self {
+            Self::Slot(slot) => header.slot = Slot(slot),
+            Self::ParentSlot(slot) => header.parent_slot = slot.map(|slot| Slot(slot.into())),
+            Self::Number(number) => header.number = number,
+            Self::Len(len) => header.len = len.into(),
+            Self::Last => header.last ^= true,
+            Self::Previous(set) => header.previous = pick(sets, set).unwrap().header().id(),
+            Self::Payload(at) => payloads[usize::from(at) % set.payloads().len()] ^= 1,
+            Self::Signer => {}
+        }
+        // Only what could cross the wire.
+        if Header::from_bytes(&header.to_bytes()) == Ok(header) {
+            let impostor = matches!(self, Self::Signer).then(|| (&KEYS[3], false));
+            let (key, is_leader) = impostor.unwrap_or(signer(header.slot));
+            rig.judge.signed(CodedSet::sign(header, payloads, ID, key), is_leader);
+        }
+    }
+}
+
+impl Question {
+    fn about(self, set: &CodedSet, nonce: Nonce) -> Message {
+        let (slot, set) = (set.header().slot, set.header().id());
+        let low = |slot: u8| Slot(slot.into());
+        let ask = match self {
+            Self::Probe => return Message::Probe(nonce),
+            Self::Shreds { held, count } => {
+                Ask::Shreds { slot, set, held: Indices([held; 32]), count }
+            }
+            Self::Headers { oldest } => Ask::Headers { slot, set, oldest: low(oldest) },
+            Self::Tail => Ask::Tail(slot),
+            Self::Status { from, proofs } => {
+                Ask::Status { from: low(from), proofs: proofs.into_iter().map(low).collect() }
+            }
+            Self::View(number) => Ask::View(slot, view_number(number)),
+        };
+        Message::Request(nonce, ask)
+    }
+}
+
+impl Reply {
+    fn to(self, rig: &Rig, request: &Message) -> Vec<Body> {
+        let (nonce, ask) = match request {
+            Message::Request(nonce, ask) => (*nonce, ask),
+            Message::Probe(nonce) => {
+                let remoteness = if let Self::Alive(remoteness) = self { remoteness } else { 0 };
+                return vec![Message::Alive(*nonce, remoteness).encode()];
+            }
+            _ => return Vec::new(),
+        };
+        let judge = &rig.judge;
+        let headers = |set: SetId| {
+            Message::Headers(nonce, judge.chain(set).take(16).map(|set| **set.header()).collect())
+        };
+        let repair = |shred| Body::Shred(Route::Repair, shred);
+        let message = match (self, ask) {
+            (Self::Honest, Ask::Shreds { set, .. }) => {
+                let shreds = judge.chain(*set).take(1).flat_map(|set| set.shreds());
+                return shreds.map(|shred| repair(shred.into())).collect();
+            }
+            (Self::Honest, Ask::Tail(slot)) => {
+                let mut sets = judge.sets.iter();
+                let last = sets.find(|set| set.header().last && set.header().slot == *slot);
+                return Vec::from_iter(last.map(|set| repair(set.shred(0).into())));
+            }
+            (Self::Honest, Ask::Headers { set, .. }) => headers(*set),
+            (Self::Honest, Ask::Status { .. }) => Message::Tip(nonce, rig.node.tip()),
+            (Self::Honest | Self::Nothing | Self::Alive(_), _) => Message::Nothing(nonce),
+            (Self::Headers(set), _) => {
+                headers(pick(&judge.sets, set).map(|set| set.header().id()).unwrap_or_default())
+            }
+            (Self::Tip { block, slot }, _) => {
+                let moved = |tip: BlockRef| BlockRef { slot: slot.map_or(tip.slot, Slot), ..tip };
+                Message::Tip(nonce, judge.block(block).map(moved))
+            }
+        };
+        vec![message.encode()]
+    }
+}

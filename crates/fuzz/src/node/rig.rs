@@ -1,0 +1,157 @@
+//! Drives the node as the real driver does, and shows all that it does to the judge.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
+
+use kestrel_protocol::{
+    Action, Body, Compute, Direct, Identity, Message, PairKey, Protocol, Query, Time,
+    ValidatorIndex, Write, WriteFailed,
+};
+use kestrel_shred::{BlockRef, ClusterId, PublicKey, SecretKey};
+use kestrel_store::Store;
+
+use super::judge::Judge;
+use super::ms;
+use crate::cast::{self, AUTHENTICATORS, CLUSTER, KEYS};
+use crate::memory_disk::MemoryDisk;
+
+/// No one input or tick may make the node send, or ask of its driver, more than this.
+const MAX_OUTPUTS: usize = 2000;
+
+/// The node's requests and probes that the peers remember.
+const MAX_HEARD: usize = 32;
+
+/// Agrees on the node's keys once, not in every run.
+struct Agreed;
+
+impl Compute for Agreed {
+    fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
+        static ALL: LazyLock<Arc<[PairKey]>> =
+            LazyLock::new(|| Direct.pair_keys(cast::ID, &KEYS[0], CLUSTER.keys()));
+        ALL[ALL.len() - peers.len()..].into()
+    }
+}
+
+pub struct Rig {
+    pub now: Time,
+    pub node: Protocol,
+    pub judge: Judge,
+    pub disk: Arc<MemoryDisk>,
+    pub slow_disk: bool,
+    pub heard: Vec<(ValidatorIndex, Message)>,
+    store: Store,
+    writes: VecDeque<Write>,
+    queries: Vec<Query>,
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::boot(CLUSTER.clock().genesis - ms(1), Arc::default(), Judge::default())
+    }
+
+    fn boot(now: Time, disk: Arc<MemoryDisk>, mut judge: Judge) -> Self {
+        let (store, recovered) = disk.open_store().unwrap();
+        judge.started(&recovered);
+        let identity = Identity { key: KEYS[0].clone(), seed: 0 };
+        let node = Protocol::new(CLUSTER.clone(), identity, recovered, Arc::new(Agreed), now);
+        let (heard, writes, queries) = Default::default();
+        let node = node.unwrap();
+        Self { now, node, judge, disk, slow_disk: false, heard, store, writes, queries }
+    }
+
+    /// Kills the node, with whatever it had not yet written, and starts it again.
+    pub fn restart(&mut self, empty_disk: bool) {
+        if empty_disk {
+            self.disk = Arc::default();
+            self.judge.lost_disk();
+        }
+        *self = Self::boot(self.now, self.disk.clone(), std::mem::take(&mut self.judge));
+    }
+
+    pub fn deliver(&mut self, from: ValidatorIndex, body: Body) {
+        let packet = AUTHENTICATORS[from.get()].seal(ValidatorIndex(0), body);
+        self.node.receive(self.now, packet);
+        self.drain();
+    }
+
+    pub fn run_until(&mut self, end: Time) {
+        while let due = self.node.next_deadline()
+            && due <= end
+        {
+            self.now = self.now.max(due);
+            self.node.tick(self.now);
+            // After a long pause it may take several ticks to pass `now`, but each must gain.
+            assert!(self.node.next_deadline() > due, "the driver would spin");
+            self.drain();
+        }
+        self.now = end;
+    }
+
+    /// Spoils the first byte of a stored block, and reads it, so that the store finds out.
+    pub fn damage(&mut self, block: BlockRef) {
+        let Ok((path, ranges)) = self.store.reader().locate(block) else { return };
+        if let Some(range) = ranges.first().filter(|range| !range.is_empty()) {
+            self.disk.0.lock().files[&path].0.lock()[range.start as usize] ^= 1;
+            self.judge.damaged(block.slot);
+            _ = self.store.reader().read_block(block);
+        }
+    }
+
+    /// Applies the oldest writes that wait, up to `most` of them.
+    pub fn write(&mut self, most: usize) {
+        let writes = Vec::from_iter(self.writes.drain(..most.min(self.writes.len())));
+        let results = self.store.apply(&writes);
+        for (write, result) in writes.into_iter().zip(results) {
+            self.judge.written(&write, result.is_ok());
+            self.node.written(self.now, write, result.or(Err(WriteFailed)));
+        }
+    }
+
+    /// Carries out what the node asks for, until it asks for no more.
+    pub fn drain(&mut self) {
+        let mut outputs = 0;
+        loop {
+            for block in self.store.reader().take_damaged() {
+                self.node.damaged(self.now, block);
+            }
+            outputs += self.take_actions() + self.take_transmits();
+            assert!(outputs <= MAX_OUTPUTS, "one input led to {outputs} outputs");
+            if self.slow_disk || (self.writes.is_empty() && self.queries.is_empty()) {
+                return;
+            }
+            self.write(usize::MAX);
+            for query in self.queries.drain(..) {
+                self.node.answered(self.now, query.answer(&mut self.store.reader(), &Direct));
+            }
+        }
+    }
+
+    fn take_actions(&mut self) -> usize {
+        let actions = std::iter::from_fn(|| self.node.poll_action());
+        let taken = actions.map(|action| match action {
+            Action::Event(event) => self.judge.told(event, &self.store.reader()),
+            Action::Query(query) => self.queries.push(query),
+            Action::Write(write) => {
+                self.judge.asked_to_write(&write);
+                self.writes.push_back(write);
+            }
+        });
+        taken.count()
+    }
+
+    fn take_transmits(&mut self) -> usize {
+        let transmits = std::iter::from_fn(|| self.node.poll_transmit());
+        let taken = transmits.map(|transmit| {
+            self.judge.sent(self.now, &transmit);
+            if let Body::Message(bytes) = transmit.packet.body {
+                let message = Message::parse(&bytes).expect("a node's own messages parse");
+                if matches!(message, Message::Request(..) | Message::Probe(_)) {
+                    self.heard.push((transmit.to, message));
+                }
+            }
+        });
+        let count = taken.count();
+        self.heard.drain(..self.heard.len().saturating_sub(MAX_HEARD));
+        count
+    }
+}

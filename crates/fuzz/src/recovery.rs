@@ -1,0 +1,144 @@
+//! Opening a data folder that has been harmed. The store may refuse the folder, or lose what was
+//! harmed, but it never gives a wrong answer, and whatever it lost can be written again.
+
+use std::sync::{Arc, LazyLock};
+
+use arbitrary::Arbitrary;
+use kestrel_protocol::{BlockInfo, Write};
+use kestrel_shred::{BlockRef, Proof, Slot};
+use kestrel_store::{DiskFile, Error, Store};
+
+use crate::memory_disk::MemoryDisk;
+use crate::{cast, pick, script};
+
+const PAGE: usize = 4096;
+
+/// Enough to fill one page of the chain file.
+const ROOTED: usize = 35;
+
+struct Block {
+    info: BlockInfo,
+    bytes: Vec<u8>,
+    writes: Vec<Write>,
+}
+
+impl Block {
+    fn new(slot: u64, parent: Option<BlockRef>, len: usize) -> Self {
+        let bytes = vec![slot as u8; len];
+        let sets = cast::shred(cast::leader(Slot(slot)), Slot(slot), parent, &bytes);
+        let block = sets.last().unwrap().header().block().unwrap();
+        let info = BlockInfo { block, parent, len: len as u32 };
+        let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect());
+        let writes = sets.iter().map(|set| Write::Set(set.set())).chain([claim]).collect();
+        Self { info, bytes, writes }
+    }
+}
+
+/// The rooted chain, then a fork below the root, then two versions of a slot above it.
+static BLOCKS: LazyLock<Vec<Block>> = LazyLock::new(|| {
+    let mut blocks: Vec<Block> = Vec::new();
+    for slot in 0..ROOTED as u64 {
+        let len = if slot % 16 == 1 { 5000 } else { 10 * slot as usize };
+        blocks.push(Block::new(slot, blocks.last().map(|parent| parent.info.block), len));
+    }
+    let root = Some(blocks[ROOTED - 1].info.block);
+    let forks = [(33, None, 7), (9000, root, 2100), (9000, root, 2200)];
+    blocks.extend(forks.map(|(slot, parent, len)| Block::new(slot, parent, len)));
+    blocks
+});
+
+static PROOF: LazyLock<Proof> = LazyLock::new(|| {
+    let half = |bytes| cast::shred(cast::leader(Slot(2)), Slot(2), None, bytes)[0].shred(0).into();
+    Proof::new(half(b"one"), half(b"two")).unwrap()
+});
+
+static FOLDER: LazyLock<MemoryDisk> = LazyLock::new(|| {
+    let disk = Arc::new(MemoryDisk::default());
+    let (mut store, _) = disk.open_store().unwrap();
+    let epoch = Write::Epoch(cast::epoch(Slot(500), cast::STAKES));
+    let blocks = BLOCKS.iter().flat_map(|block| block.writes.clone());
+    let others = [root(), Write::Lead(Slot(4)), Write::Proof(PROOF.clone()), epoch];
+    assert!(store.apply(&Vec::from_iter(blocks.chain(others))).iter().all(Result::is_ok));
+    disk.copy()
+});
+
+fn root() -> Write {
+    Write::Root(BLOCKS[..ROOTED].iter().map(|block| block.info.block).collect())
+}
+
+#[derive(Arbitrary, Debug)]
+enum Harm {
+    Overwrite {
+        at: u16,
+        bytes: [u8; 4],
+    },
+    ZeroPage(u8),
+    Resize(u16),
+    Remove,
+    /// A write that went to the wrong place.
+    CopyPage {
+        from_file: u8,
+        from_page: u8,
+        to_page: u8,
+    },
+    /// The folder is opened between harms, with or without room to mend itself.
+    Open {
+        full: bool,
+    },
+}
+
+impl Harm {
+    fn apply(self, disk: &Arc<MemoryDisk>, file: u8) {
+        let files = Vec::from_iter(disk.0.lock().files.clone());
+        let Some((path, file)) = pick(&files, file) else { return };
+        let page_at = |page: u8| (usize::from(page % 8) * PAGE) as u64;
+        _ = match self {
+            Self::Overwrite { at, bytes } => file.write_at(&bytes, at.into()),
+            Self::ZeroPage(page) => file.write_at(&[0; PAGE], page_at(page)),
+            Self::Resize(len) => file.truncate(len.into()),
+            Self::Remove => return drop(disk.0.lock().files.remove(path)),
+            Self::CopyPage { from_file, from_page, to_page } => {
+                let (mut page, (_, source)) = ([0; PAGE], pick(&files, from_file).unwrap());
+                let read = source.read_at(&mut page, page_at(from_page));
+                read.and_then(|()| file.write_at(&page, page_at(to_page)))
+            }
+            Self::Open { full } => {
+                disk.0.lock().full = full;
+                _ = disk.open_store();
+                return disk.0.lock().full = false;
+            }
+        };
+    }
+}
+
+/// Harms a sound folder as `input` says, opens it, reads everything, and mends it.
+pub fn store(input: &[u8]) {
+    let disk = Arc::new(FOLDER.copy());
+    for (file, harm) in script::<(u8, Harm)>(input, 32) {
+        harm.apply(&disk, file);
+    }
+    let (mut store, recovered) = match disk.open_store() {
+        Ok(opened) => opened,
+        Err(Error::DamagedFile(_) | Error::NoIdentity(_)) => return,
+        Err(error) => panic!("{error}"),
+    };
+    let is_rooted = |root| BLOCKS[..ROOTED].iter().any(|block| block.info.block == root);
+    assert!(recovered.root.is_none_or(is_rooted));
+    assert!(recovered.blocks.iter().all(|info| BLOCKS.iter().any(|block| block.info == *info)));
+    assert!(recovered.last_led.is_none_or(|slot| slot == Slot(4)));
+    assert!(store.reader().read_proof(Slot(2)).is_none_or(|proof| proof == *PROOF));
+
+    let mending = BLOCKS.iter().filter(|block| is_lost(&store, block));
+    let writes = Vec::from_iter(mending.flat_map(|block| block.writes.clone()).chain([root()]));
+    store.apply(&writes).into_iter().for_each(Result::unwrap);
+    drop(store);
+    let (store, _) = disk.open_store().unwrap();
+    let chain = store.reader().chain(.., usize::MAX).unwrap();
+    assert!(chain.iter().eq(BLOCKS[..ROOTED].iter().map(|block| &block.info)));
+    assert!(!BLOCKS[..ROOTED].iter().any(|block| is_lost(&store, block)));
+}
+
+fn is_lost(store: &Store, block: &Block) -> bool {
+    let read = store.reader().read_block(block.info.block);
+    read.inspect(|bytes| assert!(*bytes == block.bytes, "wrong bytes")).is_err()
+}

@@ -1,0 +1,50 @@
+//! What anyone can send: datagrams, messages and proofs. Each has exactly one encoding.
+
+use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES, Message, Packet, Time};
+use kestrel_shred::{Proof, Shred};
+
+use crate::cast::{self, AUTHENTICATORS, CLUSTER};
+
+/// Parses a datagram, alone and in a batch with pieces of itself, as the socket's reader would.
+pub fn datagram(input: &[u8]) {
+    let (front, back) = input.split_at(input.len() / 2);
+    let batch = [front, input, back, input];
+    let alone = batch.map(Packet::parse);
+    assert_eq!(Packet::parse_each(&batch), alone);
+    for (packet, bytes) in alone.into_iter().zip(batch) {
+        let Ok(packet) = packet else { continue };
+        assert_eq!(packet.to_bytes(), bytes);
+        assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
+        AUTHENTICATORS[0].open(&CLUSTER, Time(0), &packet);
+        match packet.body {
+            Body::Message(bytes) => message(&bytes),
+            Body::Shred(_, shred) => check_shred(&shred),
+        }
+    }
+}
+
+fn check_shred(shred: &Shred) {
+    let header = shred.signed_header();
+    assert_eq!(header.id(), (**header).id(), "hashing in batches gives another id");
+    assert_eq!(header.conflict(header), None);
+    CLUSTER.settings().coding.allows(header, CLUSTER.max_block_bytes());
+    CLUSTER.clock().live(header.slot);
+}
+
+/// Parses the body of an authenticated datagram.
+pub fn message(input: &[u8]) {
+    if let Ok(message) = Message::parse(input) {
+        assert_eq!(message.encode().as_bytes(), input);
+    }
+}
+
+/// Parses and verifies a proof. No leader of this cluster has signed one.
+pub fn proof(input: &[u8]) {
+    let Ok(proof) = Proof::from_bytes(input) else { return };
+    assert_eq!(proof.to_bytes(), input);
+    proof.shreds().iter().for_each(check_shred);
+    let [first, second] = proof.shreds().clone();
+    assert_ne!(first.signed_header().id(), second.signed_header().id());
+    assert_eq!(Proof::new(second, first).map(|proof| proof.conflict()), Some(proof.conflict()));
+    assert!(proof.verify(cast::ID, &cast::leader(proof.slot()).public()).is_err());
+}
