@@ -1,0 +1,66 @@
+# Hostile peers
+
+**The problem.** Signatures and MACs keep false data out, and the first tests showed that. They say
+nothing of a peer that keeps to every format and uses up what others need. So each queue, budget and
+timer in the protocol was read with one question: who else shares it, and what keeps it alive?
+
+Every suspicion became a test before it became a fix. The figures are those tests', in virtual time,
+so the load on the machine does not touch them. Each is one seed.
+
+| attack | before | after |
+| --- | --- | --- |
+| none: six nodes at 200 Mbit/s, one of which lacks 8 MB | caught up in 1.05 s | 1.09 s |
+| one orphan on 480 sets that nobody signed | not in 30 s | 2.36 s |
+| blocks begun, and then dripped a shred to each request | not in 28 s | 2.37 s |
+| tips that do not exist | 1.62 s; not in 3 s on an earlier commit | 1.89 s |
+| unfinished versions on disk after 8 s of false tips | 14, and rising | 4 |
+| modest requests served beside six steady askers | 0 of 10 | 9 of 10 |
+| packets sent while a peer asks for a view 1,000 times | 1,029 | 149 |
+
+## Repair: who goes first
+
+Repair went latest first, which is right among honest peers, and lets whoever names the latest thing
+take the whole pace. Three cures were weighed, and only the last was built.
+
+- *Walk only under a checked signature.* That stops false tips, but a leader can sign an orphan.
+- *Give up on a set after some refusals.* But a rare block, such as the rooted version of an
+  equivocated slot, looks just the same until its holder is found.
+- *Ask for it last.* A walk stops at its first hopeless set, and goes on only with the capacity that
+  is left over. Being wrong then costs a little speed, and never a block. The hopeless set itself is
+  still asked for in its turn, or an honest walk that had bad luck would wait behind the false one.
+
+An answer of one shred used to wipe a set's record of failures, so a drip looked like progress. Now
+an answer must bring a fifth of what was asked for.
+
+## Serving: what "light" means
+
+Half of the common burst was kept for peers with a short backlog. A steady asker never has one, at
+any rate up to its own limit. Lightness is now measured against an equal share of all that is
+served, so the light together cannot pass the whole in the long run.
+
+## Lifetimes
+
+Three bugs were one mistake: state that outlived, or did not outlive, what it stood for. Any shred
+renewed an unfinished slot, so a trickle kept it for hours. A prober was forgotten sooner than its
+probes could be replayed. A block being mended was forgotten while its write was still queued, was
+fetched again, and its second copy was taken for a loser.
+
+The first test of the replayed probes passed without the fix: among three nodes, status requests
+keep every peer remembered. Among 2,000 they do not.
+
+## Fuzzing
+
+The protocol target runs on the real store, over a file system in memory, so that no model of the
+store can hide a disagreement between the two. It manages about 170 inputs a second on a busy
+machine. Leaving the cryptography out of the coverage was expected to multiply that. It went from
+about 110 to 170, with shorter inputs as well, so the gain is not established, and it was not kept.
+
+It found nothing in the node, and reading found a dozen things. Starvation is not a crash: it takes
+hundreds of sets and an honest baseline to see, and the fuzzer's cluster has neither.
+
+## Left alone
+
+Checking a late shred's signature before comparing it with the store would keep forgeries off the
+query thread. But a node that restarts would then pay for a check on every set from every peer. Making
+probe nonces unguessable would stop a peer from faking a short round trip, but it can already lie
+about its remoteness. Both are in [the threat model](../docs/threat-model.md), with the other limits.
