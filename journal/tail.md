@@ -19,7 +19,7 @@ to see more leaders. The direct p99 is 153 ms. One run each, on one seed; the si
 | that, and a shortcut to up to a third of the nodes | 94 | 192 | 169 | 2.78 |
 | that, and no relays in the farthest 25% | 71 | 190 | 161 | 2.79 |
 | neither heads nor relays in the farthest 30% | 73 | 216 | 177 | 2.76 |
-| **that, and a shortcut to up to a tenth** (`3e89c49`) | 71 | 199 | 165 | 2.79 |
+| that, and a shortcut to up to a tenth (`3e89c49`) | 71 | 199 | 165 | 2.79 |
 | the same with a shortcut to a third | 71 | 204 | 165 | 2.80 |
 | the same with the farthest 40% | 69 | 198 | 163 | 2.79 |
 
@@ -27,6 +27,16 @@ to see more leaders. The direct p99 is 153 ms. One run each, on one seed; the si
 leader four times their share. A withholder with 9% of the stake, all in one region, would then swallow
 36% of a set, inside the promised bounds. Leaving out the farthest 30% raises nobody's share by more than
 1.43 times, uses one rule for heads and relays, and costs 9 ms.
+
+**Then 15%, not 30%.** The planner showed what that factor costs. An attacker who avoids being marked far
+needs 29% of the stake to make blocks late when nobody is marked, 23% at 15%, and 16% at 30% (modelled, at
+1% loss). Most of the gain comes from the first 15%, so that is the default. With the shortcut, on two seeds:
+
+| `far_percent` | p50 | p99 |
+| --- | --- | --- |
+| 0 | 107, 70 | 207, 176 |
+| **15** | 80, 41 | 201, 166 |
+| 30 | 71, 38 | 199, 162 |
 
 **Why not regional trees.** Serving each region from its own relays would need no extra bytes. But a few
 withholders in a small region could then starve all of it, and the promise is for any tenth of the nodes.

@@ -47,7 +47,7 @@ impl Default for Settings {
             relay_rebuilt: true,
             second_copy: true,
             views: true,
-            far_percent: 30,
+            far_percent: 15,
             shortcut: true,
             duty_cap_percent: 2.0,
             link_cap_percent: 60,
