@@ -33,10 +33,18 @@ pub fn print(runs: &[Run]) {
         row(name, &|run| [job(&run.agave.stages), job(&run.kestrel.stages)]);
     }
     for (name, pair) in PROCESSES {
-        row(&format!("process, {name}"), &|run| pair(run).map(|relay| relay.cpu_ms));
+        let name = format!("process, {name}");
+        // A process that drops its work looks cheap.
+        if runs.iter().flat_map(pair).any(|relay| relay.failed_blocks > 0) {
+            println!("| {name} | | | none: blocks failed |");
+        } else {
+            row(&name, &|run| pair(run).map(|relay| relay.cpu_ms));
+        }
     }
 
-    println!("\n| Agave / Kestrel | packets in | packets out | owed, not sent | failed blocks |");
+    println!(
+        "\n| Agave / Kestrel, at most | packets in | packets out | never sent | failed blocks |"
+    );
     println!("| --- | --- | --- | --- | --- |");
     for (name, pair) in PROCESSES {
         let most = |count: Pick<Relay, usize>| {
