@@ -184,6 +184,7 @@ BREAKS = {
     ],
     "proofs_are_told_once_and_kept": [
         lambda s: s.event(1, "equivocation", slot=3, proof=proof()),
+        lambda s: s.event(0, "equivocation", slot=3, proof=proof()),
         lambda s: s.last(op="proofs").update(proofs=[]),
     ],
     "completed_blocks_stay": [

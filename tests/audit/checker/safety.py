@@ -114,15 +114,20 @@ def honest_leaders_sign_once(history):
 @rule
 def proofs_are_told_once_and_kept(history):
     for disk in history.every_disk():
-        told = {}
+        told, latest = {}, {}
         for e in disk:
             if e.kind == "equivocation":
-                if e.slot in told and not e.replayed:
+                # Where a replay joins the live events, a proof that is new may be in both.
+                first = told.setdefault(e.slot, e)
+                at_the_join = (
+                    first is latest.get(e.slot) and first.replayed and first.life == e.life
+                )
+                if first is not e and not e.replayed and not at_the_join:
                     yield f"node {e.node} told of the equivocation in slot {e.slot} twice"
-                told.setdefault(e.slot, e.t)
+                latest[e.slot] = e
             elif e.op == "proofs":
                 listed = {slot for slot, _ in e.proofs}
-                for slot in (slot for slot, t in told.items() if t < e.began):
+                for slot in (slot for slot, first in told.items() if first.t < e.began):
                     if slot not in listed:
                         yield f"node {e.node} has lost its proof for slot {slot}"
 
