@@ -14,7 +14,10 @@ runners counting their own failures, would have put one definition in two places
 - Corrupted packets do not count toward the 15% of loss.
 - A leader that is behind after a fault is measured anyway if it sends its block, or if consensus relied on it. Otherwise a
   node that never says `Ready` would never be measured.
-- A node that was away for an equivocation must have the proof by the end of the run, if any honest node still has it.
+- A node that was away for an equivocation must have the proof by the end of the run, if any honest node still has it. If
+  no fault kept the versions from meeting, it must in any case: or else nodes could escape by all keeping quiet.
+- A fork may be pruned once the node has said that its root is durable, not once it has been told the root. Only a node
+  that has been crashed or paused is judged by what it was told.
 - A second `Complete` for a block, after a restart and before it is read back, is a lost block: repair was quicker than
   the reader.
 

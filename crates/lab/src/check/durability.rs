@@ -11,7 +11,7 @@ use crate::plan::Plan;
 use crate::record::{Digest, Occasion, What};
 use crate::report::Concern::{self, Durability};
 use crate::scenario::FaultKind;
-use crate::time::{Micros, NEVER};
+use crate::time::{Micros, NEVER, Span};
 
 /// Whether `block` can never be rooted, once `root` is.
 pub(super) fn has_lost(plan: &Plan, block: BlockRef, root: Option<BlockRef>) -> bool {
@@ -81,11 +81,14 @@ fn lost_at_restart(
 pub(super) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
     let mut count = 0;
     for (node, history) in run.histories() {
-        let mut told = None;
-        for (_, what) in &history.entries {
-            match **what {
+        let (mut told, mut rooted) = (None, None);
+        for &(at, what) in &history.entries {
+            // A node that was stopped may have moved its root without getting to say so.
+            let stopped = || history.touched_by(Span::new(-NEVER, at), FaultKind::stops_node);
+            let root = || if stopped() { told } else { rooted };
+            match *what {
                 What::SetRoot { root } => told = told.max(Some(root)),
-                What::Pruned { block } if !has_lost(run.plan, block, told) => {
+                What::Pruned { block } if !has_lost(run.plan, block, root()) => {
                     count += 1;
                     let why = match run.plan.on_chain(block) {
                         true => "pruned a block of the rooted chain",
@@ -96,6 +99,7 @@ pub(super) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
                 What::Rooted { root } if !run.plan.on_chain(root) || Some(root) > told => {
                     findings.add(Durability, node, root.slot, "rooted a block unasked");
                 }
+                What::Rooted { root } => rooted = rooted.max(Some(root)),
                 _ => {}
             }
         }

@@ -65,8 +65,24 @@ fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
     }
 }
 
+/// Whether some honest node that is up at the end has, or should have, a proof to pass on.
+///
+/// What the nodes report cannot settle this alone, or they could all escape by keeping quiet. So
+/// any of them will do if no fault kept the versions from meeting.
+fn has_witness(run: &Run, slot: &PlannedSlot, waiting: Span, proved: &Proved) -> bool {
+    let may_hide = |kind| {
+        !matches!(kind, FaultKind::DiskFull {} | FaultKind::Slow { link_mbit: 0, loss: 0.0, .. })
+    };
+    let in_plain_view = run.nodes.iter().all(|history| !history.touched_by(waiting, may_hide));
+    run.histories().filter(|&(node, _)| run.plan.must_catch_up(node)).any(|(node, history)| {
+        let knew =
+            proved.get(&(slot.slot, node)).copied().or(in_plain_view.then_some(waiting.from));
+        knew.is_some_and(|at| !history.touched_by(Span::new(at, NEVER), FaultKind::loses_data))
+    })
+}
+
 /// A node that a fault touched meanwhile has until the end of the run, if it is up by then and
-/// there is anyone to tell it: an honest node that is up too, and has kept a proof.
+/// there is anyone to tell it.
 fn unreported(
     run: &Run,
     slot: &PlannedSlot,
@@ -74,10 +90,7 @@ fn unreported(
     proved: &Proved,
     findings: &mut Findings,
 ) -> usize {
-    let has_witness = proved.iter().any(|(&(proven, node), &at)| {
-        let forgot = || run.nodes[node].touched_by(Span::new(at, NEVER), FaultKind::loses_data);
-        proven == slot.slot && run.plan.must_catch_up(node) && !forgot()
-    });
+    let has_witness = has_witness(run, slot, waiting, proved);
     let mut count = 0;
     for (node, history) in run.histories() {
         if node == slot.leader || history.touched_by(waiting, FaultKind::is_dishonest) {

@@ -188,6 +188,17 @@ mod equivocation {
     }
 
     #[test]
+    fn nodes_that_could_all_hear_do_not_escape_by_all_keeping_quiet() {
+        for kind in ["kind = 'slow', delay_ms = 50", "kind = 'disk-full'"] {
+            let others = format!("{{ {kind}, from_slot = 2.001, until_slot = 20, share = 1.0 }}");
+            let mut record = with_fault(&format!("{CHEAT}, {others}"));
+            expect(&record, &[]);
+            record.parts[0].entries.retain(|entry| !proves(&entry.what));
+            expect(&record, &[Concern::Equivocation]);
+        }
+    }
+
+    #[test]
     fn a_bad_proof_or_an_accused_honest_leader_breaks_it() {
         let record = with_fault(CHEAT);
         let (plan, slots) = (&record.plan, &record.plan.slots);
@@ -336,9 +347,13 @@ mod durability {
         let record = with_fault("{ kind = 'fork', from_slot = 10, until_slot = 13 }");
         let (loser, winner) = (block(&record, 10), block(&record, 12));
         let &(passed, _) = record.plan.roots.iter().find(|(_, root)| *root == winner).unwrap();
-        for (at, block, unsafe_prunes) in
-            [(passed + 1, loser, 0), (passed - 1, loser, 1), (passed + 9 * SECOND, winner, 1)]
-        {
+        let durable = passed + MILLI;
+        for (at, block, unsafe_prunes) in [
+            (durable + 1, loser, 0),
+            (durable - 1, loser, 1),
+            (passed - 1, loser, 1),
+            (passed + 9 * SECOND, winner, 1),
+        ] {
             let mut record = record.clone();
             add(&mut record, at, What::Pruned { block });
             let report = expect(&record, &[Concern::Durability][..unsafe_prunes]);
