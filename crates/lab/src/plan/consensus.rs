@@ -136,11 +136,19 @@ fn has_recovered(plan: &Plan, slot: &PlannedSlot, fault: &PlannedFault) -> bool 
     let mbit = f64::from(link_mbit) * (1.0 - plan.scenario.network.loss);
     let fetching = (8.0 * bytes as f64 / mbit).min(NEVER as f64) as Micros;
     let recovering = Span::new(now - ANSWER_TIME - fetching, now);
-    // A restarted node does not lead until it has heard from half of the others.
+    // A restarted node does not lead until it has heard from enough of the others. Once will do.
     let nodes = plan.world.nodes.len();
-    let heard = || (0..nodes).filter(|&node| is_untouched(plan, node, recovering)).count();
-    let restarted = matches!(fault.kind, FaultKind::Crash { .. });
-    plan.settings.repair && reach.until <= recovering.from && (!restarted || 2 * heard() > nodes)
+    let could_hear = |span: Span| {
+        let untouched = |&node: &usize| is_untouched(plan, node, span);
+        untouched(&slot.leader) && 2 * (0..nodes).filter(untouched).count() > nodes
+    };
+    let just_back = Span::new(reach.until, reach.until + ANSWER_TIME + fetching);
+    let is_ready = || {
+        !matches!(fault.kind, FaultKind::Crash { .. })
+            || could_hear(recovering)
+            || could_hear(just_back)
+    };
+    plan.settings.repair && reach.until <= recovering.from && is_ready()
 }
 
 /// `tip` and its ancestors, newest first.

@@ -198,3 +198,13 @@ fn a_block_that_is_split_has_shreds_enough_for_each_version_to_reach_someone() {
     let plan = plan("[[fault]]\nkind = 'equivocate'\nuntil_slot = 1");
     assert_eq!((plan.slots[0].len, plan.slots[1].len), (131_072, 2_000));
 }
+
+#[test]
+fn consensus_relies_on_a_restarted_leader_that_caught_up_before_its_peers_were_troubled() {
+    let plan = plan(
+        "fault = [{ pick = 'nodes:0', until_slot = 1 },
+                  { kind = 'slow', pick = 'nodes:2-19', from_slot = 12 }]",
+    );
+    let led = Vec::from_iter(plan.slots[20..].iter().filter(|slot| slot.leader == 0));
+    assert!(!led.is_empty() && led.iter().all(|slot| plan.on_chain(slot.block())));
+}
