@@ -1,7 +1,7 @@
-use kestrel_protocol::{Event, RootError, RootStatus};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_protocol::{Body, Event, RootError, RootStatus, Route, ViewNumber};
+use kestrel_shred::{BlockRef, Slot, VerifiedShred};
 
-use crate::net::{Net, bytes};
+use crate::net::{Net, bytes, id_of};
 
 /// Two forks from `base`: the even slots, and the odd ones.
 fn forked() -> (Net, BlockRef, [BlockRef; 2], [BlockRef; 2]) {
@@ -98,6 +98,26 @@ fn a_crash_between_rooting_and_pruning_is_made_good_at_the_next_start() {
     net.run(10);
     assert_eq!(held(&net), [base, odd[0], odd[1]]);
     assert!(net.nodes[1].saw(&Event::Pruned(even[1])));
+}
+
+#[test]
+fn a_block_that_the_root_passes_before_it_arrives_is_reported_missing_and_not_kept() {
+    let mut net = Net::of(3);
+    let base = net.publish(0, None, b"base");
+    let slow = net.shred(1, Some(base), &bytes(300_000, 1));
+    let root = net.publish(2, Some(base), b"root");
+    net.run(300);
+    let mut shreds = slow.iter().flat_map(|set| set.shreds());
+    let arrive = |net: &mut Net, shred: VerifiedShred| {
+        net.inject(0, 1, Body::Shred(Route::Tree(ViewNumber::default()), shred.into()));
+    };
+    shreds.by_ref().take(300).for_each(|shred| arrive(&mut net, shred));
+    net.set_root(1, root);
+    shreds.for_each(|shred| arrive(&mut net, shred));
+    net.run(3000);
+    assert_eq!(held(&net), [base, root]);
+    assert!(net.nodes[1].saw(&Event::Missing(Slot(1))));
+    assert_eq!(net.nodes[1].completed(id_of(&slow)), None);
 }
 
 #[test]
