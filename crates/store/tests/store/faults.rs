@@ -181,3 +181,16 @@ fn opening_reads_no_more_of_a_long_history_than_of_a_short_one() {
     });
     assert_eq!(bytes_read[0], bytes_read[1]);
 }
+
+/// The other tests put their own disk in the place of the real one. Linux refuses to sync these two,
+/// so an error shows that it was asked.
+#[cfg(target_os = "linux")]
+#[test]
+fn the_real_disk_has_the_kernel_sync_and_passes_on_its_failure() {
+    use kestrel_store::{Access, Disk, OsDisk};
+
+    let null = OsDisk.open("/dev/null".as_ref(), Access::Read).unwrap();
+    for synced in [null.sync(), OsDisk.sync_dir("/proc".as_ref())] {
+        assert_eq!(synced.unwrap_err().kind(), std::io::ErrorKind::InvalidInput);
+    }
+}
