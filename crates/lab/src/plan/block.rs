@@ -6,11 +6,11 @@ use bytes::Bytes;
 use kestrel_shred::{BlockRef, Shredder, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{LATE_VERSION, Plan};
+use super::{ANSWER_TIME, LATE_VERSION, Plan};
 use crate::dice;
 use crate::record::Digest;
 use crate::scenario::{FaultKind, Feed, How};
-use crate::time::Micros;
+use crate::time::{Micros, Span};
 
 /// A streamed block is handed over in pieces of this size.
 const PIECE_BYTES: usize = 64 * 1024;
@@ -149,14 +149,25 @@ impl Plan {
         let least = match cheat {
             Some(FaultKind::Truncate {}) => three_sets,
             Some(FaultKind::Equivocate(with)) if with.how == How::Interleave => three_sets,
-            // Each shred goes to one head only, and a mere few could all be lost or sent to the dead.
-            Some(FaultKind::Equivocate(with)) if matches!(with.how, How::Split | How::Late) => {
+            Some(FaultKind::Equivocate(with))
+                if matches!(with.how, How::Split | How::Late) && self.may_swallow_a_few(slot) =>
+            {
                 self.settings.coding.set_bytes()
             }
             Some(_) => MARK_BYTES,
             None => 0,
         };
         least.max(drawn.0 as usize)
+    }
+
+    /// Whether the few shreds of a short version, each sent to one head only, could all be lost or
+    /// go to faulty nodes. Nobody could then prove anything.
+    fn may_swallow_a_few(&self, slot: Slot) -> bool {
+        let (network, span) = (&self.scenario.network, self.span_of(slot));
+        let span = Span::new(span.from, span.until + LATE_VERSION + ANSWER_TIME);
+        network.loss + network.corrupt > 0.2
+            || network.loss_burst > 1.0
+            || self.faults.iter().any(|fault| fault.reach().overlaps(span))
     }
 
     /// Shreds one version to learn its id.

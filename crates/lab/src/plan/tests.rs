@@ -194,9 +194,11 @@ fn a_victim_is_honest_even_if_every_node_is_touched_sooner_or_later() {
 }
 
 #[test]
-fn a_block_that_is_split_has_shreds_enough_for_each_version_to_reach_someone() {
-    let plan = plan("[[fault]]\nkind = 'equivocate'\nuntil_slot = 1");
-    assert_eq!((plan.slots[0].len, plan.slots[1].len), (131_072, 2_000));
+fn a_block_that_is_split_is_lengthened_only_if_a_version_might_reach_nobody() {
+    for (trouble, len) in [("", 2_000), ("[[fault]]\nkind = 'cut'", 131_072)] {
+        let plan = plan(&format!("[[fault]]\nkind = 'equivocate'\nuntil_slot = 1\n{trouble}"));
+        assert_eq!((plan.slots[0].len, plan.slots[1].len), (len, 2_000));
+    }
 }
 
 #[test]
