@@ -142,7 +142,10 @@ impl Client {
     }
 
     /// The node is back on a kept disk: reads every block of the chain that it had completed.
+    /// As from a real node, it is replayed the stored proofs, which a crash may have left untold.
     pub fn read_after_restart(&mut self, at: Micros, store: &mut Store) {
+        let proofs = self.stage.plan.slots.iter().filter_map(|slot| store.proof(slot.slot));
+        self.notes.extend(proofs.map(|proof| (at, Note::Equivocation(proof))));
         let mut completed = self.stage.plan.chain.clone();
         completed.retain(|block| self.completed.contains(block));
         completed.into_iter().for_each(|block| self.read(at, block, Occasion::Restarted, store));
