@@ -114,6 +114,22 @@ fn nodes_come_back_from_every_disk_and_hold_the_chain() {
     assert_eq!(bench.report(bench.kestrel("report events")), report);
 }
 
+#[test]
+fn cheats_are_acted_out_and_even_a_dishonest_nodes_blocks_are_read_at_the_end() {
+    let leaders =
+        ["equivocate", "bad-code", "truncate"].into_iter().zip(1..).map(|(kind, slot)| {
+            format!("[[fault]]\nkind = '{kind}'\nfrom_slot = {slot}\nuntil_slot = {}\n", slot + 1)
+        });
+    let flood = "[[fault]]\nkind = 'flood'\npick = 'nodes:8'\npps = 1000";
+    let bench = Bench::new(&(String::from_iter(leaders) + flood));
+    let report = bench.report(bench.cluster(""));
+    assert_safe(&report);
+    assert_eq!(report["equivocations"]["slots"], 1);
+
+    let record = fs::read_to_string(bench.path("events/host-0.jsonl")).unwrap();
+    assert!(record.lines().any(|line| line.contains(r#""node":8,"#) && line.contains("final")));
+}
+
 /// Starts a long run, and returns once one of its nodes is frozen.
 fn launch_with_a_frozen_node(bench: &Bench) -> Child {
     fs::create_dir(bench.path("data")).unwrap();

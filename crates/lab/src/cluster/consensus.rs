@@ -213,10 +213,10 @@ impl Consensus {
             && !plan.faults_of(self.node).any(will_lose)
     }
 
-    /// Reads blocks that the node held before it crashed.
-    pub async fn read_restarted(self, blocks: Vec<BlockRef>) {
+    /// Reads blocks that the node has completed, once each.
+    pub async fn read_each(self, blocks: Vec<BlockRef>, occasion: Occasion) {
         for block in blocks {
-            self.read_once(block, Occasion::Restarted).await;
+            self.read_once(block, occasion).await;
         }
     }
 

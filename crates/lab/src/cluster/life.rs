@@ -127,6 +127,10 @@ impl Life {
         self.paused = true;
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.paused
+    }
+
     pub fn resume(&mut self) {
         self.process.signal(Signal::CONT);
         self.paused = false;

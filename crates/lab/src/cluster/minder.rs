@@ -7,15 +7,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use kestrel_shred::BlockRef;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::consensus::Heard;
+use super::consensus::{Consensus, Heard};
 use super::life::{Life, News};
 use super::{Run, disks};
 use crate::dice;
 use crate::plan::{Cue, PlannedFault};
-use crate::record::What;
+use crate::record::{Occasion, What};
 use crate::scenario::{Disk, FaultKind};
 use crate::time::{Micros, NEVER, SECOND};
 
@@ -73,14 +74,28 @@ impl Minder {
             };
             self.idle(caught_up).await;
         }
-        if let Some(life) = &mut self.life {
-            // The last reading is the checker's work, not the node's.
-            life.stop_counting_cpu();
-            if let Some(consensus) = life.consensus().filter(|_| must_catch_up) {
-                self.idle(consensus.read_final()).await;
-            }
-        }
+        self.read_last(must_catch_up).await;
         Ok(())
+    }
+
+    async fn read_last(&mut self, must_catch_up: bool) {
+        let Some(life) = &mut self.life else { return };
+        // The last reading is the checker's work, not the node's.
+        life.stop_counting_cpu();
+        let Some(consensus) = life.consensus().filter(|_| !life.is_paused()) else { return };
+        if must_catch_up {
+            return self.idle(consensus.read_final()).await;
+        }
+        // It may go on completing blocks to the last moment, and each that is noted must be read.
+        life.hang_up();
+        self.idle(consensus.read_each(self.held(), Occasion::Final)).await;
+    }
+
+    /// The blocks of the chain that the node has completed on its present disk, newest first: those
+    /// are the likeliest to be lost in a crash, and the first that repair would bring back.
+    fn held(&self) -> Vec<BlockRef> {
+        let chain = self.run.plan.chain.iter().rev().copied();
+        chain.filter(|&block| self.heard.borrow().has_completed(block)).collect()
     }
 
     /// The id of the node's process, if it has one.
@@ -160,7 +175,7 @@ impl Minder {
     }
 
     /// Makes a call in the background, if the node is there to take it.
-    fn call<F>(&mut self, call: impl FnOnce(super::consensus::Consensus) -> F)
+    fn call<F>(&mut self, call: impl FnOnce(Consensus) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -257,14 +272,12 @@ impl Minder {
 
     /// Takes up with a process whose API has opened.
     async fn greet(&mut self) -> Result<(), kestrel_api::Status> {
+        let held = self.held();
         let Some(life) = &mut self.life else { return Ok(()) };
         life.connect().await?;
         self.run.note(self.node, What::Up);
         let plan = &self.run.plan;
-        // The newest are the likeliest to be lost, and the first that repair would bring back.
-        let mut held = Vec::from_iter(plan.chain.iter().rev().copied());
-        held.retain(|&block| self.heard.borrow().has_completed(block));
-        life.call(|consensus| consensus.read_restarted(held));
+        life.call(|consensus| consensus.read_each(held, Occasion::Restarted));
         if let Some(root) = plan.root_at(self.run.clock.now()) {
             life.call(|consensus| consensus.set_root(root));
         }
