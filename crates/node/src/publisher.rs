@@ -56,6 +56,8 @@ impl Publisher {
     }
 
     /// Ends the block, and returns its name once every shred is sent and it is on disk.
+    ///
+    /// If the root passes the slot first, it fails with [`PublishError::TooLate`].
     pub async fn finish(mut self) -> Result<BlockRef, Error> {
         let slot = self.slot;
         self.step(move |protocol, now| protocol.finish_block(now, slot)).await?;

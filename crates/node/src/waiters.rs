@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::Event;
+use kestrel_protocol::{Event, PublishError};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::Error;
@@ -28,6 +28,8 @@ struct Publishing {
     attempt: Attempt,
     sent: Option<BlockRef>,
     stored: Vec<BlockRef>,
+    /// Whether the root has reached its slot. If it is not stored by then, it never will be.
+    overtaken: bool,
     replier: Replier<BlockRef>,
 }
 
@@ -46,7 +48,8 @@ impl Waiters {
     }
 
     pub(crate) fn begin_block(&mut self, slot: Slot, attempt: Attempt, replier: Replier<BlockRef>) {
-        self.blocks.insert(slot, Publishing { attempt, sent: None, stored: Vec::new(), replier });
+        let own = Publishing { attempt, sent: None, stored: Vec::new(), overtaken: false, replier };
+        self.blocks.insert(slot, own);
     }
 
     pub(crate) fn is_publishing(&self, slot: Slot, attempt: Attempt) -> bool {
@@ -63,7 +66,13 @@ impl Waiters {
     pub(crate) fn observe(&mut self, event: &Event) {
         match *event {
             Event::Ready => self.answer(|call| call == Awaited::Ready, Ok(())),
-            Event::Rooted(block) => self.answer(|call| call == Awaited::Rooted(block), Ok(())),
+            Event::Rooted(block) => {
+                self.answer(|call| call == Awaited::Rooted(block), Ok(()));
+                for slot in Vec::from_iter(self.blocks.range(..=block.slot).map(|(&slot, _)| slot))
+                {
+                    self.advance(slot, |own| own.overtaken = true);
+                }
+            }
             Event::RootRefused(block) => {
                 self.answer(|call| call == Awaited::Rooted(block), Err(Error::RootRefused(block)));
             }
@@ -96,8 +105,12 @@ impl Waiters {
     fn advance(&mut self, slot: Slot, step: impl FnOnce(&mut Publishing)) {
         let Some(own) = self.blocks.get_mut(&slot) else { return };
         step(own);
-        if let Some(block) = own.sent.filter(|block| own.stored.contains(block)) {
-            self.end_block(slot, Ok(block));
+        match own.sent {
+            Some(block) if own.stored.contains(&block) => self.end_block(slot, Ok(block)),
+            Some(_) if own.overtaken => {
+                self.end_block(slot, Err(PublishError::TooLate(slot).into()))
+            }
+            _ => {}
         }
     }
 }

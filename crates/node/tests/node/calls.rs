@@ -90,6 +90,21 @@ fn dropping_a_publisher_frees_a_slot_that_it_has_not_signed() {
 }
 
 #[test]
+fn a_block_that_the_root_overtakes_fails_instead_of_hanging() {
+    let rig = Rig::new(1);
+    let node = rig.start(0);
+    run(async {
+        let (slot, slow) = begin(&node, None).await?;
+        while node.status().await?.slot < Some(slot) {
+            pause().await;
+        }
+        node.set_root(publish(&node, None, b"skips the slow one").await?).await?;
+        assert_eq!(slow.finish().await, Err(PublishError::TooLate(slot).into()));
+        Ok(())
+    });
+}
+
+#[test]
 fn the_root_survives_a_restart_and_the_losing_fork_does_not() {
     let rig = Rig::new(1);
     let node = rig.start(0);
