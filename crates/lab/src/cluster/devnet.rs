@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use kestrel_api::client::Event;
 use kestrel_api::{Client, Code, Target};
 use kestrel_protocol::{BlockInfo, Cluster};
@@ -47,6 +48,7 @@ struct Devnet<'a> {
     blocks: BTreeMap<Slot, Seen>,
     tip: Option<BlockRef>,
     next_shown: Slot,
+    footer: ProgressBar,
 }
 
 /// Runs the devnet on the nodes in `pids` for ever.
@@ -61,9 +63,10 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
             clients.insert(node, client);
         }
     }
-    print_commands(run, &pids);
+    let footer = pin(commands(run, &pids).unwrap_or_default());
     let (tip, next_shown) = (run.plan.chain.last().copied(), next_slot(run));
-    let mut devnet = Devnet { run, cluster, clients, blocks: BTreeMap::new(), tip, next_shown };
+    let mut devnet =
+        Devnet { run, cluster, clients, blocks: BTreeMap::new(), tip, next_shown, footer };
     // The slot of a user's block that is being waited for.
     let mut awaited = None;
     loop {
@@ -101,19 +104,33 @@ async fn listen(client: Client, clock: super::clock::Clock, to: mpsc::Sender<(Bl
     }
 }
 
-fn print_commands(run: &Run, pids: &BTreeMap<usize, u32>) {
-    let (Some(&first), Some((&last, pid))) = (pids.keys().next(), pids.last_key_value()) else {
-        return;
-    };
-    let watched = pids.keys().copied().nth(pids.len() / 2).unwrap_or(first);
+/// What to type in another terminal; `None` if no node is running.
+fn commands(run: &Run, pids: &BTreeMap<usize, u32>) -> Option<String> {
+    let ((&first, _), (last, pid)) = pids.first_key_value().zip(pids.last_key_value())?;
+    let watched = *pids.keys().nth(pids.len() / 2)?;
     let (kestrel, api) = (run.program.display(), |node| run.layout.api(node));
-    println!("\nThe devnet is running with {} nodes, and keys for tests only.", pids.len());
-    println!("In another terminal:\n");
-    println!("  {kestrel} publish --api {} FILE", api(first));
-    println!("  {kestrel} watch --api {}", api(watched));
-    println!("  {kestrel} get --api {} SLOT", api(watched));
-    println!("  kill {pid}  # node {last}");
-    println!("\nCtrl-C stops it and removes its data.\n");
+    let lines = [
+        format!("\nThe devnet is running with {} nodes, and keys for tests only.", pids.len()),
+        "In another terminal:\n".into(),
+        format!("  {kestrel} publish --api {} FILE", api(first)),
+        format!("  {kestrel} watch --api {}", api(watched)),
+        format!("  {kestrel} get --api {} SLOT", api(watched)),
+        format!("  kill {pid}  # node {last}"),
+        "\nCtrl-C stops it and removes its data.".into(),
+    ];
+    Some(lines.join("\n"))
+}
+
+/// Keeps `text` at the foot of a terminal, or the slots would scroll it away within seconds.
+/// Anywhere else it is printed once.
+fn pin(text: String) -> ProgressBar {
+    let footer = ProgressBar::with_draw_target(None, ProgressDrawTarget::stdout());
+    if footer.is_hidden() {
+        println!("{text}\n");
+    }
+    footer.set_style(ProgressStyle::with_template("{msg}").expect("the template is valid"));
+    footer.set_message(text);
+    footer
 }
 
 impl Devnet<'_> {
@@ -144,7 +161,8 @@ impl Devnet<'_> {
                 let (len, nodes, all) = (seen.info.len, seen.nodes, self.clients.len());
                 format!("{len:>8} bytes on {nodes} of {all} nodes in {ms:.0} ms")
             });
-            println!("slot {:<6} leader {:<4} {fate}", slot.0, self.cluster.leader(slot).get());
+            let leader = self.cluster.leader(slot).get();
+            self.footer.suspend(|| println!("slot {:<6} leader {leader:<4} {fate}", slot.0));
             self.next_shown = slot.next();
         }
     }
