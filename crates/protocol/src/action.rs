@@ -22,7 +22,8 @@ pub enum Action {
     /// back to [`Protocol::written`](crate::Protocol::written), in the same order.
     Write(Write),
     /// Run [`Query::answer`] against the store, off the packet path, and hand the answer to
-    /// [`Protocol::answered`](crate::Protocol::answered). Queries may be answered in any order, but each must be.
+    /// [`Protocol::answered`](crate::Protocol::answered). Queries may be answered in any order, but
+    /// each must be.
     Query(Query),
 }
 

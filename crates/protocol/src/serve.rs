@@ -37,8 +37,8 @@ const REQUEST_COST: usize = 2 << 10;
 const MAX_OPEN_QUERIES: usize = 512;
 const PROOFS_PER_STATUS: usize = 4;
 
-/// A request or probe is refused if its nonce is further than this from the clock, and is remembered for
-/// longer, so none is served twice.
+/// A request or probe is refused if its nonce is further than this from the clock, and is
+/// remembered for longer, so none is served twice.
 const FRESHNESS: Duration = ms(30_000);
 const NONCES_PER_PEER: usize = 64;
 
@@ -87,8 +87,8 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    /// Decides whether to answer a probe. Old ones cost the prober nothing, or by replaying them anyone could have
-    /// this node taken for dead.
+    /// Decides whether to answer a probe. Old ones are not charged to the prober; otherwise anyone
+    /// could have this node taken for dead by replaying them.
     pub(crate) fn admit_probe(
         &mut self,
         cx: &Context,

@@ -1,4 +1,5 @@
-//! A leader's view: who it believes is down, and who is out of the way. Trees are laid out under a view.
+//! A leader's view: who it believes is down, and who is out of the way. Trees are laid out under a
+//! view.
 //!
 //! A view is signed apart from the block, so that sending a set again under a new view is no
 //! equivocation. It can only move relay duty within the caps, and those marked down still get

@@ -47,7 +47,7 @@ struct Attempt {
     awaited: Vec<ValidatorIndex>,
     asked: Vec<ValidatorIndex>,
     retry_at: Time,
-    /// Tries in a row that brought next to nothing, and how many peers in them said that they had nothing.
+    /// Tries in a row that brought next to nothing, and the refusals that they brought.
     failures: u32,
     refusals: u32,
     packets_asked: usize,
