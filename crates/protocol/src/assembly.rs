@@ -55,7 +55,7 @@ impl Stage {
 pub(crate) struct SetState {
     pub(crate) header: VerifiedHeader,
     pub(crate) stage: Stage,
-    witness: VerifiedShred,
+    pub(crate) witness: VerifiedShred,
     repaired: bool,
     /// Whether a block that has been handed to the store includes it.
     claimed: bool,

@@ -22,7 +22,7 @@ pub enum Counter {
     PacketShredOtherVersion,
     /// A shred's set broke the coding rule or the limit on block size.
     PacketShredOutsideRule,
-    /// Half of a proof of equivocation arrived.
+    /// A shred came to be compared: half of a proof, or the end of a block that a peer completed.
     PacketEvidence,
     /// A message was handled.
     PacketMessage,

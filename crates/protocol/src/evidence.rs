@@ -12,10 +12,13 @@ use crate::context::Context;
 use crate::message::PROOF_SLOTS_PER_MESSAGE;
 use crate::meter::{Meter, PeerMeters};
 use crate::time::ms;
-use crate::{Counter, Event, Time, ValidatorIndex, Write, WriteFailed, query};
+use crate::{Body, Counter, Event, Route, Time, ValidatorIndex, Write, WriteFailed, query};
 
 /// With 15% loss and a tenth of the nodes down, this many pushes miss one node in a million.
 const PUSH_TO: usize = 24;
+
+/// A lone node with another version sends this many notes, and gets about as many.
+const COMPARE_WITH: usize = 4;
 
 /// A leader can make proofs against all its past slots at once, so those are pushed, and taken
 /// from each peer, at ten a second.
@@ -60,6 +63,17 @@ impl Evidence {
         let end =
             page.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(u64::MAX), |&end| end.max(from));
         self.proven.range(from..=end).rev().copied().filter(|slot| !page.contains(slot))
+    }
+
+    /// Shows a few peers the end of a block that has just been completed. A leader can keep two
+    /// versions apart, by going round the trees or by shortcuts, and this is where they meet.
+    pub(crate) fn compare_notes(&self, cx: &mut Context, last: &Shred) {
+        let slot = last.signed_header().slot;
+        if !self.has(slot) && cx.now < cx.clock().live(slot).end {
+            for peer in some_peers(cx, COMPARE_WITH) {
+                cx.send(peer, Body::Shred(Route::Evidence, last.clone()));
+            }
+        }
     }
 
     /// Takes half of a proof. Signatures are checked only once two halves conflict.
@@ -146,11 +160,14 @@ fn admit(meter: &mut Meter, cx: &Context, proof: &Proof) -> bool {
         || meter.admit(cx.now, OLD_PROOF_COST, OLD_PROOF_BURST)
 }
 
-fn push(cx: &mut Context, proof: &Proof) {
+fn some_peers(cx: &mut Context, count: usize) -> Vec<ValidatorIndex> {
     let members = cx.cluster.epoch_at(cx.now).members().iter().map(|member| member.index);
-    let peers = cx.rng.choose_multiple(members.filter(|&peer| Some(peer) != cx.me), PUSH_TO);
+    cx.rng.choose_multiple(members.filter(|&peer| Some(peer) != cx.me), count)
+}
+
+fn push(cx: &mut Context, proof: &Proof) {
     // A small cluster has too few peers for one of them to be sure to hear, so they get repeats.
-    for &peer in peers.iter().cycle().take(PUSH_TO) {
+    for &peer in some_peers(cx, PUSH_TO).iter().cycle().take(PUSH_TO) {
         query::halves(proof).into_iter().for_each(|half| cx.send(peer, half));
     }
 }

@@ -38,7 +38,7 @@ pub enum Route {
     Tree(ViewNumber),
     /// It answers a request.
     Repair,
-    /// It is one half of a proof of equivocation.
+    /// It is for comparing: half of a proof, or the end of a block that the sender completed.
     Evidence,
 }
 

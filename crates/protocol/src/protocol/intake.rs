@@ -1,6 +1,6 @@
 //! The way of a packet: authenticate the hop, verify the shred, relay it, and add it to its set.
 
-use kestrel_shred::{BlockRef, Proof, Shred, VerifiedShred};
+use kestrel_shred::{BlockRef, Proof, Shred, Slot, VerifiedShred};
 
 use super::Protocol;
 use crate::assembly::Gathered;
@@ -24,7 +24,7 @@ impl Protocol {
                 self.take_message(from, &bytes).map(|()| Counter::PacketMessage)
             }
             (Some(from), Body::Shred(Route::Evidence, half)) => {
-                self.evidence.take_half(&mut self.cx, from, half).map(|()| Counter::PacketEvidence)
+                self.take_evidence(from, half).map(|()| Counter::PacketEvidence)
             }
             (Some(from), Body::Shred(route, shred)) => self.take_shred(from, route, shred),
         };
@@ -97,22 +97,13 @@ impl Protocol {
         }
         // A set outside the rule can still convict its leader, so look for a conflict first.
         let allowed = cluster.settings().coding.allows(&header, cluster.max_block_bytes());
-        let rival = self.assembly.conflict(&header).cloned();
-        let stored = self.forks.is_final(slot) || self.forks.versions(slot) > 0;
-        match rival.clone().and_then(|rival| Proof::new(rival.into(), shred.clone())) {
-            Some(proof) => self.evidence.consider(&mut self.cx, from, proof)?,
-            None if stored && !self.evidence.has(slot) => {
-                self.server.compare_with_store(&mut self.cx, from, &shred);
-            }
-            None => {}
-        }
-
-        let under_way = !stored || self.assembly.sets(slot).next().is_some();
+        let has_rival = self.look_for_conflict(from, &shred)?;
+        let under_way = !self.is_stored(slot) || self.assembly.sets(slot).next().is_some();
         if !allowed {
             return Err(Counter::PacketShredOutsideRule);
         } else if self.repair.is_fetching(&header) {
             // Its id was known beforehand.
-        } else if rival.is_some() {
+        } else if has_rival {
             return Err(Counter::PacketShredOtherVersion);
         } else if self.cx.now >= live.end || !under_way {
             return Err(Counter::PacketShredLate);
@@ -120,6 +111,33 @@ impl Protocol {
         let verified = self.cx.verify(from, &header)?;
         self.cx.expect_blocks();
         Ok(verified.admit(shred).expect("the header is the shred's own"))
+    }
+
+    /// Whether the store may hold a block of `slot`.
+    fn is_stored(&self, slot: Slot) -> bool {
+        self.forks.is_final(slot) || self.forks.versions(slot) > 0
+    }
+
+    /// Compares the shred of an unknown set with those in memory, or else has it compared with the
+    /// store. Returns whether it conflicts with one in memory.
+    fn look_for_conflict(&mut self, from: ValidatorIndex, shred: &Shred) -> Result<bool, Counter> {
+        let header = shred.signed_header();
+        let rival = self.assembly.conflict(header).cloned();
+        if let Some(proof) = rival.and_then(|rival| Proof::new(rival.into(), shred.clone())) {
+            return self.evidence.consider(&mut self.cx, from, proof).map(|()| true);
+        }
+        if self.is_stored(header.slot) && !self.evidence.has(header.slot) {
+            self.server.compare_with_store(&mut self.cx, from, shred);
+        }
+        Ok(false)
+    }
+
+    /// Takes half of a proof, or a peer's word on what it completed. Either may be enough alone.
+    fn take_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), Counter> {
+        if self.assembly.header_of(&shred).is_some() || self.look_for_conflict(from, &shred)? {
+            return Ok(());
+        }
+        self.evidence.take_half(&mut self.cx, from, shred)
     }
 
     fn take_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {

@@ -70,6 +70,9 @@ impl Protocol {
             return self.finality.pruning.add(cx, vec![block]);
         }
         self.deadlines.settle(block.slot);
+        if let Some(last) = self.assembly.find(block.slot, None, block.id.into()) {
+            self.evidence.compare_notes(cx, &last.witness);
+        }
         cx.emit(Event::Complete { info, repaired: self.assembly.was_repaired(block) });
         self.forks.insert(info).into_iter().for_each(|block| cx.emit(Event::Connected(block)));
 

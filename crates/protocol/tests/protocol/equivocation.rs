@@ -129,3 +129,20 @@ fn in_a_small_lossy_cluster_no_proof_has_to_wait_for_a_status_request() {
         assert!(net.nodes.iter().all(|node| reported(node, slot)), "slot {slot}");
     }
 }
+
+#[test]
+fn versions_that_the_leader_keeps_apart_are_still_proved() {
+    for minority in [1, 10] {
+        let mut net = Net::of(21);
+        net.run_to_slot(0);
+        net.meddler = Box::new(|_, _, body| {
+            (!matches!(body, Body::Shred(Route::Tree(_), _))).then_some(body)
+        });
+        for node in 1..21 {
+            let sets = net.shred(0, None, if node <= minority { b"a" } else { b"b" });
+            whisper(&mut net, node, &sets[0]);
+        }
+        net.run(300);
+        assert!(net.nodes.iter().all(|node| reported(node, 0)));
+    }
+}

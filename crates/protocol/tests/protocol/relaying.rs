@@ -48,7 +48,7 @@ fn no_relay_sends_a_shred_to_a_node_twice() {
     net.loss = 0.1;
     let sent = Rc::new(RefCell::new(BTreeSet::new()));
     net.meddler = Box::new(move |from, to, body| {
-        if let Body::Shred(_, shred) = &body {
+        if let Body::Shred(Route::Tree(_), shred) = &body {
             assert!(from == 0 || sent.borrow_mut().insert((to, *shred.digest())));
         }
         Some(body)
