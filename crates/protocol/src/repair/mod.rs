@@ -233,7 +233,10 @@ impl Round<'_> {
         let (now, clock) = (self.cx.now, self.cx.clock());
         let ended = (0..running.0).rev().map(Slot);
         ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| self.slot(slot));
-        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason < Reason::Asked) {
+        // Any of these may be imaginary, so none may always be first in line for the pace.
+        let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
+        self.cx.rng.shuffle(&mut wants);
+        for (block, reason) in wants {
             self.block(block, reason);
         }
     }

@@ -48,7 +48,11 @@ impl Wants {
             return false;
         }
         self.0.insert(block, reason);
-        if let Some((&oldest, _)) = self.0.iter().rev().filter(|(_, r)| alike(r)).nth(most) {
+        // Hints go in the order that they came: by slot, a liar could always outbid the truth.
+        let rivals = || self.0.iter().filter(|(_, reason)| alike(reason));
+        if rivals().count() > most
+            && let Some((&oldest, _)) = rivals().min_by_key(|&(block, reason)| (reason, block))
+        {
             self.0.remove(&oldest);
         }
         true
