@@ -51,7 +51,8 @@ The rates were not fitted to any run. Against real processes, the p99 after the 
 | `fifty-machines`, `thousand-on-fifty` and `ordeal` (`docs/benchmarks.md`) | 146, 165, 138 | 161, 137, 137 |
 
 So it is within 20% wherever nodes do not fight for a disk. **On `full-size` as it is run, on one disk, it is not**: the
-real run waits for what the simulator does not model. These are single runs, and the real ones are of other commits.
+real run waits for a saturated disk, which the simulator does not model. With all 50 slots in memory, four later runs gave
+153 to 159. These are single runs, and the real ones are of other commits.
 
 ## What `--explore` found
 
