@@ -17,6 +17,9 @@ use crate::{Body, Counter, Event, Route, Time, ValidatorIndex, Write, WriteFaile
 /// With 15% loss and a tenth of the nodes down, this many pushes miss one node in a million.
 const PUSH_TO: usize = 24;
 
+/// Those who keep quiet may be most of the nodes, but cannot be most of the stake.
+const PUSH_BY_STAKE: usize = 12;
+
 /// A lone node with another version sends this many notes, and gets about as many.
 const COMPARE_WITH: usize = 4;
 
@@ -167,7 +170,9 @@ fn some_peers(cx: &mut Context, count: usize) -> Vec<ValidatorIndex> {
 
 fn push(cx: &mut Context, proof: &Proof) {
     // A small cluster has too few peers for one of them to be sure to hear, so they get repeats.
-    for &peer in some_peers(cx, PUSH_TO).iter().cycle().take(PUSH_TO) {
+    let mut peers = Vec::from_iter(some_peers(cx, PUSH_TO).into_iter().cycle().take(PUSH_TO));
+    peers.extend((0..PUSH_BY_STAKE).filter_map(|_| cx.peer_by_stake()));
+    for peer in peers {
         query::halves(proof).into_iter().for_each(|half| cx.send(peer, half));
     }
 }

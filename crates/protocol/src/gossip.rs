@@ -98,7 +98,9 @@ impl Gossip {
         let (from, proofs) = (self.page_from, evidence.page(self.page_from));
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         for _ in 0..if surveying { SURVEY_PEERS } else { 1 } {
-            let peer = if self.is_ready() { cx.any_peer() } else { cx.peer_by_stake() };
+            // Half go by stake, so that a crowd of silent small validators cannot cut this node off.
+            let anyone = self.is_ready() && cx.rng.bool();
+            let peer = if anyone { cx.any_peer() } else { cx.peer_by_stake() };
             // Where a few hold nearly all the stake, drawing by stake alone would never be enough.
             let heard = |peer| self.survey.as_ref().is_some_and(|s| s.tips.contains_key(&peer));
             let Some(peer) = peer.filter(|&peer| !heard(peer)).or_else(|| cx.any_peer()) else {

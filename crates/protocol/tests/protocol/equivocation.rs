@@ -1,7 +1,7 @@
 use kestrel_protocol::{Body, Event, Route, ViewNumber};
 use kestrel_shred::{CodedSet, Slot};
 
-use crate::net::{Disk, Net, Node, bytes, id_of, key};
+use crate::net::{Disk, Net, Node, bytes, file, id_of, key};
 
 fn reported(node: &Node, slot: u64) -> bool {
     let mut proofs = node.events.iter().filter_map(|(_, event)| match event {
@@ -144,5 +144,20 @@ fn versions_that_the_leader_keeps_apart_are_still_proved() {
         }
         net.run(300);
         assert!(net.nodes.iter().all(|node| reported(node, 0)));
+    }
+}
+
+#[test]
+fn a_crowd_of_silent_small_validators_cannot_keep_a_proof_from_the_stake() {
+    let mut net = Net::new(file((0..100).map(|node| if node < 4 { 1000 } else { 1 })));
+    (4..100).for_each(|node| net.nodes[node].linked = false);
+    for slot in 0..5 {
+        net.run_to_slot(slot);
+        for version in [b"a", b"b"] {
+            let sets = net.shred(slot, None, version);
+            whisper(&mut net, 1, &sets[0]);
+        }
+        net.run(100);
+        assert!(net.linked().all(|node| reported(node, slot)), "slot {slot}");
     }
 }
