@@ -27,6 +27,10 @@ nodes would miss one. That holds for loss, and not for partitions: a leader that
 had announced its view to nobody, and nobody relayed its block. A node now asks whoever sent it a shred
 for the view that the shred names.
 
+**And another.** A leader that restarted just before its slot announced a second, different view 1. Everyone
+kept the first, so its shreds went to the wrong heads. It now skips that number. A restart after an alarm's
+view, or two within a second, can still clash, and the block then goes by repair.
+
 **Idle clusters.** A thousand nodes with nothing published used 5.9 cores of a busy machine, for probes,
 views and asking after empty slots. All three now stop when no block has been seen for 30 s. The first
 block after that starts without a view, and is sent again if it needs to be.

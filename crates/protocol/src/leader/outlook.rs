@@ -99,8 +99,12 @@ impl Outlook {
     /// Makes a new view if it is time for the first, or if the one in use has gone bad.
     pub(super) fn review(&mut self, cx: &mut Context, probes: &mut Probes) {
         let settled = self.number == self.trees.view && cx.now >= self.census_ends;
-        let Some(number) = self.number.next().filter(|_| settled) else { return };
         let is_first = self.number == ViewNumber::default();
+        // The first view under each number stands, and an earlier process may have announced one.
+        let restarted = cx.started > cx.clock().start(self.slot) - CENSUS;
+        let next = self.number.next();
+        let next = if is_first && restarted { next.and_then(ViewNumber::next) } else { next };
+        let Some(number) = next.filter(|_| settled) else { return };
         self.alarmed = self.lost_share(cx.now, probes) >= ALARM;
         if !is_first && !self.alarmed {
             return;
@@ -110,7 +114,7 @@ impl Outlook {
         let trees = Trees::new(cx, self.slot, number, &self.view);
         probes.watch(cx, &self.epoch, trees.forest.duty());
         self.announcements.insert(0, Announcement::new(cx, self.slot, trees, self.view.clone()));
-        if is_first && cx.cluster.settings().shortcut {
+        if is_first && !restarted && cx.cluster.settings().shortcut {
             self.open_shortcut(cx, &up);
         }
     }

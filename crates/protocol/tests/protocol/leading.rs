@@ -139,3 +139,18 @@ fn while_nobody_publishes_nodes_only_keep_in_touch() {
     net.run(1000);
     assert!(net.linked().all(|node| node.completed(block) == Some(false)));
 }
+
+#[test]
+fn a_leader_that_restarts_after_announcing_a_view_does_not_reuse_its_number() {
+    let mut net = Net::of(12);
+    net.nodes[5].linked = false;
+    net.run_to_slot(4);
+    net.run(100);
+    net.restart(0, net.nodes[0].disk.clone());
+    net.nodes[5].linked = true;
+    net.nodes[2].linked = false;
+    net.run_to_slot(6);
+    let block = net.publish(5, None, &bytes(100_000, 1));
+    net.run(300);
+    assert!(net.linked().all(|node| node.completed(block) == Some(false)));
+}
