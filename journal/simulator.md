@@ -78,6 +78,8 @@ The seeds are of the generator as it was then; it has since gained longer runs a
 `slow` fault now always ends. Seed 1696 kept ten nodes at 65% loss and 0.8 s of extra delay for ever, and nothing is
 promised of that. `explore/draw.rs` lists all that it leaves out.
 
-**No run of 10,000 has been clean on the final code yet.** Successive runs, each followed by fixes, had 56 failures in
-3,000, 6 in 4,000, 1 in 10,000, and then, with the wider generator, 3 in 10,000. Two more runs were cut short by a busy
-machine, and found the last three. A scenario takes 0.36 s of CPU on average.
+Successive runs, each followed by fixes, had 56 failures in 3,000, 6 in 4,000, 1 in 10,000, and then, with the wider
+generator, 3 in 10,000. Two more were cut short by a busy machine, and found three. Two full runs then found one each: a
+proof that a crowd of silent small validators kept from an honest node (3026), and a restarted leader that used a view's
+number twice (957). **At `e5bf736`, none of the 10,000 fails.** Those are the seeds that the fixes were made against, and
+each change of the random streams has so far turned up about one more. A scenario takes 0.36 s of CPU on average.
