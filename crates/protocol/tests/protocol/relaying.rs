@@ -1,11 +1,11 @@
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kestrel_protocol::{Body, Counter, EpochSpec, Event, Message, Route, ViewNumber};
-use kestrel_shred::Slot;
+use kestrel_shred::{Shred, Slot};
 
-use crate::net::{Net, bytes, file, ms, validator};
+use crate::net::{Net, bytes, file, id_of, ms, validator};
 
 /// Three layers, and no repair to hide behind.
 fn unaided(stakes: impl IntoIterator<Item = u64>, relay_rebuilt: bool) -> Net {
@@ -42,19 +42,43 @@ fn relaying_rebuilt_shreds_is_what_stops_loss_from_compounding() {
     assert!(completed(false) < 36);
 }
 
+/// A shred, after its sender, its receiver and its route.
+type Sent = (usize, usize, Route, Shred);
+
+fn record_shreds(net: &mut Net) -> Rc<RefCell<Vec<Sent>>> {
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let log = sent.clone();
+    net.meddler = Box::new(move |from, to, body| {
+        if let Body::Shred(route, shred) = &body {
+            log.borrow_mut().push((from, to, *route, shred.clone()));
+        }
+        Some(body)
+    });
+    sent
+}
+
 #[test]
 fn no_relay_sends_a_shred_to_a_node_twice() {
     let mut net = unaided([1; 30], true);
     net.loss = 0.1;
-    let sent = Rc::new(RefCell::new(BTreeSet::new()));
-    net.meddler = Box::new(move |from, to, body| {
-        if let Body::Shred(Route::Tree(_), shred) = &body {
-            assert!(from == 0 || sent.borrow_mut().insert((to, *shred.digest())));
-        }
-        Some(body)
-    });
-    net.publish(0, None, &bytes(200_000, 1));
+    let sent = record_shreds(&mut net);
+    let block = net.publish(0, None, &bytes(200_000, 1));
     net.run(1000);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+
+    let (mut relayed, mut shown) = (BTreeSet::new(), vec![BTreeSet::new(); 30]);
+    for (from, to, route, shred) in sent.take() {
+        match route {
+            Route::Tree(_) => assert!(from == 0 || relayed.insert((to, *shred.digest()))),
+            // The one exception: each node shows four peers the end of what it has completed.
+            Route::Evidence => {
+                assert_eq!(shred.signed_header().block(), Some(block));
+                assert!(shown[from].insert(to));
+            }
+            Route::Repair => panic!("nobody has asked for a shred"),
+        }
+    }
+    assert!(shown.iter().all(|peers| peers.len() == 4), "{shown:?}");
 }
 
 #[test]
@@ -219,26 +243,53 @@ fn validators_that_are_a_detour_are_spared_relaying() {
     assert!(net.nodes[90..].iter().all(|node| node.count(Counter::RelayedShreds) == 0));
 }
 
+/// Has node 0 publish `data` in slot 0, a chunk every 6 ms.
+fn stream(net: &mut Net, data: &[u8], chunk_len: usize) {
+    net.run_to_slot(0);
+    net.with(0, |protocol, now| protocol.begin_block(now, Slot(0), None)).unwrap();
+    for chunk in data.chunks(chunk_len) {
+        let chunk = chunk.to_vec().into();
+        net.with(0, |protocol, now| protocol.append_block(now, Slot(0), chunk)).unwrap();
+        net.run(6);
+    }
+    net.with(0, |protocol, now| protocol.finish_block(now, Slot(0))).unwrap();
+}
+
 #[test]
 fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
-    let mut file = file([1; 10]);
-    file.protocol.sets_per_tree = 2;
-    file.protocol.second_copy = false;
-    let mut net = Net::new(file);
-    let sent = Rc::new(RefCell::new(Vec::new()));
-    let log = sent.clone();
-    net.meddler = Box::new(move |from, to, body| {
-        if let (0, Body::Shred(_, shred)) = (from, &body) {
-            log.borrow_mut().push((shred.signed_header().number, shred.index(), to));
+    // Sets that are at hand are mixed too, but never so as to part those that share their trees.
+    for (sets_per_tree, len, streamed, groups) in [
+        (2, 300_000, false, &[&[0, 1, 2][..]][..]),
+        (2, 600_000, true, &[&[0, 1], &[2, 3], &[4]]),
+        (3, 1_400_000, false, &[&[0, 1, 2, 3, 4, 5, 6, 7, 8], &[9, 10]]),
+    ] {
+        let mut file = file([1; 10]);
+        (file.protocol.sets_per_tree, file.protocol.second_copy) = (sets_per_tree, false);
+        let mut net = Net::new(file);
+        let (sent, data) = (record_shreds(&mut net), bytes(len, 1));
+        if streamed {
+            stream(&mut net, &data, 50_000);
+        } else {
+            net.publish(0, None, &data);
         }
-        Some(body)
-    });
-    let block = net.publish(0, None, &bytes(300_000, 1));
-    net.run(390);
-    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
-    sent.borrow_mut().retain(|&(number, ..)| number < 2);
-    for (index, pair) in (0..=255).zip(sent.borrow().chunks(2)) {
-        assert_eq!(pair, [(0, index, pair[0].2), (1, index, pair[0].2)]);
+        net.run(390);
+        let sets = net.shred(0, None, &data);
+        assert!(net.nodes.iter().all(|node| node.completed(id_of(&sets)) == Some(false)));
+
+        let (mut order, mut heads) = (Vec::new(), BTreeMap::new());
+        for (from, to, route, shred) in sent.take() {
+            if from == 0 && route != Route::Evidence {
+                let (number, index) = (shred.signed_header().number, shred.index());
+                assert_eq!(*heads.entry((number / sets_per_tree, index)).or_insert(to), to);
+                order.push((usize::from(number), usize::from(index)));
+            }
+        }
+        let expected = groups.iter().flat_map(|group| {
+            (0..256).flat_map(|index| group.iter().map(move |&number| (number, index)))
+        });
+        let exists =
+            |&(number, index): &(usize, usize)| index < sets[number].header().shape.total();
+        assert_eq!(order, Vec::from_iter(expected.filter(exists)));
     }
 }
 
@@ -268,14 +319,7 @@ fn no_run_of_losses_at_the_leader_takes_both_copies_of_a_set() {
             (from != 0 || !(3500..4100).contains(&sent)).then_some(body)
         });
         let data = bytes(3_000_000, 1);
-        net.run_to_slot(0);
-        net.with(0, |protocol, now| protocol.begin_block(now, Slot(0), None)).unwrap();
-        for chunk in data.chunks(if streamed { 50_000 } else { data.len() }) {
-            let chunk = chunk.to_vec().into();
-            net.with(0, |protocol, now| protocol.append_block(now, Slot(0), chunk)).unwrap();
-            net.run(6);
-        }
-        net.with(0, |protocol, now| protocol.finish_block(now, Slot(0))).unwrap();
+        stream(&mut net, &data, if streamed { 50_000 } else { data.len() });
         net.run(500);
         assert!(net.nodes.iter().all(|node| node.protocol.tip().is_some()));
     }
