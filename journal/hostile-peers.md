@@ -14,7 +14,7 @@ so the load on the machine does not touch them. Each is one seed.
 | blocks begun, and then dripped a shred to each request | not in 28 s | 2.37 s |
 | tips that do not exist | 1.62 s; not in 3 s on an earlier commit | 1.89 s |
 | unfinished versions on disk after 8 s of false tips | 14, and rising | 4 |
-| modest requests served beside six steady askers | 0 of 10 | 9 of 10 |
+| modest requests served beside six steady askers | 0 of 10 | 10 of 10 |
 | packets sent while a peer asks for a view 1,000 times | 1,029 | 149 |
 
 ## Repair: who goes first
@@ -37,6 +37,12 @@ an answer must bring a fifth of what was asked for.
 Half of the common burst was kept for peers with a short backlog. A steady asker never has one, at
 any rate up to its own limit. Lightness is now measured against an equal share of all that is
 served, so the light together cannot pass the whole in the long run.
+
+That served 9 of 10, and the test was written to accept 8. The refusals were not noise. A steady asker
+turns light again each time that its share comes round, and a few that do so together fill the half
+that is kept. Over the 20 moments at which the modest could ask, 175 of 200 were served. Now the
+lighter an asker is, the further into that half it may go: 200 of 200 are served, and the steady askers
+that had the least still get their 13 answers each. The test demands all ten.
 
 ## Lifetimes
 

@@ -166,10 +166,12 @@ impl Server {
         let rate = cx.link_rate.times(0.25).min(MAX_RATE);
         let share = Rate(rate.0 / peers(cx));
         // The second half of the common burst is kept for light users, so heavy ones cannot shut
-        // them out.
-        let is_light = asker.favoured.backlog(cx.now) < share.time_for(LIGHT_BYTES);
+        // them out. The lighter may go further into it: a heavy user turns just light again each
+        // time that its share comes round, and a few of those would otherwise fill it.
+        let used = asker.favoured.backlog(cx.now).div_duration_f64(share.time_for(LIGHT_BYTES));
+        let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
         if asker.spent.backlog(cx.now) > PEER_BURST
-            || self.spent.backlog(cx.now) > if is_light { BURST } else { BURST / 2 }
+            || self.spent.backlog(cx.now) > burst
             || self.open_queries >= MAX_OPEN_QUERIES
         {
             return Err(Counter::PacketOverBudget);

@@ -201,15 +201,19 @@ fn askers_that_never_burst_cannot_take_all_that_is_served() {
         net.inject(asker, VICTIM, Message::Request(net.now, ask.clone()).encode());
         net.nodes[VICTIM].count(Counter::RepairsServed) > before
     };
-    let mut modest_served = 0;
+    let (mut modest_served, mut greedy_served) = (0, [0; 6]);
     for round in 0..600 {
         net.run(5);
-        (2..8).for_each(|greedy| _ = is_served(&mut net, greedy));
+        for (greedy, served) in (2..).zip(&mut greedy_served) {
+            *served += u32::from(is_served(&mut net, greedy));
+        }
         if round >= 400 && round % 20 == 0 {
             modest_served += u32::from(is_served(&mut net, round / 20 - 10));
         }
     }
-    assert!(modest_served >= 8, "{modest_served} of 10");
+    assert_eq!(modest_served, 10);
+    // An equal share, of 100 Mbit/s among 29 for 3 s, is nine such answers.
+    assert!(greedy_served.iter().all(|&served| served >= 9), "{greedy_served:?}");
 }
 
 #[test]
