@@ -238,7 +238,8 @@ impl Node {
 
     /// Adds a validator set, and returns once it is on disk. Adding one again changes nothing.
     ///
-    /// Give it to every node some seconds before its first slot.
+    /// Give it to every node some seconds before its first slot. A late one is refused if it
+    /// changes who led a slot that this node has judged.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         let add = move |driver: &mut Driver| {
             let added = Awaited::EpochAdded(spec.first_slot);

@@ -91,8 +91,10 @@ pub enum BadCluster {
     UnusableKey(PublicKey),
     #[error("the leader {0} is not a validator with stake")]
     UnknownLeader(PublicKey),
-    #[error("a new epoch must start after slot {0}, where the latest one does")]
-    EpochOutOfOrder(Slot),
+    #[error("another epoch starts at slot {0}, and an epoch cannot be changed")]
+    EpochTaken(Slot),
+    #[error("the epoch changes who led slot {0}, which this node has already judged")]
+    EpochTooLate(Slot),
 }
 
 /// A checked validator file with its epochs. It never changes, so it can be shared.
@@ -134,24 +136,24 @@ impl Cluster {
         empty.with_epoch(EpochSpec { first_slot: Slot(0), validators, leaders })
     }
 
-    /// This cluster with one more epoch. Giving a known epoch again changes nothing.
+    /// This cluster with one more epoch, wherever it falls among the others. Giving a known epoch
+    /// again changes nothing.
     pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
         let mut next = self.clone();
-        if self.epochs.iter().any(|epoch| *epoch.spec() == spec) {
-            return Ok(next);
-        }
-        let latest = self.epochs.last().map(|epoch| epoch.spec().first_slot);
-        if let Some(latest) = latest.filter(|&latest| latest >= spec.first_slot) {
-            return Err(BadCluster::EpochOutOfOrder(latest));
-        }
+        let place =
+            match self.epochs.binary_search_by_key(&spec.first_slot, |e| e.spec().first_slot) {
+                Ok(known) if *self.epochs[known].spec() == spec => return Ok(next),
+                Ok(_) => return Err(BadCluster::EpochTaken(spec.first_slot)),
+                Err(place) => place,
+            };
         check(&spec)?;
-        let farewell = self.clock.start(spec.first_slot) + FAREWELL;
-        next.senders.values_mut().for_each(|(_, until)| *until = farewell.min(*until));
-        for validator in &spec.validators {
-            next.enrol(validator.key)?;
+        for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
+            let farewell = self.clock.start(spec.first_slot) + FAREWELL;
+            next.senders.values_mut().for_each(|(_, until)| *until = farewell.min(*until));
+            spec.validators.iter().try_for_each(|validator| next.enrol(validator.key))?;
         }
         let epoch = Epoch::new(spec, |key| next.senders[&key.into()].0);
-        next.epochs.push(Arc::new(epoch));
+        next.epochs.insert(place, Arc::new(epoch));
         Ok(next)
     }
 

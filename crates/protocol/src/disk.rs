@@ -7,7 +7,7 @@ use kestrel_shred::Set;
 
 use crate::context::Context;
 use crate::time::ms;
-use crate::{BadCluster, EpochSpec, Event, Time, Write, WriteFailed};
+use crate::{BadCluster, Cluster, EpochSpec, Event, Time, Write, WriteFailed};
 
 /// The block bytes that may wait for the disk. More are dropped, and fetched again later.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -44,18 +44,17 @@ impl Disk {
         taken
     }
 
-    /// Hands a validator set to the store, if it can follow those before it. A stored set that
-    /// could not would keep the node from starting.
-    pub(crate) fn offer_epoch(
-        &mut self,
-        cx: &mut Context,
-        spec: EpochSpec,
-    ) -> Result<(), BadCluster> {
-        let mut specs = self.queued_epochs.clone().into_iter().chain([spec.clone()]);
-        specs.try_fold((*cx.cluster).clone(), |cluster, spec| cluster.with_epoch(spec))?;
+    /// The cluster as it will be once the validator sets that are on their way have been stored.
+    pub(crate) fn coming_cluster(&self, cx: &Context) -> Result<Cluster, BadCluster> {
+        let mut specs = self.queued_epochs.iter().cloned();
+        specs.try_fold((*cx.cluster).clone(), |cluster, spec| cluster.with_epoch(spec))
+    }
+
+    /// Hands the store a validator set. One that did not fit the
+    /// [`coming_cluster`](Self::coming_cluster) would keep the node from starting.
+    pub(crate) fn offer_epoch(&mut self, cx: &mut Context, spec: EpochSpec) {
         self.queued_epochs.push_back(spec.clone());
         cx.write(Write::Epoch(spec));
-        Ok(())
     }
 
     pub(crate) fn written(

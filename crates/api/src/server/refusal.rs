@@ -13,7 +13,9 @@ fn code(error: &Error) -> Code {
         Error::Publish(error) => publish_code(error),
         Error::Stopped | Error::DiskFault | Error::NotReady(_) => Code::Unavailable,
         Error::Root(_) | Error::RootRefused(_) | Error::Ambiguous(..) => Code::FailedPrecondition,
-        Error::Epoch(BadCluster::EpochOutOfOrder(_)) => Code::FailedPrecondition,
+        Error::Epoch(BadCluster::EpochTaken(_) | BadCluster::EpochTooLate(_)) => {
+            Code::FailedPrecondition
+        }
         Error::Epoch(_) => Code::InvalidArgument,
         Error::NotFound(_) => Code::NotFound,
         Error::Damaged(_) => Code::DataLoss,

@@ -5,7 +5,7 @@ use kestrel_shred::{BlockRef, CodedSet};
 use super::Protocol;
 use crate::forks::Trace;
 use crate::repair::Reason;
-use crate::{BlockInfo, Counter, EpochSpec, Event, Time, Write, WriteFailed};
+use crate::{BlockInfo, Counter, Event, Time, Write, WriteFailed};
 
 impl Protocol {
     /// Stores a whole set and, right behind it, any block that it finishes.
@@ -85,19 +85,6 @@ impl Protocol {
             Trace::Lacks(_) => self.repair.stir(cx.now),
             Trace::Lost => self.finality.refuse_lost(cx, &self.forks),
         }
-    }
-
-    fn enter_epoch(&mut self, spec: EpochSpec) {
-        let (first, known) = (spec.first_slot, self.cx.cluster.epochs().len());
-        let cluster = self.cx.cluster.with_epoch(spec).expect("it was checked when it was given");
-        if cluster.epochs().len() > known {
-            self.cx.set_cluster(cluster);
-            // Whatever was taken for these slots was judged by the wrong schedule.
-            self.relay.forget(&mut self.cx, |slot| slot >= first);
-            self.assembly.forget(&mut self.cx, |slot| slot >= first);
-            self.leader.reschedule(first);
-        }
-        self.cx.emit(Event::EpochAdded(first));
     }
 
     /// Fetches a held block again, since the store has found it damaged. The client is not told

@@ -1,6 +1,8 @@
 //! The whole protocol as one state machine: it composes the parts, and holds no logic of its own
-//! beyond what one part tells another. [`intake`] follows a packet; [`keeping`] follows a write.
+//! beyond what one part tells another. [`intake`] follows a packet; [`keeping`] follows a write;
+//! [`epochs`] follows a new validator set.
 
+mod epochs;
 mod intake;
 mod keeping;
 
@@ -24,8 +26,8 @@ use crate::repair::{Holdings, Reason, Repair};
 use crate::serve::Server;
 use crate::time::ms;
 use crate::{
-    Action, Authenticator, BadCluster, BlockInfo, Cluster, Compute, Counters, EpochSpec,
-    PublishError, Recovered, RootError, RootStatus, StartError, Time, Transmit, ValidatorIndex,
+    Action, Authenticator, BlockInfo, Cluster, Compute, Counters, PublishError, Recovered,
+    RootError, RootStatus, StartError, Time, Transmit, ValidatorIndex,
 };
 
 /// How often old state is dropped, and failed writes are tried again.
@@ -233,13 +235,6 @@ impl Protocol {
     pub fn fetch(&mut self, now: Time, block: BlockRef) {
         self.repair.wants.chain(&self.forks, block, Reason::Asked);
         self.repair.stir(now);
-    }
-
-    /// Adds a validator set. It is in force once [`Event::EpochAdded`](crate::Event::EpochAdded)
-    /// says that it is on disk.
-    pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
-        self.cx.now = now;
-        self.disk.offer_epoch(&mut self.cx, spec)
     }
 
     /// The validator file, with every epoch that has been added.

@@ -16,6 +16,11 @@ use kestrel_shred::{
 
 pub const GENESIS_MS: u64 = 1_700_000_000_000;
 
+/// `NET_SEED` gives every test other random streams, to show whether it passes only by luck.
+fn seed() -> u64 {
+    std::env::var("NET_SEED").map_or(0, |seed| seed.parse().expect("NET_SEED is a number"))
+}
+
 pub fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -59,7 +64,7 @@ pub struct Disk {
 impl Disk {
     fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
         match write {
-            Write::Prune(losers) => self.blocks.retain(|block, _| !losers.contains(block)),
+            Write::Prune(losers) => losers.iter().for_each(|loser| self.prune(loser)),
             Write::Discard(_) => {}
             _ if self.full => return Err(WriteFailed),
             Write::Set(set) => drop(self.sets.insert(set.header().id(), set)),
@@ -73,6 +78,14 @@ impl Disk {
             Write::Epoch(spec) => self.rest.epochs.push(spec),
         }
         Ok(())
+    }
+
+    fn prune(&mut self, loser: &BlockRef) {
+        for id in self.blocks.remove(loser).map(|(_, sets)| sets).unwrap_or_default() {
+            if !self.blocks.values().any(|(_, sets)| sets.contains(&id)) {
+                self.sets.remove(&id);
+            }
+        }
     }
 
     fn recovered(&self) -> Recovered {
@@ -174,7 +187,7 @@ impl Net {
             meddler: Box::new(|_, _, body| Some(body)),
             distance: |_, _| 20,
             flights: BTreeMap::new(),
-            rng: fastrand::Rng::with_seed(1),
+            rng: fastrand::Rng::with_seed(1 + seed()),
         };
         (0..count).for_each(|_| net.add_node());
         net
@@ -185,7 +198,7 @@ impl Net {
     }
 
     fn boot(&self, node: usize, disk: Disk) -> Node {
-        let identity = Identity { key: key(node), seed: node as u64 ^ self.now.0 };
+        let identity = Identity { key: key(node), seed: node as u64 ^ self.now.0 ^ (seed() << 32) };
         let (cluster, recovered) = (self.cluster.clone(), disk.recovered());
         let protocol = Protocol::new(cluster, identity, recovered, Arc::new(Direct), self.now);
         Node { protocol: protocol.unwrap(), disk, events: Vec::new(), stalled: None, linked: true }

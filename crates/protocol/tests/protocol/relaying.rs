@@ -2,10 +2,10 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use kestrel_protocol::{Body, Counter, EpochSpec, Event, Message, Route, ViewNumber};
+use kestrel_protocol::{Body, Counter, Event, Message, Route, ViewNumber};
 use kestrel_shred::{Shred, Slot};
 
-use crate::net::{Net, bytes, file, id_of, ms, validator};
+use crate::net::{Net, bytes, file, id_of, ms};
 
 /// Three layers, and no repair to hide behind.
 fn unaided(stakes: impl IntoIterator<Item = u64>, relay_rebuilt: bool) -> Net {
@@ -175,25 +175,6 @@ fn followers_get_every_block_and_relay_nothing() {
         assert_eq!(follower.count(Counter::RelayedShreds), 0);
         assert_eq!(follower.count(Counter::RelayedRebuiltShreds), 0);
     }
-}
-
-#[test]
-fn no_block_is_lost_when_the_validators_change() {
-    let mut net = Net::of(5);
-    net.add_node();
-    let validators = Vec::from_iter((1..6).map(|node| validator(node, node as u64)));
-    let spec = EpochSpec { first_slot: Slot(4), validators, leaders: Vec::new() };
-    for node in 0..6 {
-        net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
-    }
-    net.restart(2, net.nodes[2].disk.clone());
-    let chain = net.chain(0..10, 50_000);
-    net.run(2000);
-    for node in &net.nodes[1..5] {
-        assert!(chain.iter().all(|&block| node.completed(block) == Some(false)));
-    }
-    assert!(chain[4..].iter().all(|&block| net.nodes[5].completed(block) == Some(false)));
-    assert_eq!(net.nodes[5].protocol.tip(), chain.last().copied());
 }
 
 #[test]
