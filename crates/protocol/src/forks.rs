@@ -6,6 +6,9 @@ use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::BlockInfo;
 
+/// How many losers are remembered after the root has passed them, for reads that were under way.
+const REMEMBERED_LOSERS: usize = 1024;
+
 /// Where following a block's parents leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trace {
@@ -27,7 +30,7 @@ pub(crate) struct Forks {
     root: Option<BlockRef>,
     /// In slot order, so every parent comes before its children.
     blocks: BTreeMap<BlockRef, Entry>,
-    /// Blocks that were pruned although their slots are above the root.
+    /// The pruned blocks whose slots are above the root, and the latest of the others.
     losers: BTreeSet<BlockRef>,
 }
 
@@ -65,6 +68,11 @@ impl Forks {
     /// Whether `block` is not held, and might yet be rooted.
     pub(crate) fn lacks(&self, block: BlockRef) -> bool {
         !(self.holds(block) || self.is_final(block.slot) || self.losers.contains(&block))
+    }
+
+    /// Whether `block`, which the store has lately had, is one that it is to keep.
+    pub(crate) fn keeps(&self, block: BlockRef) -> bool {
+        self.holds(block) || (self.is_final(block.slot) && !self.losers.contains(&block))
     }
 
     /// How many versions of `slot` are held.
@@ -133,7 +141,8 @@ impl Forks {
             }
             survives
         });
-        self.losers.retain(|block| block.slot > root.slot);
+        let passed = self.losers.range(..first_of(root.slot.next())).count();
+        (REMEMBERED_LOSERS..passed).for_each(|_| _ = self.losers.pop_first());
         pruned
     }
 }

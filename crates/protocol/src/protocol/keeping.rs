@@ -91,8 +91,7 @@ impl Protocol {
     /// of it a second time.
     pub fn damaged(&mut self, now: Time, block: BlockRef) {
         self.cx.now = now;
-        let held = self.forks.holds(block) || self.forks.is_final(block.slot);
-        if held && self.repair.wants.add(block, Reason::Damaged) {
+        if self.forks.keeps(block) && self.repair.wants.add(block, Reason::Damaged) {
             self.assembly.forget(&mut self.cx, |slot| slot == block.slot);
             self.repair.stir(now);
         }

@@ -1,4 +1,4 @@
-use kestrel_protocol::{Body, Event, RootError, RootStatus, Route, ViewNumber};
+use kestrel_protocol::{Body, Counter, Event, RootError, RootStatus, Route, ViewNumber};
 use kestrel_shred::{BlockRef, Slot, VerifiedShred};
 
 use crate::net::{Net, bytes, id_of};
@@ -146,4 +146,15 @@ fn a_restart_just_after_rooting_still_accounts_for_the_skipped_slots() {
     net.run(3000);
     let missing = [0, 1, 2].map(|slot| net.nodes[1].saw(&Event::Missing(Slot(slot))));
     assert_eq!(missing, [false, true, false]);
+}
+
+#[test]
+fn damage_that_is_reported_just_after_its_block_was_pruned_is_ignored() {
+    let (mut net, _, odd, even) = forked();
+    (0..3).for_each(|node| net.set_root(node, even[1]));
+    net.run(30_000);
+    let asked = net.nodes[1].count(Counter::RepairRequests);
+    net.with(1, |protocol, now| protocol.damaged(now, odd[0]));
+    net.run(1000);
+    assert_eq!(net.nodes[1].count(Counter::RepairRequests), asked);
 }
