@@ -97,6 +97,11 @@ impl Forks {
         Trace::Connected
     }
 
+    /// Whether no child of `parent` can ever be rooted.
+    pub(crate) fn is_dead_end(&self, parent: Option<BlockRef>) -> bool {
+        parent.map_or(self.root.is_some(), |parent| self.trace(parent) == Trace::Lost)
+    }
+
     /// The blocks from just above the root up to a connected `block`.
     pub(crate) fn path_to(&self, block: BlockRef) -> Vec<BlockRef> {
         let parent = |entry: &&Entry| self.blocks.get(&entry.info.parent?);

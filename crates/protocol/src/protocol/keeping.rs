@@ -25,7 +25,13 @@ impl Protocol {
     pub fn written(&mut self, now: Time, write: Write, result: Result<(), WriteFailed>) {
         self.cx.now = now;
         let cx = &mut self.cx;
-        self.disk.written(cx, &write, result);
+        // Versions that share sets share a parent. So when a prune takes the sets of an unfinished
+        // one, that is lost too, and the failure to make a block of it says nothing of the disk.
+        let is_lost =
+            |info: &BlockInfo| self.forks.lacks(info.block) && self.forks.is_dead_end(info.parent);
+        if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
+            self.disk.written(cx, &write, result);
+        }
         match (write, result) {
             (Write::Set(set), Ok(())) if self.repair.wants.is_mending(set.header().slot) => {}
             (Write::Set(set), Ok(())) => self.assembly.stored(cx, set.header(), set.header().id()),

@@ -158,3 +158,19 @@ fn damage_that_is_reported_just_after_its_block_was_pruned_is_ignored() {
     net.run(1000);
     assert_eq!(net.nodes[1].count(Counter::RepairRequests), asked);
 }
+
+#[test]
+fn a_version_that_loses_its_shared_sets_to_a_prune_is_no_disk_fault() {
+    let (mut net, _, odd, even) = forked();
+    let data = bytes(200_000, 1);
+    net.publish(5, Some(odd[1]), &data);
+    net.run(300);
+    let twin = net.shred(5, Some(odd[1]), &data[..150_000]);
+    net.set_root(1, even[0]);
+    net.run(100);
+    net.with(1, |protocol, now| protocol.fetch(now, id_of(&twin)));
+    net.nodes[0].disk.sets.insert(twin[1].header().id(), twin[1].set());
+    net.run(3000);
+    assert!(!net.nodes[1].saw(&Event::DiskFault));
+    assert!(net.nodes[1].completed(id_of(&twin)).is_some());
+}
