@@ -28,8 +28,11 @@ had announced its view to nobody, and nobody relayed its block. A node now asks 
 for the view that the shred names.
 
 **And another.** A leader that restarted just before its slot announced a second, different view 1. Everyone
-kept the first, so its shreds went to the wrong heads. It now skips that number. A restart after an alarm's
-view, or two within a second, can still clash, and the block then goes by repair.
+kept the first, so its shreds went to the wrong heads. It now skips that number. That left two ways to clash: an
+alarm's view 2 before the slot, and a view 1 that came early because the client had begun the block early. Recording views
+on disk would not survive an empty one. Instead an alarm waits for the slot to start, after which no later process may
+sign it, and no view is made more than 550 ms before. Two restarts never could clash: the second process is still taking
+its census when the slot starts.
 
 **Idle clusters.** A thousand nodes with nothing published used 5.9 cores of a busy machine, for probes,
 views and asking after empty slots. All three now stop when no block has been seen for 30 s. The first

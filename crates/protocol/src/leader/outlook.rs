@@ -2,6 +2,10 @@
 //!
 //! Shortly before the slot, a view is announced. If much relay duty then dies, another follows, and
 //! the block's recent sets are sent again under it. Smaller losses are left to the code.
+//!
+//! The first view under each number stands, so a leader must not reuse one after a restart. Only a
+//! process that started before the slot may sign it, and before the slot only the first view and the
+//! shortcut are announced, within its last [`CENSUS`]. A process that started in that time skips both.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -86,7 +90,7 @@ impl Outlook {
             number,
             view,
             alarmed: false,
-            census_ends: cx.now + CENSUS,
+            census_ends: (cx.now + CENSUS).max(cx.clock().start(slot) - CENSUS),
             announcements: Vec::new(),
         }
     }
@@ -98,10 +102,10 @@ impl Outlook {
 
     /// Makes a new view if it is time for the first, or if the one in use has gone bad.
     pub(super) fn review(&mut self, cx: &mut Context, probes: &mut Probes) {
-        let settled = self.number == self.trees.view && cx.now >= self.census_ends;
-        let is_first = self.number == ViewNumber::default();
-        // The first view under each number stands, and an earlier process may have announced one.
-        let restarted = cx.started > cx.clock().start(self.slot) - CENSUS;
+        let (is_first, start) = (self.number == ViewNumber::default(), cx.clock().start(self.slot));
+        let due = if is_first { self.census_ends } else { start };
+        let settled = self.number == self.trees.view && cx.now >= due;
+        let restarted = cx.started >= start - CENSUS;
         let next = self.number.next();
         let next = if is_first && restarted { next.and_then(ViewNumber::next) } else { next };
         let Some(number) = next.filter(|_| settled) else { return };

@@ -1,7 +1,11 @@
-use kestrel_protocol::{Counter, Event, PublishError};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use kestrel_protocol::{Counter, Event, Message, PublishError};
 use kestrel_shred::Slot;
 
-use crate::net::{Disk, Net, bytes, id_of};
+use crate::net::{Disk, Net, bytes, id_of, ms};
 
 fn begin(net: &mut Net, node: usize, slot: u64) -> Result<(), PublishError> {
     net.with(node, |protocol, now| protocol.begin_block(now, Slot(slot), None))
@@ -153,4 +157,33 @@ fn a_leader_that_restarts_after_announcing_a_view_does_not_reuse_its_number() {
     let block = net.publish(5, None, &bytes(100_000, 1));
     net.run(300);
     assert!(net.linked().all(|node| node.completed(block) == Some(false)));
+}
+
+#[test]
+fn however_a_leader_restarts_before_its_slot_no_two_views_share_a_number() {
+    // When it restarts, and whether its client had begun the block as early as it may.
+    for (restart_ms, begun) in [(1990, false), (1300, true)] {
+        let mut net = Net::of(12);
+        net.distance = |_, _| 1;
+        let views = Rc::new(RefCell::new(BTreeMap::new()));
+        net.meddler = Box::new(move |_, _, body| {
+            if let Ok(Message::View(view)) = Message::parse(body.as_bytes()) {
+                let mut views = views.borrow_mut();
+                let first = views.entry((view.slot, view.number)).or_insert(view.clone());
+                assert!(view.slot != Slot(5) || *first == view, "{:?} twice", view.number);
+            }
+            Some(body)
+        });
+        let genesis = net.cluster.clock().genesis;
+        net.run_until(genesis + ms(500));
+        if begun {
+            net.with(0, |protocol, now| protocol.begin_block(now, Slot(5), None)).unwrap();
+        }
+        net.run_until(genesis + ms(restart_ms.min(1560)));
+        (1..5).for_each(|node| net.nodes[node].linked = false);
+        net.run_until(genesis + ms(restart_ms));
+        net.restart(0, net.nodes[0].disk.clone());
+        (1..9).for_each(|node| net.nodes[node].linked = node < 5);
+        net.run(2000);
+    }
 }
