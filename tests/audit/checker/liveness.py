@@ -13,9 +13,9 @@ def _all_slots_are_accounted_for(history, settle, life):
 
 
 def _events_that_are_due_come(history, settle, life):
+    told = {(e.kind, e.slot, block) for e in life for block in (None, e.block)}
     for due in history.all("due"):
-        if not any((e.kind, e.slot) == (due.kind, due.slot) and due.block in (None, e.block)
-                   for e in life):  # fmt: skip
+        if (due.kind, due.slot, due.block) not in told:
             yield f"has not reported {due.kind} for {due.block or due.slot}"
 
 
