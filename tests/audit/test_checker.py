@@ -234,6 +234,7 @@ BREAKS = {
     ],
     "nodes_become_ready": [lambda s: s.last(op="status").update(ready=False)],
 }
+FLOOD = dict(least=10, rates=[10, 10, 10], arrived=30, overflowed=5, refused=25)
 SLOW = {
     "worst block's share": [
         lambda s: s.first(kind="complete").update(t=3.5),
@@ -245,6 +246,8 @@ SLOW = {
     "longest wait for a proof": [lambda s: s.first(op="event", slot=3, block=None).update(t=6)],
     "slowest restart": [lambda s: s.last(op="up").update(t=9)],
     "catching up": [lambda s: s.add("behind", 1, root=WINNER, t=2)],
+    "junk at the socket": [lambda s: s.add("flood", 0, **FLOOD | dict(rates=[10, 9, 20]))],
+    "share of it that the node": [lambda s: s.add("flood", 0, **FLOOD | dict(refused=20))],
 }
 
 

@@ -2,7 +2,6 @@
 
 import os
 import random
-import socket
 import time
 from dataclasses import replace
 from hashlib import sha512
@@ -13,12 +12,11 @@ from nacl.signing import SigningKey
 
 from checker.record import name, payload, slot_of, unname
 from harness import CORES, sleep_until, wait_for
-from harness.cluster import each
+from harness.flood import Flood
 from harness.ledger import Ledger
 from spec import shreds, wire
 from spec.cluster import Rules
 
-UDP_SEGMENT = 103
 SET = 32 * 1024
 BODY = [["body", 2 * SET + 5000]]
 
@@ -335,25 +333,19 @@ def test_a_view_that_the_leader_did_not_sign_is_not_taken(make_cluster):
 
 
 def test_a_node_keeps_its_promise_under_a_flood_of_junk(make_cluster, benchmark):
+    """Besides the flood and the loss, one validator of eight answers probes and relays nothing."""
     cluster = make_cluster([1000] * 8, rogue=True, leaders=range(7)).start()
     cluster.reads_at_once = not benchmark
-    rogue, rate, batch = cluster.rogue, 300_000 if benchmark else 1000 * min(CORES, 32), 40
-    # The dearest junk: a member's name and a whole shred, so that only the tag gives it away.
-    shred = shreds.cut(cluster.rules, rogue.key, 0, None, bytes(131_072))[0][0]
-    junk = flip(rogue.links[0].seal(wire.TREE, shred), 10)
-    rogue.outlet.setsockopt(socket.SOL_UDP, UDP_SEGMENT, len(junk))
-    began, floods = time.time(), 6
-
-    def flood(_):
-        for burst in range(10 * rate // batch // floods):
-            sleep_until(began + burst * batch * floods / rate)
-            rogue.raw(0, junk * batch)
-
-    with Ledger(cluster, 8_000_000 if benchmark else 200_000, 5, lag=10, varied=False) as ledger:
-        each(range(floods), flood)
-        achieved = 10 * rate / (time.time() - began)
-        ledger.wait_for_progress(1)
+    if benchmark:
+        # Checking 30,000 shreds a second would leave the client no time to publish or listen.
+        cluster.network.thin_shreds(cluster.rogue.index)
+    cluster.network.lose(15)
+    victim, block_bytes = cluster.nodes[0], 8_000_000 if benchmark else 200_000
+    with Flood(cluster, victim, 300_000 if benchmark else 1000 * min(CORES, 32)):
+        with Ledger(cluster, block_bytes, quorum=5, lag=10, varied=False) as ledger:
+            wait_for(lambda: len(ledger.slots) >= (50 if benchmark else 25), "the slots")
+            ledger.wait_for_progress(1)
+        time.sleep(2)
     cluster.record.note("measure", nodes=[0], slots=ledger.slots, within=1, repair=False)
-    assert achieved > 0.98 * rate or not benchmark, (
-        f"the flood reached only {achieved:.0f} a second"
-    )
+    counted = cluster.network.counters()
+    assert counted["lost"] / counted["seen"] > 0.12, "the kernel did not drop enough"

@@ -19,8 +19,10 @@ a list of [seed, length] pieces. A *life* is one process of a node, counted from
     proofs     node, life, began, proofs       pairs of slot and proof
     forks      node, life, began, blocks
     due        kind, slot, block, live         every node owes this event; the live ones, soon
+    counters   node, counters                  for whoever looks into a failure
     measure    nodes, slots, within, repair    these nodes were live for these slots
     behind     node, root                      the node begins to fetch all of this chain
+    flood      node, least, rates, arrived, overflowed, refused     junk, counted at its socket
     bad_datagrams  count, flaw
     settle     slot, root                      faults have ended, and this root is final
 """

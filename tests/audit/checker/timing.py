@@ -24,7 +24,8 @@ class Figure:
     def __str__(self):
         limit = f" (at least {self.at_least})" if self.at_least > -inf else ""
         limit += f" (at most {self.at_most})" if self.at_most < inf else ""
-        return f"{self.name}: {self.value:.4g}{limit}{'' if self.kept else '  MISSED'}"
+        value = f"{self.value:.0f}" if self.value >= 1000 else f"{self.value:.4g}"
+        return f"{self.name}: {value}{limit}{'' if self.kept else '  MISSED'}"
 
 
 def _first(history, kind):
@@ -98,6 +99,16 @@ def _catching_up(history):
         yield Figure("catching up, MB/s", megabytes / (max(done) - behind.t), at_least=40)
 
 
+def _flood(history):
+    for flood in history.all("flood"):
+        yield Figure("junk at the socket in the slowest second", min(flood.rates), flood.least)
+        yield Figure("junk at the socket in the median second", median(flood.rates))
+        # Junk that the kernel joined or lost on the way would be in neither count.
+        found = (flood.refused + flood.overflowed) / flood.arrived
+        yield Figure("share of it that the node refused or the socket dropped", found, 0.99)
+        yield Figure("datagrams that the socket dropped", flood.overflowed)
+
+
 def _memory(history):
     if peaks := [e.peak_mb for e in history.all("kill") if e.peak_mb]:
         yield Figure("most resident memory, MB", max(peaks))
@@ -105,5 +116,5 @@ def _memory(history):
 
 def figures(record):
     history = History(record)
-    measures = _delivery, _missing, _proofs, _restarts, _catching_up, _memory
+    measures = _delivery, _missing, _proofs, _restarts, _catching_up, _flood, _memory
     return [figure for measure in measures for figure in measure(history)]

@@ -133,6 +133,8 @@ class Cluster:
     def settle(self):
         """Ends the faults, and questions every node until none owes anything, or patience ends."""
         self.network.lose(0)
+        for node in self.running():
+            node.note("counters", counters=dict(node.status().counters))
         each([node for node in self.nodes if not node.process], Node.start)
         self.record.note("settle", slot=self.slot(), root=self.root)
         chain, deadline = History(self.record).chain(self.root), time.monotonic() + PATIENCE

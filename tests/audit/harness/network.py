@@ -4,7 +4,10 @@ import json
 import subprocess
 import threading
 
-from spec.wire import MAX_DATAGRAM
+from spec.wire import MAX_DATAGRAM, MESSAGE
+
+# A flood comes from here. It is counted at the last step before the socket, and never lost.
+_STRANGERS = "127.1.0.0/16"
 
 
 def _nft(*arguments, script=None):
@@ -25,9 +28,11 @@ class Network:
             counter seen {{}}
             counter lost {{}}
             counter oversized {{}}
+            counter junk {{}}
             chain faults {{}}
             chain input {{
                 type filter hook input priority 0
+                udp dport {base}-{base + nodes - 1} ip saddr {_STRANGERS} counter name junk accept
                 udp dport {base}-{base + nodes - 1} counter name seen jump faults
             }}
         }}""")  # fmt: skip
@@ -75,6 +80,11 @@ class Network:
         with self._lock:
             self._isolated = isolated
             self._apply()
+
+    def thin_shreds(self, node):
+        """Only one shred in a hundred reaches the node, but messages do as before."""
+        shreds = f"udp dport {self._base + node} @th,72,8 != {MESSAGE}"
+        _nft("-f", "-", script=f"add rule {self._table} input {shreds} numgen inc mod 100 > 0 drop")
 
     def counters(self):
         listing = json.loads(_nft("-j", "list", "counters", "table", *self._table.split()))
