@@ -28,8 +28,6 @@ impl Known {
 #[derive(Default)]
 pub(super) struct Peers {
     known: Vec<Known>,
-    /// The rank of the peer that was last taken in turn.
-    turn: Option<usize>,
 }
 
 impl Peers {
@@ -42,14 +40,6 @@ impl Peers {
         }
         let two = [(); 2].map(|()| &self.known[cx.rng.usize(..self.known.len())]);
         two.into_iter().min_by_key(|known| known.cost()).map(|known| known.peer)
-    }
-
-    /// Goes through all the peers, which finds a rare one far more surely than drawing does.
-    pub(super) fn next_in_turn(&mut self, cx: &mut Context) -> Option<ValidatorIndex> {
-        let staked = cx.cluster.epoch_at(cx.now).staked();
-        let turn = self.turn.map_or_else(|| cx.rng.usize(..staked.len()), |last| last + 1);
-        let peer = staked[*self.turn.insert(turn % staked.len())].index;
-        if Some(peer) == cx.me { cx.any_peer() } else { Some(peer) }
     }
 
     /// How long to wait for `peer` to answer.
@@ -76,4 +66,13 @@ impl Peers {
             known.misses = (known.misses + 1).min(16);
         }
     }
+}
+
+/// Goes through all the peers, which finds a rare one far more surely than drawing does. Each search
+/// keeps its own `turn`, or it would skip the peers that other searches had taken.
+pub(super) fn next_in_turn(cx: &mut Context, turn: &mut Option<usize>) -> Option<ValidatorIndex> {
+    let staked = cx.cluster.epoch_at(cx.now).staked();
+    let next = turn.map_or_else(|| cx.rng.usize(..staked.len()), |last| last + 1);
+    let peer = staked[*turn.insert(next % staked.len())].index;
+    if Some(peer) == cx.me { cx.any_peer() } else { Some(peer) }
 }

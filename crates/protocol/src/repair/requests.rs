@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_shred::{SetId, Slot};
 
-use super::peers::Peers;
+use super::peers::{self, Peers};
 use crate::context::Context;
 use crate::meter::{Meter, Rate};
 use crate::time::ms;
@@ -21,6 +21,14 @@ const HEDGE: usize = 3;
 
 /// After this many refusals, few have what is needed, and everyone is asked in turn.
 const RARE: u32 = 6;
+
+/// A set of which nothing has come after this many refusals may not exist, so only a sample is asked
+/// for: every shred asked for is charged to the pace, and by the peer, whether it is sent or not.
+const DOUBTFUL: u32 = 2;
+const SAMPLE: u8 = 16;
+
+/// A peer also refuses when it is only busy, so a holder is kept to for this long after it last gave.
+const LOYALTY: Duration = ms(1000);
 
 /// An answer's packets come together, so after one of them the rest are not long.
 const STRAGGLERS: Duration = ms(25);
@@ -52,6 +60,8 @@ struct Attempt {
     refusals: u32,
     packets_asked: usize,
     packets_got: usize,
+    /// The rank of the peer that was last taken in turn.
+    turn: Option<usize>,
 }
 
 impl Attempt {
@@ -62,13 +72,20 @@ impl Attempt {
     }
 }
 
+/// The peer that last gave part of a block which others had refused.
+#[derive(Clone, Copy)]
+struct Holder {
+    slot: Slot,
+    peer: ValidatorIndex,
+    gave_at: Time,
+}
+
 pub(super) struct Requests {
     /// One for each need of the last two seconds; the walk that finds needs is bounded.
     attempts: BTreeMap<Need, Attempt>,
     pub(super) peers: Peers,
     pace: Meter,
-    /// The peer that last gave part of a block which others had said that they lack.
-    holder: Option<(Slot, ValidatorIndex)>,
+    holder: Option<Holder>,
     /// The share of the packets asked for that arrive, when any do.
     delivery: f64,
 }
@@ -109,10 +126,16 @@ impl Requests {
     }
 
     /// Asks for `need` if it is time to, and returns when to call again.
-    pub(super) fn pursue(&mut self, cx: &mut Context, need: Need, ask: Ask) -> Time {
+    pub(super) fn pursue(&mut self, cx: &mut Context, need: Need, mut ask: Ask) -> Time {
         if let Some(attempt) = self.attempts.get(&need).filter(|attempt| cx.now < attempt.retry_at)
         {
             return attempt.retry_at;
+        }
+        if let Ask::Shreds { count, held, .. } = &mut ask
+            && held.count() == 0
+            && self.refusals(need) >= DOUBTFUL
+        {
+            *count = SAMPLE.min(*count);
         }
         let (slot, packets, hedge) = match ask {
             Ask::Shreds { slot, count, .. } => {
@@ -130,7 +153,8 @@ impl Requests {
         let mut attempt = self.attempts.remove(&need).unwrap_or_default();
         self.close(cx, need, &mut attempt);
 
-        let mut asked = Vec::from_iter((0..hedge).filter_map(|_| self.choose(cx, slot, &attempt)));
+        let mut asked = Vec::from_iter(self.favourite(cx, slot, &attempt));
+        asked.extend((asked.len()..hedge).filter_map(|_| self.search(cx, &mut attempt)));
         asked.sort();
         asked.dedup();
         let wait = asked.iter().map(|&peer| self.peers.timeout(peer)).min().unwrap_or(ms(1000));
@@ -161,28 +185,27 @@ impl Requests {
         }
     }
 
-    /// After a refusal the block may be rare, so look further afield, and to its leader, though
-    /// not so often that a large cluster would swamp it. Once found, a holder is mostly kept to.
-    fn choose(
-        &mut self,
-        cx: &mut Context,
-        slot: Slot,
-        attempt: &Attempt,
-    ) -> Option<ValidatorIndex> {
-        if let Some((_, holder)) = self.holder.filter(|&(held, _)| held == slot)
+    /// Once found, a holder is mostly kept to. Until then, a block that has been refused is asked of
+    /// its leader, though not so often that a large cluster would swamp it.
+    fn favourite(&self, cx: &mut Context, slot: Slot, attempt: &Attempt) -> Option<ValidatorIndex> {
+        if let Some(holder) = self.holder.filter(|holder| holder.slot == slot)
             && cx.rng.u8(..3) > 0
         {
-            return Some(holder);
-        }
-        if attempt.refusals == 0 {
-            return self.peers.choose(cx, 8);
+            return Some(holder.peer);
         }
         let leader = cx.cluster.leader(slot);
         let one_in = (cx.cluster.epoch(slot).members().len() / 32).max(2);
-        if Some(leader) != cx.me && cx.rng.usize(..one_in) == 0 {
-            return Some(leader);
+        let is_due = attempt.refusals > 0 && cx.rng.usize(..one_in) == 0;
+        (is_due && Some(leader) != cx.me).then_some(leader)
+    }
+
+    /// The more a block has been refused, the further afield it is looked for.
+    fn search(&self, cx: &mut Context, attempt: &mut Attempt) -> Option<ValidatorIndex> {
+        match attempt.refusals {
+            0 => self.peers.choose(cx, 8),
+            1..RARE => self.peers.choose(cx, 2),
+            _ => peers::next_in_turn(cx, &mut attempt.turn),
         }
-        if attempt.refusals < RARE { self.peers.choose(cx, 2) } else { self.peers.next_in_turn(cx) }
     }
 
     /// Notes one packet of an answer. Returns when the need is next due, if it is open.
@@ -195,8 +218,8 @@ impl Requests {
         if attempt.asked.contains(&from) {
             attempt.packets_got += 1;
             let (Need::Shreds(slot, _) | Need::Headers(slot, _) | Need::Tail(slot)) = need;
-            if attempt.refusals > 0 || self.holder.is_some_and(|(held, _)| held == slot) {
-                self.holder = Some((slot, from));
+            if attempt.refusals > 0 || self.holder.is_some_and(|holder| holder.slot == slot) {
+                self.holder = Some(Holder { slot, peer: from, gave_at: cx.now });
             }
             // A peer that drips out an answer must not hold up the next try for long.
             attempt.retry_at = (cx.now + STRAGGLERS).min(attempt.nonce + ms(1000));
@@ -222,7 +245,6 @@ impl Requests {
         let at = attempt.awaited.iter().position(|&peer| peer == from)?;
         attempt.awaited.swap_remove(at);
         attempt.refusals += 1;
-        self.holder.take_if(|(_, holder)| *holder == from);
         self.peers.missed(from);
         if attempt.awaited.is_empty() {
             attempt.retry_at = cx.now + attempt.backoff();
@@ -240,5 +262,6 @@ impl Requests {
     /// Forgets what has not been pursued lately.
     pub(super) fn sweep(&mut self, now: Time) {
         self.attempts.retain(|_, attempt| now < attempt.retry_at + ms(2000));
+        self.holder.take_if(|holder| now > holder.gave_at + LOYALTY);
     }
 }
