@@ -10,8 +10,8 @@ yields one. Since each answer is checked against an id known beforehand, headers
 a datagram, and a liar costs only time. A walk runs on into the parent without waiting for the child, so
 catching up is not one round trip for each block.
 
-All answers are read from the store, on a thread of their own. Serving from memory as well would be quicker
-for fresh sets, but would be a second path, and would hold 16 MB for each live block.
+Whole sets are read from the store, on a thread of their own. Keeping them in memory as well would be quicker
+for fresh sets, but would hold 16 MB for each live block.
 
 **When to start.** A block that uses one requested packet is not on time, and a resend under a new view can
 come 900 ms after the slot. So repair starts then. The cost is that an unlucky node waits a second for a
@@ -29,3 +29,31 @@ block that it could have had in half of one; `repair_delay_ms` is a setting.
   it within 20 s passed or failed with the random stream. After six refusals, peers are now asked in turn.
 - Random scenarios found two more: answers that came after their timeout were thrown away, so a far peer could
   never help, and a holder that had been found was searched for afresh for each set.
+
+## When the trees fail for everyone
+
+At 30% loss, a shred that the leader sends once reaches a relay 49% of the time, and half are needed. A block given all at
+once to a 1 Gbit/s link leaves no room for some second copies, so a set can leave *every* node a little short. Repair then
+took 3 to 8 s. Only whole sets were served, so the leader was the one source, and all other requests were refused. Yet the
+nodes had plenty between them. **A node now answers with the shreds that it has of a set that it has not finished.**
+
+That failure is rare on present code: it struck 2 of some 130 blocks at 200 to 600 nodes. To have it every time, these runs
+have `second_copy = false`, with 8 MB bursts, 1 Gbit/s and a tenth down. Figures are the mean, and the worst, of the p99 after
+the last byte, in ms, over the blocks that needed repair. Repair starts at 1,300.
+
+| | 100 nodes, 36% loss, 14 seeds | 600 nodes, 30% loss, 6 seeds |
+| --- | --- | --- |
+| before | 3,409; 4,343 | 8,493; 9,475 |
+| ask two peers at a time once refused; dropped | 3,185; 4,135 | 7,991; 8,890 |
+| **share unfinished sets** | 1,933; 1,982 | 1,979; 2,017 |
+
+## Tests that passed by luck
+
+`NET_SEED=N` gives the protocol's tests other random streams. Two repair tests failed on about one seed in six.
+
+- *The one holder among 60.* All searches shared one turn, so each skipped peers; half of each search went to a dead leader;
+  and a holder that refused once, being busy with the first burst, was forgotten and had to be found again for each set.
+  Now each search has its turn, the leader takes one place in a request at most, and a holder is kept for a second.
+- *Imaginary tips.* A set that nobody has was asked for whole, again and again, and each request used 15 ms of the pace. After
+  two refusals it is now only sampled. Sampling sets of which something *had* come was tried too, and made the first column
+  above a quarter slower.

@@ -158,6 +158,14 @@ impl Assembly {
         }
     }
 
+    /// The shreds that have come of a set that is known and not yet rebuilt.
+    pub(crate) fn gathered(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
+        match &self.find(slot, None, id)?.stage {
+            Stage::Gathering { shreds, .. } => Some(shreds),
+            _ => None,
+        }
+    }
+
     /// How many sets with this number are known in `slot`.
     pub(crate) fn versions(&self, slot: Slot, number: u16) -> usize {
         let place = self.slots.get(&slot).and_then(|state| state.places.get(usize::from(number)));

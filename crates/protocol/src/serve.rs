@@ -10,13 +10,16 @@ use std::time::Duration;
 use kestrel_shred::{Header, Shred};
 use rustc_hash::FxHashMap;
 
+use crate::assembly::Assembly;
 use crate::context::Context;
 use crate::evidence::Evidence;
 use crate::forks::Forks;
 use crate::meter::{Meter, Rate};
 use crate::query::{HEADERS_PER_ANSWER, Lookup};
 use crate::time::ms;
-use crate::{Action, Ask, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Query, ValidatorIndex};
+use crate::{
+    Action, Ask, Body, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Query, Route, ValidatorIndex,
+};
 
 const MAX_RATE: Rate = Rate::mbit(800);
 const BURST: Duration = ms(60);
@@ -109,7 +112,7 @@ impl Server {
     pub(crate) fn take_request(
         &mut self,
         cx: &mut Context,
-        (forks, evidence): (&Forks, &Evidence),
+        (assembly, forks, evidence): (&Assembly, &Forks, &Evidence),
         peer: ValidatorIndex,
         nonce: Nonce,
         ask: Ask,
@@ -125,6 +128,11 @@ impl Server {
         }
         let (lookup, bytes) = match ask {
             Ask::Shreds { slot, set, held, count } => {
+                if let Some(own) = assembly.gathered(slot, set) {
+                    let lacking = own.iter().filter(|shred| !held.contains(shred.index()));
+                    let lacking = lacking.take(count.into()).map(|shred| shred.clone().into());
+                    return self.share(cx, peer, nonce, lacking.collect());
+                }
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
             }
@@ -155,6 +163,25 @@ impl Server {
         self.serve(cx, peer, lookup, bytes).inspect_err(|_| cx.tell(peer, &Message::Nothing(nonce)))
     }
 
+    /// Answers with shreds of a set that this node has not finished either. When the trees leave
+    /// everyone a little short, the nodes have enough between them, and only the leader has it all.
+    fn share(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+        shreds: Vec<Shred>,
+    ) -> Result<(), Counter> {
+        let charged = self.charge(cx, peer, shreds.len() * MAX_DATAGRAM_BYTES);
+        if charged.is_err() || shreds.is_empty() {
+            cx.tell(peer, &Message::Nothing(nonce));
+        } else {
+            shreds.into_iter().for_each(|shred| cx.send(peer, Body::Shred(Route::Repair, shred)));
+        }
+        charged
+    }
+
+    /// Answers from the store.
     fn serve(
         &mut self,
         cx: &mut Context,
@@ -162,7 +189,19 @@ impl Server {
         lookup: Lookup,
         bytes: usize,
     ) -> Result<(), Counter> {
-        let (asker, bytes) = (self.askers.entry(peer).or_default(), bytes.max(READ_COST));
+        if self.open_queries >= MAX_OPEN_QUERIES {
+            return Err(Counter::PacketOverBudget);
+        }
+        self.charge(cx, peer, bytes.max(READ_COST)).map(|()| self.query(cx, peer, lookup))
+    }
+
+    fn charge(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        bytes: usize,
+    ) -> Result<(), Counter> {
+        let asker = self.askers.entry(peer).or_default();
         let rate = cx.link_rate.times(0.25).min(MAX_RATE);
         let share = Rate(rate.0 / peers(cx));
         // The second half of the common burst is kept for light users, so heavy ones cannot shut
@@ -170,10 +209,7 @@ impl Server {
         // time that its share comes round, and a few of those would otherwise fill it.
         let used = asker.favoured.backlog(cx.now).div_duration_f64(share.time_for(LIGHT_BYTES));
         let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
-        if asker.spent.backlog(cx.now) > PEER_BURST
-            || self.spent.backlog(cx.now) > burst
-            || self.open_queries >= MAX_OPEN_QUERIES
-        {
+        if asker.spent.backlog(cx.now) > PEER_BURST || self.spent.backlog(cx.now) > burst {
             return Err(Counter::PacketOverBudget);
         }
         if is_light {
@@ -182,7 +218,6 @@ impl Server {
         asker.spent.charge(cx.now, peer_rate(cx).time_for(bytes));
         self.spent.charge(cx.now, rate.time_for(bytes));
         cx.count(Counter::RepairsServed);
-        self.query(cx, peer, lookup);
         Ok(())
     }
 

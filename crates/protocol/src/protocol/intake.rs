@@ -152,7 +152,8 @@ impl Protocol {
             }
             Message::View(view) => self.relay.learn_view(cx, from, view)?,
             Message::Request(nonce, ask) => {
-                self.server.take_request(cx, (&self.forks, &self.evidence), from, nonce, ask)?;
+                let held = (&self.assembly, &self.forks, &self.evidence);
+                self.server.take_request(cx, held, from, nonce, ask)?;
             }
             Message::Nothing(nonce) => self.repair.got_nothing(cx, from, nonce)?,
             Message::Headers(nonce, headers) => {

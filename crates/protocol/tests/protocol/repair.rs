@@ -1,10 +1,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kestrel_protocol::{Body, Counter, Event, Message, PublishError, Route};
+use kestrel_protocol::{Body, Counter, Event, Message, PublishError, Route, ViewNumber};
 use kestrel_shred::{Shred, Slot};
 
-use crate::net::{Disk, Net, bytes, ms};
+use crate::net::{Disk, Net, bytes, id_of, ms};
 
 /// Keeps from node 1 the tree shreds that `lost` picks.
 fn starve(net: &mut Net, lost: impl Fn(&Shred) -> bool + 'static) {
@@ -188,4 +188,22 @@ fn a_rooted_block_that_is_mended_on_a_stalled_disk_is_not_pruned() {
     net.unstall(1);
     net.run(2000);
     assert_eq!(net.nodes[1].disk.read(block).unwrap(), b"block");
+}
+
+#[test]
+fn nodes_that_are_all_a_little_short_finish_a_set_between_them() {
+    let mut net = Net::of(6);
+    net.nodes[0].linked = false;
+    net.run_to_slot(0);
+    let sets = net.shred(0, None, &bytes(131_000, 1));
+    net.meddler = Box::new(|_, _, _| None);
+    for node in 1..6 {
+        for index in (0..140).filter(|index| usize::from(*index) % 5 != node - 1) {
+            let shred = sets[0].shred(index).into();
+            net.inject(0, node, Body::Shred(Route::Tree(ViewNumber::default()), shred));
+        }
+    }
+    net.meddler = Box::new(|_, _, body| Some(body));
+    net.run(3000);
+    assert!(net.linked().all(|node| node.completed(id_of(&sets)).is_some()));
 }
