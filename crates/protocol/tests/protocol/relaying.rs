@@ -34,7 +34,7 @@ fn relaying_rebuilt_shreds_is_what_stops_loss_from_compounding() {
     let completed = |relay_rebuilt| {
         let mut net = unaided([1; 40], relay_rebuilt);
         net.loss = 0.26;
-        let block = net.publish(0, None, &bytes(400_000, 1));
+        let block = net.publish(0, None, &bytes(1_600_000, 1));
         net.run(1000);
         net.nodes.iter().filter(|node| node.completed(block).is_some()).count()
     };
