@@ -55,5 +55,5 @@ the last byte, in ms, over the blocks that needed repair. Repair starts at 1,300
   and a holder that refused once, being busy with the first burst, was forgotten and had to be found again for each set.
   Now each search has its turn, the leader takes one place in a request at most, and a holder is kept for a second.
 - *Imaginary tips.* A set that nobody has was asked for whole, again and again, and each request used 15 ms of the pace. After
-  two refusals it is now only sampled. Sampling sets of which something *had* come was tried too, and made the first column
+  two refusals or failed tries it is now only sampled. Sampling sets of which something *had* come was tried too, and made the first column
   above a quarter slower.

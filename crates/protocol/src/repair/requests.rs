@@ -22,7 +22,7 @@ const HEDGE: usize = 3;
 /// After this many refusals, few have what is needed, and everyone is asked in turn.
 const RARE: u32 = 6;
 
-/// A set of which nothing has come after this many refusals may not exist, so only a sample is asked
+/// A set of which nothing has come after this many setbacks may not exist, so only a sample is asked
 /// for: every shred asked for is charged to the pace, and by the peer, whether it is sent or not.
 const DOUBTFUL: u32 = 2;
 const SAMPLE: u8 = 16;
@@ -33,7 +33,7 @@ const LOYALTY: Duration = ms(1000);
 /// An answer's packets come together, so after one of them the rest are not long.
 const STRAGGLERS: Duration = ms(25);
 
-/// Failed tries and refusals, added up, after which it seems that nobody will give a set.
+/// The setbacks after which it seems that nobody will give a set.
 const HOPELESS: u32 = 10;
 
 /// Loss does not bring an answer below this share of what was asked for; a peer that drips does.
@@ -116,8 +116,13 @@ impl Requests {
         self.attempts.get(&need).map_or(0, |attempt| attempt.refusals)
     }
 
+    /// Failed tries and refusals, added up.
+    fn setbacks(&self, need: Need) -> u32 {
+        self.attempts.get(&need).map_or(0, |attempt| attempt.failures + attempt.refusals)
+    }
+
     pub(super) fn is_hopeless(&self, need: Need) -> bool {
-        self.attempts.get(&need).is_some_and(|it| it.failures + it.refusals >= HOPELESS)
+        self.setbacks(need) >= HOPELESS
     }
 
     /// How many shreds to ask for so that `lacking` arrive.
@@ -133,7 +138,7 @@ impl Requests {
         }
         if let Ask::Shreds { count, held, .. } = &mut ask
             && held.count() == 0
-            && self.refusals(need) >= DOUBTFUL
+            && self.setbacks(need) >= DOUBTFUL
         {
             *count = SAMPLE.min(*count);
         }
