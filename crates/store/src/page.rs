@@ -14,6 +14,8 @@ use crate::DiskFile;
 /// What direct I/O needs everything to be aligned to.
 pub const PAGE: usize = 4096;
 
+const HUGE_PAGE: usize = 2 << 20;
+
 /// The payload's length, its checksum, and a mark that vouches for the length.
 const TRAILER: usize = 12;
 
@@ -60,6 +62,16 @@ pub struct Pages {
 }
 
 impl Pages {
+    /// An empty buffer whose first 2 MiB are one huge page, if the system has one to give. A disk
+    /// then gets each write as one piece of memory instead of hundreds, which can halve its cost.
+    pub fn contiguous() -> Self {
+        let mut buffer = vec![0; 2 * HUGE_PAGE];
+        let start = buffer.as_ptr().addr().wrapping_neg() % HUGE_PAGE;
+        ask_for_huge_page(&mut buffer[start..][..HUGE_PAGE]);
+        buffer.truncate(start);
+        Self { buffer, start }
+    }
+
     /// Reads the pages that hold `len` bytes at `offset`, and gives those bytes.
     pub fn read(file: &dyn DiskFile, offset: u64, len: usize) -> io::Result<Bytes> {
         if len == 0 {
@@ -118,6 +130,16 @@ impl Pages {
         }
     }
 }
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe wrapper advises on memory that it did not map")]
+fn ask_for_huge_page(memory: &mut [u8]) {
+    // SAFETY: the memory is ours, and this advice changes none of its contents. It may be refused.
+    unsafe { libc::madvise(memory.as_mut_ptr().cast(), memory.len(), libc::MADV_HUGEPAGE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn ask_for_huge_page(_: &mut [u8]) {}
 
 impl Deref for Pages {
     type Target = [u8];

@@ -46,7 +46,7 @@ pub struct Slots {
 
 impl Slots {
     pub fn new(index: Arc<Index>, files: Files) -> Self {
-        Self { index, files, waiting: Vec::new(), buffer: Pages::default(), failing: false }
+        Self { index, files, waiting: Vec::new(), buffer: Pages::contiguous(), failing: false }
     }
 
     /// Starts writing a slot, unless that has been done.
