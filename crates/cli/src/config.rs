@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use kestrel_api::server::{Options, Tls};
@@ -23,6 +24,7 @@ pub struct NodeFile {
     bind: Option<SocketAddr>,
     socket_buffer_bytes: Option<usize>,
     offloads: Option<bool>,
+    turn_us: Option<u64>,
     max_send_threads: Option<usize>,
     scrub_bytes_per_second: Option<u64>,
     cache_bytes: Option<usize>,
@@ -82,6 +84,7 @@ impl NodeFile {
         config.bind = self.bind;
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);
+        config.turn = self.turn_us.map_or(config.turn, Duration::from_micros);
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
         config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =

@@ -9,10 +9,8 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use kestrel_protocol::{Compute, Query, Write};
-use kestrel_shred::Set;
 use kestrel_store::{Reader, Scrubber, Store};
 
 use crate::Error;
@@ -114,12 +112,7 @@ impl DiskThreads {
         Ok(())
     }
 
-    pub(crate) fn write(&self, mut write: Write) {
-        if let Write::Set(set) = &mut write {
-            // Its data shares a buffer with its parity, which must not wait for the disk too.
-            let data = Bytes::copy_from_slice(set.data());
-            *set = Set::from_storage(*set.header(), data).expect("the length is the same");
-        }
+    pub(crate) fn write(&self, write: Write) {
         let _ = self.writes.send(write);
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Action, Event, Packet, Protocol, Time, Write, WriteFailed};
+use kestrel_protocol::{Action, Event, Protocol, Time, Write, WriteFailed};
 
 use crate::clock::Clock;
 use crate::disk::DiskThreads;
@@ -129,12 +129,7 @@ impl Driver {
         network.packets_received += datagrams.len() as u64;
         network.bytes_received += datagrams.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
         let (hook, mut wire) = self.hook_and_wire();
-        for parsed in Packet::parse_each(datagrams) {
-            match parsed {
-                Ok(packet) => hook.incoming(&mut wire, packet),
-                Err(why) => wire.protocol.count_bad_packet(why),
-            }
-        }
+        hook.incoming(&mut wire, datagrams);
     }
 
     fn hook_and_wire(&mut self) -> (&mut dyn Hook, Wire<'_>) {

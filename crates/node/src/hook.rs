@@ -1,10 +1,10 @@
 //! The seam through which a test rig stands between a node and the network.
 //!
-//! A [`Hook`] sees each packet by itself, after it is parsed on the way in and before it is batched
+//! A [`Hook`] sees each packet by itself, before it is parsed on the way in and before it is batched
 //! on the way out. It may pass it on, alter it, keep it for later, drop it, or send others.
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Packet, Protocol, Time, Transmit, ValidatorIndex};
+use kestrel_protocol::{Event, Protocol, Time, Transmit, ValidatorIndex};
 
 use crate::net::{Datagram, Outbox};
 
@@ -17,9 +17,9 @@ pub trait Hook: Send {
         wire.send(transmit);
     }
 
-    /// A packet has arrived. It is well formed, but has not been authenticated.
-    fn incoming(&mut self, wire: &mut Wire, packet: Packet) {
-        wire.deliver(packet);
+    /// Datagrams have arrived.
+    fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
+        wire.deliver(datagrams);
     }
 
     /// The node is telling its client of an event.
@@ -67,9 +67,9 @@ impl Wire<'_> {
         self.post(to, Datagram::Raw(datagram));
     }
 
-    /// Hands a packet to the protocol.
-    pub fn deliver(&mut self, packet: Packet) {
-        self.protocol.receive(self.now, packet);
+    /// Hands datagrams to the protocol.
+    pub fn deliver(&mut self, datagrams: &[&[u8]]) {
+        self.protocol.receive_datagrams(self.now, datagrams);
     }
 
     fn post(&mut self, to: ValidatorIndex, datagram: Datagram) {

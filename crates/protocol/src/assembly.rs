@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_shred::{
-    BlockRef, CodedSet, Header, SetId, Shred, Slot, VerifiedHeader, VerifiedShred,
+    BlockRef, CodedSet, Header, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred,
 };
 
 use crate::context::Context;
@@ -139,6 +139,13 @@ impl Assembly {
         Some(&self.slots.get(&header.slot)?.get(header.number, header.id())?.header)
     }
 
+    /// Whether the set whose signature `shred` bears is whole.
+    pub(crate) fn has_rebuilt(&self, shred: &Unhashed) -> bool {
+        let (slot, number, _) = shred.place();
+        let mut versions = self.place(slot, number).iter();
+        versions.any(|set| set.stage.is_whole() && set.header.signature() == shred.signature())
+    }
+
     /// A known shred that conflicts with `header`.
     pub(crate) fn conflict(&self, header: &Header) -> Option<&VerifiedShred> {
         let mut sets = self.sets(header.slot);
@@ -168,8 +175,12 @@ impl Assembly {
 
     /// How many sets with this number are known in `slot`.
     pub(crate) fn versions(&self, slot: Slot, number: u16) -> usize {
+        self.place(slot, number).len()
+    }
+
+    fn place(&self, slot: Slot, number: u16) -> &[SetState] {
         let place = self.slots.get(&slot).and_then(|state| state.places.get(usize::from(number)));
-        place.map_or(0, Vec::len)
+        place.map_or(&[], Vec::as_slice)
     }
 
     /// When a tree last brought a useful shred of `slot`.
@@ -192,6 +203,7 @@ impl Assembly {
             return Gathered::Spare;
         }
         set.repaired |= repaired;
+        shreds.reserve_exact(set.header.shape.data() - shreds.len());
         shreds.push(shred);
         let mut gathered = Gathered::New;
         if shreds.len() == set.header.shape.data() {

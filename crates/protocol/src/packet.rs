@@ -1,7 +1,8 @@
 //! A datagram: an envelope that names and authenticates the sender, around a shred or a message.
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
-use kestrel_shred::{PublicKey, Shred};
+use kestrel_shred::{PublicKey, Shred, Unhashed};
 
 use crate::ViewNumber;
 
@@ -92,30 +93,61 @@ pub struct Packet {
     pub body: Body,
 }
 
-/// A datagram whose envelope has been read. `route` is `None` for a message.
-struct Opened<'a> {
-    sender: KeyPrefix,
+/// As many as are hashed together.
+pub(crate) type Batch<T> = ArrayVec<T, { Shred::BATCH }>;
+
+/// A well-formed datagram on which no hashing has been spent yet.
+pub(crate) struct Draft<'a> {
+    pub(crate) sender: KeyPrefix,
     tag: u64,
-    route: Option<Route>,
-    body: &'a [u8],
+    body: DraftBody<'a>,
 }
 
-impl<'a> Opened<'a> {
-    fn new(datagram: &'a [u8]) -> Result<Self, BadPacket> {
+enum DraftBody<'a> {
+    Shred(Route, Unhashed<'a>),
+    Message(&'a [u8]),
+}
+
+impl<'a> Draft<'a> {
+    pub(crate) fn parse(datagram: &'a [u8]) -> Result<Self, BadPacket> {
         let (&[version, kind, ref words @ ..], body) =
             datagram.split_first_chunk::<ENVELOPE_BYTES>().ok_or(BadPacket::Malformed)?;
         if version != WIRE_VERSION {
             return Err(BadPacket::UnknownVersion(version));
         }
-        let route = match kind {
-            _ if datagram.len() > MAX_DATAGRAM_BYTES => return Err(BadPacket::Malformed),
-            MESSAGE => None,
-            REPAIR => Some(Route::Repair),
-            EVIDENCE => Some(Route::Evidence),
-            view => Some(Route::Tree(ViewNumber::new(view).ok_or(BadPacket::Malformed)?)),
+        let shred = |route| Some(DraftBody::Shred(route, Unhashed::parse(body).ok()?));
+        let body = match kind {
+            _ if datagram.len() > MAX_DATAGRAM_BYTES => None,
+            MESSAGE => Some(DraftBody::Message(body)),
+            REPAIR => shred(Route::Repair),
+            EVIDENCE => shred(Route::Evidence),
+            view => ViewNumber::new(view).map(Route::Tree).and_then(shred),
         };
         let word = |at: usize| u64::from_le_bytes(words.as_chunks().0[at]);
-        Ok(Self { sender: KeyPrefix(word(0)), tag: word(1), route, body })
+        let body = body.ok_or(BadPacket::Malformed)?;
+        Ok(Self { sender: KeyPrefix(word(0)), tag: word(1), body })
+    }
+
+    pub(crate) fn shred(&self) -> Option<(Route, &Unhashed<'a>)> {
+        match &self.body {
+            DraftBody::Shred(route, shred) => Some((*route, shred)),
+            DraftBody::Message(_) => None,
+        }
+    }
+
+    /// Makes packets of them.
+    pub(crate) fn finish_each(drafts: &Batch<Self>) -> impl Iterator<Item = Packet> {
+        let unhashed = Batch::from_iter(drafts.iter().filter_map(|draft| Some(*draft.shred()?.1)));
+        let mut shreds = Batch::new();
+        Unhashed::hash_each(&unhashed, |shred| shreds.push(shred));
+        let mut shreds = shreds.into_iter();
+        drafts.iter().map(move |&Self { sender, tag, ref body }| {
+            let body = match *body {
+                DraftBody::Shred(route, _) => Body::Shred(route, shreds.next().expect("one each")),
+                DraftBody::Message(bytes) => Body::Message(Bytes::copy_from_slice(bytes)),
+            };
+            Packet { sender, tag, body }
+        })
     }
 }
 
@@ -127,23 +159,16 @@ impl Packet {
 
     /// Reads many datagrams, several times faster than one by one.
     pub fn parse_each(datagrams: &[&[u8]]) -> Vec<Result<Self, BadPacket>> {
-        let opened: Vec<_> = datagrams.iter().map(|datagram| Opened::new(datagram)).collect();
-        let bodies = opened.iter().flatten().filter_map(|open| open.route.map(|_| open.body));
-        let mut shreds = Vec::with_capacity(datagrams.len());
-        shreds.extend(bodies);
-        let mut shreds = Shred::parse_each(&shreds).into_iter();
-        let finish = |opened: Result<Opened, BadPacket>| {
-            let Opened { sender, tag, route, body } = opened?;
-            let body = match route {
-                Some(route) => {
-                    let shred = shreds.next().and_then(Result::ok);
-                    Body::Shred(route, shred.ok_or(BadPacket::Malformed)?)
-                }
-                None => Body::Message(Bytes::copy_from_slice(body)),
-            };
-            Ok(Self { sender, tag, body })
-        };
-        opened.into_iter().map(finish).collect()
+        let mut parsed = Vec::with_capacity(datagrams.len());
+        for some in datagrams.chunks(Shred::BATCH) {
+            let mut drafts = Batch::new();
+            let draft = |datagram| Draft::parse(datagram).map(|draft| drafts.push(draft));
+            let outcomes = Batch::from_iter(some.iter().copied().map(draft));
+            let mut packets = Draft::finish_each(&drafts);
+            let mut finish = |()| packets.next().expect("one for each draft");
+            parsed.extend(outcomes.into_iter().map(|outcome| outcome.map(&mut finish)));
+        }
+        parsed
     }
 
     /// The start of the datagram. [`Body::as_bytes`] is the rest.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_shred::{CodedSet, Shred, Slot, VerifiedShred};
+use kestrel_shred::{CodedSet, Shred, Slot, Unhashed, VerifiedShred};
 
 use crate::context::Context;
 use crate::stranded::Stranded;
@@ -19,7 +19,8 @@ use crate::{
 #[derive(Clone, Copy, Default)]
 struct Passage {
     relayed: Indices,
-    /// Those that came from their parents. Anyone can put any view's number on a shred.
+    /// Those that came from their parents, since anyone can put any view's number on a shred.
+    /// While the view is unopposed, that is taken on trust.
     arrived: Indices,
     /// Those that came before the view did.
     stranded: Indices,
@@ -34,6 +35,15 @@ struct SlotRelay {
 }
 
 impl SlotRelay {
+    /// Whether shreds of this set have arrived under `view`, and under no other.
+    fn is_unopposed(&self, number: u16, view: ViewNumber) -> bool {
+        self.passages.get(usize::from(number)).is_some_and(|passages| {
+            let has_arrivals =
+                |other: ViewNumber| passages[other.get()].arrived != Indices::default();
+            ViewNumber::all().all(|other| has_arrivals(other) == (other == view))
+        })
+    }
+
     /// The trees of a view, if it is known, and what has passed down them in one set.
     fn under(
         &mut self,
@@ -102,6 +112,7 @@ impl Relay {
             return;
         };
         let relay = self.slots.entry(header.slot).or_default();
+        let unopposed = relay.is_unopposed(header.number, view);
         let (forest, passage) = relay.under(cx, header.slot, header.number, view);
         let Some(forest) = forest else {
             if passage.stranded.insert(index) {
@@ -111,14 +122,27 @@ impl Relay {
             return;
         };
         let tree = forest.tree(header.number, index);
-        if tree.parent(me) != Some(from) {
+        let has_duty = tree.has_duty(me);
+        // A leaf's parent is dear to find, and matters only for choosing between views.
+        if (has_duty || !unopposed) && tree.parent(me) != Some(from) {
             return;
         }
         passage.arrived.insert(index);
-        if tree.has_duty(me) && passage.relayed.insert(index) {
+        if has_duty && passage.relayed.insert(index) {
             cx.count(Counter::RelayedShreds);
             send_down(cx, &tree, me, view, shred);
         }
+    }
+
+    /// Whether it is certain that this node need not send `shred` on under `view`.
+    pub(crate) fn is_done_with(&self, cx: &Context, view: ViewNumber, shred: &Unhashed) -> bool {
+        let (slot, number, index) = shred.place();
+        let (Some(me), Some(relay)) = (cx.me, self.slots.get(&slot)) else { return false };
+        let passage = relay.passages.get(usize::from(number)).map(|views| &views[view.get()]);
+        relay.forests[view.get()].as_ref().is_some_and(|forest| {
+            !forest.tree(number, index).has_duty(me)
+                || passage.is_some_and(|passage| passage.relayed.contains(index))
+        })
     }
 
     /// Sends the shreds of a rebuilt set that this node owed and never got. This is what stops

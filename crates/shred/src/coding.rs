@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use bytes::Bytes;
 use commonware_cryptography::reed_solomon::{Decoder, Encoder};
 use serde::{Deserialize, Serialize};
 
@@ -156,34 +157,47 @@ pub fn warm_up() {
     decode(shape, &every_other);
 }
 
-/// Every payload of a set, end to end: `data` padded with zeros, then its parity.
-pub(crate) fn encode(shape: Shape, data: &[u8]) -> Vec<u8> {
-    let mut payloads = Vec::with_capacity(shape.total() * PAYLOAD_BYTES);
-    payloads.extend_from_slice(data);
-    payloads.resize(shape.data() * PAYLOAD_BYTES, 0);
-    append_parity(shape, &mut payloads);
-    payloads
+/// Every payload of a set. The data is apart, since it is kept for far longer than the parity.
+pub(crate) struct Payloads {
+    /// Padded with zeros to a whole payload.
+    pub data: Bytes,
+    pub parity: Vec<u8>,
 }
 
-fn append_parity(shape: Shape, payloads: &mut Vec<u8>) {
-    ENCODER.with_borrow_mut(|encoder| {
+impl Payloads {
+    pub fn get(&self, index: u8) -> &Payload {
+        self.iter().nth(index.into()).expect("the index is one of the shape's")
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Payload> {
+        self.data.as_chunks().0.iter().chain(self.parity.as_chunks().0)
+    }
+}
+
+/// Computes the parity of `data`.
+pub(crate) fn encode(shape: Shape, data: &[u8]) -> Payloads {
+    let mut padded = Vec::with_capacity(shape.data() * PAYLOAD_BYTES);
+    padded.extend_from_slice(data);
+    padded.resize(shape.data() * PAYLOAD_BYTES, 0);
+    with_parity(shape, padded)
+}
+
+fn with_parity(shape: Shape, data: Vec<u8>) -> Payloads {
+    let parity = ENCODER.with_borrow_mut(|encoder| {
         encoder.reset(shape.data(), shape.recovery(), PAYLOAD_BYTES).expect(SUPPORTED);
-        for payload in payloads.chunks(PAYLOAD_BYTES) {
+        for payload in data.chunks(PAYLOAD_BYTES) {
             encoder.add_original_shard(payload).expect(DISTINCT);
         }
-        let parity = encoder.encode().expect(DISTINCT);
-        parity.recovery_iter().for_each(|payload| payloads.extend_from_slice(payload));
+        join(shape.recovery(), encoder.encode().expect(DISTINCT).recovery_iter())
     });
+    Payloads { data: data.into(), parity }
 }
 
-/// Every payload of a set, end to end, from exactly `shape.data()` of them, listed by index.
-pub(crate) fn decode(shape: Shape, held: &[Option<&Payload>]) -> Vec<u8> {
+/// Every payload of a set, from exactly `shape.data()` of them, listed by index.
+pub(crate) fn decode(shape: Shape, held: &[Option<&Payload>]) -> Payloads {
     let data = shape.data();
-    let mut payloads = Vec::with_capacity(shape.total() * PAYLOAD_BYTES);
     if held[..data].iter().all(Option::is_some) {
-        held.iter().flatten().for_each(|payload| payloads.extend_from_slice(*payload));
-        append_parity(shape, &mut payloads);
-        return payloads;
+        return with_parity(shape, join(data, held.iter().flatten().map(|held| &held[..])));
     }
     DECODER.with_borrow_mut(|decoder| {
         decoder.reset(data, shape.recovery(), PAYLOAD_BYTES).expect(SUPPORTED);
@@ -196,14 +210,23 @@ pub(crate) fn decode(shape: Shape, held: &[Option<&Payload>]) -> Vec<u8> {
             .expect(DISTINCT);
         }
         let rebuilt = decoder.decode_with_recovery().expect(DISTINCT).expect("data is missing");
-        for (index, payload) in held.iter().enumerate() {
-            let payload = match payload {
+        let payload = |index: usize| {
+            let found = match held[index] {
                 Some(payload) => Some(payload.as_slice()),
                 None if index < data => rebuilt.original(index),
                 None => rebuilt.recovery(index - data),
             };
-            payloads.extend_from_slice(payload.expect("what was not given is rebuilt"));
+            found.expect("what was not given is rebuilt")
+        };
+        Payloads {
+            data: join(data, (0..data).map(payload)).into(),
+            parity: join(shape.recovery(), (data..shape.total()).map(payload)),
         }
-    });
-    payloads
+    })
+}
+
+fn join<'a>(count: usize, payloads: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    let mut joined = Vec::with_capacity(count * PAYLOAD_BYTES);
+    payloads.for_each(|payload| joined.extend_from_slice(payload));
+    joined
 }

@@ -1,9 +1,14 @@
 //! Keyed BLAKE3 with one key for each purpose, one input at a time or many at once.
 
+use std::array;
+
 use blake3::IncrementCounter;
 use blake3::platform::{Platform, words_from_le_bytes_32};
 
 pub(crate) type Hash = [u8; 32];
+
+/// How many inputs the widest SIMD hashes at once.
+pub(crate) const LANES: usize = 16;
 
 /// A hashing purpose. No hash made for one can stand for a hash made for another.
 #[derive(Clone, Copy)]
@@ -25,16 +30,19 @@ impl Domain {
         blake3::keyed_hash(self.0, input).into()
     }
 
-    /// The same as [`Self::hash`] on each input, but six times as fast: each takes a SIMD lane.
-    pub(crate) fn hash_each<'a, const N: usize>(
+    /// The same as [`Self::hash`] on each of the first `count` inputs, but in about the time of two:
+    /// each takes a SIMD lane. `count` is from 1 to [`LANES`], and later hashes mean nothing.
+    pub(crate) fn hash_lanes<'a, const N: usize>(
         self,
-        inputs: impl IntoIterator<Item = &'a [u8; N]>,
-    ) -> Vec<Hash> {
+        count: usize,
+        input: impl Fn(usize) -> &'a [u8; N],
+    ) -> [Hash; LANES] {
         const { assert!(N > 0 && N.is_multiple_of(blake3::BLOCK_LEN) && N <= blake3::CHUNK_LEN) };
-        let inputs = Vec::from_iter(inputs);
-        let mut hashes = vec![Hash::default(); inputs.len()];
+        let inputs: [_; LANES] = array::from_fn(|lane| input(lane.min(count - 1)));
+        let mut hashes = [Hash::default(); LANES];
         Platform::detect().hash_many(
-            &inputs,
+            // Any other count would take a pass for each of its bits.
+            &inputs[..count.next_power_of_two()],
             &words_from_le_bytes_32(self.0),
             0,
             IncrementCounter::No,
@@ -43,6 +51,19 @@ impl Domain {
             CHUNK_END | ROOT,
             hashes.as_flattened_mut(),
         );
+        hashes
+    }
+
+    /// The same for any number of inputs.
+    pub(crate) fn hash_each<'a, const N: usize>(
+        self,
+        inputs: impl IntoIterator<Item = &'a [u8; N]>,
+    ) -> Vec<Hash> {
+        let inputs = Vec::from_iter(inputs);
+        let mut hashes = Vec::with_capacity(inputs.len());
+        for some in inputs.chunks(LANES) {
+            hashes.extend(&self.hash_lanes(some.len(), |lane| some[lane])[..some.len()]);
+        }
         hashes
     }
 }
@@ -65,7 +86,7 @@ mod tests {
     fn agrees<const N: usize>() {
         for count in 0..40 {
             let inputs: Vec<[u8; N]> =
-                (0..count).map(|i| std::array::from_fn(|j| (i * 31 + j) as u8)).collect();
+                (0..count).map(|i| array::from_fn(|j| (i * 31 + j) as u8)).collect();
             let singly: Vec<_> = inputs.iter().map(|input| LEAF.hash(input)).collect();
             assert_eq!(LEAF.hash_each(&inputs), singly);
         }

@@ -40,5 +40,5 @@ pub use ids::{BadHex, BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
 pub use keys::{BadSignature, SecretKey, Signature};
 pub use proof::{BadProof, Proof};
 pub use set::{BadCode, CodedSet, Set};
-pub use shred::{Malformed, Shred, VerifiedShred};
+pub use shred::{Malformed, Shred, Unhashed, VerifiedShred};
 pub use shredder::Shredder;

@@ -1,6 +1,6 @@
 //! The Merkle tree over a set's payloads. It is perfect: leaves past the last shred are all zeros.
 
-use crate::hash::{self, Hash, padded};
+use crate::hash::{self, Hash, LANES, padded};
 
 /// The number of hashes in the path of each of `leaves` leaves.
 pub(crate) const fn depth(leaves: usize) -> usize {
@@ -38,22 +38,24 @@ impl Tree {
     }
 }
 
-/// The Merkle root that each leaf implies, given its index and path. All climb a level together.
-pub(crate) fn roots(leaves: &[Hash], paths: &[(u8, &[Hash])]) -> Vec<Hash> {
-    let mut reached = leaves.to_vec();
-    let mut pairs: Vec<[u8; 64]> = Vec::with_capacity(leaves.len());
-    for height in 0..paths.iter().map(|(_, path)| path.len()).max().unwrap_or(0) {
-        let climbing = || (0..paths.len()).filter(|&i| height < paths[i].1.len());
-        pairs.clear();
-        pairs.extend(climbing().map(|i| {
-            let (index, path) = paths[i];
-            let (own, sibling) = (&reached[i], &path[height]);
-            let is_left = (index >> height) & 1 == 0;
-            if is_left { padded::<64>(&[own, sibling]) } else { padded(&[sibling, own]) }
-        }));
-        for (i, parent) in climbing().zip(hash::NODE.hash_each(&pairs)) {
-            reached[i] = parent;
+/// The Merkle root that each of the first `count` leaves implies, given its index and path. All
+/// climb a level together.
+pub(crate) fn roots<'a>(
+    count: usize,
+    mut reached: [Hash; LANES],
+    path_of: impl Fn(usize) -> (u8, &'a [Hash]),
+) -> [Hash; LANES] {
+    let mut pairs = [[0; 64]; LANES];
+    for height in 0..(0..count).map(|lane| path_of(lane).1.len()).max().unwrap_or(0) {
+        let climbing = || (0..count).filter(|&lane| height < path_of(lane).1.len());
+        for lane in climbing() {
+            let (index, path) = path_of(lane);
+            let both = [&reached[lane], &path[height]];
+            let side = usize::from((index >> height) & 1);
+            pairs[lane] = padded(&[both[side], both[1 - side]]);
         }
+        let parents = hash::NODE.hash_lanes(count, |lane| &pairs[lane]);
+        climbing().for_each(|lane| reached[lane] = parents[lane]);
     }
     reached
 }

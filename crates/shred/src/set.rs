@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 
-use crate::coding::{self, Payload};
+use crate::coding::{self, Payloads};
 use crate::hash::{self, Hash};
 use crate::merkle::Tree;
 use crate::{
@@ -50,17 +50,32 @@ impl fmt::Debug for Set {
 /// A set with everything needed to make any of its shreds.
 pub struct CodedSet {
     header: SignedHeader,
-    payloads: Bytes,
+    payloads: Payloads,
     tree: Tree,
 }
 
 impl CodedSet {
     /// Signs `payloads`, given end to end, under `header`, whose Merkle root is filled in here.
-    pub fn sign(header: Header, payloads: Vec<u8>, cluster: ClusterId, leader: &SecretKey) -> Self {
+    pub fn sign(
+        header: Header,
+        mut payloads: Vec<u8>,
+        cluster: ClusterId,
+        leader: &SecretKey,
+    ) -> Self {
         assert_eq!(payloads.len(), header.shape.total() * PAYLOAD_BYTES);
+        let parity = payloads.split_off(header.shape.data() * PAYLOAD_BYTES);
+        Self::signed(header, Payloads { data: payloads.into(), parity }, cluster, leader)
+    }
+
+    pub(crate) fn signed(
+        header: Header,
+        payloads: Payloads,
+        cluster: ClusterId,
+        leader: &SecretKey,
+    ) -> Self {
         let tree = tree_over(&payloads);
         let header = *Header { merkle_root: tree.root(), ..header }.sign(cluster, leader);
-        Self { header, payloads: payloads.into(), tree }
+        Self { header, payloads, tree }
     }
 
     /// Computes a stored set's parity again.
@@ -86,7 +101,7 @@ impl CodedSet {
         let given: Vec<_> = held.iter().map(|shred| shred.map(|shred| shred.payload())).collect();
         let payloads = coding::decode(shape, &given);
 
-        let rebuilt = split(&payloads).iter().zip(&held).filter(|(_, shred)| shred.is_none());
+        let rebuilt = payloads.iter().zip(&held).filter(|(_, shred)| shred.is_none());
         let mut new_leaves = hash::LEAF.hash_each(rebuilt.map(|(payload, _)| payload)).into_iter();
         let leaves: Vec<Hash> = held
             .iter()
@@ -95,13 +110,13 @@ impl CodedSet {
         Self::checked(**header, payloads, Tree::new(leaves))
     }
 
-    fn checked(header: SignedHeader, payloads: Vec<u8>, tree: Tree) -> Result<Self, BadCode> {
+    fn checked(header: SignedHeader, payloads: Payloads, tree: Tree) -> Result<Self, BadCode> {
         // Only the data is stored, so anything else in the padding could never be served again.
-        let padding = &payloads[header.len as usize..header.shape.data() * PAYLOAD_BYTES];
+        let padding = &payloads.data[header.len as usize..];
         if tree.root() != header.merkle_root || padding.iter().any(|&byte| byte != 0) {
             return Err(BadCode);
         }
-        Ok(Self { header, payloads: payloads.into(), tree })
+        Ok(Self { header, payloads, tree })
     }
 
     /// The header.
@@ -111,18 +126,17 @@ impl CodedSet {
 
     /// The part that is worth storing.
     pub fn set(&self) -> Set {
-        Set { header: self.header, data: self.payloads.slice(..self.header.len as usize) }
+        Set { header: self.header, data: self.payloads.data.slice(..self.header.len as usize) }
     }
 
     /// Every payload, end to end: the data, padded with zeros, then the parity.
-    pub fn payloads(&self) -> &[u8] {
-        &self.payloads
+    pub fn payloads(&self) -> Vec<u8> {
+        [&self.payloads.data[..], &self.payloads.parity].concat()
     }
 
     /// The shred at `index`, which must be one of the shape's indices.
     pub fn shred(&self, index: u8) -> VerifiedShred {
-        let payload = &split(&self.payloads)[usize::from(index)];
-        Shred::assemble(&self.header, index, &self.tree, payload)
+        Shred::assemble(&self.header, index, &self.tree, self.payloads.get(index))
     }
 
     /// Every shred, in order.
@@ -137,10 +151,6 @@ impl fmt::Debug for CodedSet {
     }
 }
 
-fn split(payloads: &[u8]) -> &[Payload] {
-    payloads.as_chunks().0
-}
-
-fn tree_over(payloads: &[u8]) -> Tree {
-    Tree::new(hash::LEAF.hash_each(split(payloads)))
+fn tree_over(payloads: &Payloads) -> Tree {
+    Tree::new(hash::LEAF.hash_each(payloads.iter()))
 }

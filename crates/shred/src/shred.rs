@@ -3,6 +3,7 @@
 //! The Merkle root is not sent. Parsing computes it from the payload and the path, so a shred with
 //! any altered bit names a different set, which nobody signed.
 
+use std::cell::RefCell;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -10,9 +11,11 @@ use std::sync::Arc;
 use bytes::BufMut;
 
 use crate::coding::Payload;
-use crate::hash::{self, Hash, padded};
+use crate::hash::{self, Hash, LANES, padded};
 use crate::merkle::{self, Tree};
-use crate::{Header, MAX_SHREDS, PAYLOAD_BYTES, SetId, Signature, SignedHeader, VerifiedHeader};
+use crate::{
+    Header, MAX_SHREDS, PAYLOAD_BYTES, SetId, Signature, SignedHeader, Slot, VerifiedHeader,
+};
 
 const SENT_HEADER_BYTES: usize = Header::BYTES - size_of::<Hash>();
 const FIXED_BYTES: usize = SENT_HEADER_BYTES + size_of::<Signature>() + 1 + PAYLOAD_BYTES;
@@ -26,18 +29,45 @@ pub struct Malformed;
 #[derive(Clone)]
 pub struct Shred(Arc<Parsed>);
 
-/// The bytes, and everything that follows from them alone, in one allocation.
+/// The bytes, and everything that follows from them alone, in one allocation. What is read most
+/// often comes first, next to the count of clones.
+#[repr(C)]
 struct Parsed {
     header: SignedHeader,
     index: u8,
-    leaf: Hash,
     digest: Hash,
-    /// The encoding, then zeros. The header's shape says how long it is.
+    leaf: Hash,
+    /// The encoding, then anything. The header's shape says how long it is.
     bytes: [u8; Shred::MAX_BYTES],
 }
 
-/// A shred's fields, before any hashing. The header lacks its Merkle root.
-struct Fields<'a> {
+/// The most dropped shreds whose memory a thread keeps: two sets' worth.
+const SPARES: usize = 256;
+
+thread_local! {
+    /// A shred lives for tens of milliseconds, by when an allocator's notes on its neighbours have
+    /// left the caches. Handing its memory straight to the next shred touches none of those.
+    static SPARE: RefCell<Vec<Arc<Parsed>>> = const { RefCell::new(Vec::new()) };
+}
+
+impl Drop for Shred {
+    fn drop(&mut self) {
+        if Arc::strong_count(&self.0) == 1 {
+            // It fails only while the thread ends.
+            let _ = SPARE.try_with(|spare| {
+                let mut spare = spare.borrow_mut();
+                if spare.len() < SPARES {
+                    spare.push(self.0.clone());
+                }
+            });
+        }
+    }
+}
+
+/// What a shred says of itself, before any hashing. It costs next to nothing, and proves nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct Unhashed<'a> {
+    /// It lacks its Merkle root.
     header: Header,
     signature: &'a Signature,
     index: u8,
@@ -46,26 +76,59 @@ struct Fields<'a> {
     bytes: &'a [u8],
 }
 
-impl<'a> Fields<'a> {
-    fn split(bytes: &'a [u8]) -> Option<Self> {
-        let (header, rest) = bytes.split_first_chunk::<SENT_HEADER_BYTES>()?;
-        let header = Header::from_bytes(&padded(&[header])).ok()?;
-        let (signature, rest) = rest.split_first_chunk()?;
-        let (&index, rest) = rest.split_first()?;
-        let (path, payload) = rest.split_last_chunk()?;
-        let total = header.shape.total();
+impl<'a> Unhashed<'a> {
+    /// Checks the format of a shred.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let (header, rest) = bytes.split_first_chunk::<SENT_HEADER_BYTES>().ok_or(Malformed)?;
+        let header = Header::from_bytes(&padded(&[header]))?;
+        let (signature, rest) = rest.split_first_chunk().ok_or(Malformed)?;
+        let (&index, rest) = rest.split_first().ok_or(Malformed)?;
+        let (path, payload) = rest.split_last_chunk().ok_or(Malformed)?;
+        let (path, total) = (path.as_chunks().0, header.shape.total());
         let fits = usize::from(index) < total && bytes.len() == Shred::len_in_set_of(total);
-        fits.then_some(Self { header, signature, index, path: path.as_chunks().0, payload, bytes })
+        fits.then_some(Self { header, signature, index, path, payload, bytes }).ok_or(Malformed)
+    }
+
+    /// Its slot, the number of its set, and its index.
+    pub fn place(&self) -> (Slot, u16, u8) {
+        (self.header.slot, self.header.number, self.index)
+    }
+
+    /// The signature. It is good for one set at most, so it tells the versions of a slot apart.
+    pub fn signature(&self) -> &Signature {
+        self.signature
+    }
+
+    /// Makes shreds of them, several times faster than one by one. [`Shred::BATCH`] at once is best.
+    pub fn hash_each(all: &[Self], mut take: impl FnMut(Shred)) {
+        for some in all.chunks(LANES) {
+            let (count, mut inputs) = (some.len(), [[0; 128]; LANES]);
+            let leaves = hash::LEAF.hash_lanes(count, |i| some[i].payload);
+            let roots = merkle::roots(count, leaves, |i| (some[i].index, some[i].path));
+            let header = |i: usize| Header { merkle_root: roots[i], ..some[i].header };
+            (0..count).for_each(|i| inputs[i] = header(i).hash_input());
+            let ids = hash::HEADER.hash_lanes(count, |i| &inputs[i]).map(SetId);
+            (0..count)
+                .for_each(|i| inputs[i] = digest_input(ids[i], some[i].signature, some[i].index));
+            let digests = hash::DIGEST.hash_lanes(count, |i| &inputs[i]);
+            for (i, &Self { signature, index, bytes, .. }) in some.iter().enumerate() {
+                let header = SignedHeader { header: header(i), id: ids[i], signature: *signature };
+                take(Shred::new(&header, index, leaves[i], digests[i], |out| out.put_slice(bytes)));
+            }
+        }
     }
 }
 
-fn digest_input(header: &SignedHeader, index: u8) -> [u8; 128] {
-    padded(&[&header.id.0, &header.signature, &[index]])
+fn digest_input(set: SetId, signature: &Signature, index: u8) -> [u8; 128] {
+    padded(&[&set.0, signature, &[index]])
 }
 
 impl Shred {
     /// The length of the longest shred.
     pub const MAX_BYTES: usize = Self::len_in_set_of(MAX_SHREDS);
+
+    /// How many shreds are hashed together.
+    pub const BATCH: usize = LANES;
 
     /// The length of each shred in a set of `total` shreds.
     pub const fn len_in_set_of(total: usize) -> usize {
@@ -74,42 +137,9 @@ impl Shred {
 
     /// Reads one shred.
     pub fn parse(bytes: &[u8]) -> Result<Self, Malformed> {
-        Self::parse_each(&[bytes]).remove(0)
-    }
-
-    /// Reads many shreds, several times faster than one by one, since they are hashed together.
-    pub fn parse_each(inputs: &[&[u8]]) -> Vec<Result<Self, Malformed>> {
-        let split: Vec<_> = inputs.iter().map(|bytes| Fields::split(bytes)).collect();
-        let mut sound = Vec::with_capacity(split.len());
-        sound.extend(split.iter().flatten());
-        let mut shreds = Self::hash_each(&sound).into_iter();
-        let in_place = |fields: &Option<_>| fields.as_ref().and_then(|_| shreds.next());
-        split.iter().map(in_place).map(|shred| shred.ok_or(Malformed)).collect()
-    }
-
-    fn hash_each(all: &[&Fields]) -> Vec<Self> {
-        let leaves = hash::LEAF.hash_each(all.iter().map(|fields| fields.payload));
-        let paths: Vec<_> = all.iter().map(|fields| (fields.index, fields.path)).collect();
-        let roots = merkle::roots(&leaves, &paths);
-        let header = |i: usize| Header { merkle_root: roots[i], ..all[i].header };
-        let inputs: Vec<_> = (0..all.len()).map(|i| header(i).hash_input()).collect();
-        let ids = hash::HEADER.hash_each(&inputs);
-        let signed = |i: usize| SignedHeader {
-            header: header(i),
-            id: SetId(ids[i]),
-            signature: *all[i].signature,
-        };
-        let inputs: Vec<_> =
-            (0..all.len()).map(|i| digest_input(&signed(i), all[i].index)).collect();
-        let digests = hash::DIGEST.hash_each(&inputs);
-        let parsed = (0..all.len()).map(|i| Parsed {
-            header: signed(i),
-            index: all[i].index,
-            leaf: leaves[i],
-            digest: digests[i],
-            bytes: padded(&[all[i].bytes]),
-        });
-        parsed.map(|parsed| Self(Arc::new(parsed))).collect()
+        let mut shred = None;
+        Unhashed::hash_each(&[Unhashed::parse(bytes)?], |hashed| shred = Some(hashed));
+        shred.ok_or(Malformed)
     }
 
     /// Puts together the shred at `index` of a set whose whole tree is known.
@@ -119,24 +149,38 @@ impl Shred {
         tree: &Tree,
         payload: &Payload,
     ) -> VerifiedShred {
-        let mut bytes = [0; Self::MAX_BYTES];
-        let mut out = bytes.as_mut_slice();
-        out.put_slice(&header.to_bytes()[..SENT_HEADER_BYTES]);
-        out.put_slice(&header.signature);
-        out.put_u8(index);
-        tree.path(index).for_each(|sibling| out.put_slice(sibling));
-        out.put_slice(payload);
-        Self::verified(header, index, tree.leaf(index), bytes)
+        Self::verified(header, index, tree.leaf(index), |out| {
+            out.put_slice(&header.to_bytes()[..SENT_HEADER_BYTES]);
+            out.put_slice(&header.signature);
+            out.put_u8(index);
+            tree.path(index).for_each(|sibling| out.put_slice(sibling));
+            out.put_slice(payload);
+        })
     }
 
     fn verified(
         header: &SignedHeader,
         index: u8,
         leaf: Hash,
-        bytes: [u8; Self::MAX_BYTES],
+        encode: impl FnOnce(&mut &mut [u8]),
     ) -> VerifiedShred {
-        let digest = hash::DIGEST.hash(&digest_input(header, index));
-        VerifiedShred(Self(Arc::new(Parsed { header: *header, index, leaf, digest, bytes })))
+        let digest = hash::DIGEST.hash(&digest_input(header.id, &header.signature, index));
+        VerifiedShred(Self::new(header, index, leaf, digest, encode))
+    }
+
+    fn new(
+        header: &SignedHeader,
+        index: u8,
+        leaf: Hash,
+        digest: Hash,
+        encode: impl FnOnce(&mut &mut [u8]),
+    ) -> Self {
+        let blank = || Parsed { header: *header, index, digest, leaf, bytes: [0; _] };
+        let mut shared = SPARE.with_borrow_mut(Vec::pop).unwrap_or_else(|| Arc::new(blank()));
+        let parsed = Arc::get_mut(&mut shared).expect("only a last clone is kept as a spare");
+        (parsed.header, parsed.index, parsed.digest, parsed.leaf) = (*header, index, digest, leaf);
+        encode(&mut parsed.bytes.as_mut_slice());
+        Self(shared)
     }
 
     /// The header, with the Merkle root that this shred implies.
@@ -229,7 +273,8 @@ fn admit(checked: &SignedHeader, shred: Shred) -> Option<VerifiedShred> {
     }
     // A leader can sign one header in many ways, and a relay can spoil a signature. The contents
     // are right in either case, so keep them, under the signature that is known to be good.
-    let mut bytes = shred.0.bytes;
-    bytes[SENT_HEADER_BYTES..][..size_of::<Signature>()].copy_from_slice(&checked.signature);
-    Some(Shred::verified(checked, shred.index(), shred.leaf(), bytes))
+    let (front, rest) = shred.as_bytes().split_at(SENT_HEADER_BYTES);
+    let parts = [front, &checked.signature, &rest[size_of::<Signature>()..]];
+    let encode = |out: &mut &mut [u8]| parts.iter().for_each(|part| out.put_slice(part));
+    Some(Shred::verified(checked, shred.index(), shred.leaf(), encode))
 }

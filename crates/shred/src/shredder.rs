@@ -47,7 +47,7 @@ impl Shredder {
             merkle_root: [0; 32],
         };
         let payloads = coding::encode(header.shape, data);
-        let coded = CodedSet::sign(header, payloads, self.cluster, &self.leader);
+        let coded = CodedSet::signed(header, payloads, self.cluster, &self.leader);
         self.next = (!header.last).then(|| (number + 1, coded.header().id()));
         coded
     }

@@ -2,7 +2,7 @@
 
 use kestrel_shred::{
     BadCode, BlockId, BlockRef, ClusterId, CodedSet, CodingRule, Conflict, Header, PAYLOAD_BYTES,
-    Proof, SecretKey, SetId, Shred, Shredder, Slot, VerifiedShred,
+    Proof, SecretKey, SetId, Shred, Shredder, Slot, Unhashed, VerifiedShred,
 };
 use proptest::prelude::*;
 
@@ -26,10 +26,11 @@ fn shred(rule: CodingRule, block: &[u8]) -> Vec<CodedSet> {
 /// Takes shreds through the wire format and the signature check, as a receiver does.
 fn receive(set: &CodedSet, indices: &[u8]) -> Vec<VerifiedShred> {
     let sent: Vec<_> = indices.iter().map(|&index| set.shred(index)).collect();
-    let parsed = Shred::parse_each(&Vec::from_iter(sent.iter().map(|shred| shred.as_bytes())));
-    let first = parsed[0].clone().unwrap();
-    let header = first.signed_header().verify(CLUSTER, &leader().public()).unwrap();
-    parsed.into_iter().map(|shred| header.admit(shred.unwrap()).unwrap()).collect()
+    let unhashed = sent.iter().map(|shred| Unhashed::parse(shred.as_bytes()).unwrap());
+    let mut parsed = Vec::new();
+    Unhashed::hash_each(&Vec::from_iter(unhashed), |shred| parsed.push(shred));
+    let header = parsed[0].signed_header().verify(CLUSTER, &leader().public()).unwrap();
+    parsed.into_iter().map(|shred| header.admit(shred).unwrap()).collect()
 }
 
 /// Just enough of a set's shreds, taken in `order`.

@@ -186,7 +186,7 @@ impl Twist {
     fn apply(self, rig: &mut Rig, set: u8) {
         let sets = &rig.judge.sets;
         let Some(set) = pick(sets, set) else { return };
-        let (mut header, mut payloads) = (**set.header(), set.payloads().to_vec());
+        let (mut header, mut payloads) = (**set.header(), set.payloads());
         match self {
             Self::Slot(slot) => header.slot = Slot(slot),
             Self::ParentSlot(slot) => header.parent_slot = slot.map(|slot| Slot(slot.into())),

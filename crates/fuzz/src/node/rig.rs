@@ -70,7 +70,7 @@ impl Rig {
 
     pub fn deliver(&mut self, from: ValidatorIndex, body: Body) {
         let packet = AUTHENTICATORS[from.get()].seal(ValidatorIndex(0), body);
-        self.node.receive(self.now, packet);
+        self.node.receive_datagrams(self.now, &[&packet.to_bytes()]);
         self.drain();
     }
 

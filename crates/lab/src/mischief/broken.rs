@@ -76,7 +76,7 @@ impl BrokenBlock {
         let key = self.plan.test_key(self.planned.leader);
         let mut previous = sets[0].header().previous;
         for (place, set) in sets.iter_mut().enumerate() {
-            let mut payloads = set.payloads().to_vec();
+            let mut payloads = set.payloads();
             if place == 0 {
                 payloads[set.header().shape.data() * PAYLOAD_BYTES] ^= 1;
             }

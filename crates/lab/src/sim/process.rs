@@ -135,13 +135,9 @@ impl Process {
         self.warm_cache(step);
         while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
             self.thread += rates::RECEIVE;
-            let packet = match datagram {
-                Datagram::Packet(packet) => Ok(packet),
-                Datagram::Raw(bytes) => Packet::parse(&bytes),
-            };
-            match packet {
-                Ok(packet) => self.protocol.receive(clock, packet),
-                Err(why) => self.protocol.count_bad_packet(why),
+            match datagram {
+                Datagram::Packet(packet) => self.protocol.receive(clock, packet),
+                Datagram::Raw(bytes) => self.protocol.receive_datagrams(clock, &[&bytes]),
             }
         }
         if self.inbox.is_empty() {

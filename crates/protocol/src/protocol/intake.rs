@@ -4,6 +4,7 @@ use kestrel_shred::{BlockRef, Proof, Shred, Slot, VerifiedShred};
 
 use super::Protocol;
 use crate::assembly::Gathered;
+use crate::packet::{Batch, Draft};
 use crate::query::Found;
 use crate::repair::Reason;
 use crate::time::ms;
@@ -15,10 +16,49 @@ use crate::{
 const HINT_LIFETIME: std::time::Duration = ms(5000);
 
 impl Protocol {
-    /// Takes one packet from the network.
+    /// Takes datagrams from the network. The more at once, the less each costs.
+    pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
+        self.cx.now = now;
+        let mut drafts = Batch::new();
+        for datagram in datagrams {
+            match Draft::parse(datagram) {
+                Ok(draft) if self.is_spare(&draft) => self.cx.count(Counter::PacketShredSpare),
+                Ok(draft) => drafts.push(draft),
+                Err(BadPacket::UnknownVersion(_)) => self.cx.count(Counter::PacketUnknownVersion),
+                Err(BadPacket::Malformed) => self.cx.count(Counter::PacketMalformed),
+            }
+            if drafts.is_full() {
+                self.take_batch(&drafts);
+                drafts.clear();
+            }
+        }
+        self.take_batch(&drafts);
+    }
+
+    fn take_batch(&mut self, drafts: &Batch<Draft>) {
+        // Each sender's key is a cache miss, and in a loop of their own the misses overlap.
+        let claim = |draft: &Draft| self.cx.auth.claim(&self.cx.cluster, self.cx.now, draft.sender);
+        let claims = Batch::from_iter(drafts.iter().map(claim));
+        for (claim, packet) in claims.into_iter().zip(Draft::finish_each(drafts)) {
+            self.take(claim.and_then(|claim| claim.check(&packet)), packet.body);
+        }
+    }
+
+    /// Takes one packet that has already been parsed, as a simulator has them.
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.cx.now = now;
-        let outcome = match (self.cx.auth.open(&self.cx.cluster, now, &packet), packet.body) {
+        self.take(self.cx.auth.open(&self.cx.cluster, now, &packet), packet.body);
+    }
+
+    /// Whether a packet could be of no use, be it genuine or not. Two in five are: they bring a
+    /// shred of a set that is already rebuilt, and that this node owes to nobody.
+    fn is_spare(&self, draft: &Draft) -> bool {
+        let Some((Route::Tree(view), shred)) = draft.shred() else { return false };
+        self.assembly.has_rebuilt(shred) && self.relay.is_done_with(&self.cx, view, shred)
+    }
+
+    fn take(&mut self, from: Option<ValidatorIndex>, body: Body) {
+        let outcome = match (from, body) {
             (None, _) => Err(Counter::PacketUnauthenticated),
             (Some(from), Body::Message(bytes)) => {
                 self.take_message(from, &bytes).map(|()| Counter::PacketMessage)
@@ -30,14 +70,6 @@ impl Protocol {
         };
         let (Ok(outcome) | Err(outcome)) = outcome;
         self.cx.count(outcome);
-    }
-
-    /// Counts a datagram that was not a packet.
-    pub fn count_bad_packet(&mut self, why: BadPacket) {
-        self.cx.count(match why {
-            BadPacket::UnknownVersion(_) => Counter::PacketUnknownVersion,
-            BadPacket::Malformed => Counter::PacketMalformed,
-        });
     }
 
     fn take_shred(

@@ -254,7 +254,7 @@ impl Net {
     /// Delivers at once a packet that `from` has authenticated.
     pub fn inject(&mut self, from: usize, to: usize, body: Body) {
         let packet = self.authenticator(from).seal(ValidatorIndex(to as u32), body);
-        self.with(to, |protocol, now| protocol.receive(now, packet));
+        self.with(to, |protocol, now| protocol.receive_datagrams(now, &[&packet.to_bytes()]));
     }
 
     pub fn run_until(&mut self, end: Time) {
@@ -270,7 +270,9 @@ impl Net {
                 Some(flight) => {
                     let (to, packet) = flight.remove();
                     if self.nodes.get(to).is_some_and(|node| node.linked) {
-                        self.with(to, |protocol, now| protocol.receive(now, packet));
+                        self.with(to, |protocol, now| {
+                            protocol.receive_datagrams(now, &[&packet.to_bytes()])
+                        });
                     }
                 }
             }

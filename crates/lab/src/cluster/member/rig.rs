@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use kestrel_node::{Hook, Wire};
-use kestrel_protocol::{Cluster, Direct, Packet, Time, Transmit, ValidatorIndex};
+use kestrel_protocol::{Cluster, Direct, Time, Transmit, ValidatorIndex};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::{Note, Tally};
@@ -17,17 +17,18 @@ use crate::mischief::{Datagram, Mischief};
 use crate::plan::Plan;
 use crate::time::{self, MILLI, Micros, NEVER};
 
-/// A packet that is being delayed.
-enum Held {
-    Leaving(ValidatorIndex, Datagram),
-    Arriving(Packet),
+/// Packets that are being delayed until one time.
+#[derive(Default)]
+struct Held {
+    leaving: Vec<(ValidatorIndex, Datagram)>,
+    arriving: Vec<Vec<u8>>,
 }
 
 pub(super) struct Rig {
     link: Link,
     mischief: Option<Mischief>,
     /// By the time of their release. It holds what the node sends during the longest delay.
-    held: BTreeMap<Micros, Vec<Held>>,
+    held: BTreeMap<Micros, Held>,
     /// Those times are rounded up to a multiple of this, so that one wake-up serves many packets.
     /// The rounding stands in for up to half of the scenario's jitter.
     grain: Micros,
@@ -66,29 +67,28 @@ impl Rig {
     }
 
     fn send(&mut self, wire: &mut Wire, to: usize, datagram: Datagram) {
-        let len = datagram.wire_len();
-        for arrival in self.link.send(self.now(wire), to, len) {
-            let copy = arrival.damage.map_or_else(
-                || datagram.clone(),
-                |damage| {
-                    let mut bytes = datagram.to_bytes();
-                    damage.apply(&mut bytes);
-                    Datagram::Raw(bytes.into())
-                },
-            );
-            self.hold(wire, arrival.at, Held::Leaving(ValidatorIndex(to as u32), copy));
+        let (now, len, peer) = (self.now(wire), datagram.wire_len(), ValidatorIndex(to as u32));
+        let arrivals = self.link.send(now, to, len);
+        let copies = std::iter::repeat_n(datagram, arrivals.len());
+        for (arrival, mut copy) in arrivals.zip(copies) {
+            if let Some(damage) = arrival.damage {
+                let mut bytes = copy.to_bytes();
+                damage.apply(&mut bytes);
+                copy = Datagram::Raw(bytes.into());
+            }
+            if arrival.at <= now {
+                release(wire, peer, copy);
+            } else {
+                self.held_until(arrival.at).leaving.push((peer, copy));
+            }
         }
         let mut tally = self.tally.lock().expect("no holder panics");
         tally.counters = self.link.counters();
         tally.addressed[to] += len as u64;
     }
 
-    fn hold(&mut self, wire: &mut Wire, until: Micros, held: Held) {
-        if until <= self.now(wire) {
-            release(wire, held);
-        } else {
-            self.held.entry(until + (-until).rem_euclid(self.grain)).or_default().push(held);
-        }
+    fn held_until(&mut self, at: Micros) -> &mut Held {
+        self.held.entry(at + (-at).rem_euclid(self.grain)).or_default()
     }
 
     fn drain_mischief(&mut self, wire: &mut Wire) {
@@ -102,11 +102,10 @@ impl Rig {
     }
 }
 
-fn release(wire: &mut Wire, held: Held) {
-    match held {
-        Held::Leaving(to, Datagram::Packet(packet)) => wire.send(Transmit { to, packet }),
-        Held::Leaving(to, Datagram::Raw(bytes)) => wire.send_raw(to, bytes),
-        Held::Arriving(packet) => wire.deliver(packet),
+fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Datagram) {
+    match datagram {
+        Datagram::Packet(packet) => wire.send(Transmit { to, packet }),
+        Datagram::Raw(bytes) => wire.send_raw(to, bytes),
     }
 }
 
@@ -120,16 +119,24 @@ impl Hook for Rig {
         self.drain_mischief(wire);
     }
 
-    fn incoming(&mut self, wire: &mut Wire, packet: Packet) {
-        if let Some(at) = self.link.receive(self.now(wire), packet.wire_len()) {
-            self.hold(wire, at, Held::Arriving(packet));
+    fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
+        let (now, mut due) = (self.now(wire), Vec::with_capacity(datagrams.len()));
+        for &datagram in datagrams {
+            match self.link.receive(now, datagram.len()) {
+                Some(at) if at <= now => due.push(datagram),
+                Some(at) => self.held_until(at).arriving.push(datagram.to_vec()),
+                None => {}
+            }
         }
+        wire.deliver(&due);
     }
 
     fn tick(&mut self, wire: &mut Wire) {
         let now = self.now(wire);
         while let Some(due) = self.held.first_entry().filter(|first| *first.key() <= now) {
-            due.remove().into_iter().for_each(|held| release(wire, held));
+            let Held { leaving, arriving } = due.remove();
+            leaving.into_iter().for_each(|(to, datagram)| release(wire, to, datagram));
+            wire.deliver(&Vec::from_iter(arriving.iter().map(Vec::as_slice)));
         }
         if let Some(mischief) = &mut self.mischief {
             mischief.tick(now);
