@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Action, Event, Protocol, Time, Write, WriteFailed};
+use kestrel_protocol::{Action, Event, Protocol, Time, ValidatorIndex, Write, WriteFailed};
+use kestrel_shred::Slot;
 
 use crate::clock::Clock;
 use crate::disk::DiskThreads;
@@ -37,6 +38,8 @@ pub(crate) struct Driver {
     clock: Clock,
     hook: Box<dyn Hook>,
     outbox: Outbox,
+    /// How many epochs there were when the outbox got its addresses, and the running one's start.
+    addressed_by: Option<(usize, Slot)>,
     disk: DiskThreads,
     running: bool,
 }
@@ -61,6 +64,7 @@ impl Driver {
             socket,
             clock,
             hook,
+            addressed_by: None,
             disk,
             running: true,
         }
@@ -106,8 +110,19 @@ impl Driver {
             self.protocol.tick(self.now);
         }
         self.drain();
+        self.follow_addresses();
         self.outbox.flush();
         datagrams
+    }
+
+    /// Tells the outbox where everyone is, whenever an epoch has been added or has begun.
+    fn follow_addresses(&mut self) {
+        let (cluster, now) = (self.protocol.cluster(), self.now);
+        let epochs = Some((cluster.epochs().len(), cluster.epoch_at(now).spec().first_slot));
+        if std::mem::replace(&mut self.addressed_by, epochs) != epochs {
+            let validators = (0..cluster.keys().len() as u32).map(ValidatorIndex);
+            self.outbox.addresses = validators.map(|peer| cluster.address(peer, now)).collect();
+        }
     }
 
     fn receive(&mut self, inbox: &mut Inbox) -> usize {

@@ -59,20 +59,16 @@ impl Wire<'_> {
 
     /// Puts a packet on the network.
     pub fn send(&mut self, transmit: Transmit) {
-        self.post(transmit.to, Datagram::Packet(transmit.packet));
+        self.outbox.push(transmit.to, Datagram::Packet(transmit.packet));
     }
 
     /// Puts any bytes on the network, as one datagram.
     pub fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes) {
-        self.post(to, Datagram::Raw(datagram));
+        self.outbox.push(to, Datagram::Raw(datagram));
     }
 
     /// Hands datagrams to the protocol.
     pub fn deliver(&mut self, datagrams: &[&[u8]]) {
         self.protocol.receive_datagrams(self.now, datagrams);
-    }
-
-    fn post(&mut self, to: ValidatorIndex, datagram: Datagram) {
-        self.outbox.push(to, self.protocol.cluster().address(to, self.now), datagram);
     }
 }

@@ -5,37 +5,22 @@
 //! witness against any conflicting version. What may enter is decided, and bounded, by the caller.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use kestrel_shred::{
     BlockRef, CodedSet, Header, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred,
 };
 
 use crate::context::Context;
+use crate::gathering::{Gathered, Gathering};
 use crate::time::ms;
-use crate::{BlockInfo, Counter, Event, Indices, Time, Write};
+use crate::{BlockInfo, Event, Time, Write};
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
 const PATIENCE: std::time::Duration = ms(10_000);
 
-/// What a shred did for its set.
-pub(crate) enum Gathered {
-    /// Nothing.
-    Spare,
-    /// It counts, and more are needed.
-    New,
-    /// It was the last one needed.
-    Rebuilt(Arc<CodedSet>),
-    /// It was the last one needed, and the set is badly coded.
-    Invalid,
-}
-
 /// How far a set has got.
 pub(crate) enum Stage {
-    Gathering {
-        held: Indices,
-        shreds: Vec<VerifiedShred>,
-    },
+    Gathering(Gathering),
     /// Rebuilt, and handed to the store.
     Writing,
     Stored,
@@ -45,7 +30,9 @@ pub(crate) enum Stage {
 }
 
 impl Stage {
-    const EMPTY: Self = Self::Gathering { held: Indices([0; 32]), shreds: Vec::new() };
+    fn empty() -> Self {
+        Self::Gathering(Gathering::default())
+    }
 
     fn is_whole(&self) -> bool {
         matches!(self, Self::Writing | Self::Stored | Self::Extended)
@@ -94,7 +81,7 @@ impl SlotState {
             versions.reserve_exact(1);
             versions.push(SetState {
                 header: shred.header(),
-                stage: Stage::EMPTY,
+                stage: Stage::empty(),
                 witness: shred.clone(),
                 repaired: false,
                 claimed: false,
@@ -139,11 +126,10 @@ impl Assembly {
         Some(&self.slots.get(&header.slot)?.get(header.number, header.id())?.header)
     }
 
-    /// Whether the set whose signature `shred` bears is whole.
-    pub(crate) fn has_rebuilt(&self, shred: &Unhashed) -> bool {
+    /// The known set that `shred` claims to be of.
+    pub(crate) fn claimed_by(&self, shred: &Unhashed) -> Option<&SetState> {
         let (slot, number, _) = shred.place();
-        let mut versions = self.place(slot, number).iter();
-        versions.any(|set| set.stage.is_whole() && set.header.signature() == shred.signature())
+        self.place(slot, number).iter().find(|set| shred.claims(&set.header))
     }
 
     /// A known shred that conflicts with `header`.
@@ -195,29 +181,45 @@ impl Assembly {
         shred: VerifiedShred,
         repaired: bool,
     ) -> Gathered {
-        let slot = shred.signed_header().slot;
-        let state = self.slots.entry(slot).or_default();
-        let set = state.entry(&shred);
-        let Stage::Gathering { held, shreds } = &mut set.stage else { return Gathered::Spare };
-        if !held.insert(shred.index()) {
-            return Gathered::Spare;
+        let header = shred.header();
+        self.slots.entry(header.slot).or_default().entry(&shred);
+        self.feed(cx, &header, repaired, |cx, gathering| gathering.add(cx, &header, shred))
+    }
+
+    /// The same for a datagram that is [taken on trust](crate::gathering), and is of a known set.
+    pub(crate) fn trust(
+        &mut self,
+        cx: &mut Context,
+        header: &VerifiedHeader,
+        index: u8,
+        datagram: &[u8],
+    ) -> Gathered {
+        self.feed(cx, header, false, |cx, gathering| gathering.trust(cx, header, index, datagram))
+    }
+
+    fn feed(
+        &mut self,
+        cx: &mut Context,
+        header: &VerifiedHeader,
+        repaired: bool,
+        add: impl FnOnce(&mut Context, &mut Gathering) -> Gathered,
+    ) -> Gathered {
+        let state = self.slots.get_mut(&header.slot).expect("the set is known");
+        let set = state.get_mut(header.number, header.id()).expect("the set is known");
+        let Stage::Gathering(gathering) = &mut set.stage else { return Gathered::Spare };
+        let gathered = add(cx, gathering);
+        match gathered {
+            Gathered::Spare => return gathered,
+            Gathered::Rebuilt(_) => set.stage = Stage::Writing,
+            Gathered::Invalid => set.stage = Stage::Invalid,
+            Gathered::New | Gathered::Doubt(_) => {}
         }
         set.repaired |= repaired;
-        shreds.reserve_exact(set.header.shape.data() - shreds.len());
-        shreds.push(shred);
-        let mut gathered = Gathered::New;
-        if shreds.len() == set.header.shape.data() {
-            cx.count(Counter::RebuiltSets);
-            (set.stage, gathered) = match cx.compute.rebuild(&set.header, shreds) {
-                Ok(coded) => (Stage::Writing, Gathered::Rebuilt(coded)),
-                Err(_) => (Stage::Invalid, Gathered::Invalid),
-            };
-        }
         if repaired {
             state.touched = cx.now;
         } else {
             // Or a trickle of shreds that nobody asked for would keep the slot here for hours.
-            state.touched = cx.now.min(cx.clock().live(slot).end).max(state.touched);
+            state.touched = cx.now.min(cx.clock().live(header.slot).end).max(state.touched);
             state.fed_by_tree = cx.now;
         }
         gathered
@@ -282,7 +284,7 @@ impl Assembly {
     /// Starts a set afresh, since the store does not have it after all.
     pub(crate) fn lose(&mut self, slot: Slot, number: u16, id: SetId) {
         if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.get_mut(number, id)) {
-            (set.stage, set.claimed) = (Stage::EMPTY, false);
+            (set.stage, set.claimed) = (Stage::empty(), false);
         }
     }
 

@@ -50,25 +50,9 @@ impl Authenticator {
 
     /// Who sealed `packet` for this validator, if any other member of `cluster` did.
     pub fn open(&self, cluster: &Cluster, now: Time, packet: &Packet) -> Option<ValidatorIndex> {
-        self.claim(cluster, now, packet.sender)?.check(packet)
-    }
-
-    /// The other member of `cluster` that `sender` names, if any.
-    pub(crate) fn claim(&self, cluster: &Cluster, now: Time, sender: KeyPrefix) -> Option<Claim> {
-        let from = cluster.sender(sender, now).filter(|_| sender != self.prefix)?;
-        Some(Claim { from, key: *self.keys.get(from.get())? })
-    }
-}
-
-/// Who a packet says that it is from, and the key that would prove it.
-pub(crate) struct Claim {
-    from: ValidatorIndex,
-    key: PairKey,
-}
-
-impl Claim {
-    pub(crate) fn check(&self, packet: &Packet) -> Option<ValidatorIndex> {
-        (packet.tag == tag(&self.key, packet.sender, &packet.body)).then_some(self.from)
+        let from = cluster.sender(packet.sender, now).filter(|_| packet.sender != self.prefix)?;
+        let key = self.keys.get(from.get())?;
+        (packet.tag == tag(key, packet.sender, &packet.body)).then_some(from)
     }
 }
 

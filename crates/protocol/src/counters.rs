@@ -55,6 +55,8 @@ pub enum Counter {
     SignatureChecks,
     /// Sets rebuilt.
     RebuiltSets,
+    /// Sets that failed their check with shreds taken on trust, which were then checked singly.
+    DoubtedSets,
     /// Sets that were dropped, to be fetched again, since the disk was failing or far behind.
     UnstoredSets,
     /// Repair requests sent.

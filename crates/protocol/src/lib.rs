@@ -28,6 +28,7 @@ mod errors;
 mod evidence;
 mod finality;
 mod forks;
+mod gathering;
 mod gossip;
 mod leader;
 mod message;

@@ -98,7 +98,7 @@ pub(crate) type Batch<T> = ArrayVec<T, { Shred::BATCH }>;
 
 /// A well-formed datagram on which no hashing has been spent yet.
 pub(crate) struct Draft<'a> {
-    pub(crate) sender: KeyPrefix,
+    sender: KeyPrefix,
     tag: u64,
     body: DraftBody<'a>,
 }

@@ -112,7 +112,6 @@ impl Relay {
             return;
         };
         let relay = self.slots.entry(header.slot).or_default();
-        let unopposed = relay.is_unopposed(header.number, view);
         let (forest, passage) = relay.under(cx, header.slot, header.number, view);
         let Some(forest) = forest else {
             if passage.stranded.insert(index) {
@@ -122,13 +121,11 @@ impl Relay {
             return;
         };
         let tree = forest.tree(header.number, index);
-        let has_duty = tree.has_duty(me);
-        // A leaf's parent is dear to find, and matters only for choosing between views.
-        if (has_duty || !unopposed) && tree.parent(me) != Some(from) {
+        if tree.parent(me) != Some(from) {
             return;
         }
         passage.arrived.insert(index);
-        if has_duty && passage.relayed.insert(index) {
+        if tree.has_duty(me) && passage.relayed.insert(index) {
             cx.count(Counter::RelayedShreds);
             send_down(cx, &tree, me, view, shred);
         }
@@ -143,6 +140,23 @@ impl Relay {
             !forest.tree(number, index).has_duty(me)
                 || passage.is_some_and(|passage| passage.relayed.contains(index))
         })
+    }
+
+    /// Notes a shred's arrival without knowing who sent it, unless that matters: as it does if this
+    /// node owes the shred to anyone, or may have to choose between views.
+    pub(crate) fn note_unchecked(
+        &mut self,
+        cx: &Context,
+        view: ViewNumber,
+        shred: &Unhashed,
+    ) -> bool {
+        let (slot, number, index) = shred.place();
+        let is_done = self.is_done_with(cx, view, shred);
+        let relay =
+            self.slots.get_mut(&slot).filter(|relay| is_done && relay.is_unopposed(number, view));
+        relay
+            .map(|relay| relay.passages[usize::from(number)][view.get()].arrived.insert(index))
+            .is_some()
     }
 
     /// Sends the shreds of a rebuilt set that this node owed and never got. This is what stops

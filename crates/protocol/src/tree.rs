@@ -154,9 +154,11 @@ impl Tree<'_> {
         head.copied().unwrap_or(forest.leader)
     }
 
-    /// Whether `validator` is the head or a relay. This is all that most shreds need.
+    /// Whether `validator` is the head, or a relay in a tree with leaves. This is all that most
+    /// shreds need.
     pub fn has_duty(&self, validator: ValidatorIndex) -> bool {
-        self.forest.place(validator).is_some_and(|place| !self.is_leaf(place))
+        let relays = |place| self.forest.duty.leaves > 0 && self.relay_number(place).is_some();
+        self.forest.place(validator).is_some_and(|place| self.is_head(place) || relays(place))
     }
 
     /// Who sends the shred to `validator`; `None` for the leader and for strangers.

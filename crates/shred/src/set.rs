@@ -5,11 +5,11 @@ use std::fmt;
 use bytes::Bytes;
 
 use crate::coding::{self, Payloads};
-use crate::hash::{self, Hash};
+use crate::hash;
 use crate::merkle::Tree;
 use crate::{
-    ClusterId, Header, Malformed, PAYLOAD_BYTES, SecretKey, Shred, SignedHeader, VerifiedHeader,
-    VerifiedShred,
+    ClusterId, Header, Malformed, PAYLOAD_BYTES, SecretKey, Shred, SignedHeader, Unhashed,
+    VerifiedHeader, VerifiedShred,
 };
 
 /// The signed shreds are not the coding of any data. Every subset of them shows this alike.
@@ -90,24 +90,38 @@ impl CodedSet {
     /// # Panics
     /// Unless `shreds` holds at least `header.shape.data()` distinct shreds, all of this set.
     pub fn rebuild(header: &VerifiedHeader, shreds: &[VerifiedShred]) -> Result<Self, BadCode> {
-        let shape = header.shape;
-        let mut held: Vec<Option<&VerifiedShred>> = vec![None; shape.total()];
+        Self::rebuild_on_trust(header, &shreds[..header.shape.data()], &[])
+    }
+
+    /// The same from exactly enough shreds, some of which nobody has checked. The check of the
+    /// whole tree covers those too, for less than their own paths would cost. If it fails, that
+    /// may be their fault and not the leader's.
+    ///
+    /// # Panics
+    /// Unless there are `header.shape.data()` distinct indices, and all shreds claim this set.
+    pub fn rebuild_on_trust(
+        header: &VerifiedHeader,
+        checked: &[VerifiedShred],
+        unchecked: &[Unhashed],
+    ) -> Result<Self, BadCode> {
         // With no shred to spare there is exactly one codeword through them, so if it has the
         // signed root, every other subset gives it too.
-        for shred in &shreds[..shape.data()] {
-            assert_eq!(shred.signed_header().id, header.id, "versions are never combined");
-            held[usize::from(shred.index())] = Some(shred);
+        let total = header.shape.total();
+        let (mut given, mut leaves) = (vec![None; total], vec![None; total]);
+        for shred in unchecked {
+            given[usize::from(shred.index)] = Some(shred.payload);
         }
-        let given: Vec<_> = held.iter().map(|shred| shred.map(|shred| shred.payload())).collect();
-        let payloads = coding::decode(shape, &given);
+        for shred in checked {
+            assert_eq!(shred.signed_header().id, header.id, "versions are never combined");
+            given[usize::from(shred.index())] = Some(shred.payload());
+            leaves[usize::from(shred.index())] = Some(shred.leaf());
+        }
+        let payloads = coding::decode(header.shape, &given);
 
-        let rebuilt = payloads.iter().zip(&held).filter(|(_, shred)| shred.is_none());
-        let mut new_leaves = hash::LEAF.hash_each(rebuilt.map(|(payload, _)| payload)).into_iter();
-        let leaves: Vec<Hash> = held
-            .iter()
-            .filter_map(|shred| shred.map(|shred| shred.leaf()).or_else(|| new_leaves.next()))
-            .collect();
-        Self::checked(**header, payloads, Tree::new(leaves))
+        let unhashed = payloads.iter().zip(&leaves).filter(|(_, leaf)| leaf.is_none());
+        let mut new_leaves = hash::LEAF.hash_each(unhashed.map(|(payload, _)| payload)).into_iter();
+        let leaves = leaves.into_iter().filter_map(|leaf| leaf.or_else(|| new_leaves.next()));
+        Self::checked(**header, payloads, Tree::new(leaves.collect()))
     }
 
     fn checked(header: SignedHeader, payloads: Payloads, tree: Tree) -> Result<Self, BadCode> {

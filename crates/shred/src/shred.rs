@@ -3,7 +3,6 @@
 //! The Merkle root is not sent. Parsing computes it from the payload and the path, so a shred with
 //! any altered bit names a different set, which nobody signed.
 
-use std::cell::RefCell;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -29,39 +28,14 @@ pub struct Malformed;
 #[derive(Clone)]
 pub struct Shred(Arc<Parsed>);
 
-/// The bytes, and everything that follows from them alone, in one allocation. What is read most
-/// often comes first, next to the count of clones.
-#[repr(C)]
+/// The bytes, and everything that follows from them alone, in one allocation.
 struct Parsed {
     header: SignedHeader,
     index: u8,
     digest: Hash,
     leaf: Hash,
-    /// The encoding, then anything. The header's shape says how long it is.
+    /// The encoding, then zeros. The header's shape says how long it is.
     bytes: [u8; Shred::MAX_BYTES],
-}
-
-/// The most dropped shreds whose memory a thread keeps: two sets' worth.
-const SPARES: usize = 256;
-
-thread_local! {
-    /// A shred lives for tens of milliseconds, by when an allocator's notes on its neighbours have
-    /// left the caches. Handing its memory straight to the next shred touches none of those.
-    static SPARE: RefCell<Vec<Arc<Parsed>>> = const { RefCell::new(Vec::new()) };
-}
-
-impl Drop for Shred {
-    fn drop(&mut self) {
-        if Arc::strong_count(&self.0) == 1 {
-            // It fails only while the thread ends.
-            let _ = SPARE.try_with(|spare| {
-                let mut spare = spare.borrow_mut();
-                if spare.len() < SPARES {
-                    spare.push(self.0.clone());
-                }
-            });
-        }
-    }
 }
 
 /// What a shred says of itself, before any hashing. It costs next to nothing, and proves nothing.
@@ -70,9 +44,9 @@ pub struct Unhashed<'a> {
     /// It lacks its Merkle root.
     header: Header,
     signature: &'a Signature,
-    index: u8,
+    pub(crate) index: u8,
     path: &'a [Hash],
-    payload: &'a Payload,
+    pub(crate) payload: &'a Payload,
     bytes: &'a [u8],
 }
 
@@ -94,9 +68,10 @@ impl<'a> Unhashed<'a> {
         (self.header.slot, self.header.number, self.index)
     }
 
-    /// The signature. It is good for one set at most, so it tells the versions of a slot apart.
-    pub fn signature(&self) -> &Signature {
-        self.signature
+    /// Whether it says that it is of this set. A signature is good for one set at most, so a shred
+    /// that says so is either of this set or of none.
+    pub fn claims(&self, set: &SignedHeader) -> bool {
+        *self.signature == set.signature && self.header.shape == set.shape
     }
 
     /// Makes shreds of them, several times faster than one by one. [`Shred::BATCH`] at once is best.
@@ -175,12 +150,9 @@ impl Shred {
         digest: Hash,
         encode: impl FnOnce(&mut &mut [u8]),
     ) -> Self {
-        let blank = || Parsed { header: *header, index, digest, leaf, bytes: [0; _] };
-        let mut shared = SPARE.with_borrow_mut(Vec::pop).unwrap_or_else(|| Arc::new(blank()));
-        let parsed = Arc::get_mut(&mut shared).expect("only a last clone is kept as a spare");
-        (parsed.header, parsed.index, parsed.digest, parsed.leaf) = (*header, index, digest, leaf);
-        encode(&mut parsed.bytes.as_mut_slice());
-        Self(shared)
+        let mut bytes = [0; _];
+        encode(&mut bytes.as_mut_slice());
+        Self(Arc::new(Parsed { header: *header, index, digest, leaf, bytes }))
     }
 
     /// The header, with the Merkle root that this shred implies.

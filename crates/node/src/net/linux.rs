@@ -6,6 +6,7 @@ use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
+use arrayvec::ArrayVec;
 use libc::{c_int, cmsghdr, iovec, mmsghdr};
 use socket2::SockAddr;
 
@@ -77,7 +78,8 @@ pub fn receive<'a>(
 pub fn send(socket: &UdpSocket, parcels: &[Parcel]) -> io::Result<usize> {
     let mut headers = Headers::<u16>::zeroed();
     let count = parcels.len().min(BATCH);
-    let addresses = Vec::from_iter(parcels[..count].iter().map(|p| SockAddr::from(p.to)));
+    let addresses =
+        ArrayVec::<_, BATCH>::from_iter(parcels[..count].iter().map(|p| SockAddr::from(p.to)));
     for (i, (parcel, address)) in parcels.iter().zip(&addresses).enumerate() {
         let iov_base = parcel.bytes.as_ptr().cast_mut().cast();
         headers.vectors[i] = iovec { iov_base, iov_len: parcel.bytes.len() };

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{MAX_DATAGRAM_BYTES, Packet, ValidatorIndex};
@@ -21,8 +22,10 @@ use crate::NetworkStats;
 /// The most parcels that the packet thread sends alone in a turn: under a millisecond's worth.
 const ALONE: usize = 256;
 
-/// Beyond that they are cut into shares of one system call each, and this many may wait for a
-/// send thread: a tenth of a second of sending, or so.
+/// Beyond that they all go to the send threads, in shares of this many.
+const SHARE: usize = 64;
+
+/// The shares that may wait for a send thread: a tenth of a second of sending, or so.
 const QUEUED_SHARES: usize = 1024;
 
 /// Another send thread is started when this many shares are waiting for each that there is.
@@ -58,15 +61,21 @@ impl Datagram {
 
 struct Letter {
     peer: ValidatorIndex,
-    to: SocketAddr,
-    len: usize,
+    len: u32,
     datagram: Datagram,
 }
+
+/// Where each validator is, by index.
+type Addresses = Arc<[SocketAddr]>;
+
+/// Letters for a send thread.
+type Share = (Vec<Letter>, Addresses);
 
 /// Cuts `letters` into runs that can each go as one parcel.
 fn runs(letters: &[Letter], gso: bool) -> impl Iterator<Item = &[Letter]> {
     let joins = move |a: &Letter, b: &Letter| {
-        gso && (a.peer, a.len) == (b.peer, b.len) && (1..=MAX_DATAGRAM_BYTES).contains(&a.len)
+        gso && (a.peer, a.len) == (b.peer, b.len)
+            && (1..=MAX_DATAGRAM_BYTES).contains(&(a.len as usize))
     };
     letters.chunk_by(joins).flat_map(|run| run.chunks(Parcel::MAX_DATAGRAMS))
 }
@@ -95,10 +104,10 @@ struct Courier {
 
 impl Courier {
     /// Sends `letters` until the socket buffer is full, and says how many it got through.
-    fn send(&mut self, letters: &[Letter]) -> usize {
+    fn send(&mut self, letters: &[Letter], addresses: &Addresses) -> usize {
         let mut done = 0;
         while done < letters.len() {
-            match self.send_batch(&letters[done..]) {
+            match self.send_batch(&letters[done..], addresses) {
                 Some(count) => done += count,
                 None => break,
             }
@@ -106,9 +115,9 @@ impl Courier {
         done
     }
 
-    fn send_batch(&mut self, letters: &[Letter]) -> Option<usize> {
+    fn send_batch(&mut self, letters: &[Letter], addresses: &Addresses) -> Option<usize> {
         self.staging.clear();
-        let mut staged = Vec::with_capacity(BATCH);
+        let mut staged = ArrayVec::<_, BATCH>::new();
         for run in runs(letters, self.socket.has_gso()).take(BATCH) {
             let start = self.staging.len();
             run.iter().for_each(|letter| letter.datagram.append_to(&mut self.staging));
@@ -117,11 +126,12 @@ impl Courier {
                 break;
             }
         }
-        let parcels = Vec::from_iter(staged.into_iter().map(|(first, range)| Parcel {
-            to: first.to,
-            bytes: &self.staging[range],
-            datagram_len: first.len,
-        }));
+        let parcels =
+            ArrayVec::<_, BATCH>::from_iter(staged.into_iter().map(|(first, range)| Parcel {
+                to: self.socket.route(addresses[first.peer.get()]),
+                bytes: &self.staging[range],
+                datagram_len: first.len as usize,
+            }));
         match self.socket.send(&parcels) {
             Ok(sent) => Some(self.count(&parcels[..sent])),
             Err(error) if error.kind() == ErrorKind::WouldBlock => None,
@@ -151,11 +161,11 @@ impl Courier {
     }
 
     /// The life of a send thread.
-    fn serve(mut self, shares: Receiver<Vec<Letter>>) {
-        for share in shares {
-            let mut done = self.send(&share);
+    fn serve(mut self, shares: Receiver<Share>) {
+        for (share, addresses) in shares {
+            let mut done = self.send(&share, &addresses);
             while done < share.len() && self.wait_for_room() {
-                done += self.send(&share[done..]);
+                done += self.send(&share[done..], &addresses);
             }
             add(&self.tally.dropped, share.len() - done);
         }
@@ -168,9 +178,11 @@ impl Courier {
 
 /// The datagrams of the current turn, and the threads that help to send them.
 pub(crate) struct Outbox {
+    /// The driver keeps these up to date.
+    pub(crate) addresses: Addresses,
     letters: Vec<Letter>,
     courier: Courier,
-    shares: (Sender<Vec<Letter>>, Receiver<Vec<Letter>>),
+    shares: (Sender<Share>, Receiver<Share>),
     threads: Vec<JoinHandle<()>>,
     max_threads: usize,
 }
@@ -178,6 +190,7 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn new(socket: Arc<Socket>, max_threads: usize) -> Self {
         Self {
+            addresses: Arc::new([]),
             letters: Vec::new(),
             courier: Courier { socket, tally: Arc::default(), staging: Vec::new() },
             shares: crossbeam_channel::bounded(QUEUED_SHARES),
@@ -187,35 +200,31 @@ impl Outbox {
     }
 
     /// Queues a datagram until the next [`Self::flush`].
-    pub(crate) fn push(&mut self, peer: ValidatorIndex, address: SocketAddr, datagram: Datagram) {
-        let to = self.courier.socket.route(address);
-        self.letters.push(Letter { peer, to, len: datagram.len(), datagram });
+    pub(crate) fn push(&mut self, peer: ValidatorIndex, datagram: Datagram) {
+        self.letters.push(Letter { peer, len: datagram.len() as u32, datagram });
     }
 
     /// Sends all that is queued, or hands it to the send threads.
     pub(crate) fn flush(&mut self) {
-        let gso = self.courier.socket.has_gso();
+        let (gso, mut letters) = (self.courier.socket.has_gso(), std::mem::take(&mut self.letters));
         if gso {
-            self.letters.sort_by_key(|letter| (letter.peer, letter.len));
-        }
-        if self.max_threads > 0 && runs(&self.letters, gso).nth(ALONE).is_some() {
-            let starts = runs(&self.letters, gso).scan(0, |end, run| {
-                *end += run.len();
-                Some(*end - run.len())
+            letters.sort_by_cached_key(|letter| {
+                u64::from(letter.peer.0) << 32 | u64::from(letter.len)
             });
-            let cuts = Vec::from_iter(starts.step_by(BATCH).skip(1));
-            cuts.into_iter().rev().for_each(|cut| self.hand_over(cut));
         }
-        let sent = self.courier.send(&self.letters);
-        if sent < self.letters.len() {
-            self.hand_over(sent);
+        if self.max_threads == 0 || runs(&letters, gso).nth(ALONE).is_none() {
+            let sent = self.courier.send(&letters, &self.addresses);
+            letters.drain(..sent);
         }
-        self.letters.clear();
+        let mut rest = letters.drain(..);
+        while let count @ 1.. = runs(rest.as_slice(), gso).take(SHARE).map(<[_]>::len).sum() {
+            self.hand_over(rest.by_ref().take(count).collect());
+        }
+        drop(rest);
+        self.letters = letters;
     }
 
-    /// Gives the letters from `first` on to the send threads.
-    fn hand_over(&mut self, first: usize) {
-        let share = self.letters.split_off(first);
+    fn hand_over(&mut self, share: Vec<Letter>) {
         let (queue, shares) = &self.shares;
         let threads = self.threads.len();
         if queue.len() >= SHARES_PER_THREAD * threads && threads < self.max_threads {
@@ -224,7 +233,7 @@ impl Outbox {
             self.threads.extend(builder.spawn(move || courier.serve(shares)));
         }
         let len = share.len();
-        if self.threads.is_empty() || queue.try_send(share).is_err() {
+        if self.threads.is_empty() || queue.try_send((share, self.addresses.clone())).is_err() {
             add(&self.courier.tally.dropped, len);
         }
     }
@@ -267,11 +276,10 @@ mod tests {
     fn exchange(count: u8, each: u8, length: fn(u8) -> usize) -> NetworkStats {
         let peers = Vec::from_iter((0..count).map(|_| bind()));
         let mut outbox = Outbox::new(Arc::new(bind()), 2);
+        outbox.addresses = peers.iter().map(Socket::address).collect();
         let datagram = |peer: u8, nth: u8| [peer, nth].repeat(length(nth) / 2);
         for (nth, peer) in (0..each).flat_map(|nth| (0..count).map(move |peer| (nth, peer))) {
-            let (index, address) =
-                (ValidatorIndex(peer.into()), peers[usize::from(peer)].address());
-            outbox.push(index, address, Datagram::Raw(datagram(peer, nth).into()));
+            outbox.push(ValidatorIndex(peer.into()), Datagram::Raw(datagram(peer, nth).into()));
         }
         outbox.flush();
         let mut inbox = Inbox::default();
@@ -304,8 +312,9 @@ mod tests {
     fn a_peer_that_cannot_be_reached_costs_the_others_nothing() {
         let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 0));
         let wrong_family = "[::1]:9".parse().unwrap();
-        for (index, address) in [(0, wrong_family), (0, wrong_family), (1, peer.address())] {
-            outbox.push(ValidatorIndex(index), address, Datagram::Raw("hello".into()));
+        outbox.addresses = Arc::new([wrong_family, peer.address()]);
+        for index in [0, 0, 1] {
+            outbox.push(ValidatorIndex(index), Datagram::Raw("hello".into()));
         }
         let gso = outbox.stats().gso;
         outbox.flush();

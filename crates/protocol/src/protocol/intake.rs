@@ -1,9 +1,10 @@
 //! The way of a packet: authenticate the hop, verify the shred, relay it, and add it to its set.
 
-use kestrel_shred::{BlockRef, Proof, Shred, Slot, VerifiedShred};
+use kestrel_shred::{BlockRef, Proof, Shred, SignedHeader, Slot, VerifiedShred};
 
 use super::Protocol;
-use crate::assembly::Gathered;
+use crate::assembly::Stage;
+use crate::gathering::Gathered;
 use crate::packet::{Batch, Draft};
 use crate::query::Found;
 use crate::repair::Reason;
@@ -15,6 +16,10 @@ use crate::{
 /// How long a peer's tip is worth chasing.
 const HINT_LIFETIME: std::time::Duration = ms(5000);
 
+/// For how long nothing is taken on trust after trust was misplaced. So whoever alters shreds can
+/// make a node check each one, and costs it little more than that.
+const WARINESS: std::time::Duration = ms(10_000);
+
 impl Protocol {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
@@ -22,43 +27,45 @@ impl Protocol {
         let mut drafts = Batch::new();
         for datagram in datagrams {
             match Draft::parse(datagram) {
-                Ok(draft) if self.is_spare(&draft) => self.cx.count(Counter::PacketShredSpare),
+                Ok(draft) if self.take_unhashed(&draft, datagram) => {}
                 Ok(draft) => drafts.push(draft),
                 Err(BadPacket::UnknownVersion(_)) => self.cx.count(Counter::PacketUnknownVersion),
                 Err(BadPacket::Malformed) => self.cx.count(Counter::PacketMalformed),
             }
             if drafts.is_full() {
-                self.take_batch(&drafts);
+                Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
                 drafts.clear();
             }
         }
-        self.take_batch(&drafts);
+        Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
     }
 
-    fn take_batch(&mut self, drafts: &Batch<Draft>) {
-        // Each sender's key is a cache miss, and in a loop of their own the misses overlap.
-        let claim = |draft: &Draft| self.cx.auth.claim(&self.cx.cluster, self.cx.now, draft.sender);
-        let claims = Batch::from_iter(drafts.iter().map(claim));
-        for (claim, packet) in claims.into_iter().zip(Draft::finish_each(drafts)) {
-            self.take(claim.and_then(|claim| claim.check(&packet)), packet.body);
+    /// Deals with a packet without hashing or authenticating it, if that can do no harm: it brings
+    /// a shred of a known set, which this node owes to nobody. For most nodes, nearly all do.
+    fn take_unhashed(&mut self, draft: &Draft, datagram: &[u8]) -> bool {
+        let Some((Route::Tree(view), shred)) = draft.shred() else { return false };
+        let Some(set) = self.assembly.claimed_by(shred) else { return false };
+        let (cx, (_, _, index)) = (&mut self.cx, shred.place());
+        let Stage::Gathering(gathering) = &set.stage else {
+            let is_spare = self.relay.is_done_with(cx, view, shred);
+            cx.counters.add(Counter::PacketShredSpare, is_spare.into());
+            return is_spare;
+        };
+        let trusted = cx.now >= self.wary_until
+            && !gathering.held.contains(index)
+            && self.relay.note_unchecked(cx, view, shred);
+        if trusted {
+            let header = set.header;
+            let gathered = self.assembly.trust(cx, &header, index, datagram);
+            self.act_on(&header, gathered);
         }
+        trusted
     }
 
-    /// Takes one packet that has already been parsed, as a simulator has them.
+    /// Takes one packet that has already been parsed and hashed.
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.cx.now = now;
-        self.take(self.cx.auth.open(&self.cx.cluster, now, &packet), packet.body);
-    }
-
-    /// Whether a packet could be of no use, be it genuine or not. Two in five are: they bring a
-    /// shred of a set that is already rebuilt, and that this node owes to nobody.
-    fn is_spare(&self, draft: &Draft) -> bool {
-        let Some((Route::Tree(view), shred)) = draft.shred() else { return false };
-        self.assembly.has_rebuilt(shred) && self.relay.is_done_with(&self.cx, view, shred)
-    }
-
-    fn take(&mut self, from: Option<ValidatorIndex>, body: Body) {
-        let outcome = match (from, body) {
+        let outcome = match (self.cx.auth.open(&self.cx.cluster, now, &packet), packet.body) {
             (None, _) => Err(Counter::PacketUnauthenticated),
             (Some(from), Body::Message(bytes)) => {
                 self.take_message(from, &bytes).map(|()| Counter::PacketMessage)
@@ -91,27 +98,38 @@ impl Protocol {
         }
         let header = *shred.signed_header();
         let gathered = self.assembly.gather(&mut self.cx, shred, repaired);
-        if repaired && !matches!(gathered, Gathered::Spare) {
+        if matches!(gathered, Gathered::Spare) {
+            return Err(Counter::PacketShredSpare);
+        }
+        if repaired {
             self.repair.got_shred(&self.cx, from, &header);
         }
+        self.act_on(&header, gathered);
+        Ok(if repaired { Counter::PacketShredRepaired } else { Counter::PacketShredNew })
+    }
+
+    fn act_on(&mut self, header: &SignedHeader, gathered: Gathered) {
         match gathered {
-            Gathered::Spare => return Err(Counter::PacketShredSpare),
-            Gathered::New => {}
+            Gathered::Spare | Gathered::New => {}
             Gathered::Rebuilt(coded) => {
                 if self.cx.cluster.settings().relay_rebuilt {
                     self.relay.settle_debts(&mut self.cx, &coded);
                 }
-                self.repair.got_set(&self.cx, &header);
+                self.repair.got_set(&self.cx, header);
                 self.keep(&coded);
             }
             Gathered::Invalid => {
-                self.repair.got_set(&self.cx, &header);
+                self.repair.got_set(&self.cx, header);
                 if self.deadlines.settle(header.slot) {
                     self.cx.emit(Event::Invalid(header.slot));
                 }
             }
+            Gathered::Doubt(trusted) => {
+                self.cx.count(Counter::DoubtedSets);
+                self.wary_until = self.cx.now + WARINESS;
+                self.receive_datagrams(self.cx.now, &Vec::from_iter(trusted.datagrams()));
+            }
         }
-        Ok(if repaired { Counter::PacketShredRepaired } else { Counter::PacketShredNew })
     }
 
     /// Decides on the first shred of a set. Unasked, a node takes only sets of live slots that fit

@@ -62,6 +62,8 @@ pub struct Protocol {
     server: Server,
     gossip: Gossip,
     sweep_at: Time,
+    /// Until when every shred that is kept is first checked by itself.
+    wary_until: Time,
 }
 
 impl Protocol {
@@ -90,6 +92,7 @@ impl Protocol {
             server: Server::default(),
             gossip: Gossip::new(&mut cx),
             sweep_at: now,
+            wary_until: now,
             cx,
         };
         // A crash may have come between moving the root and dropping the losers.

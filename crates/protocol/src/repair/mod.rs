@@ -338,7 +338,7 @@ impl Round<'_> {
         match known.map(|known| &known.stage) {
             None if crowded => return None,
             None => self.fetch(&header, set, Indices::default()),
-            Some(Stage::Gathering { held, .. }) => self.fetch(&header, set, *held),
+            Some(Stage::Gathering(gathering)) => self.fetch(&header, set, gathering.held),
             Some(Stage::Invalid) => return None,
             Some(_) => {}
         }

@@ -29,12 +29,16 @@ pub(super) struct Rig {
     mischief: Option<Mischief>,
     /// By the time of their release. It holds what the node sends during the longest delay.
     held: BTreeMap<Micros, Held>,
+    /// Former values of that map, whose memory is used again.
+    emptied: Vec<Held>,
     /// Those times are rounded up to a multiple of this, so that one wake-up serves many packets.
     /// The rounding stands in for up to half of the scenario's jitter.
     grain: Micros,
     /// What the node's clock shows at genesis, in microseconds since the Unix epoch.
     genesis: Micros,
     tally: Arc<Mutex<Tally>>,
+    /// To whom each packet since the last tick was sent, and its length.
+    untallied: Vec<(usize, usize)>,
     notes: UnboundedSender<Note>,
 }
 
@@ -56,8 +60,10 @@ impl Rig {
             grain,
             mischief: Mischief::new(plan, &Arc::new(cluster.clone()), node, &Direct, now),
             held: BTreeMap::new(),
+            emptied: Vec::new(),
             genesis: (cluster.clock().genesis.0 / 1_000) as Micros + skew_ms * MILLI,
             tally,
+            untallied: Vec::new(),
             notes,
         }
     }
@@ -82,13 +88,20 @@ impl Rig {
                 self.held_until(arrival.at).leaving.push((peer, copy));
             }
         }
+        self.untallied.push((to, len));
+    }
+
+    /// A lock for each packet would cost a tenth of what the node itself spends on sending it.
+    fn update_tally(&mut self) {
         let mut tally = self.tally.lock().expect("no holder panics");
         tally.counters = self.link.counters();
-        tally.addressed[to] += len as u64;
+        self.untallied.drain(..).for_each(|(to, len)| tally.addressed[to] += len as u64);
     }
 
     fn held_until(&mut self, at: Micros) -> &mut Held {
-        self.held.entry(at + (-at).rem_euclid(self.grain)).or_default()
+        self.held
+            .entry(at + (-at).rem_euclid(self.grain))
+            .or_insert_with(|| self.emptied.pop().unwrap_or_default())
     }
 
     fn drain_mischief(&mut self, wire: &mut Wire) {
@@ -134,17 +147,23 @@ impl Hook for Rig {
     fn tick(&mut self, wire: &mut Wire) {
         let now = self.now(wire);
         while let Some(due) = self.held.first_entry().filter(|first| *first.key() <= now) {
-            let Held { leaving, arriving } = due.remove();
-            leaving.into_iter().for_each(|(to, datagram)| release(wire, to, datagram));
-            wire.deliver(&Vec::from_iter(arriving.iter().map(Vec::as_slice)));
+            let mut held = due.remove();
+            held.leaving.drain(..).for_each(|(to, datagram)| release(wire, to, datagram));
+            wire.deliver(&Vec::from_iter(held.arriving.iter().map(Vec::as_slice)));
+            held.arriving.clear();
+            self.emptied.push(held);
         }
         if let Some(mischief) = &mut self.mischief {
             mischief.tick(now);
             self.drain_mischief(wire);
         }
+        self.update_tally();
     }
 
     fn next_deadline(&self) -> Time {
+        if !self.untallied.is_empty() {
+            return Time(0);
+        }
         let held = self.held.keys().next().copied().unwrap_or(NEVER);
         match held.min(self.mischief.as_ref().map_or(NEVER, Mischief::next_deadline)) {
             NEVER.. => Time::NEVER,

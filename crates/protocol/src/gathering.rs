@@ -1,0 +1,109 @@
+//! The shreds of one set, until there are enough to rebuild it.
+//!
+//! Checking a shred by itself costs more than all else that a leaf does with it, and rebuilding
+//! checks every payload against the signed Merkle root anyway. So a shred that is not to be sent
+//! on may be taken *on trust*: its datagram is kept as it came, and nothing is hashed. If the set
+//! then fails its check, those datagrams are handed back to be checked one by one. A false one
+//! thus costs one rebuilding, and never displaces a genuine one.
+
+use std::sync::Arc;
+
+use kestrel_shred::{CodedSet, VerifiedHeader, VerifiedShred};
+
+use crate::context::Context;
+use crate::packet::Draft;
+use crate::{Counter, Indices};
+
+/// What a shred did for its set.
+pub(crate) enum Gathered {
+    /// Nothing.
+    Spare,
+    /// It counts, and more are needed.
+    New,
+    /// It was the last one needed.
+    Rebuilt(Arc<CodedSet>),
+    /// It was the last one needed, and the set is badly coded.
+    Invalid,
+    /// It should have been the last one needed, but these may not all be genuine.
+    Doubt(Trusted),
+}
+
+/// Datagrams of one length that were taken on trust, end to end.
+#[derive(Default)]
+pub(crate) struct Trusted {
+    bytes: Vec<u8>,
+    datagram_len: usize,
+}
+
+impl Trusted {
+    pub(crate) fn datagrams(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.bytes.chunks(self.datagram_len.max(1))
+    }
+}
+
+/// It holds at most as many shreds of each kind as the set needs.
+#[derive(Default)]
+pub(crate) struct Gathering {
+    /// The indices of both kinds.
+    pub(crate) held: Indices,
+    checked_indices: Indices,
+    checked: Vec<VerifiedShred>,
+    trusted: Trusted,
+}
+
+impl Gathering {
+    pub(crate) fn add(
+        &mut self,
+        cx: &mut Context,
+        header: &VerifiedHeader,
+        shred: VerifiedShred,
+    ) -> Gathered {
+        if !self.checked_indices.insert(shred.index()) {
+            return Gathered::Spare;
+        }
+        self.held.insert(shred.index());
+        self.checked.push(shred);
+        self.rebuild_if_enough(cx, header)
+    }
+
+    /// Adds the datagram of a shred that claims this set, at an index that is not held.
+    pub(crate) fn trust(
+        &mut self,
+        cx: &mut Context,
+        header: &VerifiedHeader,
+        index: u8,
+        datagram: &[u8],
+    ) -> Gathered {
+        let Trusted { bytes, datagram_len } = &mut self.trusted;
+        if bytes.is_empty() {
+            *datagram_len = datagram.len();
+            bytes.reserve_exact((header.shape.data() - 1) * datagram.len());
+        }
+        bytes.extend_from_slice(datagram);
+        self.held.insert(index);
+        self.rebuild_if_enough(cx, header)
+    }
+
+    fn rebuild_if_enough(&mut self, cx: &mut Context, header: &VerifiedHeader) -> Gathered {
+        if self.held.count() < header.shape.data() {
+            return Gathered::New;
+        }
+        let trusted = std::mem::take(&mut self.trusted);
+        if self.checked.len() == header.shape.data() {
+            cx.counters.add(Counter::PacketShredSpare, trusted.datagrams().len());
+            cx.count(Counter::RebuiltSets);
+            let rebuilt = cx.compute.rebuild(header, &self.checked);
+            return rebuilt.map_or(Gathered::Invalid, Gathered::Rebuilt);
+        }
+        let shred = |datagram| Some(*Draft::parse(datagram).ok()?.shred()?.1);
+        let mut unchecked = Vec::with_capacity(trusted.datagrams().len());
+        unchecked.extend(trusted.datagrams().filter_map(shred));
+        if let Ok(coded) = CodedSet::rebuild_on_trust(header, &self.checked, &unchecked) {
+            cx.count(Counter::RebuiltSets);
+            cx.counters.add(Counter::PacketShredNew, unchecked.len());
+            return Gathered::Rebuilt(Arc::new(coded));
+        }
+        self.held = self.checked_indices;
+        Gathered::Doubt(trusted)
+    }
+}
