@@ -32,6 +32,8 @@ pub struct Config {
     pub turn: Duration,
     /// The most threads that may be started to help the packet thread with sending.
     pub max_send_threads: usize,
+    /// The threads that empty the socket during a flood of junk. A hook does not see what they drop.
+    pub sieve_threads: usize,
     /// How fast stored blocks are read again in the background, to find damage; 0 for never.
     pub scrub_bytes_per_second: u64,
     /// The memory for what was stored in the last second, which spares the disk a read of each
@@ -48,6 +50,7 @@ pub struct Config {
 impl Config {
     /// A node with the default for everything else.
     pub fn new(cluster: Cluster, key: SecretKey, data_dir: impl Into<PathBuf>) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             cluster,
             key,
@@ -56,8 +59,8 @@ impl Config {
             socket_buffer_bytes: 32 << 20,
             offloads: true,
             turn: Duration::from_millis(1),
-            max_send_threads: std::thread::available_parallelism()
-                .map_or(1, |cores| cores.get().min(8)),
+            max_send_threads: cores.min(8),
+            sieve_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,
             hook: None,

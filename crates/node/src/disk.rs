@@ -49,7 +49,7 @@ impl Reads {
 
 /// Waits for threads when it is dropped.
 #[derive(Default)]
-struct Joiner(Vec<JoinHandle<()>>);
+pub(crate) struct Joiner(pub(crate) Vec<JoinHandle<()>>);
 
 impl Drop for Joiner {
     fn drop(&mut self) {

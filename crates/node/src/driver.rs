@@ -15,6 +15,7 @@ use crate::clock::Clock;
 use crate::disk::DiskThreads;
 use crate::mailbox::Mailbox;
 use crate::net::{Inbox, Outbox, Socket};
+use crate::sieve::Sieve;
 use crate::subscription::Audience;
 use crate::waiters::Waiters;
 use crate::{Hook, NetworkStats, Notice, Stats, Wire};
@@ -37,6 +38,7 @@ pub(crate) struct Driver {
     pub(crate) socket: Arc<Socket>,
     clock: Clock,
     hook: Box<dyn Hook>,
+    sieve: Sieve,
     outbox: Outbox,
     /// How many epochs there were when the outbox got its addresses, and the running one's start.
     addressed_by: Option<(usize, Slot)>,
@@ -49,18 +51,19 @@ impl Driver {
         protocol: Protocol,
         mut clock: Clock,
         hook: Box<dyn Hook>,
-        socket: Socket,
-        max_send_threads: usize,
+        socket: Arc<Socket>,
+        outbox: Outbox,
+        sieve: Sieve,
         disk: DiskThreads,
     ) -> Self {
-        let socket = Arc::new(socket);
         Self {
             protocol,
             now: clock.now(),
             audience: Audience::default(),
             waiters: Waiters::default(),
             stats: Stats::default(),
-            outbox: Outbox::new(socket.clone(), max_send_threads),
+            outbox,
+            sieve,
             socket,
             clock,
             hook,
@@ -78,12 +81,13 @@ impl Driver {
             let datagrams = self.turn(&mailbox, &mut inbox);
             let took = began.elapsed();
             self.stats.turn_time.record(took);
-            if inbox.is_full() || !self.running {
+            if datagrams >= DATAGRAMS_PER_TURN || !self.running {
                 continue;
             }
             // The protocol's timers pace a leader, so they cut a long turn short. The hook's wait.
             let timer = (self.protocol.next_deadline() - self.now).max(TIMER_GRAIN);
-            if datagrams > 1 || (datagrams == 1 && began - previous < 2 * period) {
+            let is_busy = datagrams > 1 || (datagrams == 1 && began - previous < 2 * period);
+            if is_busy || self.sieve.is_on() {
                 thread::sleep(period.min(timer).saturating_sub(took));
             } else {
                 let hook_timer = (self.hook.next_deadline() - self.now).max(period);
@@ -126,6 +130,12 @@ impl Driver {
     }
 
     fn receive(&mut self, inbox: &mut Inbox) -> usize {
+        self.sieve.adjust(self.now, &self.protocol);
+        if self.sieve.is_on() {
+            let passed = self.sieve.take(DATAGRAMS_PER_TURN);
+            self.deliver(&Vec::from_iter(passed.iter().map(Vec::as_slice)));
+            return passed.len();
+        }
         let mut count = 0;
         while count < DATAGRAMS_PER_TURN {
             self.socket.receive(inbox);
@@ -207,9 +217,11 @@ impl Driver {
     pub(crate) fn snapshot(&self) -> Stats {
         let mut stats = self.stats.clone();
         stats.protocol = self.protocol.counters().clone();
+        let junk = self.sieve.dropped();
+        junk.outcomes.iter().for_each(|(outcome, n)| stats.protocol.add(outcome, n as usize));
         stats.network = NetworkStats {
-            packets_received: stats.network.packets_received,
-            bytes_received: stats.network.bytes_received,
+            packets_received: stats.network.packets_received + junk.packets,
+            bytes_received: stats.network.bytes_received + junk.bytes,
             socket_drops: self.socket.overflows(),
             receive_buffer_bytes: self.socket.receive_buffer_bytes(),
             gro: self.socket.has_gro(),

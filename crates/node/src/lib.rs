@@ -55,6 +55,7 @@ pub mod net;
 mod node;
 mod publisher;
 mod replay;
+mod sieve;
 mod stats;
 mod status;
 mod subscription;

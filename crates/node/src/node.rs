@@ -15,8 +15,9 @@ use crate::disk::{DiskThreads, Lifeline, Reads};
 use crate::driver::Driver;
 use crate::hook::PassThrough;
 use crate::mailbox::{self, Mailer};
-use crate::net::Socket;
+use crate::net::{Outbox, Socket};
 use crate::replay::Replay;
+use crate::sieve::Sieve;
 use crate::waiters::Awaited;
 use crate::{
     BlockReader, ByteStream, Config, Error, Forks, Publisher, StartError, Stats, Status,
@@ -77,14 +78,16 @@ impl Node {
         let bind = bind.ok_or(StartError::Unlisted(key))?;
         let socket = Socket::bind(bind, config.socket_buffer_bytes, config.offloads)
             .map_err(|error| StartError::Bind(bind, error))?;
-        let address = socket.address();
+        let (address, socket) = (socket.address(), Arc::new(socket));
 
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
         let disk = DiskThreads::start(store, compute, config.scrub_bytes_per_second, &mailer)
             .map_err(StartError::Threads)?;
         let reads = disk.reads();
         let hook = config.hook.unwrap_or_else(|| Box::new(PassThrough));
-        let driver = Driver::new(protocol, clock, hook, socket, config.max_send_threads, disk);
+        let outbox = Outbox::new(socket.clone(), config.max_send_threads);
+        let sieve = Sieve::new(socket.clone(), config.sieve_threads);
+        let driver = Driver::new(protocol, clock, hook, socket, outbox, sieve, disk);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());
         let run = move || {

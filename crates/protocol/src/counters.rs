@@ -4,6 +4,8 @@ use std::ops::Index;
 
 use strum::{EnumCount, EnumIter, EnumMessage, IntoEnumIterator, IntoStaticStr};
 
+use crate::BadPacket;
+
 /// Something that is counted. Those that start with `Packet` are the outcomes of a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, EnumMessage, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -89,6 +91,15 @@ impl Counter {
     }
 }
 
+impl From<BadPacket> for Counter {
+    fn from(why: BadPacket) -> Self {
+        match why {
+            BadPacket::UnknownVersion(_) => Self::PacketUnknownVersion,
+            BadPacket::Malformed => Self::PacketMalformed,
+        }
+    }
+}
+
 /// The value of every [`Counter`] since the node started.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Counters([u64; Counter::COUNT]);
@@ -99,7 +110,8 @@ impl Counters {
         Counter::iter().zip(self.0)
     }
 
-    pub(crate) fn add(&mut self, counter: Counter, amount: usize) {
+    /// Counts something `amount` times.
+    pub fn add(&mut self, counter: Counter, amount: usize) {
         self.0[counter as usize] += amount as u64;
     }
 }

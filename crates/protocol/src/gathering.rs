@@ -90,7 +90,6 @@ impl Gathering {
         }
         let trusted = std::mem::take(&mut self.trusted);
         if self.checked.len() == header.shape.data() {
-            cx.counters.add(Counter::PacketShredSpare, trusted.datagrams().len());
             cx.count(Counter::RebuiltSets);
             let rebuilt = cx.compute.rebuild(header, &self.checked);
             return rebuilt.map_or(Gathered::Invalid, Gathered::Rebuilt);
@@ -100,7 +99,6 @@ impl Gathering {
         unchecked.extend(trusted.datagrams().filter_map(shred));
         if let Ok(coded) = CodedSet::rebuild_on_trust(header, &self.checked, &unchecked) {
             cx.count(Counter::RebuiltSets);
-            cx.counters.add(Counter::PacketShredNew, unchecked.len());
             return Gathered::Rebuilt(Arc::new(coded));
         }
         self.held = self.checked_indices;

@@ -9,9 +9,7 @@ use crate::packet::{Batch, Draft};
 use crate::query::Found;
 use crate::repair::Reason;
 use crate::time::ms;
-use crate::{
-    Answer, BadPacket, Body, Counter, Event, Message, Nonce, Packet, Route, Time, ValidatorIndex,
-};
+use crate::{Answer, Body, Counter, Event, Message, Nonce, Packet, Route, Time, ValidatorIndex};
 
 /// How long a peer's tip is worth chasing.
 const HINT_LIFETIME: std::time::Duration = ms(5000);
@@ -29,8 +27,7 @@ impl Protocol {
             match Draft::parse(datagram) {
                 Ok(draft) if self.take_unhashed(&draft, datagram) => {}
                 Ok(draft) => drafts.push(draft),
-                Err(BadPacket::UnknownVersion(_)) => self.cx.count(Counter::PacketUnknownVersion),
-                Err(BadPacket::Malformed) => self.cx.count(Counter::PacketMalformed),
+                Err(why) => self.cx.count(why.into()),
             }
             if drafts.is_full() {
                 Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
@@ -55,6 +52,7 @@ impl Protocol {
             && !gathering.held.contains(index)
             && self.relay.note_unchecked(cx, view, shred);
         if trusted {
+            cx.count(Counter::PacketShredNew);
             let header = set.header;
             let gathered = self.assembly.trust(cx, &header, index, datagram);
             self.act_on(&header, gathered);
@@ -65,7 +63,12 @@ impl Protocol {
     /// Takes one packet that has already been parsed and hashed.
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.cx.now = now;
-        let outcome = match (self.cx.auth.open(&self.cx.cluster, now, &packet), packet.body) {
+        let (Ok(outcome) | Err(outcome)) = self.take(packet);
+        self.cx.count(outcome);
+    }
+
+    fn take(&mut self, packet: Packet) -> Result<Counter, Counter> {
+        match (self.cx.auth.open(&self.cx.cluster, self.cx.now, &packet), packet.body) {
             (None, _) => Err(Counter::PacketUnauthenticated),
             (Some(from), Body::Message(bytes)) => {
                 self.take_message(from, &bytes).map(|()| Counter::PacketMessage)
@@ -74,9 +77,7 @@ impl Protocol {
                 self.take_evidence(from, half).map(|()| Counter::PacketEvidence)
             }
             (Some(from), Body::Shred(route, shred)) => self.take_shred(from, route, shred),
-        };
-        let (Ok(outcome) | Err(outcome)) = outcome;
-        self.cx.count(outcome);
+        }
     }
 
     fn take_shred(
@@ -127,7 +128,9 @@ impl Protocol {
             Gathered::Doubt(trusted) => {
                 self.cx.count(Counter::DoubtedSets);
                 self.wary_until = self.cx.now + WARINESS;
-                self.receive_datagrams(self.cx.now, &Vec::from_iter(trusted.datagrams()));
+                // Each has had its outcome counted.
+                let packets = Packet::parse_each(&Vec::from_iter(trusted.datagrams()));
+                packets.into_iter().flatten().for_each(|packet| _ = self.take(packet));
             }
         }
     }

@@ -70,6 +70,10 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     config.disk = Some(Arc::new(FillingDisk::new(&plan, node, clock)));
     config.clock_offset_ms = skew_ms;
     config.turn *= crowding(&plan, node);
+    if plan.world.nodes[node].link_mbit > 0 {
+        // Junk must take its share of the link, so the rig has to see it.
+        config.sieve_threads = 0;
+    }
     let api = Options { listen: vec![layout.api(node)], ..Options::default() };
     let node = Node::start(config)?;
 

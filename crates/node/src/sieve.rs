@@ -1,0 +1,175 @@
+//! Keeping a flood of junk away from the packet thread.
+//!
+//! A socket's buffer holds only milliseconds of a flood, and the packet thread may spend longer
+//! than that on one block. So while junk comes thick, other threads empty the socket, and pass on
+//! only what a validator sealed. The protocol checks that again, and relies on nothing here.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender};
+use kestrel_protocol::{Authenticator, Cluster, Counter, Counters, Packet, Protocol, Time};
+
+use crate::disk::Joiner;
+use crate::net::{Inbox, Socket};
+
+/// This much junk in one window is a flood: 50,000 datagrams a second.
+const FLOOD: u64 = 5000;
+const WINDOW: Duration = Duration::from_millis(100);
+
+/// How long after a flood the threads stay, in case it comes in bursts.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// The datagrams that may wait for the packet thread: half of a full block's.
+const QUEUED_DATAGRAMS: usize = 8192;
+
+/// How long a thread lets datagrams gather, once it has emptied the socket.
+const NAP: Duration = Duration::from_micros(250);
+
+const JUNK: [Counter; 3] =
+    [Counter::PacketUnauthenticated, Counter::PacketMalformed, Counter::PacketUnknownVersion];
+
+/// What the threads have dropped.
+#[derive(Clone, Default)]
+pub(crate) struct Dropped {
+    /// By outcome, as the protocol would have counted them.
+    pub(crate) outcomes: Counters,
+    pub(crate) packets: u64,
+    pub(crate) bytes: u64,
+}
+
+/// Watches for floods, and runs the threads during one.
+pub(crate) struct Sieve {
+    socket: Arc<Socket>,
+    max_threads: usize,
+    dropped: Arc<Mutex<Dropped>>,
+    /// When the window began, and all the junk that had come by then.
+    window: (Time, u64),
+    needed_until: Time,
+    crew: Option<Crew>,
+}
+
+/// The running threads. Dropping it ends them.
+struct Crew {
+    /// The validators that they know.
+    cluster: Arc<Cluster>,
+    dismissed: Arc<AtomicBool>,
+    passed: Receiver<Vec<u8>>,
+    /// Last, so that no thread is left waiting for room in the queue.
+    _threads: Joiner,
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        self.dismissed.store(true, Relaxed);
+    }
+}
+
+impl Sieve {
+    pub(crate) fn new(socket: Arc<Socket>, max_threads: usize) -> Self {
+        let (window, needed_until) = Default::default();
+        Self { socket, max_threads, dropped: Arc::default(), window, needed_until, crew: None }
+    }
+
+    /// Whether the threads have the socket.
+    pub(crate) fn is_on(&self) -> bool {
+        self.crew.is_some()
+    }
+
+    /// Up to `most` of the datagrams that they have passed.
+    pub(crate) fn take(&self, most: usize) -> Vec<Vec<u8>> {
+        self.crew.iter().flat_map(|crew| crew.passed.try_iter().take(most)).collect()
+    }
+
+    pub(crate) fn dropped(&self) -> Dropped {
+        self.dropped.lock().expect("no holder panics").clone()
+    }
+
+    /// Starts the threads or ends them, as the junk comes and goes. Call it in every turn.
+    pub(crate) fn adjust(&mut self, now: Time, protocol: &Protocol) {
+        if now < self.window.0 + WINDOW {
+            return;
+        }
+        let refused: u64 = JUNK.iter().map(|&outcome| protocol.counters()[outcome]).sum();
+        let junk = refused + self.dropped().packets;
+        if junk - std::mem::replace(&mut self.window, (now, junk)).1 >= FLOOD {
+            self.needed_until = now + LINGER;
+        }
+        let needed = now < self.needed_until;
+        self.crew.take_if(|crew| !needed || !Arc::ptr_eq(&crew.cluster, protocol.cluster()));
+        if needed && self.crew.is_none() {
+            self.crew = self.start(now, protocol);
+        }
+    }
+
+    fn start(&self, now: Time, protocol: &Protocol) -> Option<Crew> {
+        let (pass, passed) = crossbeam_channel::bounded(QUEUED_DATAGRAMS);
+        let sifter = Sifter {
+            socket: self.socket.clone(),
+            cluster: protocol.cluster().clone(),
+            authenticator: protocol.authenticator().clone(),
+            started: now,
+            dismissed: Arc::default(),
+            dropped: self.dropped.clone(),
+            pass,
+        };
+        let spawn = |sifter: Sifter| {
+            thread::Builder::new().name("kestrel-sieve".into()).spawn(move || sifter.run()).ok()
+        };
+        let threads = Vec::from_iter((0..self.max_threads).filter_map(|_| spawn(sifter.clone())));
+        let Sifter { cluster, dismissed, .. } = sifter;
+        (!threads.is_empty()).then(|| Crew {
+            cluster,
+            dismissed,
+            passed,
+            _threads: Joiner(threads),
+        })
+    }
+}
+
+/// One thread's means of sifting.
+#[derive(Clone)]
+struct Sifter {
+    socket: Arc<Socket>,
+    cluster: Arc<Cluster>,
+    authenticator: Authenticator,
+    /// Whoever was a validator then is let through.
+    started: Time,
+    dismissed: Arc<AtomicBool>,
+    dropped: Arc<Mutex<Dropped>>,
+    pass: Sender<Vec<u8>>,
+}
+
+impl Sifter {
+    fn run(self) {
+        let mut inbox = Inbox::default();
+        while !self.dismissed.load(Relaxed) {
+            self.socket.receive(&mut inbox);
+            self.sift(&Vec::from_iter(inbox.datagrams()));
+            if !inbox.is_full() {
+                thread::sleep(NAP);
+            }
+        }
+    }
+
+    fn sift(&self, datagrams: &[&[u8]]) {
+        let mut junk = Vec::with_capacity(datagrams.len());
+        for (datagram, packet) in datagrams.iter().zip(Packet::parse_each(datagrams)) {
+            let open = |packet| self.authenticator.open(&self.cluster, self.started, &packet);
+            match packet.map(open) {
+                // That fails only once the threads are dismissed.
+                Ok(Some(_)) => drop(self.pass.send(datagram.to_vec())),
+                Ok(None) => junk.push((Counter::PacketUnauthenticated, datagram.len())),
+                Err(why) => junk.push((why.into(), datagram.len())),
+            }
+        }
+        let mut dropped = self.dropped.lock().expect("no holder panics");
+        for (outcome, len) in junk {
+            dropped.outcomes.add(outcome, 1);
+            dropped.packets += 1;
+            dropped.bytes += len as u64;
+        }
+    }
+}
