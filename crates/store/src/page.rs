@@ -8,6 +8,7 @@ use std::ops::{Deref, Range};
 
 use bytes::{Buf, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
+use parking_lot::Mutex;
 
 use crate::DiskFile;
 
@@ -15,6 +16,9 @@ use crate::DiskFile;
 pub const PAGE: usize = 4096;
 
 const HUGE_PAGE: usize = 2 << 20;
+
+/// From this size on, a read is worth a [contiguous](Pages::contiguous) buffer.
+const LARGE_READ: usize = 64 << 10;
 
 /// The payload's length, its checksum, and a mark that vouches for the length.
 const TRAILER: usize = 12;
@@ -63,7 +67,7 @@ pub struct Pages {
 
 impl Pages {
     /// An empty buffer whose first 2 MiB are one huge page, if the system has one to give. A disk
-    /// then gets each write as one piece of memory instead of hundreds, which can halve its cost.
+    /// then gets each transfer as one piece of memory instead of hundreds, which can halve its cost.
     pub fn contiguous() -> Self {
         let mut buffer = vec![0; 2 * HUGE_PAGE];
         let start = buffer.as_ptr().addr().wrapping_neg() % HUGE_PAGE;
@@ -77,12 +81,26 @@ impl Pages {
         if len == 0 {
             return Ok(Bytes::new());
         }
-        let mut pages = Self::default();
+        /// As many as have ever been in use at once, which is at most one for each thread.
+        static LANDINGS: Mutex<Vec<Pages>> = Mutex::new(Vec::new());
+        if !(LARGE_READ..=HUGE_PAGE).contains(&len) {
+            return Self::default().fill(file, offset, len).map(Bytes::copy_from_slice);
+        }
+        let spare = LANDINGS.lock().pop();
+        let mut landing = spare.unwrap_or_else(Self::contiguous);
+        let bytes = landing.fill(file, offset, len).map(Bytes::copy_from_slice);
+        LANDINGS.lock().push(landing);
+        bytes
+    }
+
+    /// The same, into the start of this buffer, where they are aligned for writing.
+    pub fn fill(&mut self, file: &dyn DiskFile, offset: u64, len: usize) -> io::Result<&[u8]> {
         let whole = padded(len) as usize;
-        pages.reserve(whole);
-        pages.buffer.resize(pages.start + whole, 0);
-        file.read_at(&mut pages.buffer[pages.start..], offset)?;
-        Ok(Bytes::from(pages.buffer).slice(pages.start..pages.start + len))
+        let more = whole.saturating_sub(self.len());
+        self.reserve(more);
+        self.buffer.resize(self.buffer.len() + more, 0);
+        file.read_at(&mut self.buffer[self.start..][..whole], offset)?;
+        Ok(&self[..len])
     }
 
     /// A record twice over, so that damage to one copy loses nothing.

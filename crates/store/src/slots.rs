@@ -226,7 +226,7 @@ impl Slots {
             let buffer = &mut self.buffer;
             self.files.prepare(&path, |new| {
                 let kept = manifest.sets.values_mut().chain(written);
-                let end = copy(kept, old.as_deref(), new)?;
+                let end = copy(kept, old.as_deref(), new, buffer)?;
                 buffer.clear();
                 manifest.push(buffer, end, &index.folder, slot);
                 new.write_at(buffer, end)
@@ -260,13 +260,14 @@ fn copy<'a>(
     entries: impl Iterator<Item = &'a mut Entry>,
     old: Option<&dyn DiskFile>,
     new: &dyn DiskFile,
+    buffer: &mut Pages,
 ) -> io::Result<u64> {
     let size = old.map_or(Ok(0), DiskFile::size)?;
     let mut end = 0;
     for entry in entries {
         if let Some(old) = old.filter(|_| entry.space() > 0 && entry.offset + entry.space() <= size)
         {
-            new.write_at(&Pages::read(old, entry.offset, entry.space() as usize)?, end)?;
+            new.write_at(buffer.fill(old, entry.offset, entry.space() as usize)?, end)?;
         }
         entry.offset = end;
         end += entry.space();

@@ -24,7 +24,7 @@ pub(super) fn leader_ms(settings: &Settings, blocks: u64) -> f64 {
 }
 
 /// The CPU ms that the median of `count` validators spends on a block's trees: laying them out
-/// under the empty view and under the leader's, and finding its children for every shred.
+/// under the empty view and under the leader's, and for every shred its role, and any parent and children.
 pub(super) fn tree_ms(settings: &Settings, count: usize, blocks: u64) -> io::Result<f64> {
     let nowhere = |i| SocketAddr::from((Ipv4Addr::from_bits(i as u32), 1));
     let cast = Cast::new(&Vec::from_iter((0..count).map(nowhere)))?;
@@ -38,7 +38,7 @@ pub(super) fn tree_ms(settings: &Settings, count: usize, blocks: u64) -> io::Res
         let shreds = sets.flat_map(|set| rule.full().indices().map(move |index| (set, index)));
         let trees = shreds.map(|(set, index)| forest.tree(set, index));
         let owed = trees.filter(|tree| tree.has_duty(node));
-        owed.map(|tree| tree.children(node).map(black_box).count()).sum::<usize>()
+        owed.map(|tree| tree.children(node).chain(tree.parent(node)).map(black_box).count()).sum::<usize>()
     };
     Ok(cpu_ms(|| black_box((0..blocks).map(Slot).map(children).sum::<usize>())).1 / blocks as f64)
 }
