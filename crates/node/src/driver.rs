@@ -224,6 +224,7 @@ impl Driver {
             bytes_received: stats.network.bytes_received + junk.bytes,
             socket_drops: self.socket.overflows(),
             receive_buffer_bytes: self.socket.receive_buffer_bytes(),
+            flooded: self.sieve.is_on(),
             gro: self.socket.has_gro(),
             ..self.outbox.stats()
         };

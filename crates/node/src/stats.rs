@@ -54,6 +54,8 @@ pub struct NetworkStats {
     pub gro: bool,
     /// The threads that have been started to help with sending.
     pub send_threads: usize,
+    /// Whether a flood of junk is being sifted out.
+    pub flooded: bool,
 }
 
 /// Figures about the store.

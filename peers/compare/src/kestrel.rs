@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_protocol::{BlockInfo, Write};
 use kestrel_shred::{
     BlockRef, ClusterId, CodedSet, CodingRule, PublicKey, SecretKey, Shred, Shredder, Slot,
-    VerifiedShred,
+    Unhashed, VerifiedShred,
 };
 use kestrel_store::Store;
 use peer_work::{Arrival, BATCH, Relay, Stages, Work, charge};
@@ -84,9 +84,12 @@ fn verify(arrivals: &[Arrival<VerifiedShred>], leader: &PublicKey, sum: &mut f64
     for batch in arrivals.chunks(BATCH) {
         // Copied, as Agave's are, so they are in the CPU's cache as if just received.
         let packets = Vec::from_iter(batch.iter().map(|it| it.shred.as_bytes().to_vec()));
-        let packets = Vec::from_iter(packets.iter().map(Vec::as_slice));
-        let is_good = |shred: Result<Shred, _>| shred.ok().and_then(&mut admit).is_some();
-        let all_good = charge(sum, || Shred::parse_each(&packets).into_iter().all(is_good));
+        let all_good = charge(sum, || {
+            let unhashed = Vec::from_iter(packets.iter().flat_map(|bytes| Unhashed::parse(bytes)));
+            let mut good = 0;
+            Unhashed::hash_each(&unhashed, |shred| good += usize::from(admit(shred).is_some()));
+            good == packets.len()
+        });
         ensure!(all_good, "a good shred was refused");
     }
     Ok(())

@@ -38,7 +38,8 @@ pub(super) fn tree_ms(settings: &Settings, count: usize, blocks: u64) -> io::Res
         let shreds = sets.flat_map(|set| rule.full().indices().map(move |index| (set, index)));
         let trees = shreds.map(|(set, index)| forest.tree(set, index));
         let owed = trees.filter(|tree| tree.has_duty(node));
-        owed.map(|tree| tree.children(node).chain(tree.parent(node)).map(black_box).count()).sum::<usize>()
+        owed.map(|tree| tree.children(node).chain(tree.parent(node)).map(black_box).count())
+            .sum::<usize>()
     };
     Ok(cpu_ms(|| black_box((0..blocks).map(Slot).map(children).sum::<usize>())).1 / blocks as f64)
 }

@@ -244,3 +244,29 @@ fn on_a_full_disk_a_call_fails_rather_than_hangs_and_the_node_recovers() {
         Ok(())
     });
 }
+
+#[test]
+fn a_flood_is_sifted_out_and_counted_while_blocks_get_through() {
+    let rig = Rig::new(3);
+    let mut config = rig.config(1);
+    config.sieve_threads = 2;
+    let nodes = [rig.start(0), Node::start(config).unwrap(), rig.start(2)];
+    let (victim, stranger) = (&nodes[1], UdpSocket::bind("127.0.0.1:0").unwrap());
+    let flood = || (0..2000).for_each(|_| drop(stranger.send_to(&[9; 20], victim.address())));
+    let junk = async || victim.stats().await.map(|s| s.protocol[Counter::PacketUnknownVersion]);
+    run(async {
+        while !victim.stats().await?.network.flooded {
+            flood();
+        }
+        let (before, bytes) = (junk().await?, contents(1_000_000, 1));
+        flood();
+        let block = publish(&nodes[0], None, &bytes).await?;
+        told(victim, Event::Connected(block)).await?;
+        assert!(read(victim, block).await? == bytes);
+        while junk().await? == before || victim.stats().await?.network.flooded {
+            pause().await;
+        }
+        let child = publish(&nodes[0], Some(block), b"after the flood").await?;
+        told(victim, Event::Connected(child)).await
+    });
+}

@@ -11,3 +11,4 @@ mod relaying;
 mod repair;
 mod starving;
 mod trees;
+mod trust;
