@@ -11,7 +11,7 @@ use kestrel_shred::{
 };
 
 use crate::context::Context;
-use crate::gathering::{Gathered, Gathering};
+use crate::gathering::{Gathered, Gathering, Trusted};
 use crate::time::ms;
 use crate::{BlockInfo, Event, Time, Write};
 
@@ -151,10 +151,19 @@ impl Assembly {
         }
     }
 
-    /// The shreds that have come of a set that is known and not yet rebuilt.
+    /// The checked shreds of a set that is known and not yet rebuilt.
     pub(crate) fn gathered(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
         match &self.find(slot, None, id)?.stage {
-            Stage::Gathering { shreds, .. } => Some(shreds),
+            Stage::Gathering(gathering) => Some(gathering.checked()),
+            _ => None,
+        }
+    }
+
+    /// Takes back out of a set whatever it has taken on trust.
+    pub(crate) fn distrust(&mut self, slot: Slot, id: SetId) -> Option<Trusted> {
+        let number = self.find(slot, None, id)?.header.number;
+        match &mut self.slots.get_mut(&slot)?.get_mut(number, id)?.stage {
+            Stage::Gathering(gathering) => Some(gathering.distrust()),
             _ => None,
         }
     }

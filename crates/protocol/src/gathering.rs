@@ -84,11 +84,22 @@ impl Gathering {
         self.rebuild_if_enough(cx, header)
     }
 
+    /// The shreds that may be passed on.
+    pub(crate) fn checked(&self) -> &[VerifiedShred] {
+        &self.checked
+    }
+
+    /// Takes the others out.
+    pub(crate) fn distrust(&mut self) -> Trusted {
+        self.held = self.checked_indices;
+        std::mem::take(&mut self.trusted)
+    }
+
     fn rebuild_if_enough(&mut self, cx: &mut Context, header: &VerifiedHeader) -> Gathered {
         if self.held.count() < header.shape.data() {
             return Gathered::New;
         }
-        let trusted = std::mem::take(&mut self.trusted);
+        let trusted = self.distrust();
         if self.checked.len() == header.shape.data() {
             cx.count(Counter::RebuiltSets);
             let rebuilt = cx.compute.rebuild(header, &self.checked);
@@ -101,7 +112,6 @@ impl Gathering {
             cx.count(Counter::RebuiltSets);
             return Gathered::Rebuilt(Arc::new(coded));
         }
-        self.held = self.checked_indices;
         Gathered::Doubt(trusted)
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kestrel_protocol::{Body, Route};
-use kestrel_shred::{CodedSet, Shred, Slot};
+use kestrel_shred::{CodedSet, SetId, Shred, Slot};
 
 use super::Outbox;
 use crate::plan::{ANSWER_TIME, Cheat, LATE_VERSION, Plan, PlannedSlot};
@@ -17,13 +17,20 @@ use crate::time::Micros;
 /// A set's number and a shred's index.
 type Place = (u16, u8);
 
+/// The sets of one version, by number.
+struct Version {
+    ids: Vec<SetId>,
+    /// Empty if the node's own shreds will do, since this memory is counted as the node's.
+    sets: Vec<CodedSet>,
+}
+
 pub(super) struct Equivocator {
     plan: Arc<Plan>,
     planned: PlannedSlot,
     how: How,
     victim: usize,
-    /// By version and number. They are made when the first shred passes.
-    sets: Vec<Vec<CodedSet>>,
+    /// They are made when the first shred passes.
+    versions: Vec<Version>,
     /// The places that the node has yet to send for the first time.
     unsent: BTreeSet<Place>,
     /// What the later versions owe under [`How::Late`], in order: at most one entry for each place.
@@ -40,7 +47,7 @@ impl Equivocator {
             planned: planned.clone(),
             how,
             victim,
-            sets: Vec::new(),
+            versions: Vec::new(),
             unsent: BTreeSet::new(),
             postponed: VecDeque::new(),
             over_at: plan.span_of(planned.slot).until + 2 * ANSWER_TIME,
@@ -60,24 +67,24 @@ impl Equivocator {
         shred: &Shred,
         out: &mut Outbox,
     ) {
-        if self.sets.is_empty() {
+        if self.versions.is_empty() {
             self.shred_every_version();
         }
         let place @ (number, index) = (shred.signed_header().number, shred.index());
-        let versions = self.sets.len();
+        let versions = self.versions.len();
         let version = match self.how {
             How::Split => usize::from(index) % versions,
             How::Interleave => usize::from(number) % versions,
             How::Tail | How::Victim | How::Late => 0,
         };
-        out.seal(head, self.body(version, route, place));
+        out.seal(head, self.body(version, route, place, Some(shred)));
         let is_first = self.unsent.remove(&place);
         match self.how {
             // Also when it is sent again, since the first heads may all have been dead.
-            How::Tail => self.send_later_versions(head, route, place, out),
+            How::Tail => self.send_later_versions(head, route, place, Some(shred), out),
             _ if !is_first => {}
             How::Split | How::Interleave => {}
-            How::Victim => self.send_later_versions(self.victim, route, place, out),
+            How::Victim => self.send_later_versions(self.victim, route, place, Some(shred), out),
             How::Late => self.postponed.push_back((now + LATE_VERSION, head, route, place)),
         }
         if is_first {
@@ -88,7 +95,7 @@ impl Equivocator {
     /// Sends what is due, and says whether there may be more to do.
     pub fn tick(&mut self, now: Micros, out: &mut Outbox) -> bool {
         while let Some((_, head, route, place)) = self.postponed.pop_front_if(|due| due.0 <= now) {
-            self.send_later_versions(head, route, place, out);
+            self.send_later_versions(head, route, place, None, out);
             self.note_if_done(out);
         }
         now < self.next_deadline()
@@ -101,23 +108,44 @@ impl Equivocator {
     fn shred_every_version(&mut self) {
         for version in 0..self.planned.versions.len() {
             let bytes = self.plan.contents(&self.planned, version);
-            self.sets.push(self.plan.shredder(&self.planned).sets(&bytes).collect());
-        }
-        for header in self.sets[0].iter().map(CodedSet::header) {
-            self.unsent.extend(header.shape.indices().map(|index| (header.number, index)));
+            let is_passed =
+                version == self.planned.finalized && (self.how != How::Late || version == 0);
+            let (mut ids, mut sets) = (Vec::new(), Vec::new());
+            for set in self.plan.shredder(&self.planned).sets(&bytes) {
+                let header = set.header();
+                self.unsent.extend(header.shape.indices().map(|index| (header.number, index)));
+                ids.push(header.id());
+                sets.extend((!is_passed).then_some(set));
+            }
+            self.versions.push(Version { ids, sets });
         }
     }
 
     /// Sends one place of each version but the first, wherever it differs from the first.
-    fn send_later_versions(&self, to: usize, route: Route, place: Place, out: &mut Outbox) {
-        let id = |version: usize| self.sets[version][usize::from(place.0)].header().id();
-        for version in (1..self.sets.len()).filter(|&version| id(version) != id(0)) {
-            out.seal(to, self.body(version, route, place));
+    fn send_later_versions(
+        &self,
+        to: usize,
+        route: Route,
+        place: Place,
+        own: Option<&Shred>,
+        out: &mut Outbox,
+    ) {
+        let id = |version: usize| self.versions[version].ids[usize::from(place.0)];
+        for version in (1..self.versions.len()).filter(|&version| id(version) != id(0)) {
+            out.seal(to, self.body(version, route, place, own));
         }
     }
 
-    fn body(&self, version: usize, route: Route, (number, index): Place) -> Body {
-        Body::Shred(route, self.sets[version][usize::from(number)].shred(index).into())
+    fn body(
+        &self,
+        version: usize,
+        route: Route,
+        (number, index): Place,
+        own: Option<&Shred>,
+    ) -> Body {
+        let kept = self.versions[version].sets.get(usize::from(number));
+        let shred = kept.map(|set| set.shred(index).into()).or_else(|| own.cloned());
+        Body::Shred(route, shred.expect("a version is kept unless it is passing"))
     }
 
     fn note_if_done(&self, out: &mut Outbox) {

@@ -4,12 +4,14 @@ use kestrel_shred::{BlockRef, Proof, Shred, SignedHeader, Slot, VerifiedShred};
 
 use super::Protocol;
 use crate::assembly::Stage;
-use crate::gathering::Gathered;
+use crate::gathering::{Gathered, Trusted};
 use crate::packet::{Batch, Draft};
 use crate::query::Found;
 use crate::repair::Reason;
 use crate::time::ms;
-use crate::{Answer, Body, Counter, Event, Message, Nonce, Packet, Route, Time, ValidatorIndex};
+use crate::{
+    Answer, Ask, Body, Counter, Event, Message, Nonce, Packet, Route, Time, ValidatorIndex,
+};
 
 /// How long a peer's tip is worth chasing.
 const HINT_LIFETIME: std::time::Duration = ms(5000);
@@ -128,11 +130,15 @@ impl Protocol {
             Gathered::Doubt(trusted) => {
                 self.cx.count(Counter::DoubtedSets);
                 self.wary_until = self.cx.now + WARINESS;
-                // Each has had its outcome counted.
-                let packets = Packet::parse_each(&Vec::from_iter(trusted.datagrams()));
-                packets.into_iter().flatten().for_each(|packet| _ = self.take(packet));
+                self.check_singly(&trusted);
             }
         }
+    }
+
+    /// Takes datagrams again, the long way. Each has had its outcome counted.
+    fn check_singly(&mut self, trusted: &Trusted) {
+        let packets = Packet::parse_each(&Vec::from_iter(trusted.datagrams()));
+        packets.into_iter().flatten().for_each(|packet| _ = self.take(packet));
     }
 
     /// Decides on the first shred of a set. Unasked, a node takes only sets of live slots that fit
@@ -205,8 +211,13 @@ impl Protocol {
             }
             Message::View(view) => self.relay.learn_view(cx, from, view)?,
             Message::Request(nonce, ask) => {
+                if let Ask::Shreds { slot, set, .. } = ask
+                    && let Some(trusted) = self.assembly.distrust(slot, set)
+                {
+                    self.check_singly(&trusted);
+                }
                 let held = (&self.assembly, &self.forks, &self.evidence);
-                self.server.take_request(cx, held, from, nonce, ask)?;
+                self.server.take_request(&mut self.cx, held, from, nonce, ask)?;
             }
             Message::Nothing(nonce) => self.repair.got_nothing(cx, from, nonce)?,
             Message::Headers(nonce, headers) => {
