@@ -45,9 +45,12 @@ impl Duty {
     /// Shares out the duty for a slot of `epoch` that `leader` leads.
     pub fn new(cluster: &Cluster, epoch: &Epoch, leader: ValidatorIndex, view: &View) -> Self {
         let (members, settings) = (epoch.members(), cluster.settings());
-        let others = || (0..members.len()).filter(|&rank| members[rank].index != leader);
-        let (everyone, reached) = (others().count(), others().filter(|&r| view.reaches(r)).count());
-        let mut able = Vec::from_iter(others().filter(|&rank| members[rank].stake > 0));
+        let leader = epoch.rank(leader);
+        let others = |count: usize| (0..count).filter(move |&rank| Some(rank) != leader);
+        let everyone = others(members.len()).count();
+        let reached = others(members.len()).filter(|&rank| view.reaches(rank)).count();
+        let mut able = Vec::with_capacity(members.len());
+        able.extend(others(epoch.staked().len()));
         let set_share = (settings.duty_cap_percent / 100.0 * ONE as f64) as u64;
         let mut caps = Caps {
             share: set_share.max(ONE * 3 / 2 / able.len().max(1) as u64),
@@ -89,9 +92,11 @@ impl Duty {
 
     /// Returns whether the caps had room for all the duty.
     fn share_out(&mut self, members: &[Member], able: &[usize], view: &View, caps: &Caps) -> bool {
-        let (down, up): (Vec<usize>, Vec<usize>) = able.iter().partition(|&&r| view.is_down(r));
-        let (far, near) = up.iter().partition(|&&rank| view.is_far(rank));
-        let (tiers, relays) = ([near, far, down], self.relays);
+        let mut tiers = [Vec::with_capacity(able.len()), Vec::new(), Vec::new()];
+        for &rank in able {
+            tiers[if view.is_down(rank) { 2 } else { view.is_far(rank).into() }].push(rank);
+        }
+        let relays = self.relays;
         // Relaying leaves room on each link for being the head, which must not go to a later tier.
         let spread = self.leaves + if self.leaves > relays { 2 * relays } else { 0 };
 
@@ -138,33 +143,33 @@ fn link_budgets(cluster: &Cluster, members: &[Member], able: &[usize]) -> Vec<u6
 }
 
 /// Shares `total` among the first tier by stake, passing on what its caps have no room for.
+/// Each tier lists ranks in order.
 fn fill(
     mut total: u64,
     tiers: [Vec<usize>; 3],
     members: &[Member],
     cap: impl Fn(usize) -> u64,
 ) -> Option<Vec<u64>> {
-    let caps = Vec::from_iter((0..members.len()).map(cap));
     let stake = |rank: usize| u128::from(members[rank].stake);
     let mut shares = vec![0; members.len()];
     for mut open in tiers {
+        let mut open_stake: u128 = open.iter().map(|&rank| stake(rank)).sum();
+        let least_cap = open.iter().map(|&rank| cap(rank)).min().unwrap_or(0);
         while !open.is_empty() {
-            let (left, before) = (u128::from(total), open.len());
-            let open_stake: u128 = open.iter().map(|&rank| stake(rank)).sum();
-            open.retain(|&rank| {
-                let capped = left * stake(rank) >= u128::from(caps[rank]) * open_stake;
-                if capped {
-                    shares[rank] = caps[rank];
-                    total -= caps[rank];
-                }
-                !capped
-            });
+            let (left, whole, before) = (u128::from(total), open_stake, open.len());
+            let reaches = |rank: usize, cap: u64| left * stake(rank) >= u128::from(cap) * whole;
+            let heavy = open.partition_point(|&rank| reaches(rank, least_cap));
+            for rank in open.extract_if(..heavy, |&mut rank| reaches(rank, cap(rank))) {
+                shares[rank] = cap(rank);
+                total -= shares[rank];
+                open_stake -= stake(rank);
+            }
             if open.len() == before {
                 // Rounding the running sum, not each share, makes the shares add up exactly.
                 let (mut stake_so_far, mut given) = (0, 0);
                 for rank in open {
                     stake_so_far += stake(rank);
-                    shares[rank] = (left * stake_so_far / open_stake) as u64 - given;
+                    shares[rank] = (left * stake_so_far / whole) as u64 - given;
                     given += shares[rank];
                 }
                 return Some(shares);

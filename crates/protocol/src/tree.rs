@@ -57,8 +57,9 @@ impl Forest {
         let duty = Duty::new(cluster, epoch, leader, view);
         let seed = epoch::seed("kestrel turbine v1 trees", cluster.id(), slot);
 
-        let receives = |&rank: &usize| members[rank].index != leader && view.reaches(rank);
-        let mut ranks = Vec::from_iter((0..members.len()).filter(receives));
+        let leaders_rank = epoch.rank(leader);
+        let mut ranks = Vec::from_iter(0..members.len());
+        ranks.retain(|&rank| Some(rank) != leaders_rank && view.reaches(rank));
         for place in 1..ranks.len() {
             ranks.swap(place, scale(split_mix(seed as u64, place as u64), place + 1));
         }
@@ -68,11 +69,13 @@ impl Forest {
             places[validator.get()] = Some(place as u32);
         }
         let marks = |chances: &[u64]| {
-            let sums = ranks.iter().scan(0, |sum, &rank| {
-                *sum += chances[rank];
-                Some(*sum)
-            });
-            [0].into_iter().chain(sums).collect()
+            let mut marks = vec![0; ranks.len() + 1];
+            let mut sum = 0;
+            for (mark, &rank) in marks[1..].iter_mut().zip(&ranks) {
+                sum += chances[rank];
+                *mark = sum;
+            }
+            marks
         };
         Self {
             leader,
