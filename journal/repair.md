@@ -57,3 +57,8 @@ the last byte, in ms, over the blocks that needed repair. Repair starts at 1,300
 - *Imaginary tips.* A set that nobody has was asked for whole, again and again, and each request used 15 ms of the pace. After
   two refusals or failed tries it is now only sampled. Sampling sets of which something *had* come was tried too, and made the first column
   above a quarter slower.
+
+The first form of this also asked the leader a third as often, and explore's seed 114866 failed: the only holder of a rooted
+version died 4.25 s after sending it. Over 40 seeds of that scenario (30% loss, 300 ms round trips), the first other node had
+it after 4.2 s on average before, 4.6 s with that form, and 3.9 s now. So that seed is still a race. Both tests pass on 100
+seeds of 100.

@@ -158,7 +158,7 @@ impl Requests {
         let mut attempt = self.attempts.remove(&need).unwrap_or_default();
         self.close(cx, need, &mut attempt);
 
-        let mut asked = Vec::from_iter(self.favourite(cx, slot, &attempt));
+        let mut asked = Vec::from_iter(self.favourite(cx, slot, hedge, &attempt));
         asked.extend((asked.len()..hedge).filter_map(|_| self.search(cx, &mut attempt)));
         asked.sort();
         asked.dedup();
@@ -190,17 +190,23 @@ impl Requests {
         }
     }
 
-    /// Once found, a holder is mostly kept to. Until then, a block that has been refused is asked of
-    /// its leader, though not so often that a large cluster would swamp it.
-    fn favourite(&self, cx: &mut Context, slot: Slot, attempt: &Attempt) -> Option<ValidatorIndex> {
+    /// Who gets the first of a request's `hedge` places. Once found, a holder is mostly kept to. Until
+    /// then, a refused block is asked of its leader, though not so often as to swamp it.
+    fn favourite(
+        &self,
+        cx: &mut Context,
+        slot: Slot,
+        hedge: usize,
+        attempt: &Attempt,
+    ) -> Option<ValidatorIndex> {
         if let Some(holder) = self.holder.filter(|holder| holder.slot == slot)
-            && cx.rng.u8(..3) > 0
+            && (hedge > 1 || cx.rng.u8(..3) > 0)
         {
             return Some(holder.peer);
         }
         let leader = cx.cluster.leader(slot);
         let one_in = (cx.cluster.epoch(slot).members().len() / 32).max(2);
-        let is_due = attempt.refusals > 0 && cx.rng.usize(..one_in) == 0;
+        let is_due = attempt.refusals > 0 && cx.rng.usize(..one_in) < hedge;
         (is_due && Some(leader) != cx.me).then_some(leader)
     }
 
