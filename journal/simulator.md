@@ -83,3 +83,15 @@ generator, 3 in 10,000. Two more were cut short by a busy machine, and found thr
 proof that a crowd of silent small validators kept from an honest node (3026), and a restarted leader that used a view's
 number twice (957). **At `e5bf736`, none of the 10,000 fails.** Those are the seeds that the fixes were made against, and
 each change of the random streams has so far turned up about one more. A scenario takes 0.36 s of CPU on average.
+
+## Fresh seeds
+
+15,000 seeds between 100,000 and 117,000 were then run, on several commits, while repair was being changed. Five failed.
+
+| seed | what happened | verdict |
+| --- | --- | --- |
+| 114866 | The only holder of a rooted version died before anyone had fetched it. | Repair was [made quicker](repair.md#tests-that-passed-by-luck), and it passes; but it is a race. |
+| 100947, 105480, 115134 | One honest node did not prove an equivocation in time. Nearly all the others were withholding, crashed or garbling, and the other version went only to them. | No node can prove what no honest node was sent. The checker does not know who was sent what. |
+| 112353 | Of three nodes, one lost its disk and two had a block damaged, so the first never caught up. It seems to have been the same block. | No copy was left, and the plan still relied on that node to lead. |
+
+The last four still fail, and the checker was left as it is: an excuse that is a little too wide would hide real bugs.
