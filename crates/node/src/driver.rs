@@ -79,6 +79,8 @@ impl Driver {
         while self.running {
             let previous = std::mem::replace(&mut began, Instant::now());
             let datagrams = self.turn(&mailbox, &mut inbox);
+            // Beside so much sending that it takes other threads, waking costs next to nothing.
+            let period = if self.outbox.flush() { period / 2 } else { period };
             let took = began.elapsed();
             self.stats.turn_time.record(took);
             if datagrams >= DATAGRAMS_PER_TURN || !self.running {
@@ -100,7 +102,7 @@ impl Driver {
         self.running = false;
     }
 
-    /// Takes one turn, and says how many datagrams it read.
+    /// Takes one turn as far as the outbox, and says how many datagrams it read.
     fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox) -> usize {
         self.now = self.clock.now();
         mailbox.take().for_each(|work| work(self));
@@ -115,7 +117,6 @@ impl Driver {
         }
         self.drain();
         self.follow_addresses();
-        self.outbox.flush();
         datagrams
     }
 

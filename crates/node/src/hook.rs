@@ -59,12 +59,12 @@ impl Wire<'_> {
 
     /// Puts a packet on the network.
     pub fn send(&mut self, transmit: Transmit) {
-        self.outbox.push(transmit.to, Datagram::Packet(transmit.packet));
+        self.outbox.push(transmit.to, Datagram::Packet(transmit.packet), transmit.is_bulk);
     }
 
     /// Puts any bytes on the network, as one datagram.
     pub fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes) {
-        self.outbox.push(to, Datagram::Raw(datagram));
+        self.outbox.push(to, Datagram::Raw(datagram), false);
     }
 
     /// Hands datagrams to the protocol.

@@ -85,7 +85,7 @@ impl Node {
             .map_err(StartError::Threads)?;
         let reads = disk.reads();
         let hook = config.hook.unwrap_or_else(|| Box::new(PassThrough));
-        let outbox = Outbox::new(socket.clone(), config.max_send_threads);
+        let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
         let sieve = Sieve::new(socket.clone(), config.sieve_threads);
         let driver = Driver::new(protocol, clock, hook, socket, outbox, sieve, disk);
         let (alive, running) = watch::channel(());

@@ -11,6 +11,8 @@ pub struct Transmit {
     pub to: ValidatorIndex,
     /// The datagram.
     pub packet: Packet,
+    /// It is one of many that fell due at once. If they have to queue, others should go first.
+    pub is_bulk: bool,
 }
 
 /// Anything else that the driver must do.

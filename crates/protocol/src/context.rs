@@ -120,7 +120,7 @@ impl Context {
         self.link.charge(self.now, self.link_rate.time_for(packet.wire_len() + IP_UDP_BYTES));
         self.count(Counter::SentPackets);
         self.counters.add(Counter::SentBytes, packet.wire_len());
-        self.transmits.push_back(Transmit { to, packet });
+        self.transmits.push_back(Transmit { to, packet, is_bulk: false });
     }
 
     pub(crate) fn tell(&mut self, to: ValidatorIndex, message: &Message) {

@@ -176,6 +176,7 @@ impl Relay {
         let (Some(forest), passage) = relay.under(cx, header.slot, header.number, view) else {
             return;
         };
+        let earlier = cx.transmits.len();
         for index in header.shape.indices() {
             let tree = forest.tree(header.number, index);
             let owes = tree.has_duty(me) && passage.relayed.insert(index);
@@ -184,6 +185,7 @@ impl Relay {
                 send_down(cx, &tree, me, view, &coded.shred(index));
             }
         }
+        cx.transmits.range_mut(earlier..).for_each(|transmit| transmit.is_bulk = true);
     }
 
     /// Forgets the slots that `doomed` picks.

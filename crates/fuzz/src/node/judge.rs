@@ -91,7 +91,7 @@ impl Judge {
         assert_eq!(self.genuine.get(&header.id()), Some(header), "I2: a forgery");
     }
 
-    pub fn sent(&mut self, now: Time, Transmit { to, packet }: &Transmit) {
+    pub fn sent(&mut self, now: Time, Transmit { to, packet, .. }: &Transmit) {
         assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES && *to != ValidatorIndex(0));
         let Body::Shred(route, shred) = &packet.body else { return };
         let header = shred.signed_header();

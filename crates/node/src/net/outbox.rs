@@ -2,34 +2,35 @@
 //!
 //! The packet thread sends for itself as long as that is quick. Whatever would hold it up, be it a
 //! large batch or a full socket buffer, goes to send threads, which start when first needed. A
-//! datagram is sent or counted as dropped; datagrams may leave in any order.
+//! datagram is sent or counted as dropped; datagrams may leave in any order, and bulk ones go last.
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::{Receiver, Sender, select_biased};
 use kestrel_protocol::{MAX_DATAGRAM_BYTES, Packet, ValidatorIndex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{BATCH, Parcel, Socket};
 use crate::NetworkStats;
 
-/// The most parcels that the packet thread sends alone in a turn: under a millisecond's worth.
-const ALONE: usize = 256;
+/// The packet thread sends alone if each parcel has this much of a turn: thrice what it takes.
+const TIME_PER_PARCEL: Duration = Duration::from_micros(20);
 
-/// Beyond that they all go to the send threads, in shares of this many.
-const SHARE: usize = 64;
+/// Otherwise they all go to the send threads, in shares of this many.
+const SHARE: usize = 32;
 
-/// The shares that may wait for a send thread: a tenth of a second of sending, or so.
-const QUEUED_SHARES: usize = 1024;
+/// The shares of each lane that may wait for a send thread: a tenth of a second of sending, or so.
+const QUEUED_SHARES: usize = 2048;
 
 /// Another send thread is started when this many shares are waiting for each that there is.
-const SHARES_PER_THREAD: usize = 3;
+const SHARES_PER_THREAD: usize = 2;
 
 /// How long a send thread waits for room in the socket buffer, before it drops its share.
 const PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
@@ -161,8 +162,10 @@ impl Courier {
     }
 
     /// The life of a send thread.
-    fn serve(mut self, shares: Receiver<Share>) {
-        for (share, addresses) in shares {
+    fn serve(mut self, [urgent, bulk]: [Receiver<Share>; 2]) {
+        let next =
+            || select_biased! { recv(urgent) -> share => share, recv(bulk) -> share => share };
+        while let Ok((share, addresses)) = next() {
             let mut done = self.send(&share, &addresses);
             while done < share.len() && self.wait_for_room() {
                 done += self.send(&share[done..], &addresses);
@@ -176,61 +179,83 @@ impl Courier {
     }
 }
 
+/// Datagrams of one urgency: this turn's, and those that wait for a send thread.
+struct Lane {
+    letters: Vec<Letter>,
+    queue: Sender<Share>,
+    shares: Receiver<Share>,
+}
+
+impl Lane {
+    fn new(room: usize) -> Self {
+        let (queue, shares) = crossbeam_channel::bounded(room);
+        Self { letters: Vec::new(), queue, shares }
+    }
+}
+
 /// The datagrams of the current turn, and the threads that help to send them.
 pub(crate) struct Outbox {
     /// The driver keeps these up to date.
     pub(crate) addresses: Addresses,
-    letters: Vec<Letter>,
+    /// The urgent one, then the bulk.
+    lanes: [Lane; 2],
     courier: Courier,
-    shares: (Sender<Share>, Receiver<Share>),
+    /// The most parcels of a lane that the packet thread sends itself.
+    alone: usize,
     threads: Vec<JoinHandle<()>>,
     max_threads: usize,
 }
 
 impl Outbox {
-    pub(crate) fn new(socket: Arc<Socket>, max_threads: usize) -> Self {
+    pub(crate) fn new(socket: Arc<Socket>, max_threads: usize, turn: Duration) -> Self {
+        let alone = SHARE.max(turn.div_duration_f64(TIME_PER_PARCEL) as usize);
         Self {
             addresses: Arc::new([]),
-            letters: Vec::new(),
+            lanes: [QUEUED_SHARES; 2].map(Lane::new),
             courier: Courier { socket, tally: Arc::default(), staging: Vec::new() },
-            shares: crossbeam_channel::bounded(QUEUED_SHARES),
+            alone: if max_threads == 0 { usize::MAX } else { alone },
             threads: Vec::new(),
             max_threads,
         }
     }
 
     /// Queues a datagram until the next [`Self::flush`].
-    pub(crate) fn push(&mut self, peer: ValidatorIndex, datagram: Datagram) {
-        self.letters.push(Letter { peer, len: datagram.len() as u32, datagram });
+    pub(crate) fn push(&mut self, peer: ValidatorIndex, datagram: Datagram, is_bulk: bool) {
+        let letter = Letter { peer, len: datagram.len() as u32, datagram };
+        self.lanes[usize::from(is_bulk)].letters.push(letter);
     }
 
-    /// Sends all that is queued, or hands it to the send threads.
-    pub(crate) fn flush(&mut self) {
-        let (gso, mut letters) = (self.courier.socket.has_gso(), std::mem::take(&mut self.letters));
+    /// Sends all that is queued, or hands it to the send threads. Returns whether they got any.
+    pub(crate) fn flush(&mut self) -> bool {
+        self.flush_lane(0) | self.flush_lane(1)
+    }
+
+    fn flush_lane(&mut self, lane: usize) -> bool {
+        let gso = self.courier.socket.has_gso();
+        let mut letters = std::mem::take(&mut self.lanes[lane].letters);
         if gso {
-            letters.sort_by_cached_key(|letter| {
-                u64::from(letter.peer.0) << 32 | u64::from(letter.len)
-            });
+            letters.sort_by_cached_key(|letter| (letter.peer, letter.len));
         }
-        if self.max_threads == 0 || runs(&letters, gso).nth(ALONE).is_none() {
+        if runs(&letters, gso).nth(self.alone).is_none() {
             let sent = self.courier.send(&letters, &self.addresses);
             letters.drain(..sent);
         }
-        let mut rest = letters.drain(..);
-        while let count @ 1.. = runs(rest.as_slice(), gso).take(SHARE).map(<[_]>::len).sum() {
-            self.hand_over(rest.by_ref().take(count).collect());
+        let (any_left, mut left) = (!letters.is_empty(), letters.drain(..));
+        while let count @ 1.. = runs(left.as_slice(), gso).take(SHARE).map(<[_]>::len).sum() {
+            self.hand_over(lane, left.by_ref().take(count).collect());
         }
-        drop(rest);
-        self.letters = letters;
+        drop(left);
+        self.lanes[lane].letters = letters;
+        any_left
     }
 
-    fn hand_over(&mut self, share: Vec<Letter>) {
-        let (queue, shares) = &self.shares;
-        let threads = self.threads.len();
+    fn hand_over(&mut self, lane: usize, share: Vec<Letter>) {
+        let (queue, threads) = (&self.lanes[lane].queue, self.threads.len());
         if queue.len() >= SHARES_PER_THREAD * threads && threads < self.max_threads {
-            let (courier, shares) = (self.courier.clone(), shares.clone());
+            let (courier, lanes) =
+                (self.courier.clone(), self.lanes.each_ref().map(|lane| lane.shares.clone()));
             let builder = thread::Builder::new().name("kestrel-send".into());
-            self.threads.extend(builder.spawn(move || courier.serve(shares)));
+            self.threads.extend(builder.spawn(move || courier.serve(lanes)));
         }
         let len = share.len();
         if self.threads.is_empty() || queue.try_send((share, self.addresses.clone())).is_err() {
@@ -257,8 +282,8 @@ impl Outbox {
 impl Drop for Outbox {
     /// Waits for the send threads, so that the port is free afterwards.
     fn drop(&mut self) {
-        self.shares.1.try_iter().for_each(drop);
-        self.shares = crossbeam_channel::bounded(0);
+        self.lanes.iter().flat_map(|lane| lane.shares.try_iter()).for_each(drop);
+        self.lanes = [0; 2].map(Lane::new);
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
@@ -275,11 +300,15 @@ mod tests {
     /// Sends `each` datagrams to every one of `count` peers in one turn, and checks what they get.
     fn exchange(count: u8, each: u8, length: fn(u8) -> usize) -> NetworkStats {
         let peers = Vec::from_iter((0..count).map(|_| bind()));
-        let mut outbox = Outbox::new(Arc::new(bind()), 2);
+        let mut outbox = Outbox::new(Arc::new(bind()), 2, Duration::from_millis(1));
         outbox.addresses = peers.iter().map(Socket::address).collect();
         let datagram = |peer: u8, nth: u8| [peer, nth].repeat(length(nth) / 2);
         for (nth, peer) in (0..each).flat_map(|nth| (0..count).map(move |peer| (nth, peer))) {
-            outbox.push(ValidatorIndex(peer.into()), Datagram::Raw(datagram(peer, nth).into()));
+            outbox.push(
+                ValidatorIndex(peer.into()),
+                Datagram::Raw(datagram(peer, nth).into()),
+                peer % 2 == 1,
+            );
         }
         outbox.flush();
         let mut inbox = Inbox::default();
@@ -310,11 +339,11 @@ mod tests {
 
     #[test]
     fn a_peer_that_cannot_be_reached_costs_the_others_nothing() {
-        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 0));
+        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 0, Duration::ZERO));
         let wrong_family = "[::1]:9".parse().unwrap();
         outbox.addresses = Arc::new([wrong_family, peer.address()]);
         for index in [0, 0, 1] {
-            outbox.push(ValidatorIndex(index), Datagram::Raw("hello".into()));
+            outbox.push(ValidatorIndex(index), Datagram::Raw("hello".into()), false);
         }
         let gso = outbox.stats().gso;
         outbox.flush();

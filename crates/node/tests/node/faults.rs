@@ -110,7 +110,7 @@ impl Hook for TwoFaced {
         let route = Route::Tree(ViewNumber::new(0).unwrap());
         let (to, body) = (ValidatorIndex(1), Body::Shred(route, other.shred(0).into()));
         let packet = wire.protocol().authenticator().seal(to, body);
-        wire.send(Transmit { to, packet });
+        wire.send(Transmit { to, packet, is_bulk: false });
     }
 }
 

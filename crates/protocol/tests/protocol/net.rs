@@ -235,7 +235,7 @@ impl Net {
         }
     }
 
-    fn launch(&mut self, from: usize, Transmit { to, packet }: Transmit) {
+    fn launch(&mut self, from: usize, Transmit { to, packet, .. }: Transmit) {
         assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
         let Some(body) = (self.meddler)(from, to.get(), packet.body) else { return };
         if self.nodes[from].linked && self.rng.f64() >= self.loss {

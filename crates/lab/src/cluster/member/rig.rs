@@ -117,13 +117,13 @@ impl Rig {
 
 fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Datagram) {
     match datagram {
-        Datagram::Packet(packet) => wire.send(Transmit { to, packet }),
+        Datagram::Packet(packet) => wire.send(Transmit { to, packet, is_bulk: false }),
         Datagram::Raw(bytes) => wire.send_raw(to, bytes),
     }
 }
 
 impl Hook for Rig {
-    fn outgoing(&mut self, wire: &mut Wire, Transmit { to, packet }: Transmit) {
+    fn outgoing(&mut self, wire: &mut Wire, Transmit { to, packet, .. }: Transmit) {
         let now = self.now(wire);
         match &mut self.mischief {
             Some(mischief) => mischief.pass(now, to.get(), packet),
