@@ -19,6 +19,10 @@ use crate::mailbox::{Mailer, Reply};
 /// The most writes that are applied together. None is acknowledged before all are done.
 const WRITES_AT_ONCE: usize = 64;
 
+/// In the middle of a block, the write thread lets sets gather for this long. Waking it for each
+/// would cost more than writing them, and the store holds them back anyway.
+const GATHER: Duration = Duration::from_millis(25);
+
 /// The least time between two blocks of the scrub, so that an idle node stays idle.
 const SCRUB_PAUSE: Duration = Duration::from_secs(2);
 
@@ -71,7 +75,7 @@ pub(crate) struct DiskThreads {
     writes: Sender<Write>,
     queries: Sender<Query>,
     reads: Reads,
-    /// Last, so that the queues are closed first.
+    /// The write thread is the first. This comes last, so that the queues are closed first.
     threads: Joiner,
 }
 
@@ -112,8 +116,13 @@ impl DiskThreads {
         Ok(())
     }
 
-    pub(crate) fn write(&self, write: Write) {
+    /// Queues a write. If it is `awaited`, even a set in the middle of a block goes at once.
+    pub(crate) fn write(&self, write: Write, awaited: bool) {
+        let hurry = awaited || !is_mid_block(&write);
         let _ = self.writes.send(write);
+        if hurry {
+            self.threads.0[0].thread().unpark();
+        }
     }
 
     pub(crate) fn query(&self, query: Query) {
@@ -143,8 +152,16 @@ fn write(mut store: Store, queue: Receiver<Write>, mailer: &Mailer) {
         let started = Instant::now();
         let results = store.apply(&writes);
         let took = started.elapsed();
+        let more_will_come = writes.iter().all(is_mid_block) && queue.is_empty();
         mailer.post(move |driver| driver.written(writes, results, took));
+        if more_will_come {
+            thread::park_timeout(GATHER);
+        }
     }
+}
+
+fn is_mid_block(write: &Write) -> bool {
+    matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
 }
 
 fn serve(mut reader: Reader, compute: &dyn Compute, queue: Receiver<Query>, mailer: &Mailer) {

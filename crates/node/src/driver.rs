@@ -172,7 +172,7 @@ impl Driver {
             }
             match self.protocol.poll_action() {
                 Some(Action::Event(event)) => self.tell(event),
-                Some(Action::Write(write)) => self.disk.write(write),
+                Some(Action::Write(write)) => self.disk.write(write, self.audience.wants_bytes()),
                 Some(Action::Query(query)) => self.disk.query(query),
                 None => break,
             }

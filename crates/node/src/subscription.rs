@@ -90,6 +90,11 @@ impl Audience {
         self.recent.push_back(Notice { replayed: true, ..notice });
     }
 
+    /// Whether anyone follows blocks set by set.
+    pub(crate) fn wants_bytes(&self) -> bool {
+        !self.byte_streams.queues.is_empty()
+    }
+
     /// How many listen, and how many have been cut off.
     pub(crate) fn counts(&self) -> (usize, u64) {
         let all = [&self.subscribers, &self.byte_streams];

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use kestrel_shred::{CodedSet, VerifiedHeader, VerifiedShred};
 
 use crate::context::Context;
-use crate::packet::Draft;
 use crate::{Counter, Indices};
 
 /// What a shred did for its set.
@@ -28,15 +27,16 @@ pub(crate) enum Gathered {
     Doubt(Trusted),
 }
 
-/// Datagrams of one length that were taken on trust, end to end.
+/// Datagrams of one length that were taken on trust, end to end. Each ends in its payload.
 #[derive(Default)]
 pub(crate) struct Trusted {
     bytes: Vec<u8>,
     datagram_len: usize,
+    indices: Vec<u8>,
 }
 
 impl Trusted {
-    pub(crate) fn datagrams(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+    pub(crate) fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
         self.bytes.chunks(self.datagram_len.max(1))
     }
 }
@@ -74,12 +74,14 @@ impl Gathering {
         index: u8,
         datagram: &[u8],
     ) -> Gathered {
-        let Trusted { bytes, datagram_len } = &mut self.trusted;
+        let Trusted { bytes, datagram_len, indices } = &mut self.trusted;
         if bytes.is_empty() {
             *datagram_len = datagram.len();
             bytes.reserve_exact((header.shape.data() - 1) * datagram.len());
+            indices.reserve_exact(header.shape.data());
         }
         bytes.extend_from_slice(datagram);
+        indices.push(index);
         self.held.insert(index);
         self.rebuild_if_enough(cx, header)
     }
@@ -105,10 +107,9 @@ impl Gathering {
             let rebuilt = cx.compute.rebuild(header, &self.checked);
             return rebuilt.map_or(Gathered::Invalid, Gathered::Rebuilt);
         }
-        let shred = |datagram| Some(*Draft::parse(datagram).ok()?.shred()?.1);
-        let mut unchecked = Vec::with_capacity(trusted.datagrams().len());
-        unchecked.extend(trusted.datagrams().filter_map(shred));
-        if let Ok(coded) = CodedSet::rebuild_on_trust(header, &self.checked, &unchecked) {
+        let payloads = trusted.datagrams().filter_map(<[u8]>::last_chunk);
+        let unchecked = trusted.indices.iter().copied().zip(payloads);
+        if let Ok(coded) = CodedSet::rebuild_on_trust(header, &self.checked, unchecked) {
             cx.count(Counter::RebuiltSets);
             return Gathered::Rebuilt(Arc::new(coded));
         }

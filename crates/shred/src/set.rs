@@ -8,8 +8,8 @@ use crate::coding::{self, Payloads};
 use crate::hash;
 use crate::merkle::Tree;
 use crate::{
-    ClusterId, Header, Malformed, PAYLOAD_BYTES, SecretKey, Shred, SignedHeader, Unhashed,
-    VerifiedHeader, VerifiedShred,
+    ClusterId, Header, Malformed, PAYLOAD_BYTES, SecretKey, Shred, SignedHeader, VerifiedHeader,
+    VerifiedShred,
 };
 
 /// The signed shreds are not the coding of any data. Every subset of them shows this alike.
@@ -90,7 +90,7 @@ impl CodedSet {
     /// # Panics
     /// Unless `shreds` holds at least `header.shape.data()` distinct shreds, all of this set.
     pub fn rebuild(header: &VerifiedHeader, shreds: &[VerifiedShred]) -> Result<Self, BadCode> {
-        Self::rebuild_on_trust(header, &shreds[..header.shape.data()], &[])
+        Self::rebuild_on_trust(header, &shreds[..header.shape.data()], [])
     }
 
     /// The same from exactly enough shreds, some of which nobody has checked. The check of the
@@ -99,17 +99,17 @@ impl CodedSet {
     ///
     /// # Panics
     /// Unless there are `header.shape.data()` distinct indices, and all shreds claim this set.
-    pub fn rebuild_on_trust(
+    pub fn rebuild_on_trust<'a>(
         header: &VerifiedHeader,
         checked: &[VerifiedShred],
-        unchecked: &[Unhashed],
+        unchecked: impl IntoIterator<Item = (u8, &'a [u8; PAYLOAD_BYTES])>,
     ) -> Result<Self, BadCode> {
         // With no shred to spare there is exactly one codeword through them, so if it has the
         // signed root, every other subset gives it too.
         let total = header.shape.total();
         let (mut given, mut leaves) = (vec![None; total], vec![None; total]);
-        for shred in unchecked {
-            given[usize::from(shred.index)] = Some(shred.payload);
+        for (index, payload) in unchecked {
+            given[usize::from(index)] = Some(payload);
         }
         for shred in checked {
             assert_eq!(shred.signed_header().id, header.id, "versions are never combined");

@@ -44,9 +44,9 @@ pub struct Unhashed<'a> {
     /// It lacks its Merkle root.
     header: Header,
     signature: &'a Signature,
-    pub(crate) index: u8,
+    index: u8,
     path: &'a [Hash],
-    pub(crate) payload: &'a Payload,
+    payload: &'a Payload,
     bytes: &'a [u8],
 }
 

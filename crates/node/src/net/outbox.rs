@@ -20,8 +20,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::{BATCH, Parcel, Socket};
 use crate::NetworkStats;
 
-/// The packet thread sends alone if each parcel has this much of a turn: thrice what it takes.
-const TIME_PER_PARCEL: Duration = Duration::from_micros(20);
+/// The packet thread sends alone if each parcel has this much of a turn, which is about what it takes.
+const TIME_PER_PARCEL: Duration = Duration::from_micros(10);
 
 /// Otherwise they all go to the send threads, in shares of this many.
 const SHARE: usize = 32;
