@@ -36,7 +36,9 @@ impl Protocol {
                 drafts.clear();
             }
         }
-        Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
+        if !drafts.is_empty() {
+            Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
+        }
     }
 
     /// Deals with a packet without hashing or authenticating it, if that can do no harm: it brings

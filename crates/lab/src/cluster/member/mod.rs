@@ -29,7 +29,7 @@ use crate::record::Counters;
 use crate::time::MILLI;
 
 /// The cores that a node has to itself at the usual turn, and the most that turns are stretched by.
-const CORES_PER_NODE: usize = 2;
+const CORES_PER_NODE: usize = 4;
 const MOST_CROWDING: usize = 16;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
