@@ -54,6 +54,15 @@ fetched again, and its second copy was taken for a loser.
 The first test of the replayed probes passed without the fix: among three nodes, status requests
 keep every peer remembered. Among 2,000 they do not.
 
+## A vote that was taken on trust
+
+A relay sends its rebuilt shreds under the view that most shreds from its parents named. Shreds taken
+on trust had a vote in that, and kept it when they proved false. So one parent, with one genuine shred
+under the empty view and 254 false ones, sent a relay's debts down the wrong trees; a request between
+batches cleared them away without making the node wary. Giving them no vote would let a few checked
+shreds outvote a hundred honest ones. Now a set that has come under a second view has all its shreds
+checked, and only then do they vote. There is a test for each of the two.
+
 ## Fuzzing
 
 The protocol target runs on the real store, over a file system in memory, so that no model of the

@@ -20,7 +20,6 @@ use crate::{
 struct Passage {
     relayed: Indices,
     /// Those that came from their parents, since anyone can put any view's number on a shred.
-    /// While the view is unopposed, that is taken on trust.
     arrived: Indices,
     /// Those that came before the view did.
     stranded: Indices,
@@ -35,15 +34,6 @@ struct SlotRelay {
 }
 
 impl SlotRelay {
-    /// Whether shreds of this set have arrived under `view`, and under no other.
-    fn is_unopposed(&self, number: u16, view: ViewNumber) -> bool {
-        self.passages.get(usize::from(number)).is_some_and(|passages| {
-            let has_arrivals =
-                |other: ViewNumber| passages[other.get()].arrived != Indices::default();
-            ViewNumber::all().all(|other| has_arrivals(other) == (other == view))
-        })
-    }
-
     /// The trees of a view, if it is known, and what has passed down them in one set.
     fn under(
         &mut self,
@@ -142,21 +132,14 @@ impl Relay {
         })
     }
 
-    /// Notes a shred's arrival without knowing who sent it, unless that matters: as it does if this
-    /// node owes the shred to anyone, or may have to choose between views.
-    pub(crate) fn note_unchecked(
-        &mut self,
-        cx: &Context,
-        view: ViewNumber,
-        shred: &Unhashed,
-    ) -> bool {
-        let (slot, number, index) = shred.place();
-        let is_done = self.is_done_with(cx, view, shred);
-        let relay =
-            self.slots.get_mut(&slot).filter(|relay| is_done && relay.is_unopposed(number, view));
-        relay
-            .map(|relay| relay.passages[usize::from(number)][view.get()].arrived.insert(index))
-            .is_some()
+    /// The views under which shreds of a set have come from their parents. If there are several,
+    /// [`Self::settle_debts`] must choose, and then it matters who sent each shred.
+    pub(crate) fn views_in_use(&self, slot: Slot, number: u16) -> impl Iterator<Item = ViewNumber> {
+        let passages =
+            self.slots.get(&slot).and_then(|relay| relay.passages.get(usize::from(number)));
+        ViewNumber::all().filter(move |view| {
+            passages.is_some_and(|passages| passages[view.get()].arrived != Indices::default())
+        })
     }
 
     /// Sends the shreds of a rebuilt set that this node owed and never got. This is what stops

@@ -1,6 +1,6 @@
 //! The way of a packet: authenticate the hop, verify the shred, relay it, and add it to its set.
 
-use kestrel_shred::{BlockRef, Proof, Shred, SignedHeader, Slot, VerifiedShred};
+use kestrel_shred::{BlockRef, Proof, SetId, Shred, SignedHeader, Slot, VerifiedShred};
 
 use super::Protocol;
 use crate::assembly::Stage;
@@ -43,10 +43,11 @@ impl Protocol {
 
     /// Deals with a packet without hashing or authenticating it, if that can do no harm: it brings
     /// a shred of a known set, which this node owes to nobody. For most nodes, nearly all do.
+    /// Returns whether it has been dealt with.
     fn take_unhashed(&mut self, draft: &Draft, datagram: &[u8]) -> bool {
         let Some((Route::Tree(view), shred)) = draft.shred() else { return false };
         let Some(set) = self.assembly.claimed_by(shred) else { return false };
-        let (cx, (_, _, index)) = (&mut self.cx, shred.place());
+        let (cx, (slot, number, index)) = (&mut self.cx, shred.place());
         let Stage::Gathering(gathering) = &set.stage else {
             let is_spare = self.relay.is_done_with(cx, view, shred);
             cx.counters.add(Counter::PacketShredSpare, is_spare.into());
@@ -54,7 +55,8 @@ impl Protocol {
         };
         let trusted = cx.now >= self.wary_until
             && !gathering.held.contains(index)
-            && self.relay.note_unchecked(cx, view, shred);
+            && self.relay.is_done_with(cx, view, shred)
+            && self.relay.views_in_use(slot, number).eq([view]);
         if trusted {
             cx.count(Counter::PacketShredNew);
             let header = set.header;
@@ -98,10 +100,14 @@ impl Protocol {
             Some(header) => header.admit(shred).expect("it was found by its id"),
             None => self.admit_new_set(from, shred)?,
         };
+        let header = *shred.signed_header();
         if let Route::Tree(view) = route {
             self.relay.pass_on(&mut self.cx, from, view, &shred);
         }
-        let header = *shred.signed_header();
+        // Only checked shreds have a say in the choice between views, so all must be checked first.
+        if self.relay.views_in_use(header.slot, header.number).count() > 1 {
+            self.stop_trusting(header.slot, header.id());
+        }
         let gathered = self.assembly.gather(&mut self.cx, shred, repaired);
         if matches!(gathered, Gathered::Spare) {
             return Err(Counter::PacketShredSpare);
@@ -134,6 +140,13 @@ impl Protocol {
                 self.wary_until = self.cx.now + WARINESS;
                 self.check_singly(&trusted);
             }
+        }
+    }
+
+    /// Checks whatever a set holds on trust. That is too little to finish it.
+    fn stop_trusting(&mut self, slot: Slot, set: SetId) {
+        if let Some(trusted) = self.assembly.distrust(slot, set) {
+            self.check_singly(&trusted);
         }
     }
 
@@ -213,10 +226,8 @@ impl Protocol {
             }
             Message::View(view) => self.relay.learn_view(cx, from, view)?,
             Message::Request(nonce, ask) => {
-                if let Ask::Shreds { slot, set, .. } = ask
-                    && let Some(trusted) = self.assembly.distrust(slot, set)
-                {
-                    self.check_singly(&trusted);
+                if let Ask::Shreds { slot, set, .. } = ask {
+                    self.stop_trusting(slot, set);
                 }
                 let held = (&self.assembly, &self.forks, &self.evidence);
                 self.server.take_request(&mut self.cx, held, from, nonce, ask)?;

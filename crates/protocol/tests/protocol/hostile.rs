@@ -40,7 +40,7 @@ fn strangers_reflections_and_alterations_fail_before_any_signature_check() {
     let from_stranger = stranger.seal(ValidatorIndex(1), by_tree(&set, 0));
     for (to, packet) in [(1, from_stranger), (0, reflected), (1, rerouted), (2, honest)] {
         let refused = net.nodes[to].count(Counter::PacketUnauthenticated);
-        net.with(to, |protocol, now| protocol.receive(now, packet));
+        net.with(to, |protocol, now| protocol.receive_datagrams(now, &[&packet.to_bytes()]));
         assert_eq!(net.nodes[to].count(Counter::PacketUnauthenticated), refused + 1);
     }
     assert_eq!(checks(&net), before);
