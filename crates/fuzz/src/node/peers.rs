@@ -3,13 +3,14 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Ask, Body, Indices, Message, Nonce, Route, SignedView, Time, ValidatorIndex, View, ViewNumber,
+    Ask, Body, Forest, Indices, Message, Nonce, Route, SignedView, Time, ValidatorIndex, View,
+    ViewNumber,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
 use super::ms;
 use super::rig::Rig;
-use crate::cast::{self, CLUSTER, ID, KEYS, STAKES};
+use crate::cast::{self, AUTHENTICATORS, CLUSTER, ID, KEYS, STAKES};
 use crate::pick;
 
 #[derive(Arbitrary, Debug)]
@@ -50,6 +51,7 @@ pub enum Deed {
         to: u8,
         reply: Reply,
     },
+    /// A message of any bytes, or an [`Alteration`] if they spell one.
     Raw(Vec<u8>),
     Replay(u8),
 }
@@ -83,6 +85,46 @@ pub enum Reply {
     Alive(u16),
     Headers(u8),
     Tip { block: u8, slot: Option<u64> },
+}
+
+/// One shred from its parent, and then the rest of its set in one batch, with a byte changed on the
+/// way in some. Only so is anything false taken on trust, and only in an epoch that makes the node
+/// a leaf: the kept input `a1d8a6aa` starts with one.
+struct Alteration {
+    set: u8,
+    /// The bits of the indices that are changed.
+    which: u8,
+    at: usize,
+    flip: u8,
+}
+
+impl Alteration {
+    /// No message starts with a high byte. A new kind of [`Deed`] would garble the kept inputs.
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let &[high @ 128..=255, set, which, low, flip] = bytes.first_chunk()? else { return None };
+        Some(Self { set, which, at: u16::from_le_bytes([low, high % 8]).into(), flip })
+    }
+
+    fn apply(self, rig: &mut Rig) {
+        let Some(set) = pick(&rig.judge.sets, self.set) else { return };
+        let (header, node) = (set.header(), ValidatorIndex(0));
+        let forest = Forest::new(rig.node.cluster(), header.slot, &View::default());
+        let datagram = |index: u8| {
+            let parent = forest.tree(header.number, index).parent(node)?;
+            let body = Body::Shred(Route::Tree(view_number(0)), set.shred(index).into());
+            let mut bytes = AUTHENTICATORS[parent.get()].seal(node, body).to_bytes();
+            if bits(self.which).any(|bit| bit == usize::from(index)) {
+                let at = self.at % bytes.len();
+                bytes[at] ^= self.flip;
+            }
+            Some(bytes)
+        };
+        let datagrams = Vec::from_iter(header.shape.indices().filter_map(datagram));
+        let datagrams = Vec::from_iter(datagrams.iter().map(Vec::as_slice));
+        let (first, rest) = datagrams.split_at(datagrams.len().min(1));
+        rig.receive(first);
+        rig.receive(rest);
+    }
 }
 
 #[derive(Default)]
@@ -145,7 +187,10 @@ impl Peers {
                 from = *asked;
                 reply.to(rig, request)
             }
-            Deed::Raw(bytes) => vec![Body::Message(bytes.into())],
+            Deed::Raw(bytes) => match Alteration::parse(&bytes) {
+                Some(alteration) => return alteration.apply(rig),
+                None => vec![Body::Message(bytes.into())],
+            },
             Deed::Replay(back) => {
                 let Some((sender, body)) = pick(&self.sent, back) else { return };
                 from = *sender;

@@ -70,7 +70,11 @@ impl Rig {
 
     pub fn deliver(&mut self, from: ValidatorIndex, body: Body) {
         let packet = AUTHENTICATORS[from.get()].seal(ValidatorIndex(0), body);
-        self.node.receive_datagrams(self.now, &[&packet.to_bytes()]);
+        self.receive(&[&packet.to_bytes()]);
+    }
+
+    pub fn receive(&mut self, datagrams: &[&[u8]]) {
+        self.node.receive_datagrams(self.now, datagrams);
         self.drain();
     }
 
