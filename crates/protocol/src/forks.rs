@@ -56,6 +56,23 @@ impl Forks {
         self.iter().rfind(|(_, connected)| *connected).map(|(info, _)| info.block).or(self.root)
     }
 
+    /// The latest connected block that is not `damaged`, and has no such ancestor above the root.
+    pub(crate) fn sound_tip(&self, damaged: impl Iterator<Item = BlockRef>) -> Option<BlockRef> {
+        let mut spoilt = BTreeSet::from_iter(damaged.filter(|&block| self.holds(block)));
+        if spoilt.is_empty() {
+            return self.tip();
+        }
+        let mut tip = self.root;
+        for (BlockInfo { block, parent, .. }, connected) in self.iter() {
+            if parent.is_some_and(|parent| spoilt.contains(&parent)) {
+                spoilt.insert(block);
+            } else if connected && !spoilt.contains(&block) {
+                tip = Some(block);
+            }
+        }
+        tip
+    }
+
     /// Every block, and whether it is connected.
     pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (BlockInfo, bool)> {
         self.blocks.values().map(|entry| (entry.info, entry.connected))

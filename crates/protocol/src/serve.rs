@@ -16,6 +16,7 @@ use crate::evidence::Evidence;
 use crate::forks::Forks;
 use crate::meter::{Meter, Rate};
 use crate::query::{HEADERS_PER_ANSWER, Lookup};
+use crate::repair::Wants;
 use crate::time::ms;
 use crate::{
     Action, Ask, Body, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Query, Route, ValidatorIndex,
@@ -112,7 +113,7 @@ impl Server {
     pub(crate) fn take_request(
         &mut self,
         cx: &mut Context,
-        (assembly, forks, evidence): (&Assembly, &Forks, &Evidence),
+        (assembly, forks, wants, evidence): (&Assembly, &Forks, &Wants, &Evidence),
         peer: ValidatorIndex,
         nonce: Nonce,
         ask: Ask,
@@ -155,7 +156,8 @@ impl Server {
                 return Ok(());
             }
             Ask::Status { from, proofs } => {
-                cx.tell(peer, &Message::Tip(nonce, forks.tip()));
+                // A starting peer waits for this block, and there may be no other copy.
+                cx.tell(peer, &Message::Tip(nonce, forks.sound_tip(wants.damaged())));
                 let mut absent = evidence.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
                 return absent.try_for_each(|slot| self.serve(cx, peer, Lookup::Proof(slot), 0));
             }

@@ -229,7 +229,7 @@ impl Protocol {
                 if let Ask::Shreds { slot, set, .. } = ask {
                     self.stop_trusting(slot, set);
                 }
-                let held = (&self.assembly, &self.forks, &self.evidence);
+                let held = (&self.assembly, &self.forks, &self.repair.wants, &self.evidence);
                 self.server.take_request(&mut self.cx, held, from, nonce, ask)?;
             }
             Message::Nothing(nonce) => self.repair.got_nothing(cx, from, nonce)?,

@@ -62,6 +62,11 @@ impl Wants {
         self.0.get(&block).copied()
     }
 
+    /// The held blocks that are being fetched again.
+    pub(crate) fn damaged(&self) -> impl Iterator<Item = BlockRef> {
+        self.iter().filter(|&(_, reason)| reason == Reason::Damaged).map(|(block, _)| block)
+    }
+
     /// Whether a damaged block of `slot` is being fetched again.
     pub(crate) fn is_mending(&self, slot: Slot) -> bool {
         let mut of_slot = self.0.range(first_of(slot)..first_of(slot.next()));

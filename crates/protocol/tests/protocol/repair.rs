@@ -133,6 +133,19 @@ fn a_damaged_block_is_fetched_again_without_a_word_to_the_client() {
 }
 
 #[test]
+fn a_starting_node_does_not_wait_for_a_tip_whose_only_copy_is_damaged() {
+    let mut net = Net::of(2);
+    let chain = net.chain(0..3, 1000);
+    net.run(300);
+    net.nodes[1].disk.sets.retain(|_, set| set.header().slot != Slot(1));
+    net.restart(0, Disk::default());
+    net.with(1, |protocol, now| protocol.damaged(now, chain[1]));
+    net.run(2000);
+    assert!(net.nodes[0].saw(&Event::Ready));
+    assert_eq!(net.nodes[0].protocol.tip(), Some(chain[0]));
+}
+
+#[test]
 fn headers_that_come_after_their_request_timed_out_are_still_used() {
     let mut net = Net::of(3);
     net.nodes[2].linked = false;
