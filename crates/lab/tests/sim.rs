@@ -89,6 +89,20 @@ fn a_proof_that_was_stored_just_before_a_crash_is_still_told() {
 }
 
 #[test]
+fn the_last_honest_node_must_prove_a_late_version_though_every_head_has_died() {
+    let mut record = simulate(
+        "seed = 105480\nslots = 10\nslot_ms = 200\nvalidators.count = 14
+         blocks = { size = '1kB', feed = 'burst', finalize_after = 0 }
+         fault = [{ from_slot = 9.5, pick = 'nodes:2-13' },
+                  { kind = 'equivocate', how = 'late', from_slot = 9 }]",
+        2,
+    );
+    assert!(check(&record).passed(), "{}", check(&record));
+    record.parts[0].entries.retain(|entry| !matches!(entry.what, What::Equivocation { .. }));
+    assert_eq!(check(&record).equivocations.unreported_pairs, 1);
+}
+
+#[test]
 fn a_design_that_cannot_keep_the_promise_is_seen_to_break_it() {
     let report = report(
         "slots = 3\nnetwork.loss = 0.15\n\

@@ -2,6 +2,9 @@
 //!
 //! The honest node publishes the version that is finalized, so it paces the block, picks the heads
 //! and serves repair. This puts the same place of other versions in each tree shred's stead.
+//!
+//! Nobody can prove what only mute nodes were sent. So if the heads that could speak up did not get
+//! two versions between them, the slot's victim is sent the end of what they lack.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -10,9 +13,9 @@ use kestrel_protocol::{Body, Route};
 use kestrel_shred::{CodedSet, SetId, Shred, Slot};
 
 use super::Outbox;
-use crate::plan::{ANSWER_TIME, Cheat, LATE_VERSION, Plan, PlannedSlot};
-use crate::scenario::How;
-use crate::time::Micros;
+use crate::plan::{ANSWER_TIME, Cheat, LATE_VERSION, ON_TIME, Plan, PlannedSlot};
+use crate::scenario::{FaultKind, How};
+use crate::time::{Micros, Span};
 
 /// A set's number and a shred's index.
 type Place = (u16, u8);
@@ -22,6 +25,8 @@ struct Version {
     ids: Vec<SetId>,
     /// Empty if the node's own shreds will do, since this memory is counted as the node's.
     sets: Vec<CodedSet>,
+    /// Whether a node that is not mute was sent any of it, or can fetch it from the leader.
+    is_out: bool,
 }
 
 pub(super) struct Equivocator {
@@ -77,26 +82,28 @@ impl Equivocator {
             How::Interleave => usize::from(number) % versions,
             How::Tail | How::Victim | How::Late => 0,
         };
-        out.seal(head, self.body(version, route, place, Some(shred)));
+        self.send(now, head, version, (route, place), Some(shred), out);
         let is_first = self.unsent.remove(&place);
         match self.how {
             // Also when it is sent again, since the first heads may all have been dead.
-            How::Tail => self.send_later_versions(head, route, place, Some(shred), out),
+            How::Tail => self.send_later_versions(now, head, (route, place), Some(shred), out),
             _ if !is_first => {}
             How::Split | How::Interleave => {}
-            How::Victim => self.send_later_versions(self.victim, route, place, Some(shred), out),
+            How::Victim => {
+                self.send_later_versions(now, self.victim, (route, place), Some(shred), out)
+            }
             How::Late => self.postponed.push_back((now + LATE_VERSION, head, route, place)),
         }
         if is_first {
-            self.note_if_done(out);
+            self.finish_if_done(now, route, out);
         }
     }
 
     /// Sends what is due, and says whether there may be more to do.
     pub fn tick(&mut self, now: Micros, out: &mut Outbox) -> bool {
         while let Some((_, head, route, place)) = self.postponed.pop_front_if(|due| due.0 <= now) {
-            self.send_later_versions(head, route, place, None, out);
-            self.note_if_done(out);
+            self.send_later_versions(now, head, (route, place), None, out);
+            self.finish_if_done(now, route, out);
         }
         now < self.next_deadline()
     }
@@ -117,40 +124,68 @@ impl Equivocator {
                 ids.push(header.id());
                 sets.extend((!is_passed).then_some(set));
             }
-            self.versions.push(Version { ids, sets });
+            self.versions.push(Version { ids, sets, is_out: is_passed });
         }
     }
 
     /// Sends one place of each version but the first, wherever it differs from the first.
     fn send_later_versions(
-        &self,
+        &mut self,
+        now: Micros,
         to: usize,
-        route: Route,
-        place: Place,
+        (route, place): (Route, Place),
         own: Option<&Shred>,
         out: &mut Outbox,
     ) {
-        let id = |version: usize| self.versions[version].ids[usize::from(place.0)];
-        for version in (1..self.versions.len()).filter(|&version| id(version) != id(0)) {
-            out.seal(to, self.body(version, route, place, own));
+        let number = usize::from(place.0);
+        for version in 1..self.versions.len() {
+            if self.versions[version].ids[number] != self.versions[0].ids[number] {
+                self.send(now, to, version, (route, place), own, out);
+            }
         }
     }
 
-    fn body(
-        &self,
+    fn send(
+        &mut self,
+        now: Micros,
+        to: usize,
         version: usize,
-        route: Route,
-        (number, index): Place,
+        (route, (number, index)): (Route, Place),
         own: Option<&Shred>,
-    ) -> Body {
-        let kept = self.versions[version].sets.get(usize::from(number));
+        out: &mut Outbox,
+    ) {
+        let version = &mut self.versions[version];
+        version.is_out = version.is_out || !is_mute(&self.plan, to, now);
+        let kept = version.sets.get(usize::from(number));
         let shred = kept.map(|set| set.shred(index).into()).or_else(|| own.cloned());
-        Body::Shred(route, shred.expect("a version is kept unless it is passing"))
+        out.seal(to, Body::Shred(route, shred.expect("a version is kept unless it is passing")));
     }
 
-    fn note_if_done(&self, out: &mut Outbox) {
-        if self.unsent.is_empty() && self.postponed.is_empty() {
-            out.cheated.push_back(self.slot());
+    fn finish_if_done(&self, now: Micros, route: Route, out: &mut Outbox) {
+        if !self.unsent.is_empty() || !self.postponed.is_empty() {
+            return;
         }
+        if !is_mute(&self.plan, self.victim, now) {
+            let hidden = self.versions.iter().filter(|version| !version.is_out);
+            let lacking = 2usize.saturating_sub(self.versions.len() - hidden.clone().count());
+            // The last set alone may be short enough for one run of losses to take it.
+            let ends = hidden.take(lacking).flat_map(|version| version.sets.iter().rev().take(2));
+            for shred in ends.flat_map(CodedSet::shreds) {
+                out.seal(self.victim, Body::Shred(route, shred.into()));
+            }
+        }
+        out.cheated.push_back(self.slot());
     }
+}
+
+/// Whether a fault may keep `node` from passing on what it is sent `now`.
+fn is_mute(plan: &Plan, node: usize, now: Micros) -> bool {
+    use FaultKind::{Crash, Cut, Garble, Partition, Pause, Withhold};
+    plan.faults_of(node).any(|(_, fault)| {
+        let mutes = matches!(
+            fault.kind,
+            Crash { .. } | Pause {} | Cut {} | Partition { .. } | Withhold {} | Garble {}
+        );
+        mutes && fault.reach().overlaps(Span::new(now, now + ON_TIME))
+    })
 }

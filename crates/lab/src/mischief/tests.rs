@@ -17,11 +17,20 @@ struct Bench {
 
 impl Bench {
     fn new(fault: &str) -> Self {
+        Self::at(fault, |plan| plan.faults.first().map_or(plan.slots[0].leader, |it| it.nodes[0]))
+    }
+
+    /// At the leader, whoever else the faults pick.
+    fn led(faults: &str) -> Self {
+        Self::at(faults, |plan| plan.slots[0].leader)
+    }
+
+    fn at(fault: &str, node: impl Fn(&Plan) -> usize) -> Self {
         let text =
             format!("slots = 1\nvalidators.count = 5\nblocks.size = '300kB'\n[[fault]]\n{fault}");
         let plan = Arc::new(Plan::new(Scenario::parse(&text).unwrap(), 1).unwrap());
         let cluster = Arc::new(plan.offline_cluster(1_000_000).unwrap());
-        let node = plan.faults.first().map_or(plan.slots[0].leader, |fault| fault.nodes[0]);
+        let node = node(&plan);
         let mischief = Mischief::new(&plan, &cluster, node, &Direct, -SECOND).unwrap();
         Self { plan, cluster, node, mischief }
     }
@@ -185,4 +194,21 @@ fn a_tail_that_is_sent_again_is_sent_in_every_version_again() {
     let first = bench.shreds_until(0);
     bench.pass_block();
     assert_eq!(bench.shreds_until(0), first);
+}
+
+#[test]
+fn the_victim_is_sent_a_version_only_if_the_heads_that_got_it_are_mute() {
+    for how in ["split", "tail", "interleave", "late"] {
+        let cheat = format!("kind = 'equivocate'\nhow = '{how}'");
+        let head = Bench::new(&cheat).peer();
+        for (kind, is_mute) in
+            [("garble", true), ("crash", true), ("slow", false), ("disk-full", false)]
+        {
+            let fault = format!("[[fault]]\nkind = '{kind}'\npick = 'nodes:{head}'");
+            let mut bench = Bench::led(&format!("{cheat}\n{fault}"));
+            bench.pass_block();
+            let sent = bench.sent_until(3 * SECOND);
+            assert_eq!(sent.iter().any(|&(to, _)| to != head), is_mute, "{how}, {kind}");
+        }
+    }
 }

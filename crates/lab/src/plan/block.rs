@@ -54,7 +54,8 @@ pub enum Cheat {
     Equivocate {
         /// Who gets which.
         how: How,
-        /// The live honest node that gets the later versions under [`How::Victim`].
+        /// The live honest node that gets the later versions under [`How::Victim`], or when no
+        /// head that gets them can pass them on.
         victim: usize,
     },
     /// It signs recovery shreds that do not match the data.
