@@ -24,6 +24,8 @@ which needs no reference host to be alive.
 
 ## The shared disk was the first limit
 
+Half of the limit turned out to be [the store's own doing](store.md#the-disk-was-not-the-limit-our-buffer-was).
+
 `forks-and-restarts.toml` failed on timeliness at first. The disk's counters showed two causes.
 
 | second | read | written | discarded |

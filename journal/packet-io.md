@@ -35,30 +35,45 @@ quiet machine:
 | `full-size`, 20 slots | 1 | memory | 24.2 | 175 |
 | `full-size`, 20 slots | 3 | memory | 18.0 | 162 |
 
-In that third row only the first block was slow: 903 ms, against 218 to 326. The Reed-Solomon tables were built on first
+Later, on the Zen 5 machine and its disk, `full-size` took 15.1 and 15.4 CPU ms a MB at 3 ms, with a p99 of 155 and 157.
+At 6 ms it took 11.8 and 13.0, with 160 and 172, since twice as many packets share a parcel. The launcher now gives that
+scenario 6 ms. That is a trade of wait for CPU on a crowded machine, and no gain for a node that has a machine to itself.
+
+In the table's third row only the first block was slow: 903 ms, against 218 to 326. The Reed-Solomon tables were built on first
 use, by all 1,000 at once. They are now built at the start. The first block then took 241 ms in the run that held, and
 the median node's worst relay time fell from 17 or 18 ms to between 5 and 7.
 
 ## Send threads start when they are needed
 
-The node of most stake sends 198,000 packets a block, which on loopback is nearly three cores. A turn of more than 256
-parcels is cut into shares of one system call, for threads that start as the queue grows. Most nodes never start one.
-On the busy machine, with larger shares, 4 threads gave a relay p99 of 12 to 14 ms and 8 gave 9, in two runs each, so the
-limit is 8. The p99 is still 6 ms on the quiet machine. My guess is the 1,600 or so packets that fall due at once when a
-set is rebuilt; sending fresh shreds ahead of those has not been tried.
+The node of most stake sends 198,000 packets a block, which on loopback is nearly three cores. A turn with more than the
+packet thread can send is cut into shares, for threads that start as the queue grows. Its relay p99 was 5 to 7 ms, against
+a target of 3. Single runs on the Zen 5 machine, now idle, with a floor of 1,370 to 1,410 in the later ones:
 
-## Why the median node costs twice its floor
+| | p50, ms | p99, ms | CPU ms a block |
+| --- | --- | --- | --- |
+| at first | 2.3 | 7.2 | 1,530 |
+| 16 threads for 8, or turns of 0.25 ms, or both | 1.8 to 2.4 | 6.9 to 7.6 | 1,470 to 1,510 |
+| the packet thread keeps no share, and looks up no addresses | 1.8 | 4.9 | 1,400 |
+| and no rebuilt shreds are relayed, as an experiment | 1.6 | 4.2 | 1,450 |
+| rebuilt shreds again; it sends at most 48 alone, not 256; shares of 32, not 64 | 1.6 | 4.6 | 1,640 |
+| and no rebuilt shreds are relayed | 1.3 | 2.6 | 1,590 |
+| rebuilt shreds again; shares of 16, and turns of 0.1 ms | 0.6 | 3.7 | 1,830 |
+| **shares of 32, rebuilt shreds in a second lane, and turns of 0.5 ms** | 0.9 | 3.2 to 3.5 | 1,730 |
 
-The floor's coding and hashing run in tight loops with warm caches. A node does them between system calls and naps,
-with some megabytes of shreds in flight. Its profile is flat, and the hot instructions that I looked at were cache
-misses. On the busy machine: the kernel 49%, Reed-Solomon 7%, copying and clearing 6%, BLAKE3 6%, allocating 6%,
-signatures 4%, finding the sender and checking its MAC 5%, and nothing else over 1%.
+More threads did nothing, because the packet thread was the one that was full. After that there were two causes, and
+removing either alone showed little, so I nearly gave up on the second lane. A set's rebuilding makes 1,600 packets fall
+due at once; and a packet thread that sends 256 alone is deaf for 2 ms. The last row costs an eighth more CPU, on the few
+nodes that need send threads. It then came to send 100 alone, since the median node was waking threads for its rebuilt shreds.
 
-- A shred was two allocations, and is now one. I did not measure that change alone.
-- mimalloc without huge pages took 83 to 93 ms against 94 to 99, but 30 to 36 MB against 24 to 26. Memory is the tighter
-  target, so it is not used; see also `api-cost.md`.
-- Two packets in five are spare, and are hashed before that is known. Dropping them unhashed might save a tenth, but they
-  would be counted without being authenticated. Not tried.
+## A flood goes to other threads
+
+At 317,000 junk packets a second, the audit saw 1 and 18 of 61 blocks need repair, and the socket drop up to 11%. With
+cheaper shreds the packet thread was only 53% busy, and a block was still late: a 4 MiB buffer is 10 ms of such a flood,
+and one block's work can take longer. A cheaper MAC to check first would have changed the wire format, and left that.
+So during a flood two threads empty the socket and pass on what is authentic. The socket then dropped nothing, and the
+slowest block took 13 ms. The threads end 5 s after the flood, and cost nothing otherwise.
+
+[The way of a leaf's shred](hot-path.md) has the work on the median node.
 
 ## GSO and GRO
 
