@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_shred::{
-    BadCode, BadSignature, ClusterId, CodedSet, PublicKey, SecretKey, Set, SignedHeader, Slot,
-    VerifiedHeader, VerifiedShred,
+    BadCode, BadSignature, ClusterId, CodedSet, Payload, PublicKey, SecretKey, Set, SignedHeader,
+    Slot, VerifiedHeader, VerifiedShred,
 };
 
 use crate::{Cluster, Forest, PairKey, View, auth};
@@ -29,6 +29,16 @@ pub trait Compute: Send + Sync {
         shreds: &[VerifiedShred],
     ) -> Result<Arc<CodedSet>, BadCode> {
         CodedSet::rebuild(header, shreds).map(Arc::new)
+    }
+
+    /// The same with the help of payloads that nobody has checked, on which the result does depend.
+    fn rebuild_on_trust(
+        &self,
+        header: &VerifiedHeader,
+        checked: &[VerifiedShred],
+        unchecked: &[(u8, &Payload)],
+    ) -> Result<Arc<CodedSet>, BadCode> {
+        CodedSet::rebuild_on_trust(header, checked, unchecked).map(Arc::new)
     }
 
     /// Computes a stored set's parity again.

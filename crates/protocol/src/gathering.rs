@@ -107,11 +107,11 @@ impl Gathering {
             let rebuilt = cx.compute.rebuild(header, &self.checked);
             return rebuilt.map_or(Gathered::Invalid, Gathered::Rebuilt);
         }
-        let payloads = trusted.datagrams().filter_map(<[u8]>::last_chunk);
-        let unchecked = trusted.indices.iter().copied().zip(payloads);
-        if let Ok(coded) = CodedSet::rebuild_on_trust(header, &self.checked, unchecked) {
+        let payloads = trusted.datagrams().map(|bytes| bytes.last_chunk().expect("it is a shred"));
+        let unchecked = Vec::from_iter(trusted.indices.iter().copied().zip(payloads));
+        if let Ok(coded) = cx.compute.rebuild_on_trust(header, &self.checked, &unchecked) {
             cx.count(Counter::RebuiltSets);
-            return Gathered::Rebuilt(Arc::new(coded));
+            return Gathered::Rebuilt(coded);
         }
         Gathered::Doubt(trusted)
     }

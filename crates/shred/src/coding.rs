@@ -18,7 +18,8 @@ pub const MAX_SHREDS: usize = 256;
 /// evens out over 256 shreds, but not over 2.
 const LEAST_RECOVERY: usize = 20;
 
-pub(crate) type Payload = [u8; PAYLOAD_BYTES];
+/// What one shred carries.
+pub type Payload = [u8; PAYLOAD_BYTES];
 
 /// How many data and recovery shreds a set has: at least 1 of each, and at most [`MAX_SHREDS`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

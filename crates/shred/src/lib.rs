@@ -34,7 +34,7 @@ mod set;
 mod shred;
 mod shredder;
 
-pub use coding::{BadRule, CodingRule, MAX_SHREDS, PAYLOAD_BYTES, Shape, warm_up};
+pub use coding::{BadRule, CodingRule, MAX_SHREDS, PAYLOAD_BYTES, Payload, Shape, warm_up};
 pub use header::{Conflict, Header, SignedHeader, VerifiedHeader};
 pub use ids::{BadHex, BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
 pub use keys::{BadSignature, SecretKey, Signature};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 
-use crate::coding::{self, Payloads};
+use crate::coding::{self, Payload, Payloads};
 use crate::hash;
 use crate::merkle::Tree;
 use crate::{
@@ -90,7 +90,7 @@ impl CodedSet {
     /// # Panics
     /// Unless `shreds` holds at least `header.shape.data()` distinct shreds, all of this set.
     pub fn rebuild(header: &VerifiedHeader, shreds: &[VerifiedShred]) -> Result<Self, BadCode> {
-        Self::rebuild_on_trust(header, &shreds[..header.shape.data()], [])
+        Self::rebuild_on_trust(header, &shreds[..header.shape.data()], &[])
     }
 
     /// The same from exactly enough shreds, some of which nobody has checked. The check of the
@@ -99,16 +99,16 @@ impl CodedSet {
     ///
     /// # Panics
     /// Unless there are `header.shape.data()` distinct indices, and all shreds claim this set.
-    pub fn rebuild_on_trust<'a>(
+    pub fn rebuild_on_trust(
         header: &VerifiedHeader,
         checked: &[VerifiedShred],
-        unchecked: impl IntoIterator<Item = (u8, &'a [u8; PAYLOAD_BYTES])>,
+        unchecked: &[(u8, &Payload)],
     ) -> Result<Self, BadCode> {
         // With no shred to spare there is exactly one codeword through them, so if it has the
         // signed root, every other subset gives it too.
         let total = header.shape.total();
         let (mut given, mut leaves) = (vec![None; total], vec![None; total]);
-        for (index, payload) in unchecked {
+        for &(index, payload) in unchecked {
             given[usize::from(index)] = Some(payload);
         }
         for shred in checked {

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock, RwLock};
 use bytes::Bytes;
 use kestrel_protocol::{Cluster, Compute, Direct, Forest, PairKey, View};
 use kestrel_shred::{
-    BadCode, BadSignature, ClusterId, CodedSet, MAX_SHREDS, PublicKey, SecretKey, Set, SetId,
-    Signature, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
+    BadCode, BadSignature, ClusterId, CodedSet, MAX_SHREDS, Payload, PublicKey, SecretKey, Set,
+    SetId, Signature, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
 };
 use rustc_hash::FxHashMap;
 
@@ -126,6 +126,16 @@ impl Compute for Meter {
             assert!(!repeated, "a set is rebuilt from distinct shreds");
         }
         self.memo.rebuilt.get((header.id(), *header.signature()), || Direct.rebuild(header, shreds))
+    }
+
+    fn rebuild_on_trust(
+        &self,
+        header: &VerifiedHeader,
+        checked: &[VerifiedShred],
+        unchecked: &[(u8, &Payload)],
+    ) -> Result<Arc<CodedSet>, BadCode> {
+        self.charge(rates::REBUILD, header.shape.total());
+        Direct.rebuild_on_trust(header, checked, unchecked)
     }
 
     fn encode(&self, set: &Set) -> Result<Arc<CodedSet>, BadCode> {

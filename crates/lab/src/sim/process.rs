@@ -22,6 +22,10 @@ use crate::mischief::{Datagram, Mischief};
 use crate::record::What;
 use crate::time::{Micros, NEVER};
 
+/// A small cluster's nodes get bytes, and take shreds on trust as real ones do. A large one's share
+/// parsed shreds and rebuilt sets, or it would not fit one machine, and so check every shred.
+const MOST_NODES_GIVEN_BYTES: usize = 64;
+
 /// What a process uses, and outlives it.
 pub(super) struct Surroundings {
     pub node: usize,
@@ -133,11 +137,12 @@ impl Process {
 
     fn drain_socket(&mut self, step: Micros, clock: Time) {
         self.warm_cache(step);
+        let as_bytes = self.protocol.cluster().keys().len() <= MOST_NODES_GIVEN_BYTES;
         while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
             self.thread += rates::RECEIVE;
             match datagram {
-                Datagram::Packet(packet) => self.protocol.receive(clock, packet),
-                Datagram::Raw(bytes) => self.protocol.receive_datagrams(clock, &[&bytes]),
+                Datagram::Packet(packet) if !as_bytes => self.protocol.receive(clock, packet),
+                other => self.protocol.receive_datagrams(clock, &[&other.to_bytes()]),
             }
         }
         if self.inbox.is_empty() {
