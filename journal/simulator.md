@@ -91,7 +91,20 @@ each change of the random streams has so far turned up about one more. A scenari
 | seed | what happened | verdict |
 | --- | --- | --- |
 | 114866 | The only holder of a rooted version died before anyone had fetched it. | Repair was [made quicker](repair.md#tests-that-passed-by-luck), and it passes; but it is a race. |
-| 100947, 105480, 115134 | One honest node did not prove an equivocation in time. Nearly all the others were withholding, crashed or garbling, and the other version went only to them. | No node can prove what no honest node was sent. The checker does not know who was sent what. |
-| 112353 | Of three nodes, one lost its disk and two had a block damaged, so the first never caught up. It seems to have been the same block. | No copy was left, and the plan still relied on that node to lead. |
+| 105480 | The late versions went to the 12 heads of the first sending, which had all crashed since. The one honest node got none. | The scenario asked the impossible. |
+| 115134 | The late versions went to 15 heads, all garblers. The one honest node that was awake was listed as far, and was no head. | The same. |
+| 100947 | 15 of 17 nodes withheld. The one honest node completed the block only by repair, and got a proof as the withholding ended. | Probably the same. It had begun to pass before its packets were traced. |
+| 112353 | Of three nodes, one lost its disk and two had a block damaged. The first then refused to lead for 10 s. | A bug in the protocol. |
 
-The last four still fail, and the checker was left as it is: an excuse that is a little too wide would hide real bugs.
+**The three equivocations.** The checker could have excused a node that was sent nothing, but it does not know who was sent
+what, and an excuse that is a little too wide would hide real bugs. So it is unchanged, and the equivocator was mended:
+if the heads that can speak up did not get two versions between them, it sends one honest node the end of what they lack.
+Every honest node still owes a proof in 3 s. In any other case it sends what it did before.
+
+**112353.** The first guess, that both copies of one block were damaged, was wrong: they were of slots 0 and 1. Slot 0 was
+fetched from its sound copy. Slot 1 had reached only one other node before the crash, so the faults did destroy both its
+copies; but it was never rooted or built on by the chain, and nothing rooted was lost. The bug was that its holder went on naming it as
+its tip, so the restarted node waited for a block that nobody could serve. The plan had relied on that node to lead, and
+the 11 "lacking" blocks were never made. A node's tip, as told to peers, now stops short of a block that it knows is damaged.
+
+At `43edd9f` all five pass, and so do seeds 0 to 9,999. The rest of the 15,000 were not run again.
