@@ -14,6 +14,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use kestrel_api::Address;
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 
 use super::JANITOR_COMMAND;
 
@@ -90,6 +91,10 @@ impl Scratch {
             TryLockError::WouldBlock => io::Error::other("another launcher is running this host"),
             TryLockError::Error(error) => error,
         })?;
+        // Has ext4 keep the nodes' folders apart, so that they do not queue for one group of inodes.
+        // Other file systems refuse, and need nothing of the kind.
+        let _ =
+            ioctl_getflags(&handle).and_then(|old| ioctl_setflags(&handle, old | IFlags::TOPDIR));
         Ok(Self { path, janitor, handle })
     }
 
