@@ -1,7 +1,7 @@
 //! Plays all the other validators to a `node` process: sends it what it would receive, on time,
 //! and counts what it relays against what its trees say.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::env::current_exe;
 use std::io::BufReader;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -99,14 +99,14 @@ impl Script {
     /// node would then have other trees than those that `stages` measures.
     fn unrelayed(&self, trees: &Trees, heard: &[(ShredId, SocketAddr)]) -> Result<usize> {
         let duties = self.shreds.par_iter().map(|shred| (shred.id(), trees.children(shred)));
-        let mut owed: HashMap<_, _> = duties.collect();
-        for (shred, child) in heard {
-            let children = owed.get_mut(shred).context("a shred of no block was relayed")?;
-            let before = children.len();
-            children.retain(|other| other != child);
-            ensure!(children.len() < before, "{shred:?} was not owed to {child}");
+        let owed: HashMap<_, _> = duties.collect();
+        // Agave sometimes sends a packet twice, which says nothing about its trees.
+        let heard: HashSet<_> = heard.iter().collect();
+        for (shred, child) in &heard {
+            let children = owed.get(shred).context("a shred of no block was relayed")?;
+            ensure!(children.contains(child), "{shred:?} was not owed to {child}");
         }
-        Ok(owed.values().map(Vec::len).sum())
+        Ok(owed.values().map(Vec::len).sum::<usize>() - heard.len())
     }
 }
 
