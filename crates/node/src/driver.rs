@@ -23,8 +23,9 @@ use crate::{Hook, NetworkStats, Notice, Stats, Wire};
 /// Timers wake the thread no more often than this.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
 
-/// After this many datagrams, a turn sends what it has before any more are read.
-const DATAGRAMS_PER_TURN: usize = 256;
+/// After this many datagrams for each millisecond of its period, a turn sends what it has before
+/// any more are read.
+const DATAGRAMS_PER_MS: usize = 256;
 
 /// Everything that the packet thread owns. Other threads reach it through the mailbox.
 pub(crate) struct Driver {
@@ -76,14 +77,15 @@ impl Driver {
     /// Takes turns until it is stopped: while it is busy, one in each `period`.
     pub(crate) fn run(mut self, mailbox: Mailbox, period: Duration) {
         let (mut inbox, mut began) = (Inbox::default(), Instant::now());
+        let most = DATAGRAMS_PER_MS * (period.as_millis() as usize).max(1);
         while self.running {
             let previous = std::mem::replace(&mut began, Instant::now());
-            let datagrams = self.turn(&mailbox, &mut inbox);
+            let datagrams = self.turn(&mailbox, &mut inbox, most);
             // Beside so much sending that it takes other threads, waking costs next to nothing.
             let period = if self.outbox.flush() { period / 2 } else { period };
             let took = began.elapsed();
             self.stats.turn_time.record(took);
-            if datagrams >= DATAGRAMS_PER_TURN || !self.running {
+            if datagrams >= most || !self.running {
                 continue;
             }
             // The protocol's timers pace a leader, so they cut a long turn short. The hook's wait.
@@ -103,11 +105,11 @@ impl Driver {
     }
 
     /// Takes one turn as far as the outbox, and says how many datagrams it read.
-    fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox) -> usize {
+    fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox, most: usize) -> usize {
         self.now = self.clock.now();
         mailbox.take().for_each(|work| work(self));
         // Packets go before timers, so that nothing is asked for that has already arrived.
-        let datagrams = self.receive(inbox);
+        let datagrams = self.receive(inbox, most);
         if self.hook.next_deadline() <= self.now {
             let (hook, mut wire) = self.hook_and_wire();
             hook.tick(&mut wire);
@@ -130,15 +132,15 @@ impl Driver {
         }
     }
 
-    fn receive(&mut self, inbox: &mut Inbox) -> usize {
+    fn receive(&mut self, inbox: &mut Inbox, most: usize) -> usize {
         self.sieve.adjust(self.now, &self.protocol);
         if self.sieve.is_on() {
-            let passed = self.sieve.take(DATAGRAMS_PER_TURN);
+            let passed = self.sieve.take(most);
             self.deliver(&Vec::from_iter(passed.iter().map(Vec::as_slice)));
             return passed.len();
         }
         let mut count = 0;
-        while count < DATAGRAMS_PER_TURN {
+        while count < most {
             self.socket.receive(inbox);
             let datagrams = Vec::from_iter(inbox.datagrams());
             count += datagrams.len();

@@ -6,9 +6,9 @@ use kestrel_protocol::{
     Ask, Body, Indices, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Packet, Route, Time,
     ValidatorIndex, ViewNumber, WIRE_VERSION,
 };
-use kestrel_shred::{SecretKey, Shred, Shredder, Slot};
+use kestrel_shred::{SecretKey, Shred, Shredder, Slot, Unhashed};
 
-use super::{Datagram, Outbox, garbled};
+use super::{Datagram, Outbox, flipped};
 use crate::dice::{self, Rng};
 use crate::plan::{Plan, PlannedFault};
 use crate::scenario::FaultKind;
@@ -46,7 +46,7 @@ impl Noise {
         let (pps, source) = match fault.kind {
             FaultKind::Replay { pps } => (pps, Source::Replay(Replay::default())),
             FaultKind::Flood { pps, outsider } => {
-                (pps, Source::Flood(Flood { outsider, genesis, forgery: None }))
+                (pps, Source::Flood(Flood { outsider, genesis, forgery: None, forged: Vec::new() }))
             }
             _ => return None,
         };
@@ -119,6 +119,8 @@ struct Flood {
     genesis: Time,
     /// A shred of the running slot, right in all but who signed it.
     forgery: Option<Shred>,
+    /// Alterations of it that are ready to send.
+    forged: Vec<Shred>,
 }
 
 impl Flood {
@@ -127,10 +129,7 @@ impl Flood {
         let body = match rng.u8(..3) {
             0 => return out.sends.push_back((to, junk(rng))),
             // Each names a different set, so no cache spares the receiver a signature check.
-            1 => {
-                let forged = garbled(self.forgery(plan, slot), rng);
-                Body::Shred(Route::Tree(ViewNumber::default()), forged)
-            }
+            1 => Body::Shred(Route::Tree(ViewNumber::default()), self.forge(plan, slot, rng)),
             _ => {
                 let nonce = Time(self.genesis.0 + now as u64 * 1_000 + rng.u64(..1_000_000));
                 Message::Request(nonce, costly_ask(plan, slot, rng)).encode()
@@ -145,6 +144,17 @@ impl Flood {
         } else {
             out.seal(to, body);
         }
+    }
+
+    /// They are made in batches, or making them would starve the node that this one wraps.
+    fn forge(&mut self, plan: &Plan, slot: Slot, rng: &mut Rng) -> Shred {
+        while self.forged.is_empty() {
+            let model = self.forgery(plan, slot).as_bytes();
+            let altered = [(); Shred::BATCH].map(|()| flipped(model, rng));
+            let well_formed = Vec::from_iter(altered.iter().flat_map(|it| Unhashed::parse(it)));
+            Unhashed::hash_each(&well_formed, |shred| self.forged.push(shred));
+        }
+        self.forged.pop().expect("it is not empty")
     }
 
     fn forgery(&mut self, plan: &Plan, slot: Slot) -> &Shred {
