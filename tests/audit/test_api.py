@@ -131,6 +131,36 @@ def test_no_block_is_lost_where_an_epoch_changes_the_stakes(make_cluster, restar
     assert cluster.nodes[3].status().stake == 5000
 
 
+def test_an_epoch_is_refused_only_if_it_clashes_or_changes_who_led(make_cluster):
+    cluster = make_cluster([1000] * 2, leaders=[0]).start()
+    node = cluster.nodes[1]
+
+    def add(first, leader, stake=1000):
+        validators = [
+            pb.Validator(key=cluster.key(n), stake=stake, address=cluster.address(n))
+            for n in range(2)
+        ]
+        epoch = pb.Epoch(first_slot=first, validators=validators, leaders=[cluster.key(leader)])
+        return attempt(lambda: node.api.AddEpoch(epoch, PATIENCE))[0]
+
+    def leaders(*slots):
+        requests = (pb.GetLeadersRequest(first_slot=slot, count=1) for slot in slots)
+        return [node.api.GetLeaders(request, PATIENCE).leaders[0] for request in requests]
+
+    sleep_until(cluster.rules.start_of(1))
+    block = cluster.publish(cluster.nodes[0], None, [[0, 10]])
+    cluster.wait_complete(block)
+    assert add(slot_of(block), leader=1) == "FAILED_PRECONDITION"
+    assert add(30_000, leader=1, stake=0) == "INVALID_ARGUMENT"
+    assert [add(20_000, leader=0), add(10_000, leader=1), add(20_000, leader=0)] == ["OK"] * 3
+    assert add(20_000, leader=1) == add(20_000, leader=0, stake=5) == "FAILED_PRECONDITION"
+    cluster.finalize(block)
+    node.restart_alone()
+    assert add(slot_of(block), leader=1) == "FAILED_PRECONDITION"
+    assert add(slot_of(block), leader=0) == add(10_000, leader=1) == "OK"
+    assert leaders(slot_of(block), 9_999, 10_000, 20_000) == [cluster.key(n) for n in (0, 0, 1, 0)]
+
+
 def test_a_subscriber_that_never_reads_is_cut_off_and_stops_nothing(make_cluster):
     cluster = make_cluster([1000] * 2, coding="1:1", leaders=[0]).start()
     node = cluster.nodes[1]
