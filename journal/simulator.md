@@ -100,6 +100,8 @@ each change of the random streams has so far turned up about one more. A scenari
 what, and an excuse that is a little too wide would hide real bugs. So it is unchanged, and the equivocator was mended:
 if the heads that can speak up did not get two versions between them, it sends one honest node the end of what they lack.
 Every honest node still owes a proof in 3 s. In any other case it sends what it did before.
+At first any pause or one-way partition made a head mute. That was too kind, since such a head still gets its shreds:
+now it is mute only if the fault still holds a second later.
 
 **112353.** The first guess, that both copies of one block were damaged, was wrong: they were of slots 0 and 1. Slot 0 was
 fetched from its sound copy. Slot 1 had reached only one other node before the crash, so the faults did destroy both its

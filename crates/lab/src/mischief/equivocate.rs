@@ -181,11 +181,13 @@ impl Equivocator {
 /// Whether a fault may keep `node` from passing on what it is sent `now`.
 fn is_mute(plan: &Plan, node: usize, now: Micros) -> bool {
     use FaultKind::{Crash, Cut, Garble, Partition, Pause, Withhold};
-    plan.faults_of(node).any(|(_, fault)| {
-        let mutes = matches!(
-            fault.kind,
-            Crash { .. } | Pause {} | Cut {} | Partition { .. } | Withhold {} | Garble {}
-        );
-        mutes && fault.reach().overlaps(Span::new(now, now + ON_TIME))
+    let soon = Span::new(now, now + ON_TIME);
+    plan.faults_of(node).any(|(_, fault)| match fault.kind {
+        // The node still gets what it is sent, so it can speak up if the fault is soon over.
+        Pause {} | Partition { one_way: true } => fault.reach().contains(soon.until),
+        Crash { .. } | Cut {} | Partition { .. } | Withhold {} | Garble {} => {
+            fault.reach().overlaps(soon)
+        }
+        _ => false,
     })
 }

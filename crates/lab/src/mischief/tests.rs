@@ -201,10 +201,18 @@ fn the_victim_is_sent_a_version_only_if_the_heads_that_got_it_are_mute() {
     for how in ["split", "tail", "interleave", "late"] {
         let cheat = format!("kind = 'equivocate'\nhow = '{how}'");
         let head = Bench::new(&cheat).peer();
-        for (kind, is_mute) in
-            [("garble", true), ("crash", true), ("slow", false), ("disk-full", false)]
-        {
-            let fault = format!("[[fault]]\nkind = '{kind}'\npick = 'nodes:{head}'");
+        let soon = if how == "late" { 7 } else { 2 };
+        for (kind, is_mute) in [
+            ("'garble'", true),
+            ("'crash'", true),
+            ("'pause'", true),
+            ("'partition'\none_way = true", true),
+            (&format!("'pause'\nuntil_slot = {soon}"), false),
+            (&format!("'partition'\none_way = true\nuntil_slot = {soon}"), false),
+            ("'slow'", false),
+            ("'disk-full'", false),
+        ] {
+            let fault = format!("[[fault]]\nkind = {kind}\npick = 'nodes:{head}'");
             let mut bench = Bench::led(&format!("{cheat}\n{fault}"));
             bench.pass_block();
             let sent = bench.sent_until(3 * SECOND);

@@ -147,6 +147,17 @@ fn a_set_that_holds_false_shreds_is_finished_by_repair() {
 }
 
 #[test]
+fn a_set_that_holds_false_shreds_is_finished_by_a_resend_under_a_new_view() {
+    let mut scene = Scene::new();
+    scene.send(0, 0, intact);
+    (1..100).for_each(|index| scene.send(0, index, wrong_payload));
+    scene.announce(3, View::new([9], []));
+    (0..3).for_each(|number| scene.send_enough(number));
+    assert!(scene.holds_the_block() && !scene.blames_the_leader());
+    assert_eq!(scene.count(Counter::DoubtedSets), 0, "they are checked before any rebuilding");
+}
+
+#[test]
 fn nothing_is_relayed_on_trust_and_no_set_begins_on_it() {
     let mut scene = Scene::new();
     (0..=255).for_each(|index| scene.send(0, index, wrong_tag));
