@@ -54,3 +54,17 @@ sets for 2.9 s, though none is sent again after 650 ms. After the fix, no node o
 
 The first run with an empty disk reported "on time, and yet missing". A replay without a time says only what the disk
 holds now, and the launcher had noted it as an event. It now notes such a replay only if it is news of a held block.
+
+## A second run paid for the first one's files
+
+`thousand` passed alone, and failed about half of the time when run again at once. The write threads then took a quarter of all
+the CPU, spinning in ext4's `recently_deleted`: with no journal it passes over each inode freed in the last five minutes, and
+it had put all 1,000 folders in the same few groups. A `sync` between runs did nothing. The run's folder now has ext4's flag
+for a top directory, which spreads them. The write threads' share fell to under a third of that, and three runs in a row gave
+a p99 of 432 to 704 ms where three before had given 639 to 1,569.
+
+## The flooder starved itself
+
+`siege` peaked at 167 to 289 MB, always in a flooder's own process, and only on a slow or busy host. Making the flood filled its
+packet thread, whose long turns still read only 256 datagrams each, so its node held half of every set of eleven slots. A
+turn now reads 256 for each millisecond of its period, and forgeries are hashed sixteen at a time. The flood is the same.
