@@ -24,7 +24,7 @@ which needs no reference host to be alive.
 
 ## The shared disk was the first limit
 
-Half of the limit turned out to be [the store's own doing](store.md#the-disk-was-not-the-limit-our-buffer-was).
+Half of the limit turned out to be [the store's own doing](store.md#half-of-the-limit-was-our-own-buffer).
 
 `forks-and-restarts.toml` failed on timeliness at first. The disk's counters showed two causes.
 
@@ -65,6 +65,6 @@ a p99 of 432 to 704 ms where three before had given 639 to 1,569.
 
 ## The flooder starved itself
 
-`siege` peaked at 167 to 289 MB, always in a flooder's own process, and only on a slow or busy host. Making the flood filled its
+`siege` peaked at 167 to 302 MB, always in a flooder's own process, and only on a slow or busy host. Making the flood filled its
 packet thread, whose long turns still read only 256 datagrams each, so its node held half of every set of eleven slots. A
-turn now reads 256 for each millisecond of its period, and forgeries are hashed sixteen at a time. The flood is the same.
+turn now reads 256 for each millisecond of its period, and forgeries are hashed sixteen at a time. The flood is the same, and the peak is 84 to 97 MB.

@@ -47,10 +47,10 @@ are 1.7 GB/s, more than the disk takes. Three alternating runs (C):
 Now the first set is written at once, which also gets the file's name synced early, and each later write doubles the
 file, up to 1 MiB a write. A new folder's directories and state files are made on opening, for the same reason.
 
-## The disk was not the limit: our buffer was
+## Half of the limit was our own buffer
 
 Forty nodes at 8 MB a slot failed on this disk, which took 810 to 1,090 MB/s of random bytes from `dd`. We put that down to
-the hardware, and ran them in memory. That was wrong. `fio` got about 1,000 MB/s whatever the size of a write (128 KiB to 4 MiB)
+the hardware, and ran them in memory. That was half wrong. `fio` got about 1,000 MB/s whatever the size of a write (128 KiB to 4 MiB)
 and with or without syncs. A cost for each byte that no batching moves may be a cost for each *page*: a megabyte of ordinary
 memory reaches a virtual disk as 256 pieces. Twenty writers, files of 8 MB, one run each (C):
 
@@ -64,6 +64,9 @@ So the writer's buffer asks for a huge page. `full-size` went from a p99 of 1,62
 `forks-and-restarts` still failed after its partition healed, when twelve nodes read from the rest. Large reads now land in
 such a buffer too, and the last reading of a run went from 1,345 to 2,886 MB/s. It costs 2 MB for each buffer, and where
 there are no huge pages it is as it was.
+
+The disk still has a limit of its own: later that day the same bare writers got 1,450 MB/s for their first 15 GB, and then 320
+to 450. The runs above wrote too little to show it, and `full-size` now meets it in its last slots.
 
 The first version of the reads handed back an unaligned copy, which the code that prunes one version of two then wrote with
 direct I/O. A real run showed it at once, as disk faults.
