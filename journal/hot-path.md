@@ -36,7 +36,7 @@ and 114. The misses are per packet.
 | jemalloc, mimalloc, and huge pages for the heap | 137 to 149 against 140 to 143, for 7 to 39 MB more. The allocator's own share fell from 13 to 7. |
 | Test whether the sender is the parent, with no search. | 7.8 to 3.9 in the profile: still two misses, at 250 ns each |
 | A pool of shreds, batches on the stack, and all senders looked up in one loop (`b3a620e`) | 125 and 150, after 115 and 151 for the old code, while the host's load rose. The misses only moved, from `malloc` to the pool's reference count. |
-| **Take a leaf's shreds on trust** (`0c53f9e`) | 106 and 135 in the same two rounds. **Kept**, and the pool was removed. |
+| **Take a leaf's shreds on trust** (`05142b7`) | 106 and 135 in the same two rounds. **Kept**, and the pool was removed. |
 | Wake the write thread every 25 ms, not for every set. | A wake-up cost the packet thread about 45 µs, 61 times a block. **Kept**, unless a client follows the bytes. |
 
 ## On trust
