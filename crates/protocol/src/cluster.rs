@@ -77,6 +77,9 @@ pub enum BadCluster {
     Settings(#[from] BadSettings),
     #[error("slot_ms is {0}, and must be at least 10")]
     SlotLength(u32),
+    /// The start is so late that the slots' times would overflow.
+    #[error("genesis_unix_ms is {0}, which is centuries away; it must be in milliseconds")]
+    Genesis(u64),
     #[error("max_block_bytes is {0}, and must be 1 to {MAX_BLOCK_BYTES}")]
     BlockSize(usize),
     #[error("no validator has any stake")]
@@ -123,6 +126,9 @@ impl Cluster {
             return Err(BadCluster::BlockSize(file.max_block_bytes));
         }
         let genesis = Time::from_unix_ms(file.genesis_unix_ms);
+        if genesis.0 > Time::NEVER.0 / 2 {
+            return Err(BadCluster::Genesis(file.genesis_unix_ms));
+        }
         let empty = Self {
             id: file.cluster,
             clock: SlotClock { genesis, slot_len: ms(file.slot_ms.into()) },
