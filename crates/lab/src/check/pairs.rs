@@ -111,7 +111,7 @@ fn is_within_bounds(run: &Run, span: Span) -> bool {
     // The share rises only when a fault begins.
     let beginnings = run.plan.faults.iter().map(|fault| fault.reach().from);
     let mut instants = beginnings.filter(|&at| span.contains(at)).chain([span.from]);
-    run.plan.scenario.network.loss <= MOST_LOSS
+    run.plan.worst_loss(span) <= MOST_LOSS
         && instants.all(|at| faulty_share(at) <= MOST_FAULTY + 1e-9)
 }
 

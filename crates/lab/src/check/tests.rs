@@ -268,6 +268,23 @@ mod timeliness {
     }
 
     #[test]
+    fn a_blocks_bounds_go_by_the_worst_loss_in_its_time_and_weather_touches_no_node() {
+        let pairs = check(&quiet()).pairs;
+        for (usual, weather, first_and_last) in [
+            (0.0, "loss = 0.16, until_slot = 0.5", [false, true]),
+            (0.0, "loss = 0.15, until_slot = 0.5", [true, true]),
+            (0.3, "loss = 0.1, from_slot = 0.5", [false, true]),
+            (0.3, "loss = 0.1, until_slot = 0.5", [false, false]),
+        ] {
+            let fault = format!("fault = [{{ kind = 'weather', {weather} }}]");
+            let report = check(&ideal::record(&format!("{QUIET}network.loss = {usual}\n{fault}")));
+            let blocks = [report.per_block.first(), report.per_block.last()];
+            assert_eq!(blocks.map(|it| it.unwrap().within_bounds), first_and_last, "{weather}");
+            assert_eq!(report.pairs, pairs);
+        }
+    }
+
+    #[test]
     fn withholders_count_by_their_stake_and_the_crashed_do_not() {
         for (kind, within) in [("withhold", false), ("garble", false), ("crash", true)] {
             let fault = format!("fault = [{{ kind = '{kind}', pick = 'top-stake', count = 1 }}]");

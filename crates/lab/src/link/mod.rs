@@ -14,7 +14,7 @@ use std::sync::Arc;
 pub(crate) use self::queue::OVERHEAD_BYTES;
 use self::queue::Queue;
 use crate::dice::{self, Rng};
-use crate::plan::Plan;
+use crate::plan::{Plan, Weather};
 use crate::record::Counters;
 use crate::scenario::{self, FaultKind};
 use crate::time::{self, Micros, Span};
@@ -25,9 +25,13 @@ pub struct Network {
     plan: Arc<Plan>,
     /// By node: the faults that act on its link.
     troubles: Vec<Box<[Trouble]>>,
-    /// The chance of losing a packet after one that got through, and after one that was lost.
-    loss_after: [f64; 2],
+    /// The `weather` faults, worst loss first, so that the worst prevails where they overlap.
+    spells: Vec<(Span, LossAfter)>,
+    usual_loss: LossAfter,
 }
+
+/// The chance of losing a packet after one that got through, and after one that was lost.
+type LossAfter = [f64; 2];
 
 /// One fault on one node's link.
 #[derive(Clone, Copy, Debug)]
@@ -53,11 +57,21 @@ impl Network {
             let troubles = injected.map(|(fault, f)| Trouble { fault, kind: f.kind, span: f.span });
             troubles.filter(Trouble::acts_on_link).collect()
         };
+        let mut spells: Vec<_> =
+            plan.weather_faults().filter(|(fault, _)| fault.external_margin.is_none()).collect();
+        spells.sort_by(|(_, a), (_, b)| b.loss.total_cmp(&a.loss));
+        let external = plan.scenario.network.external;
         Arc::new(Self {
             troubles: (0..plan.world.nodes.len()).map(troubles_of).collect(),
-            loss_after: loss_after(&plan.scenario.network),
+            spells: spells.into_iter().map(|(fault, it)| (fault.span, loss_after(it))).collect(),
+            usual_loss: if external { [0.0; 2] } else { loss_after(plan.usual_weather()) },
             plan,
         })
+    }
+
+    fn loss_after(&self, now: Micros) -> LossAfter {
+        let spell = self.spells.iter().find(|(span, _)| span.contains(now));
+        spell.map_or(self.usual_loss, |&(_, loss)| loss)
     }
 
     fn troubles(&self, node: usize, now: Micros) -> impl Iterator<Item = &Trouble> {
@@ -102,11 +116,15 @@ impl Trouble {
     }
 }
 
-/// A two-state chain with the scenario's loss and mean run of losses. Runs are never made shorter
+/// A two-state chain with the weather's loss and mean run of losses. Runs are never made shorter
 /// than independent losses would give, so `loss_burst = 1` is independent loss.
-fn loss_after(network: &scenario::Network) -> [f64; 2] {
-    let again = (1.0 - 1.0 / network.loss_burst).max(network.loss);
-    let first = if again < 1.0 { network.loss * (1.0 - again) / (1.0 - network.loss) } else { 1.0 };
+fn loss_after(Weather { loss, loss_burst }: Weather) -> LossAfter {
+    if loss == 0.0 {
+        // A run of losses that began in worse weather must not go on.
+        return [0.0; 2];
+    }
+    let again = (1.0 - 1.0 / loss_burst).max(loss);
+    let first = if again < 1.0 { loss * (1.0 - again) / (1.0 - loss) } else { 1.0 };
     [first, again]
 }
 
@@ -203,8 +221,8 @@ impl Link {
     fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
         let left = self.egress.pass(now, len, self.network.mbit(self.node, now))?;
         let detour = self.network.detour(self.node, to, now)?;
-        let loss = self.network.loss_after[usize::from(self.lost_last)];
-        self.lost_last = self.happens(|_| loss);
+        let loss = self.network.loss_after(now)[usize::from(self.lost_last)];
+        self.lost_last = loss > 0.0 && self.rng.f64() < loss;
         let lost = self.lost_last || (detour.loss > 0.0 && self.rng.f64() < detour.loss);
         self.counters.link_packets += 1;
         self.counters.link_losses += u64::from(lost);

@@ -92,3 +92,15 @@ fn nothing_is_injected_into_an_external_network() {
     let links = &mut links("external = true\nloss = 1.0\njitter_ms = 5\nlink_mbit = 1");
     assert_eq!(arrival(links, 7, 0, 1), Some(7));
 }
+
+#[test]
+fn weather_replaces_the_networks_loss_while_it_lasts_and_the_worst_prevails() {
+    let weather = |keys| format!("[[fault]]\nkind = 'weather'\n{keys}\n");
+    let faults =
+        ["loss = 0\nuntil_slot = 2", "loss = 0.3\nloss_burst = 8\nuntil_slot = 1"].map(weather);
+    let links = &mut links(&format!("loss = 1.0\n{}", faults.concat()));
+    let (share, run) = losses(&mut links[0]);
+    assert!((share - 0.3).abs() < 0.02 && (run - 8.0).abs() < 0.5, "{share} {run}");
+    assert!((0..100).all(|_| arrival(links, SECOND, 0, 1).is_some()));
+    assert!((0..100).all(|_| arrival(links, 2 * SECOND, 0, 1).is_none()));
+}

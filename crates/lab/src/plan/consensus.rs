@@ -133,7 +133,8 @@ fn has_recovered(plan: &Plan, slot: &PlannedSlot, fault: &PlannedFault) -> bool 
         0 => CATCH_UP_MBIT,
         link_mbit => CATCH_UP_MBIT.min(link_mbit.div_ceil(4)),
     };
-    let mbit = f64::from(link_mbit) * (1.0 - plan.scenario.network.loss);
+    let mbit =
+        f64::from(link_mbit) * (1.0 - plan.worst_loss(Span::new(reach.until.min(now), now + 1)));
     let fetching = (8.0 * bytes as f64 / mbit).min(NEVER as f64) as Micros;
     let recovering = Span::new(now - ANSWER_TIME - fetching, now);
     // A restarted node does not lead until it has heard from enough of the others. Once will do.

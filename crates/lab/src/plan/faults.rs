@@ -35,7 +35,7 @@ impl PlannedFault {
     }
 }
 
-/// Picks the nodes of every fault that takes a pick, earliest first.
+/// Plans every fault that does not act on leaders, earliest first, and picks its nodes.
 pub(super) fn pick(plan: &Plan, leaders: &[usize]) -> Result<Vec<PlannedFault>, ScenarioError> {
     let mut faults: Vec<_> = plan.scenario.faults.iter().enumerate().collect();
     faults.retain(|(_, fault)| !fault.kind.acts_on_leaders());
@@ -58,6 +58,9 @@ pub(super) fn pick(plan: &Plan, leaders: &[usize]) -> Result<Vec<PlannedFault>, 
             for earlier in planned.iter().filter(|earlier| earlier.span.contains(span.from)) {
                 nodes.retain(|&node| !earlier.picks(node));
             }
+        }
+        if !fault.kind.picks_nodes() {
+            nodes.clear();
         }
         take_amount(&mut nodes, fault, &plan.world);
         nodes.sort_unstable();

@@ -12,6 +12,7 @@ mod faults;
 #[cfg(test)]
 mod tests;
 mod validators;
+mod weather;
 
 use kestrel_protocol::Settings;
 use kestrel_shred::{BlockRef, ClusterId, SecretKey, Slot};
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::agenda::Cue;
 pub use self::block::{Cheat, PlannedSlot, Version};
 pub use self::faults::PlannedFault;
+pub use self::weather::Weather;
 use crate::dice;
 use crate::scenario::{Scenario, ScenarioError};
 use crate::time::{self, MILLI, Micros, SECOND, Span};
@@ -45,7 +47,7 @@ pub struct Plan {
     pub cluster: ClusterId,
     /// The protocol's settings.
     pub settings: Settings,
-    /// The faults that pick nodes, earliest first. Those that act on leaders are in `slots`.
+    /// The faults of nodes and of the network, earliest first. Those that act on leaders are in `slots`.
     pub faults: Vec<PlannedFault>,
     /// Each slot's block, from slot 0.
     pub slots: Vec<PlannedSlot>,

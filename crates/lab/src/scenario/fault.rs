@@ -17,7 +17,7 @@ pub struct Fault {
     pub from_slot: f64,
     /// When it ends; `None` is never.
     pub until_slot: Option<f64>,
-    /// Whom it happens to. Kinds that [act on leaders](FaultKind::acts_on_leaders) ignore it.
+    /// Whom it happens to. Kinds that [pick no nodes](FaultKind::picks_nodes) ignore it.
     pub pick: Pick,
     /// How many of them. `None` is a tenth of the nodes for the picks `random` and `top-stake`,
     /// and all that match for the others.
@@ -70,6 +70,13 @@ pub enum FaultKind {
         /// Replaces the node's capacity, unless it is 0.
         #[serde(default)]
         link_mbit: u32,
+    },
+    /// Every link loses packets differently from the rest of the run. No node is picked.
+    Weather {
+        /// Replaces the network's `loss`, if it is given.
+        loss: Option<f64>,
+        /// Replaces the network's `loss_burst`, if it is given.
+        loss_burst: Option<f64>,
     },
     /// Writes fail.
     DiskFull {},
@@ -182,6 +189,7 @@ impl FaultKind {
             Self::Cut {} => "cut",
             Self::Partition { .. } => "partition",
             Self::Slow { .. } => "slow",
+            Self::Weather { .. } => "weather",
             Self::DiskFull {} => "disk-full",
             Self::Withhold {} => "withhold",
             Self::Garble {} => "garble",
@@ -200,6 +208,11 @@ impl FaultKind {
             self,
             Self::Equivocate(_) | Self::BadCode {} | Self::Truncate {} | Self::Fork { .. }
         )
+    }
+
+    /// Whether it takes a `pick`. The other kinds act on leaders, or on the whole network.
+    pub fn picks_nodes(self) -> bool {
+        !self.acts_on_leaders() && !matches!(self, Self::Weather { .. })
     }
 
     /// Whether the picked nodes are dishonest, not just unlucky.
@@ -246,6 +259,10 @@ impl Fault {
             FaultKind::Slow { delay_ms, loss, .. } => {
                 within("delay_ms", delay_ms, 0.0..=60_000.0)?;
                 within("loss", loss, 0.0..=1.0)
+            }
+            FaultKind::Weather { loss, loss_burst } => {
+                within("loss", loss.unwrap_or(0.0), 0.0..=1.0)?;
+                within("loss_burst", loss_burst.unwrap_or(1.0), 1.0..=1e6)
             }
             FaultKind::Replay { pps } | FaultKind::Flood { pps, .. } => {
                 within("pps", pps, 1..=10_000_000)
@@ -294,7 +311,7 @@ impl TryFrom<Written> for Fault {
             return Err("give only one of `share`, `count` and `stake`".into());
         }
         let name = kind.name();
-        if kind.acts_on_leaders() && (written.pick.is_some() || amount.is_some()) {
+        if !kind.picks_nodes() && (written.pick.is_some() || amount.is_some()) {
             return Err(format!("`{name}` takes no `pick`, `share`, `count` or `stake`"));
         }
         let external = written.external.unwrap_or(false);
@@ -317,7 +334,7 @@ impl TryFrom<Written> for Fault {
 
 impl From<Fault> for Written {
     fn from(fault: Fault) -> Self {
-        let picks = !fault.kind.acts_on_leaders();
+        let picks = fault.kind.picks_nodes();
         let (share, count, stake) = match fault.amount.filter(|_| picks) {
             Some(Amount::Share(share)) => (Some(share), None, None),
             Some(Amount::Count(count)) => (None, Some(count), None),

@@ -70,6 +70,8 @@ fn an_error_names_the_key_or_value_at_fault() {
         ("[[fault]]\nkind = \"pause\"\ndisk = \"old\"", "`disk`"),
         ("[[fault]]\nkind = \"equivocate\"\npps = 3", "`pps`"),
         ("[[fault]]\nkind = \"fork\"\ncount = 3", "`count`"),
+        ("[[fault]]\nkind = \"weather\"\ncount = 3", "`count`"),
+        ("[[fault]]\nkind = \"weather\"\nloss = 2.0", "`loss`"),
         ("[[fault]]\nshare = 0.1\ncount = 3", "`share`"),
         ("[[fault]]\nfrom_slot = 3\nuntil_slot = 2", "`until_slot`"),
         ("[[fault]]\npick = \"region:mars\"", "`mars`"),
