@@ -1,19 +1,33 @@
-# Epochs that come late
+# Epochs
 
-**The problem.** `AddEpoch` took any first slot after the latest epoch's, so a slip in `first_slot` changed who had led
-slots that the node had completed and rooted, for ever. Yet a node that joins or was away must be given past epochs.
+## Epochs that come late
+
+**The problem.** A node judges a slot by the latest epoch that it knows. One that was away over an epoch's start therefore
+took blocks and proofs from former leaders, and kept them when the right epoch came: after a restart its tip was a block
+that the slot's leader never signed, and it held a proof against an honest leader's slot. A protocol test with four nodes
+reproduced both. Yet late epochs cannot simply be refused, since a node that joins or was away must be given past ones.
 
 | rule | why not |
 | --- | --- |
 | Refuse a first slot that is live or past. | Nobody could join. |
 | Take one only while the node is not ready. | A node that was not told goes on being ready. |
-| Refuse if the node holds anything from that slot on. | Where two schedules agree, a node that was not told rightly holds blocks. |
-| Refuse if a slot of which it holds anything changes leader. | A node on an empty disk believes the first validator set. Any of its members could sign one block, and keep that node out for good. |
+| Refuse if a slot of which the node holds anything changes leader. | Any former leader could sign one block, and keep that node out for good. |
+| The same, but count only the root if the epoch began before the process did. | This was the rule at first. It kept what former leaders had sent, and a running node had to be restarted. |
+| Require every epoch to name its last slot. | A ledger that changes its validators on demand does not know that slot. |
 
-**The choice** is the last of them, except that for an epoch which began before the process did, only the rooted chain
-counts: no peer can move the root. So a restart undoes what a former leader can do. The price is that a mistake given to a
-node that has just started is caught only by its root. And every slot up to the root counts, skipped ones too, since the
-protocol does not keep which they were.
+**The choice** has two parts. An epoch *may* name its last slot, beyond which nothing is accepted, so that a node which
+was not told is only behind. Otherwise the epoch runs on, and a late one voids what its leaders did not sign. Only a
+rooted block is a reason to refuse it, since no peer can move the root. The price is that a mistaken epoch is caught
+only by the rooted chain. The protocol remembers the latest 4,096 rooted slots, so a skipped slot among them does not count.
+
+**What is void.** Everything held was checked against its slot's leader at the time, so it is void exactly when the slot
+changes hands, and no signature needs checking again. The store is given the two schedules, not a list of blocks, because
+it may hold things that the protocol has forgotten: losers that wait to be pruned, and writes that failed but arrived.
+
+**Crashes and disk faults.** Voiding is durable before the epoch is written, so a crash between the two leaves a node
+that lacks the epoch, and never one that has both the epoch and a void block. A failed write is tried again, not given
+up, since it may have reached the disk. Until then nothing is accepted for the slots that change hands.
 
 **Order.** Epochs once had to come in order, so one whose write failed could never be added after a later one had been.
-With the rule above, order protects nothing, and an epoch now goes wherever its first slot falls.
+An epoch now goes wherever its first slot falls, even before another's last slot: refusing that would make one mistyped
+`last_slot` permanent.

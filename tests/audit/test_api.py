@@ -150,11 +150,11 @@ def test_an_epoch_is_refused_only_if_it_clashes_or_changes_who_led(make_cluster)
     sleep_until(cluster.rules.start_of(1))
     block = cluster.publish(cluster.nodes[0], None, [[0, 10]])
     cluster.wait_complete(block)
+    cluster.finalize(block)
     assert add(slot_of(block), leader=1) == "FAILED_PRECONDITION"
     assert add(30_000, leader=1, stake=0) == "INVALID_ARGUMENT"
     assert [add(20_000, leader=0), add(10_000, leader=1), add(20_000, leader=0)] == ["OK"] * 3
     assert add(20_000, leader=1) == add(20_000, leader=0, stake=5) == "FAILED_PRECONDITION"
-    cluster.finalize(block)
     node.restart_alone()
     assert add(slot_of(block), leader=1) == "FAILED_PRECONDITION"
     assert add(slot_of(block), leader=0) == add(10_000, leader=1) == "OK"

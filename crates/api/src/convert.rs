@@ -107,6 +107,7 @@ impl From<EpochSpec> for proto::Epoch {
     fn from(spec: EpochSpec) -> Self {
         Self {
             first_slot: spec.first_slot.0,
+            last_slot: spec.last_slot.map(|slot| slot.0),
             validators: spec.validators.into_iter().map(Into::into).collect(),
             leaders: spec.leaders.iter().map(|key| name_bytes(key.0)).collect(),
         }
@@ -120,6 +121,7 @@ impl TryFrom<proto::Epoch> for EpochSpec {
         let validators = epoch.validators.into_iter().map(Validator::try_from);
         Ok(Self {
             first_slot: Slot(epoch.first_slot),
+            last_slot: epoch.last_slot.map(Slot),
             validators: validators.collect::<Result<_, _>>()?,
             leaders: keys("a leader's key", &epoch.leaders)?,
         })

@@ -82,7 +82,7 @@ fn describe(BlockInfo { block, parent, len }: BlockInfo) -> String {
 
 /// Says whether the folder is sound.
 fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> io::Result<bool> {
-    let verdict = reader.verify(&|slot| cluster.map(|cluster| *cluster.key(cluster.leader(slot))));
+    let verdict = reader.verify(&|slot| cluster?.signer(slot).copied());
     let signatures = match cluster {
         Some(_) => "and their signatures",
         None => "but no signatures (give --validators for that)",

@@ -39,7 +39,8 @@ pub fn run(args: Args) -> Outcome {
 fn check(cluster: &Cluster, bytes: &[u8]) -> Result<String> {
     let proof = Proof::from_bytes(bytes)?;
     let slot = proof.slot();
-    let leader = cluster.key(cluster.leader(slot));
+    let leader = cluster.signer(slot);
+    let leader = leader.with_context(|| format!("no epoch that was given governs slot {slot}"))?;
     let epoch = cluster.epoch(slot).spec().first_slot;
     proof.verify(cluster.id(), leader).with_context(|| {
         format!("by the epoch that starts at slot {epoch}, {leader} leads slot {slot}")

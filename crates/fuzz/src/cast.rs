@@ -44,7 +44,12 @@ pub fn epoch(first_slot: Slot, stakes: [u64; STAKES.len()]) -> EpochSpec {
     });
     let turns = (first_slot.0..).take(LEADERS.len());
     let leaders = turns.map(|slot| KEYS[LEADERS[slot as usize % LEADERS.len()]].public());
-    EpochSpec { first_slot, validators: validators.collect(), leaders: leaders.collect() }
+    EpochSpec {
+        first_slot,
+        last_slot: None,
+        validators: validators.collect(),
+        leaders: leaders.collect(),
+    }
 }
 
 pub fn leader(slot: Slot) -> &'static SecretKey {

@@ -250,6 +250,8 @@ fn log(event: &Event) {
             tracing::warn!(slot = slot.0, %error, "publishing failed");
         }
         Event::Ready => tracing::info!("caught up"),
+        Event::Voided(block) => tracing::warn!(%block, "a late epoch voids a block"),
+        Event::ProofVoided(slot) => tracing::warn!(slot = slot.0, "a late epoch voids a proof"),
         Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),
         Event::DiskRecovered => tracing::info!("the disk works again"),
         _ => tracing::debug!(?event),

@@ -67,7 +67,7 @@ impl Node {
         // Opening reads only the last page of the chain, which may be too short.
         let undue = config.cluster.clock().first_undue(clock.now());
         if let Ok(rooted) = store.reader().chain(undue.., usize::MAX) {
-            recovered.recently_rooted = rooted.iter().map(|info| info.block.slot).collect();
+            recovered.recently_rooted.extend(rooted.iter().map(|info| info.block.slot));
         }
         let identity = Identity { key: config.key, seed: u64::from_le_bytes(files::random()) };
         let (cluster, compute) = (Arc::new(config.cluster), Arc::new(Direct));
@@ -194,7 +194,10 @@ impl Node {
     /// If the block is not held: [`Error::NotFound`], or [`Error::NotReady`] while catching up.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
         // Only a look that is taken after the node was ready shows that the block is absent.
-        let ready = self.mailer().call(|driver| Ok(driver.protocol.is_ready())).await?;
+        let can_tell = move |driver: &mut Driver| {
+            Ok(driver.protocol.is_ready() && driver.protocol.cluster().signer(slot).is_some())
+        };
+        let ready = self.mailer().call(can_tell).await?;
         BlockReader::open(&self.reads, slot, id, ready).await
     }
 
@@ -241,8 +244,9 @@ impl Node {
 
     /// Adds a validator set, and returns once it is on disk. Adding one again changes nothing.
     ///
-    /// Give it to every node some seconds before its first slot. A late one is refused if it
-    /// changes who led a slot that this node has judged.
+    /// Give it to every node some seconds before its first slot. A late one voids the blocks and
+    /// proofs that its leaders did not sign, with an event for each, and is refused only if it changes
+    /// who led a rooted block. After [`Error::DiskFault`] the node goes on trying to store it.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         let add = move |driver: &mut Driver| {
             let added = Awaited::EpochAdded(spec.first_slot);

@@ -66,8 +66,11 @@ fn slot_of(event: &Event) -> Option<Slot> {
         | Event::Rooted(block)
         | Event::RootRefused(block)
         | Event::Pruned(block)
+        | Event::Voided(block)
         | Event::Sent(block) => Some(block.slot),
         Event::Equivocation(ref proof) => Some(proof.slot()),
+        // A subscriber that resumes from its root must still hear of this for an older slot.
+        Event::ProofVoided(_) => None,
         Event::Ready | Event::EpochAdded(_) | Event::DiskFault | Event::DiskRecovered => None,
     }
 }

@@ -71,9 +71,8 @@ impl Status {
     }
 
     pub(crate) fn with_leader_slots(self, cluster: &Cluster) -> Self {
-        let me = cluster.index_of(&self.key);
         let coming = (self.clock.next_after(self.now).0..).take(HORIZON).map(Slot);
-        let led = coming.filter(|&slot| Some(cluster.leader(slot)) == me);
+        let led = coming.filter(|&slot| cluster.signer(slot) == Some(&self.key));
         Self { next_leader_slots: led.take(LISTED).collect(), ..self }
     }
 }

@@ -83,6 +83,9 @@ impl Waiters {
             Event::Complete { info, .. } => {
                 self.advance(info.block.slot, |own| own.stored.push(info.block));
             }
+            Event::Voided(BlockRef { slot, .. }) => {
+                self.end_block(slot, Err(PublishError::Deposed(slot).into()));
+            }
             Event::PublishFailed(slot, ref why) => self.end_block(slot, Err(why.clone().into())),
             _ => {}
         }

@@ -69,6 +69,12 @@ pub enum Event {
     PublishFailed(Slot, PublishError),
     /// The node has caught up with its peers. Told once.
     Ready,
+    /// A late epoch shows that the slot's leader did not sign this block, and it is gone from memory
+    /// and disk. Its descendants stay, but are no longer connected.
+    Voided(BlockRef),
+    /// A late epoch shows that the proof for this slot is not against the slot's leader, and it is
+    /// gone from memory and disk.
+    ProofVoided(Slot),
     /// The epoch that starts at this slot is on disk and in force.
     EpochAdded(Slot),
     /// Writes have begun to fail. The node goes on relaying, and claims nothing that it loses.

@@ -7,6 +7,7 @@ use kestrel_shred::{ClusterId, PublicKey, Slot};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use crate::succession::MAX_WAITING_EPOCHS;
 use crate::time::ms;
 use crate::{
     BadSettings, Epoch, EpochSpec, KeyPrefix, Settings, SlotClock, Time, Validator, ValidatorIndex,
@@ -35,6 +36,9 @@ pub struct ValidatorFile {
     /// The largest block, up to [`MAX_BLOCK_BYTES`].
     #[serde(default = "ValidatorFile::default_max_block_bytes")]
     pub max_block_bytes: usize,
+    /// The last slot of the first validator set, as [`EpochSpec::last_slot`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_slot: Option<Slot>,
     /// Who leads each slot, repeated; if empty, leaders are drawn by stake.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leaders: Vec<PublicKey>,
@@ -54,6 +58,7 @@ impl ValidatorFile {
             genesis_unix_ms,
             slot_ms: Self::default_slot_ms(),
             max_block_bytes: Self::default_max_block_bytes(),
+            last_slot: None,
             leaders: Vec::new(),
             protocol: Settings::default(),
             validators,
@@ -96,8 +101,12 @@ pub enum BadCluster {
     UnknownLeader(PublicKey),
     #[error("another epoch starts at slot {0}, and an epoch cannot be changed")]
     EpochTaken(Slot),
-    #[error("the epoch changes who led slot {0}, which this node has already judged")]
+    #[error("the epoch changes who led slot {0}, which this node has already finalized")]
     EpochTooLate(Slot),
+    #[error("the epoch's last slot, {0}, is before its first")]
+    EndsBeforeStart(Slot),
+    #[error("{MAX_WAITING_EPOCHS} epochs are already waiting for the disk")]
+    TooManyWaiting,
 }
 
 /// A checked validator file with its epochs. It never changes, so it can be shared.
@@ -138,8 +147,8 @@ impl Cluster {
             keys: Vec::new(),
             senders: FxHashMap::default(),
         };
-        let ValidatorFile { validators, leaders, .. } = file;
-        empty.with_epoch(EpochSpec { first_slot: Slot(0), validators, leaders })
+        let ValidatorFile { last_slot, validators, leaders, .. } = file;
+        empty.with_epoch(EpochSpec { first_slot: Slot(0), last_slot, validators, leaders })
     }
 
     /// This cluster with one more epoch, wherever it falls among the others. Giving a known epoch
@@ -208,7 +217,8 @@ impl Cluster {
         &self.epochs
     }
 
-    /// The epoch that governs `slot`.
+    /// The latest epoch that has begun by `slot`. It governs the slot, unless it has ended: then its
+    /// members are still the node's peers, but [`signer`](Self::signer) names nobody.
     pub fn epoch(&self, slot: Slot) -> &Arc<Epoch> {
         &self.epochs[self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot) - 1]
     }
@@ -218,7 +228,13 @@ impl Cluster {
         self.epoch(self.clock.slot_at(now).unwrap_or_default())
     }
 
-    /// The leader of `slot`.
+    /// The key that must have signed anything of `slot`; `None` if no known epoch governs the slot.
+    pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
+        let is_governed = self.epoch(slot).spec().last_slot.is_none_or(|last| slot <= last);
+        is_governed.then(|| self.key(self.leader(slot)))
+    }
+
+    /// The leader of `slot`, if the slot has a [`signer`](Self::signer).
     pub fn leader(&self, slot: Slot) -> ValidatorIndex {
         self.epoch(slot).leader(self.id, slot)
     }
@@ -254,6 +270,9 @@ impl Cluster {
 fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
     if spec.validators.len() > MAX_VALIDATORS {
         return Err(BadCluster::TooMany(spec.validators.len()));
+    }
+    if let Some(last) = spec.last_slot.filter(|&last| last < spec.first_slot) {
+        return Err(BadCluster::EndsBeforeStart(last));
     }
     let (mut stakes, mut addresses) = (FxHashMap::default(), FxHashSet::default());
     for validator in &spec.validators {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{BadSignature, SecretKey, SignedHeader, Slot, VerifiedHeader};
+use kestrel_shred::{BadSignature, PublicKey, SecretKey, SignedHeader, Slot, VerifiedHeader};
 
 use crate::meter::{Meter, PeerMeters, Rate};
+use crate::succession::Succession;
 use crate::time::ms;
 use crate::{
     Action, Authenticator, Body, Cluster, Compute, Counter, Counters, Event, Message, Nonce,
@@ -32,6 +33,8 @@ pub(crate) struct Context {
     /// When this process started.
     pub(crate) started: Time,
     pub(crate) cluster: Arc<Cluster>,
+    /// The epochs that will be added to `cluster` once they are stored.
+    pub(crate) succession: Succession,
     pub(crate) key: SecretKey,
     /// `None` until an epoch lists this node.
     pub(crate) me: Option<ValidatorIndex>,
@@ -67,6 +70,7 @@ impl Context {
             me: cluster.index_of(&key.public()),
             auth: Authenticator::new(&cluster, &key, &*compute),
             cluster,
+            succession: Succession::default(),
             key,
             compute,
             rng: fastrand::Rng::with_seed(seed),
@@ -84,10 +88,10 @@ impl Context {
     }
 
     /// Switches to the same cluster with more epochs.
-    pub(crate) fn set_cluster(&mut self, cluster: Cluster) {
+    pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.me = cluster.index_of(&self.key.public());
         self.auth = self.auth.extended(&cluster, &self.key, &*self.compute);
-        self.cluster = Arc::new(cluster);
+        self.cluster = cluster;
     }
 
     /// Takes this node's link capacity from the epoch that is running.
@@ -156,16 +160,21 @@ impl Context {
         if Some(peer) == self.me { self.any_peer() } else { Some(peer) }
     }
 
+    /// The key that must have signed anything of `slot`. Nothing is accepted for a slot that no
+    /// known epoch governs, or that is about to change hands.
+    pub(crate) fn signer(&self, slot: Slot) -> Result<PublicKey, Counter> {
+        let key = self.cluster.signer(slot).filter(|_| !self.succession.is_changing_hands(slot));
+        key.copied().ok_or(Counter::PacketNoEpoch)
+    }
+
     /// Checks the leader's signature on a header that `from` sent, at the risk of its budget.
     pub(crate) fn verify(
         &mut self,
         from: ValidatorIndex,
         header: &SignedHeader,
     ) -> Result<VerifiedHeader, Counter> {
-        self.check_signature(from, |cx| {
-            let leader = cx.cluster.key(cx.cluster.leader(header.slot));
-            cx.compute.verify(header, cx.cluster.id(), leader)
-        })
+        let leader = self.signer(header.slot)?;
+        self.check_signature(from, |cx| cx.compute.verify(header, cx.cluster.id(), &leader))
     }
 
     /// Runs `check` if `from` has not sent too many forgeries, and charges it for a failure.

@@ -20,6 +20,8 @@ pub enum Counter {
     PacketShredLate,
     /// A shred or a view was of a slot that is too far ahead: look at the clocks.
     PacketEarly,
+    /// Of a slot that no epoch stored here governs.
+    PacketNoEpoch,
     /// A shred was of a further version of an equivocated slot.
     PacketShredOtherVersion,
     /// A shred's set broke the coding rule or the limit on block size.

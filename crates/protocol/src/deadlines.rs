@@ -31,6 +31,11 @@ impl Deadlines {
         self.settled.insert(slot)
     }
 
+    /// Takes back the verdicts on the slots that `voided` picks.
+    pub(crate) fn unsettle(&mut self, voided: impl Fn(Slot) -> bool) {
+        self.settled.retain(|&slot| !voided(slot));
+    }
+
     pub(crate) fn is_settled(&self, slot: Slot) -> bool {
         self.settled.contains(&slot)
     }

@@ -1,13 +1,12 @@
 //! How the store is doing: whether it keeps up, and whether its writes work.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_shred::Set;
 
 use crate::context::Context;
 use crate::time::ms;
-use crate::{BadCluster, Cluster, EpochSpec, Event, Time, Write, WriteFailed};
+use crate::{Event, Time, Write, WriteFailed};
 
 /// The block bytes that may wait for the disk. More are dropped, and fetched again later.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -18,8 +17,6 @@ const REST: Duration = ms(500);
 #[derive(Default)]
 pub(crate) struct Disk {
     queued_bytes: usize,
-    /// Validator sets that are on their way to the disk, in order.
-    queued_epochs: VecDeque<EpochSpec>,
     /// While there is a fault, when the latest write failed.
     failed_at: Option<Time>,
 }
@@ -44,33 +41,16 @@ impl Disk {
         taken
     }
 
-    /// The cluster as it will be once the validator sets that are on their way have been stored.
-    pub(crate) fn coming_cluster(&self, cx: &Context) -> Result<Cluster, BadCluster> {
-        let mut specs = self.queued_epochs.iter().cloned();
-        specs.try_fold((*cx.cluster).clone(), |cluster, spec| cluster.with_epoch(spec))
-    }
-
-    /// Hands the store a validator set. One that did not fit the
-    /// [`coming_cluster`](Self::coming_cluster) would keep the node from starting.
-    pub(crate) fn offer_epoch(&mut self, cx: &mut Context, spec: EpochSpec) {
-        self.queued_epochs.push_back(spec.clone());
-        cx.write(Write::Epoch(spec));
-    }
-
     pub(crate) fn written(
         &mut self,
         cx: &mut Context,
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
-        match write {
-            Write::Set(set) => {
-                self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len())
-            }
-            Write::Epoch(_) => drop(self.queued_epochs.pop_front()),
-            _ => {}
+        if let Write::Set(set) = write {
+            self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len());
         }
-        let took_space = !matches!(write, Write::Prune(_) | Write::Discard(_));
+        let took_space = !matches!(write, Write::Prune(_) | Write::Discard(_) | Write::Void(_));
         if result.is_err() {
             if self.failed_at.replace(cx.now).is_none() {
                 cx.emit(Event::DiskFault);

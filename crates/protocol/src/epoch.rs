@@ -33,12 +33,17 @@ pub struct Validator {
     pub link_mbit: u32,
 }
 
-/// A validator set as consensus gives it. It holds from `first_slot` until the next one's.
+/// A validator set as consensus gives it. It holds from `first_slot` until the next one's, and never
+/// beyond its `last_slot`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EpochSpec {
     /// The first slot that it governs.
     pub first_slot: Slot,
+    /// The last slot that it may govern. A node accepts nothing for later slots until it is given
+    /// their epoch. Without one, the epoch runs on until the node is given the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_slot: Option<Slot>,
     /// Its members, in any order. A file may list them as the validator file does.
     #[serde(alias = "validator")]
     pub validators: Vec<Validator>,

@@ -18,6 +18,10 @@ pub enum StartError {
 pub enum PublishError {
     #[error("slot {slot} is led by {leader}, not by this node")]
     NotLeader { slot: Slot, leader: PublicKey },
+    #[error("no epoch that this node has stored says who leads slot {0}")]
+    NoEpoch(Slot),
+    #[error("a late epoch has taken slot {0} from this node")]
+    Deposed(Slot),
     #[error("this node is still catching up, and does not lead until it has")]
     NotReady,
     #[error("slot {0} is too far off; a block may be begun 1.5 s before its slot")]

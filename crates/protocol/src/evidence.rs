@@ -148,6 +148,13 @@ impl Evidence {
         }
     }
 
+    /// Forgets the proofs of the slots that `voided` picks. Returns those that the client knows of.
+    pub(crate) fn void(&mut self, voided: impl Fn(Slot) -> bool) -> Vec<Slot> {
+        self.unsaved.retain(|proof| !voided(proof.slot()));
+        let gone = self.proven.extract_if(.., |&slot| voided(slot));
+        gone.filter(|slot| !self.untold.remove(slot)).collect()
+    }
+
     /// Tries the failed writes again, and drops the halves that nothing followed.
     pub(crate) fn sweep(&mut self, cx: &mut Context) {
         self.unsaved.drain(..).for_each(|proof| cx.write(Write::Proof(proof)));

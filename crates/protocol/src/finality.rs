@@ -28,7 +28,7 @@ impl Finality {
     }
 
     /// The latest root that is certain to be written.
-    fn promised(&self, forks: &Forks) -> Option<BlockRef> {
+    pub(crate) fn promised(&self, forks: &Forks) -> Option<BlockRef> {
         self.waiting.iter().copied().rfind(|&root| forks.is_connected(Some(root)))
     }
 

@@ -134,6 +134,17 @@ impl Forks {
         if self.is_connected(info.parent) { self.connect_from(info.block.slot) } else { Vec::new() }
     }
 
+    /// Removes and returns the blocks of the slots that `voided` picks. Their descendants stay.
+    pub(crate) fn void(&mut self, voided: impl Fn(Slot) -> bool) -> Vec<BlockRef> {
+        let gone = self.blocks.extract_if(.., |block, _| voided(block.slot));
+        let gone = Vec::from_iter(gone.map(|(block, _)| block));
+        if !gone.is_empty() {
+            self.blocks.values_mut().for_each(|entry| entry.connected = false);
+            self.connect_from(Slot(0));
+        }
+        gone
+    }
+
     fn connect_from(&mut self, slot: Slot) -> Vec<BlockRef> {
         let entries = self.blocks.range(first_of(slot)..).map(|(_, entry)| entry);
         let mut loose = Vec::from_iter(entries.filter(|e| !e.connected).map(|entry| entry.info));

@@ -30,6 +30,7 @@ mod finality;
 mod forks;
 mod gathering;
 mod gossip;
+mod handover;
 mod leader;
 mod message;
 mod meter;
@@ -43,6 +44,7 @@ mod serve;
 mod settings;
 mod storage;
 mod stranded;
+mod succession;
 mod time;
 mod tree;
 mod view;
@@ -55,6 +57,7 @@ pub use compute::{Compute, Direct};
 pub use counters::{Counter, Counters};
 pub use epoch::{Epoch, EpochSpec, Member, Validator, ValidatorIndex};
 pub use errors::{PublishError, RootError, RootStatus, StartError};
+pub use handover::Handover;
 pub use message::{Ask, Message, Nonce};
 pub use packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,

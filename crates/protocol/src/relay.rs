@@ -79,7 +79,7 @@ impl Relay {
         }
         let name @ (slot, number) = (signed.slot, signed.number);
         if !cx.views.contains_key(&name) {
-            let leader = *cx.cluster.key(cx.cluster.leader(slot));
+            let leader = cx.signer(slot)?;
             cx.check_signature(from, |cx| signed.verify(cx.cluster.id(), &leader))?;
             cx.views.insert(name, signed);
             for waiting in self.stranded.release(name) {

@@ -2,7 +2,7 @@
 
 use kestrel_shred::{BlockId, BlockRef, Proof, Set, SetId, SignedHeader, Slot};
 
-use crate::EpochSpec;
+use crate::{EpochSpec, Handover};
 
 /// A completed block, without its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,10 +31,13 @@ pub enum Write {
     Prune(Vec<BlockRef>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
-    /// Keep the proof for its slot, for ever.
+    /// Keep the proof for its slot, for ever unless it is voided.
     Proof(Proof),
     /// Remember that this node may have signed this slot.
     Lead(Slot),
+    /// Drop the proof, and every set and block off the rooted chain, of each slot that changes hands.
+    /// If it fails, some of them may be gone.
+    Void(Handover),
     /// Keep a validator set, for ever.
     Epoch(EpochSpec),
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kestrel_protocol::{Recovered, Write};
+use kestrel_protocol::{Handover, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, Set, Slot};
 
 use crate::error::{At, Result};
@@ -102,6 +102,7 @@ impl Store {
                 Write::Prune(blocks) => vec![self.prune(blocks)],
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::Proof(proof) => vec![self.keep(PROOFS, proof.slot(), &proof.to_bytes())],
+                Write::Void(handover) => vec![self.void(handover)],
                 Write::Epoch(spec) => {
                     let json = serde_json::to_vec(spec).expect("an epoch is plain data");
                     vec![self.keep(EPOCHS, spec.first_slot, &json)]
@@ -244,6 +245,24 @@ impl Store {
         let pruned = Vec::from_iter(slots.map(|forks| self.slots.prune(forks[0].slot, forks)));
         self.slots.files.sync_names()?;
         pruned.into_iter().collect()
+    }
+
+    /// Drops the forks, loose sets and proofs of the slots that change hands.
+    fn void(&mut self, handover: &Handover) -> Result<()> {
+        let tables = self.index.lock();
+        let mut forks = Vec::from_iter(tables.forks.keys().copied());
+        let open = Vec::from_iter(tables.open.keys().copied());
+        drop(tables);
+        for slot in open.into_iter().filter(|&slot| handover.changes(slot)) {
+            self.slots.discard(slot)?;
+        }
+        let folder = &self.index.folder;
+        for slot in folder.numbers(PROOFS)?.into_iter().filter(|&slot| handover.changes(slot)) {
+            self.slots.files.remove(&folder.numbered(PROOFS, slot))?;
+        }
+        forks.retain(|block| handover.changes(block.slot));
+        // This also makes the removals above durable.
+        self.prune(&forks)
     }
 
     /// Durably keeps a proof or an epoch.

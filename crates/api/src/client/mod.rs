@@ -167,7 +167,7 @@ impl Client {
         self.stub().get_status(request).await?.into_inner().try_into()
     }
 
-    /// The leaders of `count` slots from `first` on.
+    /// The leaders of `count` slots from `first` on, or of as many as the node has epochs for.
     pub async fn leaders(&self, first: Slot, count: u32) -> Result<Vec<PublicKey>, Status> {
         let request = self.request(proto::GetLeadersRequest { first_slot: first.0, count });
         keys("a leader's key", &self.stub().get_leaders(request).await?.into_inner().leaders)

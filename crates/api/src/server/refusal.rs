@@ -16,6 +16,7 @@ fn code(error: &Error) -> Code {
         Error::Epoch(BadCluster::EpochTaken(_) | BadCluster::EpochTooLate(_)) => {
             Code::FailedPrecondition
         }
+        Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) => Code::InvalidArgument,
         Error::NotFound(_) => Code::NotFound,
         Error::Damaged(_) => Code::DataLoss,
@@ -27,6 +28,8 @@ fn code(error: &Error) -> Code {
 fn publish_code(error: &PublishError) -> Code {
     match error {
         PublishError::NotLeader { .. }
+        | PublishError::NoEpoch(_)
+        | PublishError::Deposed(_)
         | PublishError::TooEarly(_)
         | PublishError::TooLate(_)
         | PublishError::BeforeStart(_) => Code::FailedPrecondition,

@@ -190,7 +190,7 @@ impl Turbine for Service {
         }
         let cluster = self.node.cluster().await.map_err(refusal)?;
         let slots = (first_slot..=u64::MAX).take(count as usize).map(Slot);
-        let leaders = slots.map(|slot| name_bytes(cluster.key(cluster.leader(slot)).0)).collect();
+        let leaders = slots.map_while(|slot| Some(name_bytes(cluster.signer(slot)?.0))).collect();
         Ok(Response::new(proto::GetLeadersResponse { leaders }))
     }
 }

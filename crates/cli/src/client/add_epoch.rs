@@ -12,7 +12,8 @@ use crate::config::read_toml;
 /// Give a node a coming validator set. Every node needs it before its first slot.
 #[derive(clap::Args)]
 pub struct Args {
-    /// TOML with `first_slot`, a `[[validator]]` table for each member, and `leaders` if wanted.
+    /// TOML with `first_slot`, a `[[validator]]` table for each member, and if wanted `last_slot` and
+    /// `leaders`.
     file: PathBuf,
     #[command(flatten)]
     node: Connection,

@@ -63,6 +63,8 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::Invalid(it) => slot("invalid", it),
         Event::Equivocation(proof) => slot("equivocation", &proof.slot()),
         Event::PublishFailed(it, _) => slot("publish_failed", it),
+        Event::Voided(it) => block("voided", it),
+        Event::ProofVoided(it) => slot("proof_voided", it),
         Event::EpochAdded(it) => slot("epoch_added", it),
         Event::Ready => ("ready", None, None),
         Event::DiskFault => ("disk_fault", None, None),

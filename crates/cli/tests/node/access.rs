@@ -15,7 +15,8 @@ const TOKEN: &str = r#"token_file = "api.token""#;
 async fn try_changes(target: &Target) -> [Code; 4] {
     let client = Client::connect(target).await.unwrap();
     let block = BlockRef { slot: Slot(1), id: BlockId([1; 32]) };
-    let epoch = EpochSpec { first_slot: Slot(1000), validators: vec![], leaders: vec![] };
+    let epoch =
+        EpochSpec { first_slot: Slot(1000), last_slot: None, validators: vec![], leaders: vec![] };
     let outcomes = [
         client.publish(Slot(1), None, "block").await.err(),
         client.set_root(block).await.err(),

@@ -63,7 +63,7 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
     validators.remove(LEAVER);
     let first_slot = Slot(clients[0].status().await.unwrap().slot.unwrap().0 + 25);
     let leaders = vec![joiner.key, validators[0].key, validators[1].key];
-    let epoch = EpochSpec { first_slot, validators, leaders };
+    let epoch = EpochSpec { first_slot, last_slot: None, validators, leaders };
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     (0..5).for_each(|node| net.at(node, "add-epoch epoch.toml").says(0, "stored"));
     net.ready(4).await;
@@ -87,6 +87,11 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
     client.add_epoch(epoch.clone()).await.unwrap();
     let rewritten = client.add_epoch(EpochSpec { leaders: vec![], ..epoch.clone() }).await;
     assert_eq!(rewritten.unwrap_err().code(), Code::FailedPrecondition);
-    let empty = EpochSpec { first_slot: Slot(1_000_000), validators: vec![], leaders: vec![] };
+    let empty = EpochSpec {
+        first_slot: Slot(1_000_000),
+        last_slot: None,
+        validators: vec![],
+        leaders: vec![],
+    };
     assert_eq!(client.add_epoch(empty).await.unwrap_err().code(), Code::InvalidArgument);
 }

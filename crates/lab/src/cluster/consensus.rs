@@ -287,6 +287,7 @@ fn describe(event: Event) -> Option<(What, Option<Vec<u8>>)> {
         Event::Sent(block) => What::Sent { slot: block.slot },
         Event::Ready => What::Ready,
         Event::DiskFault => What::DiskFault,
+        Event::Voided(_) | Event::ProofVoided(_) => return None,
         // The call that published says why it failed.
         Event::PublishFailed(..) | Event::EpochAdded(_) | Event::DiskRecovered => return None,
     };

@@ -58,6 +58,12 @@ impl StoredSlot {
         }
     }
 
+    fn void(&mut self) {
+        self.blocks.retain(|block| block.rooted);
+        self.proof = None;
+        self.discard();
+    }
+
     fn discard(&mut self) {
         self.release(self.sets.keys().copied().collect());
     }
@@ -89,6 +95,10 @@ impl Store {
             Write::Discard(slot) => self.slot(*slot).discard(),
             Write::Proof(proof) => _ = self.slot(proof.slot()).proof.get_or_insert(proof.clone()),
             Write::Lead(slot) => self.last_led = self.last_led.max(Some(*slot)),
+            Write::Void(handover) => {
+                let voided = self.slots.iter_mut().filter(|(slot, _)| handover.changes(**slot));
+                voided.for_each(|(_, stored)| stored.void());
+            }
             Write::Epoch(spec) if self.epochs.contains(spec) => {}
             Write::Epoch(spec) => self.epochs.push(spec.clone()),
         }

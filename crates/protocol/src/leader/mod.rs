@@ -232,6 +232,16 @@ impl Leader {
         &mut self.scout.probes
     }
 
+    /// Signs no more for the slots that `lost` picks, since an epoch takes them from this node.
+    pub(crate) fn resign(&mut self, cx: &mut Context, lost: impl Fn(Slot) -> bool) {
+        for (&slot, publication) in self.publications.iter_mut().filter(|(slot, _)| lost(**slot)) {
+            publication.unsigned = BytesMut::new();
+            if std::mem::replace(&mut publication.feed, Feed::Over) != Feed::Over {
+                cx.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
+            }
+        }
+    }
+
     /// A new epoch governs the slots from `first` on.
     pub(crate) fn reschedule(&mut self, first: Slot) {
         self.scout.reschedule(first);

@@ -73,7 +73,7 @@ impl Scout {
         }
         self.next = self.next.max(clock.slot_at(now).unwrap_or_default());
         while now >= watch(&clock, self.next).start {
-            if !cx.is_idle() && Some(cx.cluster.leader(self.next)) == cx.me {
+            if !cx.is_idle() && cx.signer(self.next) == Ok(cx.key.public()) {
                 self.start(cx, self.next);
             }
             self.next = self.next.next();

@@ -33,6 +33,11 @@ impl Protocol {
             self.disk.written(cx, &write, result);
         }
         match (write, result) {
+            // These were on their way when an epoch voided them, and the store drops them next.
+            (Write::Block(info, _), _) if cx.succession.is_changing_hands(info.block.slot) => {
+                cx.succession.void_too(info.block.slot, Event::Voided(info.block));
+            }
+            (Write::Proof(proof), _) if cx.succession.is_changing_hands(proof.slot()) => {}
             (Write::Set(set), Ok(())) if self.repair.wants.is_mending(set.header().slot) => {}
             (Write::Set(set), Ok(())) => self.assembly.stored(cx, set.header(), set.header().id()),
             (Write::Set(set), Err(_)) => {
@@ -45,7 +50,10 @@ impl Protocol {
                 (0..).zip(sets).for_each(|(n, id)| self.assembly.lose(info.block.slot, n, id));
                 self.repair.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }
-            (Write::Root(path), Ok(())) => self.finality.rooted(cx, &mut self.forks, &path),
+            (Write::Root(path), Ok(())) => {
+                cx.succession.extend_chain(path.iter().map(|block| block.slot));
+                self.finality.rooted(cx, &mut self.forks, &path);
+            }
             (Write::Root(_), Err(_)) => self.finality.root_failed(),
             (Write::Prune(losers), _) => {
                 self.finality.pruning.written(cx, &losers, result);
@@ -59,9 +67,11 @@ impl Protocol {
                 self.repair.stir(now);
             }
             (Write::Lead(slot), _) => self.leader.recorded(cx, slot, result),
-            (Write::Epoch(spec), Ok(())) => self.enter_epoch(spec),
+            (Write::Void(_), Ok(())) => self.tell_voided(),
+            (Write::Epoch(spec), Ok(())) => self.enter_epoch(spec.first_slot),
+            (Write::Void(_) | Write::Epoch(_), Err(_)) => cx.succession.write_failed(),
             // What a failed discard leaves behind goes when the store is next opened.
-            (Write::Epoch(_) | Write::Discard(_), _) => {}
+            (Write::Discard(_), _) => {}
         }
     }
 

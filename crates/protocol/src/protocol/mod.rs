@@ -79,6 +79,8 @@ impl Protocol {
             cluster = Arc::new(cluster.with_epoch(spec)?);
         }
         let mut cx = Context::new(now, cluster, identity.key, identity.seed, compute);
+        let root = recovered.root.map(|root| root.slot);
+        cx.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
         let mut this = Self {
             leader: Leader::new(&cx, recovered.last_led),
             relay: Relay::default(),
@@ -152,6 +154,7 @@ impl Protocol {
         self.server.sweep(&self.cx);
         // In case the last try failed.
         self.finality.write_next(&mut self.cx, &self.forks);
+        self.write_next_epoch();
     }
 
     /// When [`tick`](Self::tick) is next needed.
@@ -186,10 +189,10 @@ impl Protocol {
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
         self.cx.now = now;
-        let leader = self.cx.cluster.leader(slot);
+        let leader = self.cx.signer(slot).or(Err(PublishError::NoEpoch(slot)))?;
         let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
-        if Some(leader) != self.cx.me {
-            Err(PublishError::NotLeader { slot, leader: *self.cx.cluster.key(leader) })
+        if leader != self.cx.key.public() {
+            Err(PublishError::NotLeader { slot, leader })
         } else if !self.is_ready() {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot) {

@@ -1,12 +1,20 @@
-use kestrel_protocol::{BadCluster, Body, EpochSpec, Route, ViewNumber};
-use kestrel_shred::Slot;
+use kestrel_protocol::{
+    BadCluster, Body, Counter, EpochSpec, Event, PublishError, Route, Shelf, ValidatorFile,
+    ViewNumber,
+};
+use kestrel_shred::{BlockRef, Slot};
 
-use crate::net::{Disk, Net, bytes, key, validator};
+use crate::net::{Disk, Net, file, id_of, key, validator};
 
 /// Three validators, of which `leader` leads every slot from `first` on.
 fn epoch(first: u64, leader: usize) -> EpochSpec {
     let validators = Vec::from_iter((0..3).map(|node| validator(node, 2)));
-    EpochSpec { first_slot: Slot(first), validators, leaders: vec![key(leader).public()] }
+    EpochSpec {
+        first_slot: Slot(first),
+        last_slot: None,
+        validators,
+        leaders: vec![key(leader).public()],
+    }
 }
 
 fn add(net: &mut Net, node: usize, spec: EpochSpec) -> Result<(), BadCluster> {
@@ -18,7 +26,7 @@ fn no_block_is_lost_when_the_validators_change() {
     let mut net = Net::of(5);
     net.add_node();
     let validators = Vec::from_iter((1..6).map(|node| validator(node, node as u64)));
-    let spec = EpochSpec { first_slot: Slot(4), validators, leaders: Vec::new() };
+    let spec = EpochSpec { first_slot: Slot(4), last_slot: None, validators, leaders: Vec::new() };
     for node in 0..6 {
         net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
     }
@@ -32,30 +40,162 @@ fn no_block_is_lost_when_the_validators_change() {
     assert_eq!(net.nodes[5].protocol.tip(), chain.last().copied());
 }
 
+/// Has node 0, which leads every slot of the first epoch, send node 1 a block for `slot`.
+fn send_stale_block(net: &mut Net, slot: u64, parent: Option<BlockRef>) -> BlockRef {
+    let sets = Net::of(1).shred(slot, parent, b"not by the leader");
+    net.inject(0, 1, Body::Shred(Route::Tree(ViewNumber::default()), sets[0].shred(0).into()));
+    id_of(&sets)
+}
+
+/// Has node 0 send node 1 a proof that it signed two versions of `slot`.
+fn send_stale_proof(net: &mut Net, slot: u64) {
+    for data in [b"a", b"b"] {
+        let half = Net::of(1).shred(slot, None, data)[0].shred(0).into();
+        net.inject(0, 1, Body::Shred(Route::Evidence, half));
+    }
+}
+
+fn holds_nothing(net: &mut Net, proof_slot: u64) -> bool {
+    let node = &mut net.nodes[1];
+    node.protocol.forks().count() == 0
+        && node.disk.blocks.is_empty()
+        && node.disk.proof(Slot(proof_slot)).is_none()
+}
+
 #[test]
-fn an_epoch_cannot_change_who_led_a_slot_that_the_node_has_judged() {
+fn an_epoch_cannot_change_who_led_a_rooted_block() {
     let mut net = Net::of(3);
     let root = net.publish(1, None, b"rooted");
-    net.publish(3, Some(root), b"complete");
+    let next = net.publish(3, Some(root), b"being rooted");
     net.run_to_slot(20);
     net.set_root(1, root);
     let refuses = |net: &mut Net, first, slot| {
         assert_eq!(add(net, 1, epoch(first, 2)), Err(BadCluster::EpochTooLate(Slot(slot))));
     };
     refuses(&mut net, 1, 1);
+    net.nodes[1].stalled = Some(Vec::new());
+    net.set_root(1, next);
     refuses(&mut net, 2, 3);
-    for (slot, versions) in [(20, 2), (40, 1)] {
-        net.run_to_slot(slot);
-        for version in 0..versions {
-            let shred = net.shred(slot, None, &bytes(50_000, version))[0].shred(0).into();
-            net.inject(0, 1, Body::Shred(Route::Tree(ViewNumber::default()), shred));
-        }
-    }
-    refuses(&mut net, 40, 40);
-    refuses(&mut net, 4, 20);
+    net.unstall(1);
     net.restart(1, net.nodes[1].disk.clone());
     refuses(&mut net, 1, 1);
+    refuses(&mut net, 2, 3);
     assert_eq!(add(&mut net, 1, epoch(1, 0)), Ok(()), "this one changes no leader");
+}
+
+#[test]
+fn a_late_epoch_may_change_who_led_a_slot_that_the_rooted_chain_skips() {
+    let mut net = Net::of(3);
+    let first = net.publish(1, None, b"first");
+    let root = net.publish(3, Some(first), b"both schedules agree on this slot");
+    net.run(500);
+    net.set_root(1, root);
+    let leaders = vec![key(2).public(), key(0).public()];
+    assert_eq!(add(&mut net, 1, EpochSpec { leaders, ..epoch(2, 2) }), Ok(()));
+}
+
+#[test]
+fn a_former_leader_cannot_leave_blocks_or_proofs_in_an_honest_leaders_slots() {
+    for was_away in [true, false] {
+        let mut net = Net::of(4);
+        // Node 0 is out from slot 2 on, and node 2 leads. Node 1 is not told in time.
+        let validators = Vec::from_iter((1..4).map(|node| validator(node, 1)));
+        net.run_to_slot(1000);
+        if was_away {
+            net.restart(1, Disk::default());
+        }
+        let block = send_stale_block(&mut net, 1002, None);
+        send_stale_proof(&mut net, 1003);
+        assert_eq!(net.nodes[1].protocol.tip(), Some(block));
+
+        add(&mut net, 1, EpochSpec { validators, ..epoch(2, 2) }).unwrap();
+        let told =
+            [Event::Voided(block), Event::ProofVoided(Slot(1003)), Event::EpochAdded(Slot(2))];
+        let events = Vec::from_iter(net.nodes[1].events.iter().map(|(_, event)| event.clone()));
+        assert!(events.ends_with(&told));
+        assert!(holds_nothing(&mut net, 1003));
+        net.restart(1, net.nodes[1].disk.clone());
+        assert!(holds_nothing(&mut net, 1003));
+        assert_eq!(net.nodes[1].protocol.cluster().signer(Slot(1002)), Some(&key(2).public()));
+    }
+}
+
+#[test]
+fn a_late_epoch_keeps_what_its_leaders_signed_and_fetches_the_block_that_it_missed() {
+    let mut net = Net::of(3);
+    let spec = EpochSpec { leaders: vec![key(0).public(), key(2).public()], ..epoch(2, 0) };
+    [0, 2].into_iter().for_each(|node| add(&mut net, node, spec.clone()).unwrap());
+    let kept = net.publish(2, None, b"both schedules agree on this slot");
+    let missed = net.publish(3, Some(kept), b"by the new leader");
+    net.run(300);
+    let stale = send_stale_block(&mut net, 3, Some(kept));
+    let child = send_stale_block(&mut net, 4, Some(stale));
+    assert_eq!(net.nodes[1].protocol.tip(), Some(child));
+
+    add(&mut net, 1, spec).unwrap();
+    let forks = net.nodes[1].protocol.forks().map(|(info, connected)| (info.block, connected));
+    assert_eq!(Vec::from_iter(forks), [(kept, true), (child, false)]);
+    net.run(2000);
+    assert_eq!(net.nodes[1].protocol.tip(), Some(missed));
+}
+
+#[test]
+fn nothing_slips_past_a_late_epoch_while_the_disk_is_stalled_or_failing() {
+    let mut net = Net::of(3);
+    net.run_to_slot(20);
+    net.nodes[1].stalled = Some(Vec::new());
+    send_stale_block(&mut net, 19, None);
+    send_stale_proof(&mut net, 21);
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    send_stale_block(&mut net, 20, None);
+    net.unstall(1);
+    assert!(holds_nothing(&mut net, 21));
+    let is_claim = |event: &Event| matches!(event, Event::Complete { .. } | Event::Equivocation(_));
+    assert_eq!(net.nodes[1].when(is_claim), None);
+
+    net.restart(1, Disk::default());
+    net.nodes[1].disk.full = true;
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    net.nodes[1].disk.full = false;
+    send_stale_block(&mut net, 20, None);
+    assert!(holds_nothing(&mut net, 21));
+    net.run(600);
+    assert!(net.nodes[1].saw(&Event::EpochAdded(Slot(2))), "the write is tried again");
+}
+
+#[test]
+fn a_leader_stops_signing_when_a_late_epoch_takes_its_slot() {
+    let mut net = Net::of(3);
+    net.run_to_slot(5);
+    net.with(0, |protocol, now| protocol.begin_block(now, Slot(5), None)).unwrap();
+    add(&mut net, 0, epoch(2, 2)).unwrap();
+    assert!(net.nodes[0].saw(&Event::PublishFailed(Slot(5), PublishError::Deposed(Slot(5)))));
+    assert!(net.with(0, |protocol, now| protocol.finish_block(now, Slot(5))).is_err());
+    net.run(500);
+    assert_eq!(net.nodes[0].count(Counter::SignedSets), 0);
+}
+
+#[test]
+fn nothing_is_accepted_beyond_an_epochs_last_slot_until_the_next_is_given() {
+    let mut net = Net::new(ValidatorFile { last_slot: Some(Slot(1)), ..file(vec![1; 3]) });
+    let last = net.publish(1, None, b"in the last slot");
+    net.run_to_slot(2);
+    let begun = net.with(0, |protocol, now| protocol.begin_block(now, Slot(2), Some(last)));
+    assert_eq!(begun, Err(PublishError::NoEpoch(Slot(2))));
+    send_stale_block(&mut net, 2, Some(last));
+    send_stale_proof(&mut net, 3);
+    assert_eq!(net.nodes[1].count(Counter::PacketNoEpoch), 2);
+    assert_eq!(net.nodes[1].disk.proof(Slot(3)), None);
+
+    [0, 2].into_iter().for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
+    let next = net.publish(3, Some(last), b"in the next epoch");
+    net.run(8000);
+    assert_eq!(net.nodes[1].protocol.tip(), Some(last));
+    let backwards = EpochSpec { last_slot: Some(Slot(1)), ..epoch(2, 2) };
+    assert_eq!(add(&mut net, 1, backwards), Err(BadCluster::EndsBeforeStart(Slot(1))));
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    net.run(3000);
+    assert_eq!(net.nodes[1].protocol.tip(), Some(next));
 }
 
 #[test]

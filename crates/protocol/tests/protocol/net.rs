@@ -66,6 +66,12 @@ impl Disk {
         match write {
             Write::Prune(losers) => losers.iter().for_each(|loser| self.prune(loser)),
             Write::Discard(_) => {}
+            Write::Void(handover) => {
+                let forks = self.blocks.keys().filter(|block| !self.rooted.contains(block));
+                let voided = Vec::from_iter(forks.filter(|b| handover.changes(b.slot)).copied());
+                voided.iter().for_each(|block| self.prune(block));
+                self.proofs.retain(|&slot, _| !handover.changes(slot));
+            }
             _ if self.full => return Err(WriteFailed),
             Write::Set(set) => drop(self.sets.insert(set.header().id(), set)),
             Write::Block(info, sets) if sets.iter().all(|id| self.sets.contains_key(id)) => {

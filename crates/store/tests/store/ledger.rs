@@ -62,7 +62,7 @@ struct Effects {
 impl Effects {
     fn add(&mut self, write: &Write) {
         match write {
-            Write::Set(_) | Write::Discard(_) => {}
+            Write::Set(_) | Write::Discard(_) | Write::Void(_) => {}
             Write::Block(info, _) => self.blocks.extend([info.block]),
             Write::Root(blocks) => self.rooted.extend(blocks),
             Write::Prune(blocks) => self.pruned.extend(blocks),
