@@ -65,9 +65,9 @@ impl<'a> Run<'a> {
         }
         for (node, history) in nodes.iter_mut().enumerate() {
             history.entries.sort_by_key(|&(at, _)| at);
-            history.index();
             history.touches =
                 plan.faults_of(node).map(|(index, fault)| history.touch(index, fault)).collect();
+            history.index(plan);
         }
         Self { record, plan, nodes }
     }
@@ -85,9 +85,16 @@ impl<'a> Run<'a> {
 }
 
 impl History<'_> {
-    fn index(&mut self) {
+    fn index(&mut self, plan: &Plan) {
         for &(at, what) in &self.entries {
             let first = match *what {
+                // A node whose clock is ahead may call a slot missing before it has begun. That is
+                // no answer for the slot, and is not held against the node when the block comes.
+                What::Missing { slot }
+                    if at < plan.span_of(slot).from && self.has_wrong_clock(at) =>
+                {
+                    continue;
+                }
                 What::Missing { slot } => &mut self.slots.entry(slot).or_default().missing,
                 What::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
                 What::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
@@ -157,6 +164,10 @@ impl History<'_> {
     /// Whether a fault of a kind that `counts` touched it during `span`.
     pub fn touched_by(&self, span: Span, counts: impl Fn(FaultKind) -> bool) -> bool {
         self.touches.iter().any(|touch| touch.span.overlaps(span) && counts(touch.kind))
+    }
+
+    pub fn has_wrong_clock(&self, at: Micros) -> bool {
+        self.touched_by(Span::new(at, at + 1), FaultKind::steps_clock)
     }
 
     pub fn untouched(&self, span: Span) -> bool {

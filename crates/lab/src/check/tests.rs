@@ -294,6 +294,22 @@ mod timeliness {
     }
 
     #[test]
+    fn a_fast_clock_excuses_calling_future_slots_missing_only_slowly_and_while_it_lasts() {
+        let fault = "kind = 'clock', step_ms = 3600000, until_slot = 2";
+        for (at, reports, broken) in [
+            (SECOND / 2, 2, &[][..]),
+            (SECOND / 2, 50, &[Concern::Timeliness]),
+            (2 * SECOND, 1, &[Concern::Timeliness]),
+        ] {
+            let mut record = bystander_suffers(fault);
+            for slot in (9000..9000 + reports).map(Slot) {
+                add(&mut record, at, What::Missing { slot });
+            }
+            expect(&record, broken);
+        }
+    }
+
+    #[test]
     fn reporting_a_timely_block_missing_breaks_it() {
         let mut record = quiet();
         add(&mut record, 3 * SECOND, What::Missing { slot: Slot(0) });

@@ -4,7 +4,9 @@ use super::Findings;
 use super::history::Run;
 use super::pairs::{Measured, Pair};
 use crate::plan::{ANSWER_TIME, Cheat, PlannedSlot};
+use crate::record::What;
 use crate::report::Concern::Timeliness;
+use crate::scenario::FaultKind;
 use crate::time::{self, Span};
 
 /// Returns how often a node was silent.
@@ -22,7 +24,34 @@ pub(super) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> 
             findings.add(Timeliness, pair.node, block.slot.slot, why);
         }
     }
+    check_premature_reports(run, findings);
     run.plan.slots.iter().map(|slot| silent_nodes(run, slot, findings)).sum()
+}
+
+/// A node whose clock is ahead may call slots missing before they begin, but only as fast as slots
+/// pass, and only until its clock is right again.
+fn check_premature_reports(run: &Run, findings: &mut Findings) {
+    let slot_len = run.plan.time_of(1.0);
+    for (node, history) in run.histories() {
+        let steps = Vec::from_iter(history.touches.iter().filter(|touch| touch.kind.steps_clock()));
+        if steps.is_empty() {
+            continue;
+        }
+        let skew = run.plan.world.nodes[node].clock_skew.max(0);
+        let premature = history.entries.iter().filter_map(|&(at, what)| match *what {
+            What::Missing { slot } if at + skew < run.plan.span_of(slot).from => Some((at, slot)),
+            _ => None,
+        });
+        let (excusable, others): (Vec<_>, Vec<_>) =
+            premature.partition(|&(at, _)| history.has_wrong_clock(at));
+        let wrong_for = |span: Span| span.until.min(run.plan.deadline()) - span.from;
+        let allowed: i64 = steps.iter().map(|touch| wrong_for(touch.span) / slot_len + 1).sum();
+        if let Some(&(_, slot)) = others.first().or(excusable.get(allowed as usize)) {
+            let count = excusable.len() + others.len();
+            let why = format!("called {count} slots missing before they had begun");
+            findings.add(Timeliness, node, slot, why);
+        }
+    }
 }
 
 fn explain(block: &Measured) -> String {
@@ -49,6 +78,7 @@ fn silent_nodes(run: &Run, slot: &PlannedSlot, findings: &mut Findings) -> usize
         let answered = [completed, said.missing, said.invalid].into_iter().flatten().min();
         let waiting = Span::new(span.from, deadline);
         let excused = history.touched_by(waiting, |kind| kind.stops_node() || kind.is_dishonest())
+            || history.touched_by(waiting, FaultKind::steps_clock)
             || (node == slot.leader && slot.cheat.is_some());
         if excused || answered.is_some_and(|at| at <= deadline) {
             continue;

@@ -55,7 +55,16 @@ pub(super) fn pick(plan: &Plan, leaders: &[usize]) -> Result<Vec<PlannedFault>, 
         }
         // Whoever applies a fault from outside hits the nodes that they named, faulty or not.
         if !(named && fault.external_margin_ms.is_some()) {
-            for earlier in planned.iter().filter(|earlier| earlier.span.contains(span.from)) {
+            // A node must be able to boot on a wrong clock, so a crash and a clock fault that name
+            // their nodes may share them.
+            let boots_on_wrong_clock = |earlier: FaultKind| {
+                let kinds = [earlier, fault.kind];
+                named
+                    && kinds.iter().any(|kind| kind.steps_clock())
+                    && kinds.iter().any(|kind| matches!(kind, FaultKind::Crash { .. }))
+            };
+            let in_force = planned.iter().filter(|earlier| earlier.span.contains(span.from));
+            for earlier in in_force.filter(|earlier| !boots_on_wrong_clock(earlier.kind)) {
                 nodes.retain(|&node| !earlier.picks(node));
             }
         }

@@ -78,6 +78,11 @@ pub enum FaultKind {
         /// Replaces the network's `loss_burst`, if it is given.
         loss_burst: Option<f64>,
     },
+    /// Their wall clocks are wrong, and step back to the right time when the fault ends.
+    Clock {
+        /// How far ahead the clocks are; behind, if it is negative.
+        step_ms: i64,
+    },
     /// Writes fail.
     DiskFull {},
     /// They look alive, relay nothing and serve no repair.
@@ -190,6 +195,7 @@ impl FaultKind {
             Self::Partition { .. } => "partition",
             Self::Slow { .. } => "slow",
             Self::Weather { .. } => "weather",
+            Self::Clock { .. } => "clock",
             Self::DiskFull {} => "disk-full",
             Self::Withhold {} => "withhold",
             Self::Garble {} => "garble",
@@ -232,6 +238,12 @@ impl FaultKind {
     pub fn disables_node(self) -> bool {
         self.stops_node()
             || matches!(self, Self::Cut {} | Self::Partition { .. } | Self::DiskFull {})
+            || self.steps_clock()
+    }
+
+    /// Whether the picked nodes are wrong about which slot is running.
+    pub fn steps_clock(self) -> bool {
+        matches!(self, Self::Clock { .. })
     }
 
     /// Whether the picked nodes come back without some of what they had stored.
@@ -264,6 +276,7 @@ impl Fault {
                 within("loss", loss.unwrap_or(0.0), 0.0..=1.0)?;
                 within("loss_burst", loss_burst.unwrap_or(1.0), 1.0..=1e6)
             }
+            FaultKind::Clock { step_ms } => within("step_ms", step_ms, -MAX_STEP_MS..=MAX_STEP_MS),
             FaultKind::Replay { pps } | FaultKind::Flood { pps, .. } => {
                 within("pps", pps, 1..=10_000_000)
             }
@@ -273,6 +286,9 @@ impl Fault {
         }
     }
 }
+
+/// The largest clock step: thirty years, which keeps every clock after 1970.
+const MAX_STEP_MS: i64 = 30 * 365 * 86_400_000;
 
 /// The margin of an external fault that states none.
 const DEFAULT_MARGIN_MS: f64 = 1_000.0;

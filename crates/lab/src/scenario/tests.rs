@@ -72,6 +72,7 @@ fn an_error_names_the_key_or_value_at_fault() {
         ("[[fault]]\nkind = \"fork\"\ncount = 3", "`count`"),
         ("[[fault]]\nkind = \"weather\"\ncount = 3", "`count`"),
         ("[[fault]]\nkind = \"weather\"\nloss = 2.0", "`loss`"),
+        ("[[fault]]\nkind = \"clock\"", "`step_ms`"),
         ("[[fault]]\nshare = 0.1\ncount = 3", "`share`"),
         ("[[fault]]\nfrom_slot = 3\nuntil_slot = 2", "`until_slot`"),
         ("[[fault]]\npick = \"region:mars\"", "`mars`"),
