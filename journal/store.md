@@ -109,3 +109,12 @@ now tears one save a thousand ways.
 
 The suite also passed on ramfs, which refuses direct I/O. On a 15 MB tmpfs, a block failed with the real `ENOSPC`, the
 leader record could still be saved, and the block went through once a file was removed.
+
+## A salt was not enough
+
+Block data and manifests share a file, and the salt in a record's checksums was meant to keep a leader from forging
+a manifest. But both CRCs follow from one 32-bit state, so each page of a block was a guess at 32 bits, not 64: about
+one full block in two million would hold a page that passes. A test that is given a lucky guess made the store report
+a block that nobody signed. A manifest now ends in a keyed BLAKE3 MAC, which makes this disk format 2. Replacing the
+CRCs in every record was the other choice, but no other record shares a file with block data, and `identity` must
+keep its form so that any version can name a folder's format.

@@ -1,6 +1,5 @@
 //! A data folder: where each thing lives in it, and what binds it to a cluster and a format.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,11 +22,30 @@ pub const EPOCHS: &str = "epochs";
 /// Slots whose files share a directory. Opening lists the root's directory and those after it.
 const BUCKET_SLOTS: u64 = 8192;
 
+/// The secret under which a folder's manifests are authenticated. It never leaves the folder.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ManifestKey(pub [u8; 32]);
+
+impl std::fmt::Debug for ManifestKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("ManifestKey")
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Identity {
     format: u32,
     cluster: ClusterId,
     salt: u64,
+    manifest_key: ManifestKey,
+}
+
+impl Identity {
+    fn random(cluster: ClusterId) -> std::result::Result<Self, getrandom::Error> {
+        let mut manifest_key = ManifestKey::default();
+        getrandom::fill(&mut manifest_key.0)?;
+        Ok(Self { format: FORMAT, cluster, salt: getrandom::u64()?, manifest_key })
+    }
 }
 
 /// The part of an [`Identity`] that every format will have.
@@ -43,13 +61,14 @@ pub struct Folder {
     pub path: PathBuf,
     pub cluster: ClusterId,
     pub salt: Salt,
+    pub manifest_key: ManifestKey,
 }
 
 impl Folder {
     /// Reads the identity of an existing folder.
     pub fn open(disk: Arc<dyn Disk>, path: &Path) -> Result<Self> {
-        let unsalted =
-            Self { disk, path: path.into(), cluster: ClusterId::default(), salt: Salt::default() };
+        let (cluster, salt, manifest_key) = Default::default();
+        let unsalted = Self { disk, path: path.into(), cluster, salt, manifest_key };
         let file = path.join(IDENTITY);
         let json = unsalted.document(&file)?.ok_or_else(|| Error::NoIdentity(path.into()))?;
         let damaged = |_| Error::DamagedFile(file.clone());
@@ -57,8 +76,9 @@ impl Folder {
         if format != FORMAT {
             return Err(Error::UnknownFormat(format));
         }
-        let Identity { cluster, salt, .. } = serde_json::from_slice(&json).map_err(damaged)?;
-        Ok(Self { cluster, salt: Salt(salt), ..unsalted })
+        let Identity { cluster, salt, manifest_key, .. } =
+            serde_json::from_slice(&json).map_err(damaged)?;
+        Ok(Self { cluster, salt: Salt(salt), manifest_key, ..unsalted })
     }
 
     /// Opens the folder for `cluster`, and gives it an identity if it is new.
@@ -68,8 +88,7 @@ impl Folder {
         let is_new = || disk.list(&path.join(BLOCKS)).is_err();
         let folder = match Self::open(disk.clone(), path) {
             Err(Error::NoIdentity(_)) if is_new() => {
-                let salt = RandomState::new().hash_one(path);
-                let identity = Identity { format: FORMAT, cluster, salt };
+                let identity = Identity::random(cluster).map_err(io::Error::other).at(path)?;
                 let json = serde_json::to_vec(&identity).expect("an identity is plain data");
                 files.replace(&path.join(IDENTITY), &Pages::twice(Salt::default(), &json))?;
                 Self::open(disk, path)?

@@ -58,4 +58,4 @@ pub use store::Store;
 pub use verify::{Flaw, Verdict};
 
 /// The version of the disk format that this program reads and writes.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;

@@ -2,6 +2,9 @@
 //!
 //! It lists only sets that belong to a completed block. The blocks themselves are not listed, since
 //! each follows from its last set by the links in the headers.
+//!
+//! The rest of the file is block data, which the slot's leader chose, and which can end the file
+//! after a crash. So a manifest ends in a MAC under the folder's secret key.
 
 use std::collections::BTreeMap;
 
@@ -12,10 +15,17 @@ use kestrel_shred::{BlockRef, Header, Set, SetId, SignedHeader, Slot};
 use crate::DiskFile;
 use crate::error::{At, Result};
 use crate::folder::Folder;
-use crate::page::{self, Pages};
+use crate::page::{self, PAGE, Pages};
 
 /// A header, a signature, an offset and a checksum.
 const ENTRY_BYTES: usize = Header::BYTES + 64 + 8 + 4;
+
+const MAC_BYTES: usize = blake3::OUT_LEN;
+
+fn mac(folder: &Folder, slot: Slot, bytes: &[u8]) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new_keyed(&folder.manifest_key.0);
+    hasher.update(&slot.0.to_le_bytes()).update(bytes).finalize()
+}
 
 /// A set whose data is in its slot's file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,10 +73,19 @@ impl Manifest {
     pub fn load(folder: &Folder, slot: Slot) -> Result<Option<Self>> {
         let path = folder.slot_file(slot);
         let Some(file) = folder.file(&path)? else { return Ok(None) };
-        let whole = 0..file.size().at(&path)?;
-        let record = page::last_record(&*file, folder.salt.at(slot.0), whole).at(&path)?;
-        let manifest = record.and_then(|record| Self::decode(&record.payload, record.extent.end));
-        Ok(Some(manifest.unwrap_or_default()))
+        let mut end = file.size().at(&path)?;
+        while let Some(record) =
+            page::last_record(&*file, folder.salt.at(slot.0), 0..end).at(&path)?
+        {
+            if let Some((bytes, found)) = record.payload.split_last_chunk::<MAC_BYTES>()
+                && mac(folder, slot, bytes) == *found
+            {
+                return Ok(Some(Self::decode(bytes, record.extent.end).unwrap_or_default()));
+            }
+            // A false record may claim any length, so only its last page is passed over.
+            end = record.extent.end - PAGE as u64;
+        }
+        Ok(Some(Self::default()))
     }
 
     fn decode(mut bytes: &[u8], end: u64) -> Option<Self> {
@@ -91,12 +110,13 @@ impl Manifest {
             bytes.put_u64_le(entry.offset);
             bytes.put_u32_le(entry.checksum);
         }
+        bytes.extend(mac(folder, slot, &bytes).as_bytes());
         pages.push_record(folder.salt.at(slot.0), &bytes);
         self.end = offset + pages.len() as u64;
     }
 
     fn encoded_len(&self) -> usize {
-        8 + self.sets.len() * ENTRY_BYTES
+        8 + self.sets.len() * ENTRY_BYTES + MAC_BYTES
     }
 
     /// The bytes that a file needs to hold the manifest and its sets.

@@ -38,8 +38,9 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 
-/// Goes into a record's checksum. It is a folder's secret, or else a leader could fill a block with
-/// bytes that pass for a record.
+/// Goes into a record's checksum, and binds the record to its folder and its place. A CRC has only
+/// 32 bits of state, so a salt can be guessed: a record that shares a file with bytes from a peer
+/// needs a MAC as well, as a manifest has.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Salt(pub u64);
 

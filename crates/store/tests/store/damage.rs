@@ -141,11 +141,44 @@ fn a_block_cannot_smuggle_in_a_manifest() {
     assert_eq!(open(folder.path()).1.blocks, []);
 }
 
+/// Both of a record's CRCs follow from one 32-bit state, so each page of a block is a guess at 32
+/// bits. A wrong salt that gives the same state stands in here for the lucky guess.
+#[test]
+fn block_bytes_that_pass_a_records_checksums_are_still_no_manifest() {
+    for tag_bytes in [0, 32] {
+        let honest = Block::new(5, None, 10);
+        let folder = tempdir().unwrap();
+        let (mut store, _) = open(folder.path());
+        apply(&mut store, &honest.writes());
+        let identity = fs::read(folder.path().join("identity")).unwrap();
+        let json = identity.split(|&byte| byte == 0).next().unwrap();
+        let identity: serde_json::Value = serde_json::from_slice(json).unwrap();
+        let guess = identity["salt"].as_u64().unwrap() ^ 5 ^ 0x1_05ec_76f1;
+        let crc = |bytes: &[u8]| {
+            let keyed = [&guess.to_le_bytes(), bytes].concat();
+            (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &keyed) as u32).to_le_bytes()
+        };
+
+        // Commit 0, and one empty block of somebody else's slot, with a signature of zeros.
+        let header = Block::new(6, None, 0).sets[0].header().to_bytes();
+        let manifest = [&[0; 8][..], &header, &vec![0; 64 + 8 + 4 + tag_bytes]].concat();
+        let len = (manifest.len() as u32).to_le_bytes();
+        let mut data = vec![0; SET];
+        data[..manifest.len()].copy_from_slice(&manifest);
+        data[4084..4096].copy_from_slice([len, crc(&manifest), crc(&len)].as_flattened());
+
+        // The leader of slot 5 leaves this second version unfinished, and the node restarts.
+        apply(&mut store, &Block::of(5, None, data).set_writes()[..1]);
+        drop(store);
+        assert_eq!(open(folder.path()).1.blocks, [honest.info]);
+    }
+}
+
 #[test]
 fn a_folder_of_an_unknown_format_or_with_no_identity_is_refused_by_name() {
     let folder = folder_with(&chain(0..1, None, 10));
     // An identity, built from `docs/storage.md` alone.
-    let json = br#"{"format":2,"anything":"else"}"#;
+    let json = br#"{"format":99,"anything":"else"}"#;
     let len = (json.len() as u32).to_le_bytes();
     let [sum, mark] = [&json[..], &len].map(|bytes| {
         let salted = [&[0; 8], bytes].concat();
@@ -154,7 +187,7 @@ fn a_folder_of_an_unknown_format_or_with_no_identity_is_refused_by_name() {
     let page = [&json[..], &vec![0; 4084 - json.len()], &len, &sum, &mark].concat();
     fs::write(folder.path().join("identity"), page).unwrap();
     let error = Store::open(folder.path(), CLUSTER).unwrap_err();
-    assert_eq!(error.to_string(), "the data folder is in format 2, and only format 1 is known");
+    assert_eq!(error.to_string(), "the data folder is in format 99, and only format 2 is known");
 
     fs::remove_file(folder.path().join("identity")).unwrap();
     assert!(matches!(Store::open(folder.path(), CLUSTER), Err(Error::NoIdentity(_))));
