@@ -78,7 +78,8 @@ impl Protocol {
     fn completed(&mut self, info: BlockInfo) {
         let (block, cx) = (info.block, &mut self.cx);
         let reason = self.repair.wants.remove(block);
-        if reason == Some(Reason::Damaged) || self.forks.holds(block) {
+        // A block can be written more than once, and may have been rooted between the writes.
+        if reason == Some(Reason::Damaged) || self.forks.keeps(block) {
             return;
         }
         if !self.forks.lacks(block) {

@@ -174,3 +174,32 @@ fn a_version_that_loses_its_shared_sets_to_a_prune_is_no_disk_fault() {
     assert!(!net.nodes[1].saw(&Event::DiskFault));
     assert!(net.nodes[1].completed(id_of(&twin)).is_some());
 }
+
+/// Damage to a second version makes the node forget the slot, and so fetch the first one twice.
+#[test]
+fn a_rooted_block_that_is_fetched_again_twice_is_not_pruned() {
+    let mut net = Net::of(4);
+    let data = bytes(50_000, 1);
+    let rooted = net.publish(0, None, &data);
+    net.run(500);
+    let other = net.shred(0, None, b"other");
+    net.with(1, |protocol, now| protocol.fetch(now, id_of(&other)));
+    for node in [0, 2, 3] {
+        net.nodes[node].disk.sets.insert(other[0].header().id(), other[0].set());
+    }
+    net.run(3000);
+    assert_eq!(net.nodes[1].protocol.forks().count(), 2);
+
+    net.nodes[1].stalled = Some(Vec::new());
+    net.with(1, |protocol, now| protocol.damaged(now, rooted));
+    net.run(300);
+    net.set_root(1, rooted);
+    net.with(1, |protocol, now| protocol.damaged(now, id_of(&other)));
+    net.run(300);
+    net.unstall(1);
+    net.run(1000);
+    assert_eq!(net.nodes[1].protocol.root(), Some(rooted));
+    assert!(!net.nodes[1].saw(&Event::Pruned(rooted)), "the protocol pruned its own root");
+    assert_eq!(held(&net), [rooted]);
+    assert_eq!(net.nodes[1].disk.read(rooted).unwrap(), data);
+}
