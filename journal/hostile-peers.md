@@ -63,6 +63,33 @@ batches cleared them away without making the node wary. Giving them no vote woul
 shreds outvote a hundred honest ones. Now a set that has come under a second view has all its shreds
 checked, and only then do they vote. There is a test for each of the two.
 
+## Budgets that counted the wrong thing
+
+A later review found two budgets that a single member could get round. The figures are from the tests in
+`starving.rs` and `equivocation.rs`, in virtual time.
+
+**Header requests.** `AskHeaders` was charged as one read, but over a run of small blocks it read 256 slot files, on
+the one thread that serves repair. With a disk that takes 1 ms a file, a follower that sent 100 such requests a
+second kept honest requests from being answered within 300 ms. Charging for the reads afterwards was considered, but
+a whole burst is admitted before the first charge lands. A limit of 16 slots was considered too, but it would cut
+catching up over small blocks to 16 blocks a round trip. Now a request is charged beforehand for up to 64 slots, and
+covers fewer when 128 such reads already wait. Budgets in bytes a second also assume that the disk keeps up, so one
+peer may now have only 64 queries waiting. All 10 honest requests are answered in time under either flood.
+
+**Old proofs.** A former leader can make proofs against all its past slots. They were taken at ten a second from
+each peer, but honest peers push on what they adopt, so the limit grew with the number of peers. Now one budget of
+ten a second covers all peers, and only a proof with good signatures is charged to it. A single budget would let one
+leader's flood hide another's equivocation, so a second burst is kept for leaders that have not been convicted
+lately. Ten a second is still too much for a slow disk, so old proofs are written one at a time, and a block waits
+behind at most one. A proof that is dropped is offered again by any peer that has it.
+
+## Versions that never met
+
+A node showed its peers the end of a completed block only while the slot was live, to spare a node that is catching
+up. But the leader chooses when its versions complete, so it could wait until the slot was over. Every completed
+block is now shown, at four datagrams a block. Those datagrams are lost in a partition, so a node also shows its
+version to any peer whose tip is another version of the same slot.
+
 ## Fuzzing
 
 The protocol target runs on the real store, over a file system in memory, so that no model of the

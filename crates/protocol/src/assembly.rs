@@ -305,12 +305,20 @@ impl Assembly {
     }
 
     /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
-    /// One that is `mending` stays: a second copy of a rooted block would be taken for a loser.
-    pub(crate) fn sweep(&mut self, cx: &mut Context, mending: impl Fn(Slot) -> bool) {
+    /// A slot stays while it is `mending`, and while the store is writing a block of it that the
+    /// node still `lacks`, because that block's sets are looked at when the write is confirmed.
+    pub(crate) fn sweep(
+        &mut self,
+        cx: &mut Context,
+        mending: impl Fn(Slot) -> bool,
+        lacks: impl Fn(BlockRef) -> bool,
+    ) {
         let (now, clock) = (cx.now, cx.clock());
         let over = |&slot: &Slot, state: &mut SlotState| {
             let finished = || state.sets().all(|set| set.claimed) && now > state.touched + ms(1000);
-            let is_over = now > clock.live(slot).end && !mending(slot);
+            let is_writing = |set: &SetState| set.claimed && set.header.block().is_some_and(&lacks);
+            let is_over =
+                now > clock.live(slot).end && !mending(slot) && !state.sets().any(is_writing);
             is_over && (now > state.touched + PATIENCE || finished())
         };
         for (slot, state) in self.slots.extract_if(.., over) {

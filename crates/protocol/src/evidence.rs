@@ -3,14 +3,14 @@
 //! A node that learns of a proof pushes it to a few peers, who do the same. Those that the push
 //! misses, or that were away, get it when they next ask a peer for its status.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_shred::{Proof, Shred, Slot};
 
 use crate::context::Context;
 use crate::message::PROOF_SLOTS_PER_MESSAGE;
-use crate::meter::{Meter, PeerMeters};
+use crate::meter::Meter;
 use crate::time::ms;
 use crate::{Body, Counter, Event, Route, Time, ValidatorIndex, Write, WriteFailed, query};
 
@@ -23,16 +23,24 @@ const PUSH_BY_STAKE: usize = 12;
 /// A lone node with another version sends this many notes, and gets about as many.
 const COMPARE_WITH: usize = 4;
 
-/// A leader can make proofs against all its past slots at once, so those are pushed, and taken
-/// from each peer, at ten a second.
+/// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
+/// all its past slots at once, so old proofs are rationed. Slots pass too slowly for others to flood.
+const OLD_AFTER: Duration = ms(4000);
+
+/// A node adopts ten old proofs a second, from all its peers together, and 40 in a burst. Any that
+/// it drops are offered again in answer to its status requests.
 const OLD_PROOF_COST: Duration = ms(100);
 const OLD_PROOF_BURST: Duration = ms(4000);
+
+/// A second burst is kept for leaders against whom no old proof was adopted in this time, so that
+/// one leader's flood cannot hide another leader's equivocation.
+const LEADER_REST: Duration = ms(10_000);
 
 /// First halves that one peer may have waiting for their second, and for how long.
 const HALVES_PER_PEER: usize = 4;
 const HALF_LIFETIME: Duration = ms(2000);
 
-/// Proofs kept in memory while the disk is failing.
+/// Proofs kept in memory while the disk is slow or failing.
 const MAX_UNSAVED: usize = 256;
 
 #[derive(Default)]
@@ -41,10 +49,17 @@ pub(crate) struct Evidence {
     proven: BTreeSet<Slot>,
     /// Those whose first write is under way.
     untold: BTreeSet<Slot>,
-    unsaved: Vec<Proof>,
+    /// Old proofs, and those to be tried again. They go to the store one at a time, because blocks
+    /// wait in the same queue, and each proof costs two syncs.
+    waiting: VecDeque<Proof>,
+    /// The slot of the proof from `waiting` that the store has now.
+    writing: Option<Slot>,
+    /// Proofs whose write failed. The next sweep moves them to `waiting`.
+    failed: Vec<Proof>,
     halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
-    pushes: Meter,
-    offers: PeerMeters,
+    old_proofs: Meter,
+    /// When an old proof against each leader was last adopted; at most one entry for each validator.
+    last_convicted: BTreeMap<ValidatorIndex, Time>,
 }
 
 impl Evidence {
@@ -69,10 +84,11 @@ impl Evidence {
     }
 
     /// Shows a few peers the end of a block that has just been completed. A leader can keep two
-    /// versions apart, by going round the trees or by shortcuts, and this is where they meet.
+    /// versions apart, by going round the trees or by shortcuts, and this is where they meet. The
+    /// slot's age does not matter, since the leader also chooses when its versions complete.
     pub(crate) fn compare_notes(&self, cx: &mut Context, last: &Shred) {
         let slot = last.signed_header().slot;
-        if !self.has(slot) && cx.now < cx.clock().live(slot).end {
+        if !self.has(slot) {
             for peer in some_peers(cx, COMPARE_WITH) {
                 cx.send(peer, Body::Shred(Route::Evidence, last.clone()));
             }
@@ -115,7 +131,9 @@ impl Evidence {
         if self.has(proof.slot()) {
             return Ok(());
         }
-        if !admit(self.offers.entry(from).or_default(), cx, &proof) {
+        let is_old = cx.now >= cx.clock().live(proof.slot()).end + OLD_AFTER;
+        let leader = cx.cluster.leader(proof.slot());
+        if is_old && !self.has_room_for_old_proof(cx.now, leader) {
             return Err(Counter::PacketOverBudget);
         }
         for shred in proof.shreds() {
@@ -123,11 +141,37 @@ impl Evidence {
         }
         self.proven.insert(proof.slot());
         self.untold.insert(proof.slot());
-        if admit(&mut self.pushes, cx, &proof) {
-            push(cx, &proof);
+        push(cx, &proof);
+        if is_old {
+            // Only now is the proof charged for, so that forgeries cannot use up the budget.
+            self.old_proofs.charge(cx.now, OLD_PROOF_COST);
+            self.last_convicted.insert(leader, cx.now);
+            self.waiting.push_back(proof);
+            self.write_next(cx);
+        } else {
+            cx.write(Write::Proof(proof));
         }
-        cx.write(Write::Proof(proof));
         Ok(())
+    }
+
+    fn has_room_for_old_proof(&self, now: Time, leader: ValidatorIndex) -> bool {
+        let is_rested = self.last_convicted.get(&leader).is_none_or(|&at| now >= at + LEADER_REST);
+        let bursts = if is_rested { 2 } else { 1 };
+        self.old_proofs.backlog(now) <= OLD_PROOF_BURST * bursts
+            && self.unsaved() < MAX_UNSAVED / 2 * bursts as usize
+    }
+
+    fn unsaved(&self) -> usize {
+        self.waiting.len() + self.failed.len()
+    }
+
+    fn write_next(&mut self, cx: &mut Context) {
+        if self.writing.is_none()
+            && let Some(proof) = self.waiting.pop_front()
+        {
+            self.writing = Some(proof.slot());
+            cx.write(Write::Proof(proof));
+        }
     }
 
     /// Tells the client, even if the write failed: a proof is true wherever it is kept.
@@ -140,34 +184,35 @@ impl Evidence {
         if self.untold.remove(&proof.slot()) {
             cx.emit(Event::Equivocation(proof.clone()));
         }
+        self.writing.take_if(|slot| *slot == proof.slot());
         match result {
             Ok(()) => {}
-            Err(_) if self.unsaved.len() < MAX_UNSAVED => self.unsaved.push(proof),
+            Err(_) if self.unsaved() < MAX_UNSAVED => self.failed.push(proof),
             // Peers will offer it again.
             Err(_) => drop(self.proven.remove(&proof.slot())),
         }
+        self.write_next(cx);
     }
 
     /// Forgets the proofs of the slots that `voided` picks. Returns those that the client knows of.
     pub(crate) fn void(&mut self, voided: impl Fn(Slot) -> bool) -> Vec<Slot> {
-        self.unsaved.retain(|proof| !voided(proof.slot()));
+        self.waiting.retain(|proof| !voided(proof.slot()));
+        self.failed.retain(|proof| !voided(proof.slot()));
+        // The result of a voided proof's write is ignored, so nothing may wait for it.
+        self.writing.take_if(|slot| voided(*slot));
         let gone = self.proven.extract_if(.., |&slot| voided(slot));
         gone.filter(|slot| !self.untold.remove(slot)).collect()
     }
 
     /// Tries the failed writes again, and drops the halves that nothing followed.
     pub(crate) fn sweep(&mut self, cx: &mut Context) {
-        self.unsaved.drain(..).for_each(|proof| cx.write(Write::Proof(proof)));
+        self.waiting.extend(self.failed.drain(..));
+        self.write_next(cx);
         self.halves.retain(|_, waiting| {
             waiting.retain(|(_, came)| cx.now < *came + HALF_LIFETIME);
             !waiting.is_empty()
         });
     }
-}
-
-fn admit(meter: &mut Meter, cx: &Context, proof: &Proof) -> bool {
-    cx.now < cx.clock().live(proof.slot()).end + OLD_PROOF_BURST
-        || meter.admit(cx.now, OLD_PROOF_COST, OLD_PROOF_BURST)
 }
 
 fn some_peers(cx: &mut Context, count: usize) -> Vec<ValidatorIndex> {

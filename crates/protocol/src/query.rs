@@ -1,6 +1,6 @@
 //! Work that reads the store, and so is done off the packet path.
 
-use kestrel_shred::{Header, Proof, SetId, Shred, SignedHeader, Slot};
+use kestrel_shred::{BlockRef, Header, Proof, SetId, Shred, SignedHeader, Slot};
 
 use crate::message::HEADERS_PER_MESSAGE;
 use crate::{Body, Compute, Indices, Message, Nonce, Route, Shelf, ValidatorIndex};
@@ -29,6 +29,8 @@ pub(crate) enum Lookup {
         slot: Slot,
         set: SetId,
         oldest: Slot,
+        /// The most slots to read headers from; at least 1.
+        slots: usize,
     },
     Tail {
         nonce: Nonce,
@@ -37,6 +39,18 @@ pub(crate) enum Lookup {
     Proof(Slot),
     /// Does this shred, whose signature is unchecked, conflict with a stored block?
     Conflict(Shred),
+    /// A shred of a stored block that is of this block's slot, and is not this block.
+    Rival(BlockRef),
+}
+
+impl Lookup {
+    /// The most slots that it reads from beyond the first. Each slot is a file of its own.
+    pub(crate) fn extra_reads(&self) -> usize {
+        match self {
+            Self::Headers { slots, .. } => slots - 1,
+            _ => 0,
+        }
+    }
 }
 
 /// What a [`Query`] found.
@@ -44,6 +58,8 @@ pub(crate) enum Lookup {
 pub struct Answer {
     pub(crate) peer: ValidatorIndex,
     pub(crate) found: Found,
+    /// The [`Lookup::extra_reads`] of its query.
+    pub(crate) extra_reads: usize,
 }
 
 #[derive(Debug)]
@@ -54,7 +70,8 @@ pub(crate) enum Found {
 }
 
 impl Query {
-    /// Looks up the answer. It reads and codes at most one set.
+    /// Looks up the answer. It reads and codes at most one set, or reads the headers of at most 64
+    /// slots.
     pub fn answer(self, shelf: &mut dyn Shelf, compute: &dyn Compute) -> Answer {
         let mut reader = Reader { shelf, compute };
         let reply = |nonce, bodies: Vec<Body>| {
@@ -64,6 +81,7 @@ impl Query {
         let repair = |shreds: Vec<Shred>| {
             shreds.into_iter().map(|shred| Body::Shred(Route::Repair, shred)).collect()
         };
+        let extra_reads = self.lookup.extra_reads();
         let found = match self.lookup {
             Lookup::Shreds { nonce, slot, set, held, count } => {
                 reply(nonce, repair(reader.shreds(slot, set, held, count)))
@@ -73,8 +91,8 @@ impl Query {
                 let shred = last.and_then(|id| reader.any_shred(slot, id.into()));
                 reply(nonce, repair(Vec::from_iter(shred)))
             }
-            Lookup::Headers { nonce, slot, set, oldest } => {
-                let chain = reader.chain(slot, set, oldest).take(HEADERS_PER_ANSWER);
+            Lookup::Headers { nonce, slot, set, oldest, slots } => {
+                let chain = reader.chain(slot, set, oldest, slots).take(HEADERS_PER_ANSWER);
                 let headers: Vec<Header> = chain.map(|header| *header).collect();
                 let parts = headers.chunks(HEADERS_PER_MESSAGE);
                 reply(
@@ -86,8 +104,13 @@ impl Query {
                 Found::Reply(reader.shelf.proof(slot).iter().flat_map(halves).collect())
             }
             Lookup::Conflict(shred) => Found::Conflict(reader.conflict(shred)),
+            Lookup::Rival(BlockRef { slot, id }) => {
+                let rival = reader.shelf.blocks(slot).into_iter().find(|&stored| stored != id);
+                let shred = rival.and_then(|rival| reader.any_shred(slot, rival.into()));
+                Found::Reply(Vec::from_iter(shred.map(|it| Body::Shred(Route::Evidence, it))))
+            }
         };
-        Answer { peer: self.peer, found }
+        Answer { peer: self.peer, found, extra_reads }
     }
 }
 
@@ -114,23 +137,25 @@ impl Reader<'_> {
         self.shreds(slot, set, Indices::default(), 1).pop()
     }
 
-    /// The stored headers from `set` backwards.
+    /// The stored headers from `set` backwards, out of at most `slots` slots.
     fn chain(
         &mut self,
         slot: Slot,
         set: SetId,
         oldest: Slot,
+        mut slots: usize,
     ) -> impl Iterator<Item = SignedHeader> {
         std::iter::successors(self.shelf.header(slot, set), move |header| {
             let (slot, set) = header.predecessor().filter(|&(slot, _)| slot >= oldest)?;
-            self.shelf.header(slot, set)
+            slots -= usize::from(slot != header.slot);
+            if slots == 0 { None } else { self.shelf.header(slot, set) }
         })
     }
 
     fn conflict(&mut self, shred: Shred) -> Option<Proof> {
         let slot = shred.signed_header().slot;
         let stored = self.shelf.blocks(slot).into_iter().find_map(|block| {
-            let mut chain = self.chain(slot, block.into(), slot);
+            let mut chain = self.chain(slot, block.into(), slot, 1);
             chain.find(|header| header.conflict(shred.signed_header()).is_some())
         })?;
         Proof::new(self.any_shred(slot, stored.id())?, shred)

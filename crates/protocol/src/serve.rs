@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_shred::{Header, Shred};
+use kestrel_shred::{BlockRef, Header, Shred};
 use rustc_hash::FxHashMap;
 
 use crate::assembly::Assembly;
@@ -19,7 +19,8 @@ use crate::query::{HEADERS_PER_ANSWER, Lookup};
 use crate::repair::Wants;
 use crate::time::ms;
 use crate::{
-    Action, Ask, Body, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Query, Route, ValidatorIndex,
+    Action, Answer, Ask, Body, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Query, Route,
+    ValidatorIndex,
 };
 
 const MAX_RATE: Rate = Rate::mbit(800);
@@ -39,6 +40,20 @@ const REQUEST_COST: usize = 2 << 10;
 
 /// Comparisons may fill only half of these, and so cannot shut out requests.
 const MAX_OPEN_QUERIES: usize = 512;
+
+/// The store answers in order, so this bounds how long one peer's requests can delay another's,
+/// however slow the disk is.
+const MAX_OPEN_QUERIES_PER_PEER: usize = 64;
+
+/// An answer to `Ask::Headers` reads one file for each slot that it covers. It covers at most this
+/// many slots, and each after the first is charged as `HEADER_READ_COST` bytes sent.
+const SLOTS_PER_ANSWER: usize = 64;
+const HEADER_READ_COST: usize = 4 << 10;
+
+/// The reads that all open queries together may make beyond one each. When these are taken, an
+/// answer to `Ask::Headers` covers fewer slots, so the asker is slowed down and never shut out.
+const MAX_EXTRA_READS: usize = 128;
+
 const PROOFS_PER_STATUS: usize = 4;
 
 /// A request or probe is refused if its nonce is further than this from the clock, and is
@@ -71,6 +86,8 @@ struct Asker {
     /// The latest nonces. When there are no free places, older ones count as seen.
     nonces: BTreeSet<Nonce>,
     comparisons: Meter,
+    /// Its queries that the store has not answered yet.
+    open_queries: usize,
     /// The last few sets of its that were compared, by the first bytes of their ids.
     compared: [u64; 8],
 }
@@ -88,6 +105,8 @@ pub(crate) struct Server {
     askers: FxHashMap<ValidatorIndex, Asker>,
     spent: Meter,
     open_queries: usize,
+    /// The sum of the open queries' [`Lookup::extra_reads`].
+    extra_reads: usize,
 }
 
 impl Server {
@@ -138,7 +157,10 @@ impl Server {
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
             }
             Ask::Headers { slot, set, oldest } => {
-                (Lookup::Headers { nonce, slot, set, oldest }, HEADERS_PER_ANSWER * Header::BYTES)
+                let allowed = (MAX_EXTRA_READS - self.extra_reads).min(SLOTS_PER_ANSWER - 1);
+                let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
+                let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
+                (Lookup::Headers { nonce, slot, set, oldest, slots: 1 + extra }, bytes)
             }
             Ask::Tail(slot) if forks.is_final(slot) || forks.versions(slot) > 0 => {
                 (Lookup::Tail { nonce, slot }, MAX_DATAGRAM_BYTES)
@@ -191,7 +213,8 @@ impl Server {
         lookup: Lookup,
         bytes: usize,
     ) -> Result<(), Counter> {
-        if self.open_queries >= MAX_OPEN_QUERIES {
+        let peers_queries = self.askers.get(&peer).map_or(0, |asker| asker.open_queries);
+        if self.open_queries >= MAX_OPEN_QUERIES || peers_queries >= MAX_OPEN_QUERIES_PER_PEER {
             return Err(Counter::PacketOverBudget);
         }
         self.charge(cx, peer, bytes.max(READ_COST)).map(|()| self.query(cx, peer, lookup))
@@ -243,13 +266,28 @@ impl Server {
         }
     }
 
+    /// Sends `peer`, whose tip is `tip`, a shred of any other version of that slot in the store.
+    /// The peer can then make a proof.
+    pub(crate) fn show_rival(&mut self, cx: &mut Context, peer: ValidatorIndex, tip: BlockRef) {
+        // Each call follows a status request of this node's own, which bounds their rate.
+        if self.open_queries < MAX_OPEN_QUERIES {
+            self.query(cx, peer, Lookup::Rival(tip));
+        }
+    }
+
     fn query(&mut self, cx: &mut Context, peer: ValidatorIndex, lookup: Lookup) {
         self.open_queries += 1;
+        self.extra_reads += lookup.extra_reads();
+        self.askers.entry(peer).or_default().open_queries += 1;
         cx.actions.push_back(Action::Query(Query { peer, lookup }));
     }
 
-    pub(crate) fn answered(&mut self) {
+    pub(crate) fn answered(&mut self, answer: &Answer) {
         self.open_queries = self.open_queries.saturating_sub(1);
+        self.extra_reads = self.extra_reads.saturating_sub(answer.extra_reads);
+        if let Some(asker) = self.askers.get_mut(&answer.peer) {
+            asker.open_queries = asker.open_queries.saturating_sub(1);
+        }
     }
 
     /// Forgets the peers whose budgets are full, and whose requests could no longer be replayed.
@@ -258,6 +296,7 @@ impl Server {
             let meters = [asker.spent, asker.favoured, asker.comparisons];
             let latest = asker.last_probe.max(asker.nonces.last().copied().unwrap_or_default());
             cx.now <= latest + FRESHNESS
+                || asker.open_queries > 0
                 || meters.iter().any(|meter| !meter.backlog(cx.now).is_zero())
         });
     }

@@ -252,6 +252,9 @@ impl Protocol {
             return Err(Counter::PacketUnsolicited);
         }
         self.repair.timed(from, now - nonce);
+        if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
+            self.server.show_rival(&mut self.cx, from, tip);
+        }
         let own = self.forks.tip();
         self.gossip.check_ready(&mut self.cx, || own);
         let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
@@ -262,10 +265,16 @@ impl Protocol {
         Ok(())
     }
 
+    /// Whether the store may hold another version of `block`'s slot, for which there is no proof.
+    fn may_hold_rival_of(&self, block: BlockRef) -> bool {
+        let is_held = self.forks.holds(block) || self.forks.root() == Some(block);
+        !is_held && self.is_stored(block.slot) && !self.evidence.has(block.slot)
+    }
+
     /// Takes the answer to an [`Action::Query`](crate::Action::Query).
     pub fn answered(&mut self, now: Time, answer: Answer) {
         self.cx.now = now;
-        self.server.answered();
+        self.server.answered(&answer);
         match answer.found {
             Found::Reply(bodies) => bodies.into_iter().for_each(|b| self.cx.send(answer.peer, b)),
             // The packet has had its outcome counted, and a forgery is charged to the peer.

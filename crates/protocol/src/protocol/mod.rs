@@ -149,7 +149,11 @@ impl Protocol {
         self.sweep_at = now + SWEEP_PERIOD;
         self.cx.follow_epoch();
         self.relay.forget(&mut self.cx, |slot| now >= clock.live(slot).end);
-        self.assembly.sweep(&mut self.cx, |slot| self.repair.wants.is_mending(slot));
+        self.assembly.sweep(
+            &mut self.cx,
+            |slot| self.repair.wants.is_mending(slot),
+            |block| self.forks.lacks(block),
+        );
         self.evidence.sweep(&mut self.cx);
         self.server.sweep(&self.cx);
         // In case the last try failed.

@@ -1,5 +1,5 @@
-use kestrel_protocol::{Body, Event, Route, ViewNumber};
-use kestrel_shred::{CodedSet, Slot};
+use kestrel_protocol::{Body, Event, Route, ValidatorFile, ViewNumber};
+use kestrel_shred::{BlockId, BlockRef, CodedSet, Shredder, Slot};
 
 use crate::net::{Disk, Net, Node, bytes, file, id_of, key};
 
@@ -160,4 +160,158 @@ fn a_crowd_of_silent_small_validators_cannot_keep_a_proof_from_the_stake() {
         net.run(100);
         assert!(net.linked().all(|node| reported(node, slot)), "slot {slot}");
     }
+}
+
+fn proof_count(node: &Node) -> usize {
+    node.events.iter().filter(|(_, event)| matches!(event, Event::Equivocation(_))).count()
+}
+
+/// Has member `from` deliver both halves of a proof against the leader of `slot`.
+fn deliver_proof(net: &mut Net, from: usize, to: usize, slot: u64) {
+    for version in [b"a", b"b"] {
+        let half = net.shred(slot, None, version)[0].shred(0).into();
+        net.inject(from, to, Body::Shred(Route::Evidence, half));
+    }
+}
+
+/// A cluster that starts when a million slots are already in the past.
+fn with_long_history(file: ValidatorFile) -> Net {
+    let mut net = Net::new(file);
+    net.now = net.cluster.clock().start(Slot(1_000_000));
+    (0..net.nodes.len()).for_each(|node| net.restart(node, Disk::default()));
+    net.run(500);
+    net
+}
+
+/// Gives half of the nodes one version of `slot` and the rest another. Each gets the first of its
+/// two shreds at once, and the second after `wait` ms. Returns the two blocks.
+fn split_between_nodes(
+    net: &mut Net,
+    parent: Option<BlockRef>,
+    slot: u64,
+    wait: u64,
+) -> [BlockRef; 2] {
+    net.run_to_slot(slot);
+    net.nodes[0].linked = false;
+    let versions = [1, 2].map(|seed| net.shred(slot, parent, &bytes(2000, seed)));
+    // The view does not exist, so nobody relays the shreds.
+    let route = Route::Tree(ViewNumber::new(3).unwrap());
+    for (index, wait) in [(0, wait), (1, 0)] {
+        for node in 1..net.nodes.len() {
+            net.inject(0, node, Body::Shred(route, versions[node % 2][0].shred(index).into()));
+        }
+        net.run(wait);
+    }
+    versions.map(|sets| id_of(&sets))
+}
+
+#[test]
+fn two_versions_that_complete_after_their_slot_is_live_are_proved() {
+    let mut net = Net::of(21);
+    let versions = split_between_nodes(&mut net, None, 0, 4500);
+    net.run(3000);
+    for node in 1..21 {
+        assert!(net.nodes[node].saw(&Event::Connected(versions[node % 2])));
+        assert!(reported(&net.nodes[node], 0));
+    }
+}
+
+#[test]
+fn two_orphans_that_a_stalled_disk_confirms_long_after_their_slot_are_proved() {
+    let mut net = Net::of(21);
+    net.nodes.iter_mut().for_each(|node| node.stalled = Some(Vec::new()));
+    let imaginary = BlockRef { slot: Slot(0), id: BlockId([1; 32]) };
+    let versions = split_between_nodes(&mut net, Some(imaginary), 1, 0);
+    net.run(20_000);
+    (1..21).for_each(|node| net.unstall(node));
+    net.run(3000);
+    for node in 1..21 {
+        assert_eq!(net.nodes[node].completed(versions[node % 2]), Some(false));
+        assert!(reported(&net.nodes[node], 1));
+    }
+}
+
+#[test]
+fn two_versions_that_complete_during_a_partition_are_proved_when_it_heals() {
+    for is_rooted in [false, true] {
+        let mut net = Net::of(21);
+        net.meddler = Box::new(|from, to, body| (from % 2 == to % 2).then_some(body));
+        let versions = split_between_nodes(&mut net, None, 0, 0);
+        if is_rooted {
+            (1..21).for_each(|node| net.set_root(node, versions[node % 2]));
+        }
+        net.run(20_000);
+        net.meddler = Box::new(|_, _, body| Some(body));
+        net.run(3000);
+        assert!(net.linked().all(|node| reported(node, 0)));
+    }
+}
+
+#[test]
+fn one_member_cannot_make_every_node_sync_hundreds_of_old_proofs_a_second() {
+    const NODES: usize = 200;
+    // Node 0 led the past slots. Honest nodes push on what it delivers, which multiplies it.
+    let mut net = with_long_history(file(vec![1; NODES]));
+    let proofs = |net: &Net| net.nodes[1..].iter().map(proof_count).sum::<usize>();
+    let (mut slots, mut before) = (0.., 0);
+    for tenth in 0..20 {
+        if tenth == 10 {
+            before = proofs(&net);
+        }
+        (1..NODES).for_each(|node| deliver_proof(&mut net, 0, node, slots.next().unwrap()));
+        net.run(100);
+    }
+    let each = (proofs(&net) - before) / (NODES - 1);
+    assert!((5..=40).contains(&each), "each node wrote {each} proofs in the second second");
+}
+
+#[test]
+fn old_proofs_do_not_hold_up_a_new_block_on_a_slow_disk() {
+    const PUSHERS: usize = 200;
+    let mut net = with_long_history(file((0..2 + PUSHERS).map(|node| u64::from(node < 2))));
+    net.nodes.iter_mut().for_each(|node| node.linked = false);
+    net.nodes[1].stalled = Some(Vec::new());
+    let (mut slots, mut block) = (0.., None);
+    // The disk takes 200 ms for each write. The block comes after 5 s, and has 1 s to complete.
+    for tenth in 0..60 {
+        (2..2 + PUSHERS).for_each(|from| deliver_proof(&mut net, from, 1, slots.next().unwrap()));
+        if tenth == 50 {
+            let sets = net.shred(net.cluster.clock().next_after(net.now).0, None, b"honest");
+            whisper(&mut net, 1, &sets[0]);
+            block = Some(id_of(&sets));
+        }
+        net.run(100);
+        if tenth % 2 == 0 {
+            net.apply_one_write(1);
+        }
+    }
+    assert_eq!(net.nodes[1].completed(block.unwrap()), Some(false));
+    assert!(proof_count(&net.nodes[1]) >= 25);
+}
+
+#[test]
+fn a_flood_of_old_proofs_against_one_leader_does_not_hide_another_leader() {
+    let leaders = vec![key(2).public(), key(0).public()];
+    let mut net = with_long_history(ValidatorFile { leaders, ..file([1; 4]) });
+    (0..200).for_each(|nth| deliver_proof(&mut net, 2, 1, 2 * nth));
+    deliver_proof(&mut net, 2, 1, 1);
+    assert!(reported(&net.nodes[1], 1));
+}
+
+#[test]
+fn forged_old_proofs_do_not_use_up_the_budget_for_true_ones() {
+    let mut net = with_long_history(file([1; 20]));
+    let (cluster, rule) = (net.cluster.id(), net.cluster.settings().coding);
+    for slot in 1..200 {
+        for version in [b"a", b"b"] {
+            let set = Shredder::new(cluster, key(2), rule, Slot(slot), None).next_set(version);
+            net.inject(
+                3 + slot as usize % 17,
+                1,
+                Body::Shred(Route::Evidence, set.shred(0).into()),
+            );
+        }
+    }
+    deliver_proof(&mut net, 2, 1, 0);
+    assert!(reported(&net.nodes[1], 0) && proof_count(&net.nodes[1]) == 1);
 }

@@ -1,12 +1,12 @@
 //! A small cluster in one thread: links that delay and lose, and disks in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{
     Action, Authenticator, BlockInfo, Body, Cluster, Counter, Direct, Event, Identity,
-    MAX_DATAGRAM_BYTES, Packet, Protocol, Recovered, Shelf, Time, Transmit, Validator,
+    MAX_DATAGRAM_BYTES, Packet, Protocol, Query, Recovered, Shelf, Time, Transmit, Validator,
     ValidatorFile, ValidatorIndex, Write, WriteFailed,
 };
 use kestrel_shred::{
@@ -136,6 +136,8 @@ pub struct Node {
     pub events: Vec<(Time, Event)>,
     /// While this is set, writes wait in it.
     pub stalled: Option<Vec<Write>>,
+    /// While this is set, queries wait in it.
+    pub unanswered: Option<VecDeque<Query>>,
     /// Whether its packets reach anyone, and anyone's reach it.
     pub linked: bool,
 }
@@ -207,7 +209,14 @@ impl Net {
         let identity = Identity { key: key(node), seed: node as u64 ^ self.now.0 ^ (seed() << 32) };
         let (cluster, recovered) = (self.cluster.clone(), disk.recovered());
         let protocol = Protocol::new(cluster, identity, recovered, Arc::new(Direct), self.now);
-        Node { protocol: protocol.unwrap(), disk, events: Vec::new(), stalled: None, linked: true }
+        Node {
+            protocol: protocol.unwrap(),
+            disk,
+            events: Vec::new(),
+            stalled: None,
+            unanswered: None,
+            linked: true,
+        }
     }
 
     pub fn restart(&mut self, node: usize, disk: Disk) {
@@ -217,11 +226,15 @@ impl Net {
     /// Calls into one node, and carries out what it asks for.
     pub fn with<T>(&mut self, node: usize, call: impl FnOnce(&mut Protocol, Time) -> T) -> T {
         let result = call(&mut self.nodes[node].protocol, self.now);
-        let (now, Node { protocol, disk, events, stalled, .. }) = (self.now, &mut self.nodes[node]);
+        let (now, Node { protocol, disk, events, stalled, unanswered, .. }) =
+            (self.now, &mut self.nodes[node]);
         while let Some(action) = protocol.poll_action() {
             match (action, stalled.as_mut()) {
                 (Action::Event(event), _) => events.push((now, event)),
-                (Action::Query(query), _) => protocol.answered(now, query.answer(disk, &Direct)),
+                (Action::Query(query), _) => match unanswered {
+                    Some(unanswered) => unanswered.push_back(query),
+                    None => protocol.answered(now, query.answer(disk, &Direct)),
+                },
                 (Action::Write(write), Some(stalled)) => stalled.push(write),
                 (Action::Write(write), None) => {
                     protocol.written(now, write.clone(), disk.apply(write))
@@ -237,6 +250,16 @@ impl Net {
     pub fn unstall(&mut self, node: usize) {
         for write in self.nodes[node].stalled.take().unwrap() {
             let result = self.nodes[node].disk.apply(write.clone());
+            self.with(node, |protocol, now| protocol.written(now, write, result));
+        }
+    }
+
+    /// Applies the oldest of the writes that wait at a stalled node, if there is one.
+    pub fn apply_one_write(&mut self, node: usize) {
+        let Node { stalled, disk, .. } = &mut self.nodes[node];
+        if let Some(stalled) = stalled.as_mut().filter(|stalled| !stalled.is_empty()) {
+            let write = stalled.remove(0);
+            let result = disk.apply(write.clone());
             self.with(node, |protocol, now| protocol.written(now, write, result));
         }
     }

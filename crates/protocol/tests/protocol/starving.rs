@@ -1,13 +1,14 @@
 //! Peers that keep within the formats and the signatures, and try to use up what others need.
 
 use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    Ask, Body, Counter, Event, Indices, Message, Nonce, Route, ValidatorFile, ValidatorIndex,
-    ViewNumber,
+    Ask, Body, Counter, Direct, Event, Indices, Message, Nonce, Route, Shelf, ValidatorFile,
+    ValidatorIndex, ViewNumber,
 };
-use kestrel_shred::{BlockId, BlockRef, CodedSet, Header, SetId, Slot};
+use kestrel_shred::{BlockId, BlockRef, CodedSet, Header, Proof, Set, SetId, SignedHeader, Slot};
 
 use crate::net::{Disk, Net, bytes, file, id_of, ms};
 
@@ -245,4 +246,91 @@ fn asking_for_a_view_again_and_again_gets_few_answers() {
         net.inject(2, VICTIM, Message::Request(net.now + ms(1), ask.clone()).encode());
     }
     assert!(net.nodes[VICTIM].count(Counter::SentPackets) - sent < 400);
+}
+
+/// Notes the slots that a query reads from, each of which is a file of its own in the real store.
+struct CountingDisk<'a>(&'a mut Disk, BTreeSet<Slot>);
+
+impl Shelf for CountingDisk<'_> {
+    fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
+        self.1.insert(slot);
+        self.0.set(slot, id)
+    }
+
+    fn header(&mut self, slot: Slot, id: SetId) -> Option<SignedHeader> {
+        self.1.insert(slot);
+        self.0.header(slot, id)
+    }
+
+    fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
+        self.1.insert(slot);
+        self.0.blocks(slot)
+    }
+
+    fn proof(&mut self, slot: Slot) -> Option<Proof> {
+        self.1.insert(slot);
+        self.0.proof(slot)
+    }
+}
+
+/// How many of ten honest requests the victim answers within 300 ms each, while a follower sends it
+/// `attack` twice every `period` ms. The victim's store answers in order, and takes 1 ms for each slot.
+fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Ask) -> usize {
+    let (honest, follower) = (2, 3);
+    let mut net = Net::new(file([1, 1, 1, 0]));
+    let tip = *net.chain(0..300, 5).last().unwrap();
+    net.run(20_000);
+    let shreds = Rc::new(RefCell::new(Vec::new()));
+    let inbox = shreds.clone();
+    net.meddler = Box::new(move |_, to, body| {
+        if let (true, Body::Shred(Route::Repair, shred)) = (to == honest, body) {
+            inbox.borrow_mut().push(shred.signed_header().slot);
+        }
+        None
+    });
+    net.nodes[VICTIM].unanswered = Some(VecDeque::new());
+    let blocks = Vec::from_iter(net.nodes[VICTIM].disk.blocks.keys().copied());
+    let (mut reading, mut served) = (None, 0);
+    // The first four rounds give the attack time to fill the queue.
+    for (round, block) in blocks.into_iter().take(14).enumerate() {
+        let (slot, set) = (block.slot, block.id.into());
+        for millis in 0..300 {
+            net.run(1);
+            if millis % period == 0 {
+                for nth in 0..2 {
+                    let nonce = net.now + std::time::Duration::from_nanos(nth);
+                    net.inject(follower, VICTIM, Message::Request(nonce, attack(tip)).encode());
+                }
+            }
+            if millis == 0 && round >= 4 {
+                let ask = Ask::Shreds { slot, set, held: Indices::default(), count: 1 };
+                net.inject(honest, VICTIM, Message::Request(net.now, ask).encode());
+            }
+            if let Some((_, answer)) = reading.take_if(|(done_at, _)| *done_at <= net.now) {
+                net.with(VICTIM, |protocol, now| protocol.answered(now, answer));
+            }
+            let node = &mut net.nodes[VICTIM];
+            if reading.is_none()
+                && let Some(query) = node.unanswered.as_mut().unwrap().pop_front()
+            {
+                let mut disk = CountingDisk(&mut node.disk, BTreeSet::new());
+                let answer = query.answer(&mut disk, &Direct);
+                reading = Some((net.now + ms(disk.1.len() as u64), answer));
+            }
+        }
+        served += usize::from(shreds.take().contains(&slot));
+    }
+    served
+}
+
+#[test]
+fn a_follower_that_asks_for_long_runs_of_headers_does_not_stop_repair() {
+    let headers =
+        |tip: BlockRef| Ask::Headers { slot: tip.slot, set: tip.id.into(), oldest: Slot(0) };
+    assert_eq!([20, 1].map(|period| served_during_attack(period, headers)), [10, 10]);
+}
+
+#[test]
+fn a_follower_that_asks_faster_than_the_disk_reads_does_not_stop_repair() {
+    assert_eq!(served_during_attack(1, |tip| Ask::Tail(tip.slot)), 10);
 }
