@@ -24,6 +24,14 @@ runners counting their own failures, would have put one definition in two places
 Two readings had to be lenient. A node that is cut off or partitioned to the very end is not "up", as it cannot catch up.
 And the record of a host that the scenario kills from outside may break off.
 
+**Reports that flattered.** Three figures read better or worse than the run was. `scenarios/siege.toml` printed "timeliness
+held" with 2 of its 44 blocks within bounds, so the summary now gives that count, and says "not tested" when it is 0. Such a
+run still exits 0, because going beyond the bounds is what some scenarios are for. Wire bytes were divided by blocks that a
+cut-off leader had sent to nobody, which showed 2.52 where the cost was 2.75; those blocks are now left out, and a
+truncated block counts by half. And leaders that were too slow to finish were reported as broken durability. That run still
+fails, but durability is called unproven if every node holds the chain up to the first unsent block and has lost nothing
+that it completed.
+
 **Cost.** The record is checked in memory. For a made-up run of 10,000 nodes and 10 slots, 493,000 entries, that took
 0.2 s. Its web page is 2.5 MB and drew in 1.0 s in headless Chromium, against 0.7 s for 12 nodes, because the heat map
 shows the worst of each group of nodes and opens a group on a click.

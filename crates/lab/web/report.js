@@ -42,7 +42,8 @@ function drawSummary() {
   byId("about").textContent =
     `${count(report.nodes)} ${report.mode === "sim" ? "simulated nodes" : "node processes"}, ` +
     `${count(report.slots)} slots, seed ${report.seed}. ` +
-    `Measured: ${count(report.blocks)} blocks, ${count(report.pairs)} pairs of a block and a node.`;
+    `Measured: ${count(report.blocks)} blocks, ${count(report.pairs)} pairs of a block and a node. ` +
+    `${count(report.judged_blocks)} of the blocks were within the bounds of the timeliness promise.`;
   byId("scenario").textContent = data.scenario;
 
   const { slots, unreported_pairs, false_reports } = report.equivocations;
@@ -54,18 +55,27 @@ function drawSummary() {
     immutability: `${found("immutability")} blocks changed`,
     durability: `${report.lost_rooted_blocks + report.unsafe_prunes} lost, ${report.not_caught_up} nodes behind`,
   };
-  for (const [promise, verdict] of data.verdicts) tile("promises", promise, verdict, details[promise], verdict);
+  for (const [promise, verdict] of Object.entries(report.verdicts)) {
+    const detail = [details[promise], data.caveats[promise]].filter(Boolean).join("; ");
+    tile("promises", promise, verdict.replace("_", " "), detail, verdict);
+  }
 
   const { after_last_byte_ms: waits, direct_ms: limit, two_thirds_stake_ms: quorum } = report;
   const ratio = (value) => (value === null ? "unknown" : `${value.toFixed(2)}×`);
   if (report.pairs > 0) {
     tile("figures", "Wait, p99", ms(waits.p99), `one packet takes ${ms(limit.p99)}`);
     tile("figures", "Wait, median", ms(waits.p50), `one packet takes ${ms(limit.p50)}`);
+    tile("figures", "Until connected, p99", ms(report.connected_ms.p99), `median: ${ms(report.connected_ms.p50)}`);
     tile("figures", "Two thirds of stake", ms(quorum.p50), `slowest block: ${ms(quorum.max)}`);
     tile("figures", "Worst block on time", percent(report.worst_block_on_time),
-      `worst node: ${percent(report.worst_node_on_time)}`);
+      `worst node: ${percent(report.worst_node_on_time)}; ` +
+      `timed from the last byte: ${percent(report.worst_block_within_1s_of_last_byte)}`);
+    tile("figures", "Needed a later wave", percent(report.later_wave_pairs / report.pairs),
+      `${count(report.later_wave_pairs)} of ${count(report.pairs)} pairs`);
+    const toDead = report.dead_node_bytes_per_block_byte;
     tile("figures", "Bytes on the wire", ratio(report.wire_bytes_per_block_byte),
-      `the busiest sends ${ratio(report.max_egress_per_block_byte)}`);
+      `the busiest sends ${ratio(report.max_egress_per_block_byte)}` +
+      (toDead === null ? "" : `; a dead node is sent ${ratio(toDead)}`));
   }
 
   byId("findings").hidden = report.findings.length === 0;
@@ -93,8 +103,7 @@ function drawWaits() {
 }
 
 function drawEgress() {
-  const sent = new Map(blocks.filter((b) => b.fate !== "not sent").map((b) => [b.slot, b.len]));
-  const blockBytes = [...sent.values()].reduce((a, b) => a + b, 0);
+  const blockBytes = data.block_bytes;
   const points = (faulty) => nodes
     .map((node, index) => [node.stake_share * 100, node.bytes_sent / blockBytes, index])
     .filter(([, egress, index]) => egress > 0 && blockBytes > 0 && nodes[index].faults.length > 0 === faulty);

@@ -118,7 +118,7 @@ impl Past {
 }
 
 fn complete(info: BlockInfo) -> Event {
-    Event::Complete { info, repaired: false }
+    Event::Complete { info, repaired: false, later_wave: false }
 }
 
 /// The events that a subscriber missed.

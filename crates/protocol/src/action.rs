@@ -48,6 +48,9 @@ pub enum Event {
         info: BlockInfo,
         /// Whether any shred that it was built from came in answer to a request.
         repaired: bool,
+        /// Whether the leader's first wave of shreds was not enough here, so that the block was
+        /// built with a shred of a later wave. A later wave is not repair: nobody asked for it.
+        later_wave: bool,
     },
     /// The block and all its ancestors back to the root are held. Parents are told of first.
     Connected(BlockRef),

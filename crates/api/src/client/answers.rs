@@ -26,7 +26,7 @@ pub struct Notice {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each is the .proto's kind of the same name")]
 pub enum Event {
-    Complete { info: BlockInfo, repaired: bool },
+    Complete { info: BlockInfo, repaired: bool, later_wave: bool },
     Connected(BlockRef),
     Missing(Slot),
     Invalid(Slot),
@@ -49,8 +49,8 @@ impl TryFrom<Kind> for Event {
 
     fn try_from(kind: Kind) -> Result<Self, Status> {
         Ok(match kind {
-            Kind::Complete(proto::event::Complete { info, repaired }) => {
-                Self::Complete { info: required("info", info)?, repaired }
+            Kind::Complete(proto::event::Complete { info, repaired, later_wave }) => {
+                Self::Complete { info: required("info", info)?, repaired, later_wave }
             }
             Kind::Connected(block) => Self::Connected(block.try_into()?),
             Kind::Missing(slot) => Self::Missing(Slot(slot)),

@@ -11,8 +11,8 @@ use crate::proto::{self, Nothing};
 pub(super) fn message(notice: Notice) -> Option<proto::Event> {
     let kind = match notice.event {
         Event::Extended { .. } => return None,
-        Event::Complete { info, repaired } => {
-            Kind::Complete(Complete { info: Some(info.into()), repaired })
+        Event::Complete { info, repaired, later_wave } => {
+            Kind::Complete(Complete { info: Some(info.into()), repaired, later_wave })
         }
         Event::Connected(block) => Kind::Connected(block.into()),
         Event::Missing(slot) => Kind::Missing(slot.0),

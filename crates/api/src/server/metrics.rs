@@ -38,6 +38,7 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
 pub(super) struct Tally {
     complete: u64,
     repaired: u64,
+    later_wave: u64,
     missing: u64,
     invalid: u64,
     equivocations: u64,
@@ -47,9 +48,10 @@ pub(super) struct Tally {
 impl Tally {
     pub(super) fn count(&mut self, event: &Event) {
         match event {
-            Event::Complete { repaired, .. } => {
+            Event::Complete { repaired, later_wave, .. } => {
                 self.complete += 1;
                 self.repaired += u64::from(*repaired);
+                self.later_wave += u64::from(*later_wave);
             }
             Event::Missing(_) => self.missing += 1,
             Event::Invalid(_) => self.invalid += 1,
@@ -59,10 +61,11 @@ impl Tally {
         }
     }
 
-    fn counts(&self) -> [(&'static str, &'static str, u64); 6] {
+    fn counts(&self) -> [(&'static str, &'static str, u64); 7] {
         [
             ("complete_blocks", "Blocks completed.", self.complete),
             ("repaired_blocks", "Completed blocks that needed repair.", self.repaired),
+            ("later_wave_blocks", "Completed blocks that needed a later wave.", self.later_wave),
             ("missing_slots", "Slots reported missing, skipped ones too.", self.missing),
             ("invalid_slots", "Slots with a badly coded version.", self.invalid),
             ("equivocations", "Slots whose leader signed two versions.", self.equivocations),

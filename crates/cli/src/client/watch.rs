@@ -76,11 +76,14 @@ fn as_text(notice: &Notice, clock: &SlotClock) -> String {
     let (name, slot, block) = subject(&notice.event);
     let about = block.map(|block| block.to_string()).or(slot.map(|slot| slot.to_string()));
     let detail = match &notice.event {
-        Event::Complete { info, repaired } => {
+        Event::Complete { info, repaired, later_wave } => {
             let mut detail = format!(" on {}, {} bytes", or_genesis(info.parent), info.len);
             if notice.at != Time(0) {
                 let delay = notice.at - clock.start(info.block.slot);
                 detail += &format!(", {} ms after the slot began", delay.as_millis());
+            }
+            if *later_wave {
+                detail += ", needed a later wave";
             }
             detail + if *repaired { ", repaired" } else { "" }
         }
@@ -94,8 +97,13 @@ fn as_text(notice: &Notice, clock: &SlotClock) -> String {
 fn as_json(notice: &Notice) -> serde_json::Value {
     let (name, slot, block) = subject(&notice.event);
     let mut object = match &notice.event {
-        Event::Complete { info, repaired } => {
-            json!({ "parent": info.parent.map(in_full), "length": info.len, "repaired": repaired })
+        Event::Complete { info, repaired, later_wave } => {
+            json!({
+                "parent": info.parent.map(in_full),
+                "length": info.len,
+                "repaired": repaired,
+                "later_wave": later_wave,
+            })
         }
         Event::Equivocation(proof) => json!({ "proof": hex::encode(proof.to_bytes()) }),
         Event::PublishFailed(_, reason) => json!({ "reason": reason }),

@@ -107,15 +107,30 @@ pub(super) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
     count
 }
 
-pub(super) fn not_caught_up(run: &Run, findings: &mut Findings) -> usize {
+/// What the nodes lacked of the rooted chain at the end, and why.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// Blocks of the chain that their leaders never finished sending.
+    pub unsent_blocks: usize,
+    /// Nodes that lack a block of the chain.
+    pub nodes_behind: usize,
+    /// Those of them that lack a block which they had completed, on a disk that they kept.
+    pub nodes_that_lost_blocks: usize,
+    /// Those of them that lost nothing, and hold the chain up to its first unsent block.
+    pub nodes_stalled_by_leaders: usize,
+}
+
+pub(super) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
     let plan = run.plan;
+    let (mut outcome, mut first_unsent) = (CatchUp::default(), None);
     for slot in plan.chain.iter().filter_map(|block| plan.slot(block.slot)) {
         if !run.was_sent(slot) {
+            outcome.unsent_blocks += 1;
+            first_unsent.get_or_insert(slot.slot);
             let why = "consensus relied on this leader's block, but it was never sent whole";
             findings.add(Durability, slot.leader, slot.slot, why);
         }
     }
-    let mut count = 0;
     for (node, history) in run.histories().filter(|&(node, _)| plan.must_catch_up(node)) {
         let mut held = BTreeSet::new();
         for (_, what) in &history.entries {
@@ -128,11 +143,25 @@ pub(super) fn not_caught_up(run: &Run, findings: &mut Findings) -> usize {
             }
         }
         let mut lacking = plan.chain.iter().filter(|block| !held.contains(block));
+        let lost_one = lacking.clone().any(|&block| completed_on_last_disk(history, block));
         if let Some(first) = lacking.next() {
-            count += 1;
+            outcome.nodes_behind += 1;
+            if lost_one {
+                outcome.nodes_that_lost_blocks += 1;
+            } else if first_unsent.is_some_and(|unsent| unsent <= first.slot) {
+                outcome.nodes_stalled_by_leaders += 1;
+            }
             let why = format!("lacked this rooted block at the end, and {} more", lacking.count());
             findings.add(Durability, node, first.slot, why);
         }
     }
-    count
+    outcome
+}
+
+/// Whether the node completed `block` after the last fault that took data from its disk.
+fn completed_on_last_disk(history: &History, block: BlockRef) -> bool {
+    let losses = history.touches.iter().filter(|touch| touch.kind.loses_data());
+    let disk_since = losses.map(|touch| touch.restarted.unwrap_or(NEVER)).max().unwrap_or(-NEVER);
+    let mut completions = history.said(block.slot).completions.iter();
+    completions.any(|done| done.block == block && done.at >= disk_since)
 }

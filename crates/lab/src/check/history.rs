@@ -39,6 +39,8 @@ pub(crate) struct Touch {
 #[derive(Default)]
 pub(crate) struct Said {
     pub completions: Vec<Completion>,
+    /// Each version that it reported connected.
+    pub connections: Vec<(Micros, BlockRef)>,
     pub missing: Option<Micros>,
     pub invalid: Option<Micros>,
     pub sent: Option<Micros>,
@@ -50,6 +52,7 @@ pub(crate) struct Completion {
     pub at: Micros,
     pub block: BlockRef,
     pub repaired: bool,
+    pub later_wave: bool,
 }
 
 impl<'a> Run<'a> {
@@ -99,9 +102,13 @@ impl History<'_> {
                 What::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
                 What::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
                 What::Cheated { slot } => &mut self.slots.entry(slot).or_default().cheated,
-                What::Complete { block, repaired, .. } => {
+                What::Complete { block, repaired, later_wave, .. } => {
                     let said = self.slots.entry(block.slot).or_default();
-                    said.completions.push(Completion { at, block, repaired });
+                    said.completions.push(Completion { at, block, repaired, later_wave });
+                    continue;
+                }
+                What::Connected { block } => {
+                    self.slots.entry(block.slot).or_default().connections.push((at, block));
                     continue;
                 }
                 What::Counters(counters) => {
@@ -148,6 +155,7 @@ impl History<'_> {
     pub fn said(&self, slot: Slot) -> &Said {
         static NOTHING: Said = Said {
             completions: Vec::new(),
+            connections: Vec::new(),
             missing: None,
             invalid: None,
             sent: None,
@@ -159,6 +167,12 @@ impl History<'_> {
     /// The first time that it completed `block`.
     pub fn completion(&self, block: BlockRef) -> Option<Completion> {
         self.said(block.slot).completions.iter().copied().find(|it| it.block == block)
+    }
+
+    /// When it first reported `block` connected.
+    pub fn connected_at(&self, block: BlockRef) -> Option<Micros> {
+        let mut connections = self.said(block.slot).connections.iter();
+        connections.find(|&&(_, connected)| connected == block).map(|&(at, _)| at)
     }
 
     /// Whether a fault of a kind that `counts` touched it during `span`.

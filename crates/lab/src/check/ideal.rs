@@ -74,7 +74,8 @@ impl Actor<'_> {
             return self.note(span.until + 2 * SECOND, What::Missing { slot: slot.slot });
         }
         let (parent, len) = (slot.parent, slot.len as u64);
-        self.note(at, What::Complete { block, parent, len, repaired: false });
+        self.note(at, What::Complete { block, parent, len, repaired: false, later_wave: false });
+        self.note(at, What::Connected { block });
         self.read(at + MILLI, block, Occasion::Completed);
         self.completed.push((at, block));
     }

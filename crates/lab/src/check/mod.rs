@@ -4,7 +4,7 @@
 //! read back, proofs are verified here, and anything that the record fails to show counts against
 //! the run. A promise holds if nothing is found against it and the record is whole.
 
-mod costs;
+pub(crate) mod costs;
 mod durability;
 mod equivocation;
 pub(crate) mod history;
@@ -22,10 +22,11 @@ use std::fmt::Display;
 
 use kestrel_shred::Slot;
 
+use self::durability::CatchUp;
 use self::history::Run;
 use self::pairs::{Measured, percentiles};
 use crate::record::Record;
-use crate::report::{Concern, Finding, Promises, Report};
+use crate::report::{Concern, Finding, Promises, Report, Verdict};
 use crate::time;
 
 /// The findings of one concern that a report keeps. The rest are only counted.
@@ -45,7 +46,8 @@ pub fn check(record: &Record) -> Report {
     let silent = timeliness::check(&run, &blocks, &mut findings);
     let lost_rooted_blocks = durability::lost_rooted_blocks(&run, &mut findings);
     let unsafe_prunes = durability::unsafe_prunes(&run, &mut findings);
-    let not_caught_up = durability::not_caught_up(&run, &mut findings);
+    let catch_up = durability::catch_up(&run, &mut findings);
+    let judged_blocks = blocks.iter().filter(|block| block.within_bounds).count();
 
     let offsets = record.parts.iter().filter_map(|part| Some((part.host, part.clock_offset?)));
     findings.kept.sort_by_key(|finding| finding.concern);
@@ -56,24 +58,34 @@ pub fn check(record: &Record) -> Report {
         nodes: run.nodes.len(),
         slots: run.plan.slots.len(),
         blocks: blocks.len(),
+        judged_blocks,
         pairs: pairs().count(),
         after_last_byte_ms: percentiles(pairs().map(|pair| pair.after_last_byte)),
         after_last_shred_ms: percentiles(pairs().map(|pair| pair.after_last_shred)),
+        connected_ms: percentiles(pairs().map(|pair| pair.connected)),
         direct_ms: percentiles(pairs().map(|pair| Some(pair.direct))),
         two_thirds_stake_ms: percentiles(blocks.iter().map(|block| block.two_thirds_stake(&run))),
         worst_block_on_time: per_block.iter().map(|b| b.on_time).reduce(f64::min).unwrap_or(0.0),
+        worst_block_within_1s_of_last_byte: (blocks.iter())
+            .map(Measured::share_within_1s_of_last_byte)
+            .reduce(f64::min)
+            .unwrap_or(0.0),
         worst_node_on_time: pairs::worst_node_on_time(&run, &blocks),
         repaired: pairs().filter(|pair| pair.repaired).count(),
+        later_wave_pairs: pairs().filter(|pair| pair.later_wave).count(),
         reported_missing: pairs().filter(|pair| pair.reported_missing).count(),
         silent,
         wrong_blocks,
         lost_rooted_blocks,
         unsafe_prunes,
-        not_caught_up,
+        not_caught_up: catch_up.nodes_behind,
+        unsent_rooted_blocks: catch_up.unsent_blocks,
+        data_lost: lost_rooted_blocks + unsafe_prunes + catch_up.nodes_that_lost_blocks > 0,
         equivocations,
         costs: costs::measure(&run),
         per_block,
         promises: findings.promises(),
+        verdicts: findings.verdicts(judged_blocks, &catch_up),
         whole: !findings.counts.contains_key(&Concern::Run),
         clock_offsets_ms: offsets.map(|(host, offset)| (host, time::to_ms(offset))).collect(),
         findings: findings.kept,
@@ -101,6 +113,19 @@ impl Findings {
             let (node, slot, why) = (node.into(), slot.into(), why.to_string());
             self.kept.push(Finding { concern, node, slot, why });
         }
+    }
+
+    fn verdicts(&self, judged_blocks: usize, catch_up: &CatchUp) -> BTreeMap<Concern, Verdict> {
+        let due_to_leaders = catch_up.unsent_blocks + catch_up.nodes_stalled_by_leaders;
+        let verdict = |promise| match (promise, self.counts.get(&promise)) {
+            // Nobody can keep a block that was never sent, so such a run shows nothing either way.
+            (Concern::Durability, Some(&count)) if count == due_to_leaders => Verdict::Unproven,
+            (_, Some(_)) => Verdict::Broken,
+            _ if self.counts.contains_key(&Concern::Run) => Verdict::Unproven,
+            (Concern::Timeliness, None) if judged_blocks == 0 => Verdict::NotTested,
+            _ => Verdict::Held,
+        };
+        Concern::PROMISES.map(|promise| (promise, verdict(promise))).into()
     }
 
     fn promises(&self) -> Promises {

@@ -25,14 +25,22 @@ pub(crate) struct Pair {
     pub node: usize,
     pub after_last_byte: Option<Micros>,
     pub after_last_shred: Option<Micros>,
+    /// From the last byte until the node reported the block connected.
+    pub connected: Option<Micros>,
     pub direct: Micros,
     pub repaired: bool,
+    pub later_wave: bool,
     pub reported_missing: bool,
 }
 
 impl Pair {
     pub fn on_time(&self) -> bool {
         !self.repaired && self.after_last_shred.is_some_and(|wait| wait <= ON_TIME)
+    }
+
+    /// Like [`Self::on_time`], but timed from the last byte, so that a slow leader shows.
+    fn within_1s_of_last_byte(&self) -> bool {
+        !self.repaired && self.after_last_byte.is_some_and(|wait| wait <= ON_TIME)
     }
 }
 
@@ -55,12 +63,15 @@ fn measure_block<'a>(run: &Run, slot: &'a PlannedSlot) -> Option<Measured<'a>> {
     let pairs: Vec<_> = live
         .map(|(node, history)| {
             let done = history.completion(slot.block());
+            let connected_at = history.connected_at(slot.block());
             Pair {
                 node,
                 after_last_byte: done.map(|done| done.at - plan.last_byte_at(slot)),
                 after_last_shred: done.zip(last_shred).map(|(done, sent)| done.at - sent),
+                connected: connected_at.map(|at| at - plan.last_byte_at(slot)),
                 direct: plan.world.one_way(slot.leader, node),
                 repaired: done.is_some_and(|done| done.repaired),
+                later_wave: done.is_some_and(|done| done.later_wave),
                 reported_missing: history.said(slot.slot).missing.is_some(),
             }
         })
@@ -120,6 +131,12 @@ impl Measured<'_> {
         self.pairs.iter().filter(|pair| !pair.on_time())
     }
 
+    /// The share of the pairs that completed within 1 s of the last byte, without repair.
+    pub fn share_within_1s_of_last_byte(&self) -> f64 {
+        let prompt = self.pairs.iter().filter(|pair| pair.within_1s_of_last_byte());
+        prompt.count() as f64 / self.pairs.len() as f64
+    }
+
     pub fn report(&self) -> BlockReport {
         let pairs = self.pairs.len();
         BlockReport {
@@ -129,6 +146,7 @@ impl Measured<'_> {
             pairs,
             within_bounds: self.within_bounds,
             on_time: (pairs - self.late_pairs().count()) as f64 / pairs as f64,
+            later_wave_pairs: self.pairs.iter().filter(|pair| pair.later_wave).count(),
             p99_ms: percentiles(self.pairs.iter().map(|pair| pair.after_last_byte)).p99,
         }
     }

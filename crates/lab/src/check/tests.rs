@@ -128,7 +128,11 @@ mod integrity {
         for (block, mut record) in [(unknown, honest), (block(&truncated, 3), truncated)] {
             expect(&record, &[]);
             let (parent, len) = (record.plan.slots[3].parent, record.plan.slots[3].len as u64);
-            add(&mut record, 2 * SECOND, What::Complete { block, parent, len, repaired: false });
+            add(
+                &mut record,
+                2 * SECOND,
+                What::Complete { block, parent, len, repaired: false, later_wave: false },
+            );
             expect(&record, &[Concern::Integrity]);
         }
     }
@@ -476,5 +480,119 @@ mod wholeness {
         expect(&record, &[Concern::Timeliness]);
         record.parts[1].clock_offset = Some(2 * SECOND);
         assert_eq!(expect(&record, &[]).clock_offsets_ms[&1], 2000.0);
+    }
+}
+
+/// A report must not read better, or worse, than the run was.
+mod candour {
+    use super::*;
+
+    #[test]
+    fn timeliness_is_not_tested_when_no_block_was_within_bounds() {
+        let report = expect(&ideal::record(&format!("{QUIET}network.loss = 0.16")), &[]);
+        assert_eq!((report.blocks, report.judged_blocks), (30, 0));
+        let summary = report.to_string();
+        assert!(summary.contains("timeliness    not tested"), "{summary}");
+        assert!(!summary.contains("all five promises held"), "{summary}");
+    }
+
+    #[test]
+    fn the_summary_says_how_few_blocks_timeliness_held_for() {
+        let record = with_fault("{ kind = 'slow', delay_ms = 1, count = 10, from_slot = 5 }");
+        let report = expect(&record, &[]);
+        assert_eq!(report.judged_blocks, 2);
+        assert!(report.to_string().contains("timeliness    held (only 2 of"), "{report}");
+    }
+
+    #[test]
+    fn a_slow_leader_shows_when_blocks_are_timed_from_the_last_byte() {
+        let mut record = quiet();
+        assert_eq!(check(&record).worst_block_within_1s_of_last_byte, 1.0);
+        for entry in &mut record.parts[0].entries {
+            if completes(4)(&entry.what) || entry.what == (What::Sent { slot: Slot(4) }) {
+                entry.at += SECOND;
+            }
+        }
+        let report = expect(&record, &[]);
+        assert_eq!(report.worst_block_on_time, 1.0);
+        assert_eq!(report.worst_block_within_1s_of_last_byte, 0.0);
+    }
+
+    #[test]
+    fn a_block_that_waits_for_its_parent_shows_in_the_time_until_it_is_connected() {
+        let connects = |what: &What| matches!(what, What::Connected { .. });
+        let mut record = quiet();
+        entry(&mut record, connects).at += SECOND;
+        let report = check(&record);
+        assert_eq!(report.after_last_byte_ms.max, Some(90.0));
+        assert_eq!((report.connected_ms.p50, report.connected_ms.max), (Some(90.0), Some(1090.0)));
+        erase(&mut record, connects);
+        assert_eq!(check(&record).connected_ms.max, None);
+    }
+
+    #[test]
+    fn a_pair_that_needed_a_later_wave_is_counted_and_is_on_time() {
+        let mut record = quiet();
+        if let What::Complete { later_wave, .. } = &mut entry(&mut record, completes(3)).what {
+            *later_wave = true;
+        }
+        let report = expect(&record, &[]);
+        assert_eq!((report.later_wave_pairs, report.per_block[3].later_wave_pairs), (1, 1));
+        assert!(report.to_string().contains("1 pairs needed a later wave"), "{report}");
+    }
+
+    #[test]
+    fn a_block_that_a_cut_off_leader_sent_to_nobody_does_not_lower_the_costs() {
+        let record = with_fault("{ kind = 'cut', pick = 'leader', from_slot = 4, until_slot = 5 }");
+        // The ideal record charges each node three times the bytes of all 30 slots.
+        assert_eq!(check(&record).costs.wire_bytes_per_block_byte, Some(3.0 * 30.0 / 29.0));
+    }
+
+    #[test]
+    fn bytes_to_dead_nodes_are_divided_by_the_blocks_that_those_nodes_missed() {
+        assert_eq!(check(&quiet()).costs.dead_node_bytes_per_block_byte, None);
+        let mut record = bystander_suffers("from_slot = 10, until_slot = 20");
+        let counters = crate::record::Counters { bytes_to_dead: 5_000, ..Default::default() };
+        add(&mut record, 0, What::Counters(counters));
+        assert_eq!(check(&record).costs.dead_node_bytes_per_block_byte, Some(0.5));
+    }
+
+    /// The leader of slot 4 is too slow to finish, so no node ever has that block.
+    fn with_unsent_block() -> Record {
+        let mut record = quiet();
+        for entry in &mut record.parts[0].entries {
+            match &mut entry.what {
+                What::Read { block, hash, occasion } if block.slot == Slot(4) => {
+                    (*hash, *occasion) = (None, Occasion::Final);
+                }
+                what if completes(4)(what) || *what == (What::Sent { slot: Slot(4) }) => {
+                    *what = What::Missing { slot: Slot(4) };
+                }
+                _ => {}
+            }
+        }
+        record
+    }
+
+    #[test]
+    fn a_leader_that_never_finishes_fails_the_run_but_is_not_called_a_loss_of_data() {
+        let report = expect(&with_unsent_block(), &[Concern::Timeliness, Concern::Durability]);
+        assert_eq!((report.unsent_rooted_blocks, report.not_caught_up), (1, 50));
+        assert!(
+            report.to_string().contains("durability    UNPROVEN (no data was lost"),
+            "{report}"
+        );
+    }
+
+    #[test]
+    fn a_slow_leader_does_not_hide_a_block_that_a_node_really_lost() {
+        let mut record = with_unsent_block();
+        let (block, at) = (block(&record, 9), record.plan.deadline());
+        add(&mut record, at, What::Read { block, hash: None, occasion: Occasion::Final });
+        let report = check(&record);
+        assert!(
+            report.data_lost && report.to_string().contains("durability    BROKEN\n"),
+            "{report}"
+        );
     }
 }

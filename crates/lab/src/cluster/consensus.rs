@@ -272,11 +272,12 @@ fn describe(event: Event) -> Option<(What, Option<Vec<u8>>)> {
             let what = What::Equivocation { slot: proof.slot(), proof: Digest::of(&bytes) };
             return Some((what, Some(bytes)));
         }
-        Event::Complete { info, repaired } => What::Complete {
+        Event::Complete { info, repaired, later_wave } => What::Complete {
             block: info.block,
             parent: info.parent,
             len: info.len.into(),
             repaired,
+            later_wave,
         },
         Event::Connected(block) => What::Connected { block },
         Event::Missing(slot) => What::Missing { slot },

@@ -28,6 +28,8 @@ pub struct Network {
     /// The `weather` faults, worst loss first, so that the worst prevails where they overlap.
     spells: Vec<(Span, LossAfter)>,
     usual_loss: LossAfter,
+    /// By node: when it is crashed, paused or cut off.
+    dead_spans: Vec<Box<[Span]>>,
 }
 
 /// The chance of losing a packet after one that got through, and after one that was lost.
@@ -61,7 +63,12 @@ impl Network {
             plan.weather_faults().filter(|(fault, _)| fault.external_margin.is_none()).collect();
         spells.sort_by(|(_, a), (_, b)| b.loss.total_cmp(&a.loss));
         let external = plan.scenario.network.external;
+        let dead_spans_of = |node| {
+            let faults = plan.faults_of(node).map(|(_, fault)| fault);
+            faults.filter(|fault| fault.kind.silences_node()).map(|fault| fault.span).collect()
+        };
         Arc::new(Self {
+            dead_spans: (0..plan.world.nodes.len()).map(dead_spans_of).collect(),
             troubles: (0..plan.world.nodes.len()).map(troubles_of).collect(),
             spells: spells.into_iter().map(|(fault, it)| (fault.span, loss_after(it))).collect(),
             usual_loss: if external { [0.0; 2] } else { loss_after(plan.usual_weather()) },
@@ -198,6 +205,9 @@ impl Link {
         len: usize,
     ) -> impl ExactSizeIterator<Item = Arrival> + use<> {
         self.counters.bytes_sent += len as u64;
+        if self.network.dead_spans[to].iter().any(|span| span.contains(now)) {
+            self.counters.bytes_to_dead += len as u64;
+        }
         let (mut arrivals, mut copies) = ([Arrival { at: now, damage: None }; 2], 0);
         if let Some(earliest) = self.travel(now, to, len) {
             copies = 1 + usize::from(self.happens(|network| network.duplicate));

@@ -104,3 +104,12 @@ fn weather_replaces_the_networks_loss_while_it_lasts_and_the_worst_prevails() {
     assert!((0..100).all(|_| arrival(links, SECOND, 0, 1).is_some()));
     assert!((0..100).all(|_| arrival(links, 2 * SECOND, 0, 1).is_none()));
 }
+
+#[test]
+fn bytes_count_as_sent_to_a_dead_node_only_while_it_is_down() {
+    let link = &mut links("[[fault]]\npick = 'nodes:1'\nuntil_slot = 0.5")[0];
+    for (at, to, len) in [(0, 1, 100), (0, 2, 20), (600 * MILLI, 1, 3)] {
+        _ = link.send(at, to, len);
+    }
+    assert_eq!(link.counters().bytes_to_dead, 100);
+}

@@ -81,9 +81,17 @@ pub enum What {
     /// if the node said that it lacks the block. A call that got no answer is not noted.
     Read { block: BlockRef, hash: Option<Digest>, occasion: Occasion },
 
-    /// Event: the block is on disk. `repaired` if a packet sent in answer to a request was used.
+    /// Event: the block is on disk. `repaired` if a packet sent in answer to a request was used,
+    /// and `later_wave` if the leader's first wave of shreds was not enough.
     /// History that a resumed subscription repeats is not noted again.
-    Complete { block: BlockRef, parent: Option<BlockRef>, len: u64, repaired: bool },
+    Complete {
+        block: BlockRef,
+        parent: Option<BlockRef>,
+        len: u64,
+        repaired: bool,
+        #[serde(default)]
+        later_wave: bool,
+    },
     /// Event: the block and all its ancestors back to the root are held.
     Connected { block: BlockRef },
     /// Event: the slot was not held in time.
@@ -141,6 +149,8 @@ pub struct Counters {
     pub bytes_sent: u64,
     /// Bytes sent to it, lost ones too.
     pub bytes_addressed: u64,
+    /// Bytes that it sent to nodes that were crashed, paused or cut off at the time.
+    pub bytes_to_dead: u64,
     /// Packets that were exposed to the links' random loss.
     pub link_packets: u64,
     /// Those of them that it took. Drops by a cut, a partition or a full queue are not among them.
@@ -157,6 +167,7 @@ impl std::ops::AddAssign for Counters {
     fn add_assign(&mut self, other: Self) {
         self.bytes_sent += other.bytes_sent;
         self.bytes_addressed += other.bytes_addressed;
+        self.bytes_to_dead += other.bytes_to_dead;
         self.link_packets += other.link_packets;
         self.link_losses += other.link_losses;
         self.uninjected_drops += other.uninjected_drops;

@@ -9,6 +9,7 @@ use kestrel_shred::{BlockRef, Slot};
 use serde::Serialize;
 
 use super::{Concern, Report};
+use crate::check::costs;
 use crate::check::history::Run;
 use crate::check::pairs::{self, Measured, Pair};
 use crate::plan::{Cheat, PlannedSlot};
@@ -36,7 +37,9 @@ pub fn page(record: &Record, report: &Report) -> String {
 struct Data<'a> {
     report: &'a Report,
     passed: bool,
-    verdicts: Vec<(Concern, &'static str)>,
+    caveats: BTreeMap<Concern, Option<String>>,
+    /// What each node's egress is divided by.
+    block_bytes: f64,
     scenario: String,
     waits: Vec<(f64, f64)>,
     limit: Vec<(f64, f64)>,
@@ -90,7 +93,8 @@ impl<'a> Data<'a> {
         Self {
             report,
             passed: report.passed(),
-            verdicts: Concern::PROMISES.map(|promise| (promise, report.verdict(promise))).into(),
+            caveats: Concern::PROMISES.map(|promise| (promise, report.caveat(promise))).into(),
+            block_bytes: costs::block_bytes(run),
             scenario: run.plan.scenario.to_toml().unwrap_or_default(),
             waits: curve(pairs().map(|pair| pair.after_last_byte.unwrap_or(NEVER)).collect()),
             limit: curve(pairs().map(|pair| pair.direct).collect()),

@@ -30,22 +30,30 @@ pub struct Report {
     pub slots: usize,
     /// How many of them had a block with at least one pair.
     pub blocks: usize,
+    /// How many of those blocks were within the bounds of the timeliness promise.
+    pub judged_blocks: usize,
     /// How many pairs of a block and a node were measured.
     pub pairs: usize,
     /// From the last byte being due to the leader until the node completes the block.
     pub after_last_byte_ms: Percentiles,
     /// From the leader's last shred until the node completes the block.
     pub after_last_shred_ms: Percentiles,
+    /// From the last byte until the node reports the block connected, which is when it can vote.
+    pub connected_ms: Percentiles,
     /// The limit: one packet from the leader to the node.
     pub direct_ms: Percentiles,
     /// Over blocks: from the last byte until two thirds of the live stake has completed it.
     pub two_thirds_stake_ms: Percentiles,
     /// The least share of pairs on time, over blocks.
     pub worst_block_on_time: f64,
+    /// Like `worst_block_on_time`, but timed from the last byte, so that a slow leader shows.
+    pub worst_block_within_1s_of_last_byte: f64,
     /// The least share of pairs on time, over nodes.
     pub worst_node_on_time: f64,
     /// Pairs that were completed with the help of repair.
     pub repaired: usize,
+    /// Pairs that the leader's first wave of shreds alone did not complete.
+    pub later_wave_pairs: usize,
     /// Pairs whose node reported the slot missing.
     pub reported_missing: usize,
     /// Times that an honest node said nothing about a slot in time.
@@ -58,6 +66,10 @@ pub struct Report {
     pub unsafe_prunes: usize,
     /// Honest nodes, up at the end, that lack a rooted block.
     pub not_caught_up: usize,
+    /// Blocks that consensus relied on, but that their leaders never finished sending.
+    pub unsent_rooted_blocks: usize,
+    /// Whether any node lost or pruned a block that it had to keep. Falling behind is no loss.
+    pub data_lost: bool,
     /// How cheating leaders were exposed.
     pub equivocations: Equivocations,
     /// What the run cost.
@@ -67,6 +79,8 @@ pub struct Report {
     pub per_block: Vec<BlockReport>,
     /// Which promises were shown to hold. None is, unless `whole`.
     pub promises: Promises,
+    /// How each promise fared, in more detail than `promises`.
+    pub verdicts: BTreeMap<Concern, Verdict>,
     /// Whether the run went by its plan and its record has no gaps.
     pub whole: bool,
     /// How far each host's clock is thought to have been ahead, where that was estimated.
@@ -106,6 +120,9 @@ pub struct Costs {
     pub measured_loss: Option<f64>,
     /// The mean of the bytes sent to a live node, lost ones too.
     pub wire_bytes_per_block_byte: Option<f64>,
+    /// The mean of the bytes sent to a crashed, paused or cut-off node, for each byte of the blocks
+    /// that were broadcast meanwhile.
+    pub dead_node_bytes_per_block_byte: Option<f64>,
     /// The bytes sent by the busiest honest node.
     pub max_egress_per_block_byte: Option<f64>,
     /// Real processes only: the mean of the live nodes' user and system time.
@@ -131,6 +148,8 @@ pub struct BlockReport {
     pub within_bounds: bool,
     /// The share of its pairs that were on time.
     pub on_time: f64,
+    /// How many of its pairs the first wave alone did not complete.
+    pub later_wave_pairs: usize,
     /// The 99th percentile of the wait after the last byte.
     pub p99_ms: Option<f64>,
 }
@@ -148,6 +167,20 @@ pub struct Promises {
     pub immutability: bool,
     /// Rooted blocks are kept, through restarts too.
     pub durability: bool,
+}
+
+/// How one promise fared in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// The run put the promise to the test, and nothing was found against it.
+    Held,
+    /// Nothing was found against timeliness, but no block was within the promise's bounds.
+    NotTested,
+    /// The run failed before it could show whether the promise holds.
+    Unproven,
+    /// The run shows that the promise does not hold.
+    Broken,
 }
 
 /// One thing that the checker saw go wrong.
@@ -210,12 +243,30 @@ impl Report {
         u8::from(!self.passed())
     }
 
-    /// One word for how a promise fared.
-    pub fn verdict(&self, promise: Concern) -> &'static str {
-        match (self.finding_counts.contains_key(&promise), self.whole) {
-            (true, _) => "broken",
-            (false, true) => "held",
-            (false, false) => "unproven",
+    /// What a reader must know beside a promise's verdict, so as not to take it for more, or for
+    /// worse, than it is.
+    pub fn caveat(&self, promise: Concern) -> Option<String> {
+        let Self { blocks, judged_blocks, unsent_rooted_blocks: unsent, .. } = *self;
+        match (promise, self.verdicts.get(&promise)?) {
+            (Concern::Timeliness, Verdict::NotTested) => {
+                Some("no block was within the promise's bounds on loss and faults".into())
+            }
+            (Concern::Timeliness, Verdict::Held) if judged_blocks < blocks => Some(format!(
+                "only {judged_blocks} of {blocks} blocks were within the promise's bounds"
+            )),
+            (Concern::Equivocation, Verdict::Held) if self.equivocations.slots == 0 => {
+                Some("no leader equivocated in this run".into())
+            }
+            (Concern::Durability, _) if self.data_lost => None,
+            (Concern::Durability, _) if unsent > 0 => Some(format!(
+                "no data was lost, but leaders never finished {unsent} of the blocks that \
+                 consensus relied on"
+            )),
+            (Concern::Durability, _) if self.not_caught_up > 0 => Some(format!(
+                "no data was lost, but {} of the nodes had not caught up by the end",
+                self.not_caught_up
+            )),
+            _ => None,
         }
     }
 

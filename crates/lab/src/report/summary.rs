@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Concern, Costs, Equivocations, Finding, Percentiles, Report};
+use super::{Concern, Costs, Equivocations, Finding, Percentiles, Report, Verdict};
 use crate::record::Mode;
 
 /// The findings of one concern that the summary lists. The JSON report has more.
@@ -10,20 +10,29 @@ const LISTED: usize = 5;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
-        let Self { name, seed, nodes, slots, blocks, pairs, .. } = self;
+        let Self { name, seed, nodes, slots, blocks, judged_blocks, pairs, .. } = self;
         let kind = if self.mode == Mode::Sim { "simulated nodes" } else { "node processes" };
         writeln!(f, "{name} (seed {seed}): {nodes} {kind}, {slots} slots")?;
-        writeln!(f, "measured {blocks} blocks, {pairs} pairs of a block and a node\n")?;
+        writeln!(f, "measured {blocks} blocks, {pairs} pairs of a block and a node")?;
+        writeln!(
+            f,
+            "{judged_blocks} of the blocks were within the bounds of the timeliness promise\n"
+        )?;
         if *pairs > 0 {
             self.write_waits(f)?;
         }
         self.write_figures(f)?;
         self.write_findings(f)?;
+        let any_broken = self.verdicts.values().any(|&verdict| verdict == Verdict::Broken);
         match (self.passed(), self.whole, pairs) {
+            (true, ..) if *judged_blocks == 0 => {
+                write!(f, "\nPASSED: four promises held, and timeliness was not tested")
+            }
             (true, ..) => write!(f, "\nPASSED: all five promises held"),
             (_, false, _) => write!(f, "\nFAILED: the run or its record is not whole"),
             (_, _, 0) => write!(f, "\nFAILED: no pair was measured"),
-            _ => write!(f, "\nFAILED: a promise was broken"),
+            _ if any_broken => write!(f, "\nFAILED: a promise was broken"),
+            _ => write!(f, "\nFAILED: leaders did not finish their blocks"),
         }
     }
 }
@@ -34,6 +43,7 @@ impl Report {
         for (label, Percentiles { p50, p99, p999, max }) in [
             ("after the last byte", self.after_last_byte_ms),
             ("after the last shred", self.after_last_shred_ms),
+            ("until connected", self.connected_ms),
             ("for 2/3 of the stake", self.two_thirds_stake_ms),
             ("the limit: one packet", self.direct_ms),
         ] {
@@ -49,8 +59,14 @@ impl Report {
             percent(self.worst_block_on_time),
             percent(self.worst_node_on_time),
         )?;
-        let Self { repaired, reported_missing, .. } = self;
-        writeln!(f, "fallbacks     {repaired} pairs repaired, {reported_missing} reported missing")
+        let prompt = percent(self.worst_block_within_1s_of_last_byte);
+        writeln!(f, "              {prompt} for the worst block, when timed from its last byte")?;
+        let Self { later_wave_pairs, repaired, reported_missing, .. } = self;
+        writeln!(
+            f,
+            "fallbacks     {later_wave_pairs} pairs needed a later wave, {repaired} needed repair, \
+             {reported_missing} were reported missing"
+        )
     }
 
     fn write_figures(&self, f: &mut Formatter<'_>) -> Result {
@@ -60,6 +76,8 @@ impl Report {
             (self.costs.wire_bytes_per_block_byte, self.costs.max_egress_per_block_byte);
         let traffic = [
             wire.map(|bytes| format!("{bytes:.2} bytes to a node for each block byte")),
+            (self.costs.dead_node_bytes_per_block_byte)
+                .map(|bytes| format!("{bytes:.2} to a dead node")),
             egress.map(|bytes| format!("{bytes:.2} from the busiest")),
             measured_loss.map(|loss| format!("{:.1}% lost", loss * 100.0)),
         ];
@@ -91,10 +109,15 @@ impl Report {
 
     fn write_findings(&self, f: &mut Formatter<'_>) -> Result {
         writeln!(f)?;
-        for promise in Concern::PROMISES {
-            let verdict = self.verdict(promise);
-            let verdict = if verdict == "held" { verdict.into() } else { verdict.to_uppercase() };
-            writeln!(f, "{:<14}{verdict}", promise.name())?;
+        for (&promise, verdict) in &self.verdicts {
+            let verdict = match verdict {
+                Verdict::Held => "held",
+                Verdict::NotTested => "not tested",
+                Verdict::Unproven => "UNPROVEN",
+                Verdict::Broken => "BROKEN",
+            };
+            let caveat = self.caveat(promise).map(|text| format!(" ({text})")).unwrap_or_default();
+            writeln!(f, "{:<14}{verdict}{caveat}", promise.name())?;
             self.list(promise, f)?;
         }
         for (concern, heading) in [(Concern::Run, "gaps in the run"), (Concern::Note, "notes")] {

@@ -234,6 +234,11 @@ impl FaultKind {
         matches!(self, Self::Crash { .. } | Self::Pause {})
     }
 
+    /// Whether the picked nodes look dead to every other node: nothing sent to them arrives.
+    pub fn silences_node(self) -> bool {
+        self.stops_node() || matches!(self, Self::Cut {})
+    }
+
     /// Whether the picked nodes are unable to fetch and keep a block.
     pub fn disables_node(self) -> bool {
         self.stops_node()

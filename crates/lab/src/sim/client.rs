@@ -108,9 +108,9 @@ impl Client {
 
     pub fn hear(&mut self, at: Micros, event: Event, store: &mut Store) {
         let what = match event {
-            Event::Complete { info, repaired } => {
+            Event::Complete { info, repaired, later_wave } => {
                 let (block, parent, len) = (info.block, info.parent, info.len.into());
-                self.note(at, What::Complete { block, parent, len, repaired });
+                self.note(at, What::Complete { block, parent, len, repaired, later_wave });
                 self.completed.insert(block);
                 return self.read(at, block, Occasion::Completed, store);
             }

@@ -90,7 +90,8 @@ impl Protocol {
         if let Some(last) = self.assembly.find(block.slot, None, block.id.into()) {
             self.evidence.compare_notes(cx, &last.witness);
         }
-        cx.emit(Event::Complete { info, repaired: self.assembly.was_repaired(block) });
+        let repaired = self.assembly.was_repaired(block);
+        cx.emit(Event::Complete { info, repaired, later_wave: false });
         self.forks.insert(info).into_iter().for_each(|block| cx.emit(Event::Connected(block)));
 
         let inherited = reason.map_or(Reason::Ancestor, |reason| reason.max(Reason::Ancestor));

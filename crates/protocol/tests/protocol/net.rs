@@ -154,7 +154,7 @@ impl Node {
     /// Whether it has completed `block`, and if so, whether by repair.
     pub fn completed(&self, block: BlockRef) -> Option<bool> {
         self.events.iter().find_map(|(_, event)| match event {
-            Event::Complete { info, repaired } if info.block == block => Some(*repaired),
+            Event::Complete { info, repaired, .. } if info.block == block => Some(*repaired),
             _ => None,
         })
     }
