@@ -12,7 +12,7 @@ groups:
         expr: kestrel_ready == 0
         for: 10m
         labels: { severity: critical }
-        annotations: { summary: "The node has not caught up, and does not lead." }
+        annotations: { summary: "The node is behind, or hears too few peers. /readyz and the log say which." }
       - alert: KestrelDiskFault
         expr: kestrel_disk_fault == 1
         labels: { severity: critical }

@@ -202,7 +202,10 @@ def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster):
         slot = int.from_bytes(rest[:8], "little")
         if request == wire.ASK_STATUS:
             rogue.say(
-                asker, wire.TIP, nonce, wire.u64(max(0, cluster.slot())) + chance.randbytes(32)
+                asker,
+                wire.TIP,
+                nonce,
+                b"\x01" + wire.u64(max(0, cluster.slot())) + chance.randbytes(32),
             )
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL):
             forged = shreds.cut(cluster.rules, rogue.key, slot, None, chance.randbytes(9))[0]

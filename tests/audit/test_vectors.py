@@ -61,8 +61,8 @@ def test_messages_match():
         wire.message(wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
         wire.message(wire.NOTHING, NONCE),
         wire.message(wire.HEADERS, NONCE, bytes(header)),
-        wire.message(wire.TIP, NONCE, block),
-        wire.message(wire.TIP, NONCE),
+        wire.message(wire.TIP, NONCE, b"\x01" + block),
+        wire.message(wire.TIP, NONCE, b"\x00"),
         wire.message(wire.ASK_VIEW, NONCE, wire.u64(3) + b"\1"),
     ]
     assert [message.hex() for message in made] == VECTORS["messages"]

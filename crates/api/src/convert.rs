@@ -3,7 +3,7 @@
 //! A message that does not convert gives `INVALID_ARGUMENT`, and names the field at fault.
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, EpochSpec, Validator};
+use kestrel_protocol::{BlockInfo, EpochSpec, NotReady, Validator};
 use kestrel_shred::{BlockId, BlockRef, Proof, PublicKey, Slot};
 use tonic::Status;
 
@@ -125,5 +125,29 @@ impl TryFrom<proto::Epoch> for EpochSpec {
             validators: validators.collect::<Result<_, _>>()?,
             leaders: keys("a leader's key", &epoch.leaders)?,
         })
+    }
+}
+
+impl From<NotReady> for proto::NotReady {
+    fn from(why: NotReady) -> Self {
+        match why {
+            NotReady::Starting => Self::Starting,
+            NotReady::Paused => Self::Paused,
+            NotReady::Behind => Self::Behind,
+            NotReady::Isolated => Self::Isolated,
+        }
+    }
+}
+
+/// Reads a value of the .proto's `NotReady`.
+pub(crate) fn not_ready(number: i32) -> Result<NotReady, Status> {
+    match proto::NotReady::try_from(number) {
+        Ok(proto::NotReady::Starting) => Ok(NotReady::Starting),
+        Ok(proto::NotReady::Paused) => Ok(NotReady::Paused),
+        Ok(proto::NotReady::Behind) => Ok(NotReady::Behind),
+        Ok(proto::NotReady::Isolated) => Ok(NotReady::Isolated),
+        Ok(proto::NotReady::Unspecified) | Err(_) => Err(Status::invalid_argument(format!(
+            "{number} is no known reason for not being ready"
+        ))),
     }
 }

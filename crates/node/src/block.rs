@@ -13,8 +13,8 @@ use crate::mailbox::Reply;
 pub struct BlockReader {
     info: BlockInfo,
     rooted: bool,
-    /// Whether the node had caught up before the block was looked for.
-    ready: bool,
+    /// Whether the node knew, before the block was looked for, that an absent one does not exist.
+    can_deny: bool,
     reads: Reads,
     /// Sets that have been read and not yet given: at most 1 MiB.
     run: std::vec::IntoIter<Set>,
@@ -27,13 +27,13 @@ impl BlockReader {
         reads: &Reads,
         slot: Slot,
         id: Option<BlockId>,
-        ready: bool,
+        can_deny: bool,
     ) -> Result<Self, Error> {
         let found = reads.start(move |reader| find(reader, slot, id)).await;
-        let (sets, rooted) = found.map_err(|error| claim(error, ready))?;
+        let (sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
         let info = sets.info();
         let (run, ahead) = (Default::default(), Ok(read_next(reads, sets)));
-        Ok(Self { info, rooted, ready, run, ahead, reads: reads.clone() })
+        Ok(Self { info, rooted, can_deny, run, ahead, reads: reads.clone() })
     }
 
     /// Which block it is, its parent and its length.
@@ -51,7 +51,7 @@ impl BlockReader {
     ///
     /// # Errors
     /// [`Error::Damaged`] in place of a damaged part; the node then fetches the block again.
-    /// [`Error::NotFound`] or [`Error::NotReady`] if the block is pruned meanwhile. Each is final.
+    /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block is pruned meanwhile. Each is final.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
         loop {
             if let Some(set) = self.run.next() {
@@ -66,7 +66,7 @@ impl BlockReader {
                     self.run = run.into_iter();
                     Ok(read_next(&self.reads, sets))
                 }
-                end => Err(end.err().map(|error| claim(error, self.ready))),
+                end => Err(end.err().map(|error| claim(error, self.can_deny))),
             };
         }
     }
@@ -81,10 +81,10 @@ impl BlockReader {
     }
 }
 
-/// A node that is catching up never says that a block does not exist.
-fn claim(error: Error, ready: bool) -> Error {
+/// Turns "not held" into "not known yet", unless the protocol can rule the block out.
+fn claim(error: Error, can_deny: bool) -> Error {
     match error {
-        Error::NotFound(slot) if !ready => Error::NotReady(slot),
+        Error::NotFound(slot) if !can_deny => Error::NotYetKnown(slot),
         other => other,
     }
 }

@@ -106,8 +106,11 @@ impl Driver {
 
     /// Takes one turn as far as the outbox, and says how many datagrams it read.
     fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox, most: usize) -> usize {
+        // The clock is read after the mail is taken. Otherwise a call that was made during a pause
+        // could be answered as of a time before the pause.
+        let mail = Vec::from_iter(mailbox.take());
         self.now = self.clock.now();
-        mailbox.take().for_each(|work| work(self));
+        mail.into_iter().for_each(|work| work(self));
         // Packets go before timers, so that nothing is asked for that has already arrived.
         let datagrams = self.receive(inbox, most);
         if self.hook.next_deadline() <= self.now {
@@ -249,7 +252,8 @@ fn log(event: &Event) {
         Event::PublishFailed(slot, error) => {
             tracing::warn!(slot = slot.0, %error, "publishing failed");
         }
-        Event::Ready => tracing::info!("caught up"),
+        Event::Ready => tracing::info!("ready: caught up with the peers"),
+        Event::NotReady(why) => tracing::warn!("not ready: {why}"),
         Event::Voided(block) => tracing::warn!(%block, "a late epoch voids a block"),
         Event::ProofVoided(slot) => tracing::warn!(slot = slot.0, "a late epoch voids a proof"),
         Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),

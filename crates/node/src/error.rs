@@ -41,10 +41,10 @@ pub enum Error {
     Epoch(#[from] BadCluster),
     #[error("the node cannot write to its disk")]
     DiskFault,
-    #[error("the node holds no such block of slot {0}")]
+    #[error("the rooted chain has no such block in slot {0}")]
     NotFound(Slot),
-    #[error("the node is catching up, and cannot tell yet whether slot {0} has such a block")]
-    NotReady(Slot),
+    #[error("the node holds no such block of slot {0}, and does not know yet whether one exists")]
+    NotYetKnown(Slot),
     #[error("slot {0} has {count} versions and none is rooted; name one by its id", count = .1.len())]
     Ambiguous(Slot, Vec<BlockId>),
     #[error("the stored copy of block {0} is damaged, and is being fetched again")]

@@ -71,7 +71,8 @@ pub use files::{
 };
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
-    self as protocol, BlockInfo, Cluster, EpochSpec, Event, Time, Validator, ValidatorFile,
+    self as protocol, BlockInfo, Cluster, EpochSpec, Event, NotReady, Time, Validator,
+    ValidatorFile,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, Proof, PublicKey, SecretKey, SetId, Slot,

@@ -119,10 +119,14 @@ impl Node {
         self.address
     }
 
-    /// Waits until the node has caught up with its peers. Until then it does not lead.
+    /// Waits until the node is ready: in touch with its peers, and caught up with them.
+    ///
+    /// A node does not lead until it has been ready once. It may stop being ready later, which
+    /// [`Event::NotReady`](crate::Event::NotReady) and [`Self::status`] report.
     pub async fn ready(&self) -> Result<(), Error> {
         let reply = self.mailer().call(|driver| {
-            Ok((!driver.protocol.is_ready()).then(|| driver.waiters.wait_for(Awaited::Ready)))
+            let is_ready = driver.protocol.readiness(driver.now).is_ok();
+            Ok((!is_ready).then(|| driver.waiters.wait_for(Awaited::Ready)))
         });
         match reply.await? {
             Some(ready) => ready.await,
@@ -191,14 +195,15 @@ impl Node {
     /// Opens a completed block. Without an id, that is the slot's rooted version or its only one.
     ///
     /// # Errors
-    /// If the block is not held: [`Error::NotFound`], or [`Error::NotReady`] while catching up.
+    /// If the block is not held, [`Error::NotFound`] means that it is not on the rooted chain and
+    /// never will be. [`Error::NotYetKnown`] means that the node is not ready, or that its root has
+    /// not reached the slot.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
-        // Only a look that is taken after the node was ready shows that the block is absent.
-        let can_tell = move |driver: &mut Driver| {
-            Ok(driver.protocol.is_ready() && driver.protocol.cluster().signer(slot).is_some())
-        };
-        let ready = self.mailer().call(can_tell).await?;
-        BlockReader::open(&self.reads, slot, id, ready).await
+        // This is asked first: a block that was absent before the root moved may be rooted after.
+        let can_deny =
+            move |driver: &mut Driver| Ok(driver.protocol.can_deny(driver.now, slot, id));
+        let can_deny = self.mailer().call(can_deny).await?;
+        BlockReader::open(&self.reads, slot, id, can_deny).await
     }
 
     /// Makes `block` final. Once that is durable, the forks that lost are dropped.

@@ -71,7 +71,11 @@ fn slot_of(event: &Event) -> Option<Slot> {
         Event::Equivocation(ref proof) => Some(proof.slot()),
         // A subscriber that resumes from its root must still hear of this for an older slot.
         Event::ProofVoided(_) => None,
-        Event::Ready | Event::EpochAdded(_) | Event::DiskFault | Event::DiskRecovered => None,
+        Event::Ready
+        | Event::NotReady(_)
+        | Event::EpochAdded(_)
+        | Event::DiskFault
+        | Event::DiskRecovered => None,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Cluster, Protocol, SlotClock, Time};
+use kestrel_protocol::{BlockInfo, Cluster, NotReady, Protocol, SlotClock, Time};
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
 use crate::driver::Driver;
@@ -27,8 +27,8 @@ pub struct Status {
     pub clock: SlotClock,
     /// The slot that is running; `None` before genesis.
     pub slot: Option<Slot>,
-    /// Whether it has caught up. Until then it does not lead.
-    pub ready: bool,
+    /// Whether it is in touch with its peers and has caught up with them, or else why not.
+    pub readiness: Result<(), NotReady>,
     /// Whether its writes are failing.
     pub disk_fault: bool,
     /// The end of its rooted chain.
@@ -58,7 +58,7 @@ impl Status {
             now: *now,
             clock: *cluster.clock(),
             slot: cluster.clock().slot_at(*now),
-            ready: protocol.is_ready(),
+            readiness: protocol.readiness(*now),
             disk_fault: protocol.has_disk_fault(),
             root: protocol.root(),
             tip: protocol.tip(),

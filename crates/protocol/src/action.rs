@@ -2,7 +2,7 @@
 
 use kestrel_shred::{BlockRef, Proof, SetId, Slot};
 
-use crate::{BlockInfo, Packet, PublishError, Query, ValidatorIndex, Write};
+use crate::{BlockInfo, NotReady, Packet, PublishError, Query, ValidatorIndex, Write};
 
 /// A packet to send now. The protocol has already paced it.
 #[derive(Clone, Debug)]
@@ -70,8 +70,10 @@ pub enum Event {
     Sent(BlockRef),
     /// This node's block, which had been accepted, will not be finished.
     PublishFailed(Slot, PublishError),
-    /// The node has caught up with its peers. Told once.
+    /// The node has caught up with its peers, for the first time or again.
     Ready,
+    /// The node is no longer ready, or is still not ready but for another reason.
+    NotReady(NotReady),
     /// A late epoch shows that the slot's leader did not sign this block, and it is gone from memory
     /// and disk. Its descendants stay, but are no longer connected.
     Voided(BlockRef),

@@ -27,6 +27,11 @@ impl Finality {
         self.writing.is_some_and(|root| slot <= root.slot)
     }
 
+    /// The latest root that consensus has asked for, and that is not durable yet.
+    pub(crate) fn latest_pending(&self) -> Option<BlockRef> {
+        self.waiting.last().copied()
+    }
+
     /// The latest root that is certain to be written.
     pub(crate) fn promised(&self, forks: &Forks) -> Option<BlockRef> {
         self.waiting.iter().copied().rfind(|&root| forks.is_connected(Some(root)))

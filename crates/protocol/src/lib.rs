@@ -10,6 +10,7 @@
 //! | a block from its leader | `leader`, `leader/outflow`, `leader/scout` |
 //! | who relays what | `epoch`, `view`, `duty`, `tree` |
 //! | what happens when that fails | `repair`, `serve`, `query`, `gossip`, `deadlines` |
+//! | whether the node has caught up | `readiness`, `survey` |
 //! | a cheating leader | `evidence` |
 
 mod action;
@@ -38,6 +39,7 @@ mod packet;
 mod protocol;
 mod pruning;
 mod query;
+mod readiness;
 mod relay;
 mod repair;
 mod serve;
@@ -45,6 +47,7 @@ mod settings;
 mod storage;
 mod stranded;
 mod succession;
+mod survey;
 mod time;
 mod tree;
 mod view;
@@ -64,6 +67,7 @@ pub use packet::{
 };
 pub use protocol::{Identity, Protocol};
 pub use query::{Answer, Query};
+pub use readiness::NotReady;
 pub use settings::{BadSettings, Settings};
 pub use storage::{BlockInfo, Recovered, Shelf, Write, WriteFailed};
 pub use time::{SlotClock, Time};

@@ -29,8 +29,8 @@ pub enum Message {
     Nothing(Nonce),
     /// Part of the answer to [`Ask::Headers`]. They need no signatures: their hashes are known.
     Headers(Nonce, Vec<Header>),
-    /// The answer to [`Ask::Status`]: my latest connected block.
-    Tip(Nonce, Option<BlockRef>),
+    /// The answer to [`Ask::Status`]: my latest connected block, and whether I am ready.
+    Tip(Nonce, Option<BlockRef>, bool),
 }
 
 /// What a request asks for.
@@ -104,9 +104,14 @@ impl Message {
                 let headers = headers.iter().flat_map(Header::to_bytes);
                 start(HEADERS, nonce.0).into_iter().chain(headers).collect()
             }
-            Self::Tip(nonce, None) => start(TIP, nonce.0),
-            Self::Tip(nonce, Some(tip)) => {
-                [start(TIP, nonce.0).as_slice(), &tip.slot.0.to_le_bytes(), &tip.id.0].concat()
+            Self::Tip(nonce, tip, is_ready) => {
+                let mut out = start(TIP, nonce.0);
+                out.put_u8((*is_ready).into());
+                if let Some(tip) = tip {
+                    out.put_u64_le(tip.slot.0);
+                    out.put_slice(&tip.id.0);
+                }
+                out
             }
         };
         Body::Message(bytes.into())
@@ -134,9 +139,13 @@ impl Message {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
                 Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)
             }
-            TIP if rest.is_empty() => Self::Tip(nonce, None),
             TIP => {
-                Self::Tip(nonce, Some(BlockRef { slot: slot(rest)?, id: BlockId(array(rest)?) }))
+                let is_ready = rest.try_get_u8().ok().filter(|&flag| flag <= 1)? == 1;
+                let tip = match rest {
+                    [] => None,
+                    _ => Some(BlockRef { slot: slot(rest)?, id: BlockId(array(rest)?) }),
+                };
+                Self::Tip(nonce, tip, is_ready)
             }
             _ => Self::Request(nonce, Ask::read(kind, rest)?),
         })

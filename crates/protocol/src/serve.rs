@@ -133,6 +133,7 @@ impl Server {
         &mut self,
         cx: &mut Context,
         (assembly, forks, wants, evidence): (&Assembly, &Forks, &Wants, &Evidence),
+        is_ready: bool,
         peer: ValidatorIndex,
         nonce: Nonce,
         ask: Ask,
@@ -179,7 +180,7 @@ impl Server {
             }
             Ask::Status { from, proofs } => {
                 // A starting peer waits for this block, and there may be no other copy.
-                cx.tell(peer, &Message::Tip(nonce, forks.sound_tip(wants.damaged())));
+                cx.tell(peer, &Message::Tip(nonce, forks.sound_tip(wants.damaged()), is_ready));
                 let mut absent = evidence.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
                 return absent.try_for_each(|slot| self.serve(cx, peer, Lookup::Proof(slot), 0));
             }

@@ -72,7 +72,7 @@ class Rogue:
         if request == wire.PROBE:
             self.say(asker, wire.ALIVE, nonce, bytes(2))
         elif request == wire.ASK_STATUS:
-            self.say(asker, wire.TIP, nonce)
+            self.say(asker, wire.TIP, nonce, b"\x01")
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS) and rest[8:40] in self.served:
             asked = self.served[rest[8:40]]
             if request == wire.ASK_SHREDS:

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, SlotClock, Time};
+use kestrel_protocol::{BlockInfo, NotReady, SlotClock, Time};
 use kestrel_shred::{BlockRef, ClusterId, Proof, PublicKey, SetId, Slot};
 use tonic::Status;
 
-use crate::convert::{name, optional, required};
+use crate::convert::{name, not_ready, optional, required};
 use crate::proto::{self, event::Kind};
 
 /// An event, and when it happened.
@@ -37,6 +37,7 @@ pub enum Event {
     Sent(BlockRef),
     PublishFailed(Slot, String),
     Ready,
+    NotReady(NotReady),
     Voided(BlockRef),
     ProofVoided(Slot),
     EpochAdded(Slot),
@@ -62,6 +63,7 @@ impl TryFrom<Kind> for Event {
             Kind::Sent(block) => Self::Sent(block.try_into()?),
             Kind::PublishFailed(failed) => Self::PublishFailed(Slot(failed.slot), failed.reason),
             Kind::Ready(_) => Self::Ready,
+            Kind::NotReady(why) => Self::NotReady(not_ready(why)?),
             Kind::Voided(block) => Self::Voided(block.try_into()?),
             Kind::ProofVoided(slot) => Self::ProofVoided(Slot(slot)),
             Kind::EpochAdded(slot) => Self::EpochAdded(Slot(slot)),
@@ -142,6 +144,7 @@ pub struct NodeStatus {
     pub max_block_bytes: usize,
     pub slot: Option<Slot>,
     pub ready: bool,
+    pub not_ready: Option<NotReady>,
     pub disk_fault: bool,
     pub root: Option<BlockRef>,
     pub tip: Option<BlockRef>,
@@ -170,6 +173,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             max_block_bytes: status.max_block_bytes as usize,
             slot: status.slot.map(Slot),
             ready: status.ready,
+            not_ready: status.not_ready.map(not_ready).transpose()?,
             disk_fault: status.disk_fault,
             root: optional(status.root)?,
             tip: optional(status.tip)?,

@@ -26,6 +26,7 @@ pub(super) fn message(notice: Notice) -> Option<proto::Event> {
             Kind::PublishFailed(PublishFailed { slot: slot.0, reason: why.to_string() })
         }
         Event::Ready => Kind::Ready(Nothing {}),
+        Event::NotReady(why) => Kind::NotReady(proto::NotReady::from(why).into()),
         Event::Voided(block) => Kind::Voided(block.into()),
         Event::ProofVoided(slot) => Kind::ProofVoided(slot.0),
         Event::EpochAdded(slot) => Kind::EpochAdded(slot.0),

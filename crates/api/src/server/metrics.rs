@@ -107,7 +107,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
     let slot = status.slot.map_or(-1.0, |slot| slot.0 as f64);
     let buffer = stats.network.receive_buffer_bytes as f64;
     vec![
-        ("ready", "1 once the node has caught up.", status.ready.into()),
+        (
+            "ready",
+            "1 while the node hears its peers and has caught up.",
+            status.readiness.is_ok().into(),
+        ),
         ("disk_fault", "1 while writes are failing.", status.disk_fault.into()),
         ("slot", "The running slot; -1 before genesis.", slot),
         ("tip_slot", "The latest connected block's slot; -1 for genesis.", slot_of(status.tip)),

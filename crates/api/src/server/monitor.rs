@@ -59,7 +59,10 @@ impl Monitor {
             self.report_health().await;
             while let Ok(Notice { event, .. }) = notices.next().await {
                 self.tally.lock().await.count(&event);
-                if matches!(event, Event::Ready | Event::DiskFault | Event::DiskRecovered) {
+                if matches!(
+                    event,
+                    Event::Ready | Event::NotReady(_) | Event::DiskFault | Event::DiskRecovered
+                ) {
                     self.report_health().await;
                 }
             }
@@ -98,8 +101,7 @@ impl Monitor {
     async fn readiness(&self) -> Result<&'static str, Unwell> {
         match ask(self.node.status()).await? {
             status if status.disk_fault => Err(unwell("writes to the disk are failing")),
-            status if !status.ready => Err(unwell("catching up")),
-            _ => Ok("ready\n"),
+            status => status.readiness.map(|()| "ready\n").map_err(unwell),
         }
     }
 

@@ -87,8 +87,8 @@ impl Args {
     /// Returns as the slot starts, when the tip is as fresh as it can be.
     async fn wait_for_slot(&self, client: &Client) -> Result<Slot, Status> {
         let mut status = client.status().await?;
-        if !status.ready {
-            eprintln!("waiting for the node to catch up with its peers");
+        if let Some(why) = status.not_ready {
+            eprintln!("waiting, because {why}");
         }
         while !status.ready {
             sleep(POLL).await;

@@ -53,12 +53,12 @@ fn as_text(status: &NodeStatus) -> String {
         _ => Vec::from_iter(slots.iter().map(Slot::to_string)).join(" "),
     };
     let state = match status {
-        NodeStatus { disk_fault: true, .. } => "writes to the disk are failing",
-        NodeStatus { ready: false, .. } => "catching up",
-        _ => "ready",
+        NodeStatus { disk_fault: true, .. } => "writes to the disk are failing".into(),
+        NodeStatus { not_ready: Some(why), .. } => format!("not ready: {why}"),
+        _ => "ready".into(),
     };
     let rows = [
-        ("state", state.into()),
+        ("state", state),
         ("key", status.key.to_string()),
         ("address", status.address.clone()),
         ("cluster", status.cluster.to_string()),
@@ -77,6 +77,7 @@ fn as_text(status: &NodeStatus) -> String {
 fn as_json(status: &NodeStatus) -> serde_json::Value {
     json!({
         "ready": status.ready,
+        "not_ready": status.not_ready.map(|why| why.to_string()),
         "disk_fault": status.disk_fault,
         "key": status.key,
         "address": status.address,

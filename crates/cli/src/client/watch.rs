@@ -67,6 +67,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::ProofVoided(it) => slot("proof_voided", it),
         Event::EpochAdded(it) => slot("epoch_added", it),
         Event::Ready => ("ready", None, None),
+        Event::NotReady(_) => ("not_ready", None, None),
         Event::DiskFault => ("disk_fault", None, None),
         Event::DiskRecovered => ("disk_recovered", None, None),
     }
@@ -89,6 +90,7 @@ fn as_text(notice: &Notice, clock: &SlotClock) -> String {
         }
         Event::Equivocation(proof) => format!(": {}", proof.conflict()),
         Event::PublishFailed(_, reason) => format!(": {reason}"),
+        Event::NotReady(why) => why.to_string(),
         _ => String::new(),
     };
     format!("{name:14} {}{detail}", about.unwrap_or_default()).trim_end().into()
@@ -107,6 +109,7 @@ fn as_json(notice: &Notice) -> serde_json::Value {
         }
         Event::Equivocation(proof) => json!({ "proof": hex::encode(proof.to_bytes()) }),
         Event::PublishFailed(_, reason) => json!({ "reason": reason }),
+        Event::NotReady(why) => json!({ "reason": why.to_string() }),
         _ => json!({}),
     };
     object["event"] = json!(name);

@@ -73,13 +73,22 @@ async fn a_node_is_live_at_once_and_ready_only_when_it_has_caught_up() {
     assert!(http_get(http, "/livez").contains(" 200 "));
     assert!(http_get(http, "/readyz").contains(" 503 "));
     assert_eq!(client.block(Slot(5), None).await.unwrap_err().code(), Code::Unavailable);
-    net.at(0, "status --wait 0").says(1, "catching up");
+    net.at(0, "status --wait 0").says(1, "not ready: the node");
 
     (1..3).for_each(|node| net.start(node));
     let serving = async || health(&client, "kestrel.v1.Turbine").await == ServingStatus::Serving;
     eventually(async || serving().await.then_some(())).await;
     assert!(http_get(http, "/readyz").contains(" 200 "));
-    assert_eq!(client.block(Slot(5), None).await.unwrap_err().code(), Code::NotFound);
+
+    // Only a root says that a slot has no block.
+    assert_eq!(client.block(Slot(0), None).await.unwrap_err().code(), Code::Unavailable);
+    client.set_root(publish(&client, None, b"a block").await).await.unwrap();
+    assert_eq!(client.block(Slot(0), None).await.unwrap_err().code(), Code::NotFound);
+
+    (1..3).for_each(|node| _ = net.signal(node, Signal::KILL));
+    eventually(async || (!serving().await).then_some(())).await;
+    let says_why = async || http_get(http, "/readyz").contains("too few peers").then_some(());
+    eventually(says_why).await;
 }
 
 #[tokio::test]

@@ -297,14 +297,14 @@ impl Reply {
                 return Vec::from_iter(last.map(|set| repair(set.shred(0).into())));
             }
             (Self::Honest, Ask::Headers { set, .. }) => headers(*set),
-            (Self::Honest, Ask::Status { .. }) => Message::Tip(nonce, rig.node.tip()),
+            (Self::Honest, Ask::Status { .. }) => Message::Tip(nonce, rig.node.tip(), true),
             (Self::Honest | Self::Nothing | Self::Alive(_), _) => Message::Nothing(nonce),
             (Self::Headers(set), _) => {
                 headers(pick(&judge.sets, set).map(|set| set.header().id()).unwrap_or_default())
             }
             (Self::Tip { block, slot }, _) => {
                 let moved = |tip: BlockRef| BlockRef { slot: slot.map_or(tip.slot, Slot), ..tip };
-                Message::Tip(nonce, judge.block(block).map(moved))
+                Message::Tip(nonce, judge.block(block).map(moved), block % 2 == 0)
             }
         };
         vec![message.encode()]

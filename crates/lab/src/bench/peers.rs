@@ -107,7 +107,7 @@ impl Peers {
     fn answer(&self, stage: &Stage, peer: ValidatorIndex, message: &[u8]) {
         let answer = match Message::parse(message) {
             Ok(Message::Probe(nonce)) => Message::Alive(nonce, 0),
-            Ok(Message::Request(nonce, Ask::Status { .. })) => Message::Tip(nonce, None),
+            Ok(Message::Request(nonce, Ask::Status { .. })) => Message::Tip(nonce, None, true),
             Ok(Message::Request(nonce, _)) => Message::Nothing(nonce),
             _ => return,
         };

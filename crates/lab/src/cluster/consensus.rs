@@ -290,7 +290,10 @@ fn describe(event: Event) -> Option<(What, Option<Vec<u8>>)> {
         Event::DiskFault => What::DiskFault,
         Event::Voided(_) | Event::ProofVoided(_) => return None,
         // The call that published says why it failed.
-        Event::PublishFailed(..) | Event::EpochAdded(_) | Event::DiskRecovered => return None,
+        Event::PublishFailed(..)
+        | Event::NotReady(_)
+        | Event::EpochAdded(_)
+        | Event::DiskRecovered => return None,
     };
     Some((what, None))
 }

@@ -117,7 +117,7 @@ impl Client {
             Event::Equivocation(proof) => return self.notes.push((at, Note::Equivocation(proof))),
             Event::PublishFailed(slot, error) => return self.give_up(at, slot, error.to_string()),
             Event::Extended { .. } | Event::EpochAdded(_) | Event::DiskRecovered => return,
-            Event::Voided(_) | Event::ProofVoided(_) => return,
+            Event::NotReady(_) | Event::Voided(_) | Event::ProofVoided(_) => return,
             Event::Connected(block) => What::Connected { block },
             Event::Missing(slot) => What::Missing { slot },
             Event::Invalid(slot) => What::Invalid { slot },

@@ -136,7 +136,7 @@ fn a_node_that_is_catching_up_does_not_say_that_a_block_is_absent() {
     rig.file.genesis_unix_ms -= 60_000;
     let alone = rig.start(1);
     run(async {
-        assert_eq!(alone.block(Slot(1), None).await.err(), Some(Error::NotReady(Slot(1))));
+        assert_eq!(alone.block(Slot(1), None).await.err(), Some(Error::NotYetKnown(Slot(1))));
         Ok(())
     });
 }

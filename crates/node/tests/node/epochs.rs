@@ -24,7 +24,7 @@ fn a_block_that_a_late_epoch_voids_stays_gone_after_a_restart() {
         nodes[1].add_epoch(epoch(&rig, stale.slot)).await?;
         told(&nodes[1], Event::Voided(stale)).await?;
         let read = nodes[1].block(stale.slot, None).await.err();
-        assert!(matches!(read, Some(Error::NotFound(_) | Error::NotReady(_))));
+        assert!(matches!(read, Some(Error::NotFound(_) | Error::NotYetKnown(_))));
         nodes[1].shutdown().await;
         assert_eq!(rig.start(1).status().await?.tip, Some(kept));
         Ok(())

@@ -8,6 +8,7 @@ use crate::gathering::{Gathered, Trusted};
 use crate::packet::{Batch, Draft};
 use crate::query::Found;
 use crate::repair::Reason;
+use crate::survey;
 use crate::time::ms;
 use crate::{
     Answer, Ask, Body, Counter, Event, Message, Nonce, Packet, Route, Time, ValidatorIndex,
@@ -175,7 +176,9 @@ impl Protocol {
         let under_way = !self.is_stored(slot) || self.assembly.sets(slot).next().is_some();
         if !allowed {
             return Err(Counter::PacketShredOutsideRule);
-        } else if self.repair.is_fetching(&header) {
+        } else if self.repair.is_fetching(&header)
+            && self.repair.has_room_for(&header, &self.assembly)
+        {
             // Its id was known beforehand.
         } else if has_rival {
             return Err(Counter::PacketShredOtherVersion);
@@ -230,13 +233,14 @@ impl Protocol {
                     self.stop_trusting(slot, set);
                 }
                 let held = (&self.assembly, &self.forks, &self.repair.wants, &self.evidence);
-                self.server.take_request(&mut self.cx, held, from, nonce, ask)?;
+                let is_ready = self.readiness(self.cx.now).is_ok();
+                self.server.take_request(&mut self.cx, held, is_ready, from, nonce, ask)?;
             }
             Message::Nothing(nonce) => self.repair.got_nothing(cx, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(cx, from, nonce, headers)?
             }
-            Message::Tip(nonce, tip) => self.take_tip(from, nonce, tip)?,
+            Message::Tip(nonce, tip, is_ready) => self.take_tip(from, nonce, tip, is_ready)?,
         }
         Ok(())
     }
@@ -246,17 +250,30 @@ impl Protocol {
         from: ValidatorIndex,
         nonce: Nonce,
         tip: Option<BlockRef>,
+        is_ready: bool,
     ) -> Result<(), Counter> {
         let (now, clock) = (self.cx.now, self.cx.clock());
-        if !self.gossip.take_tip(&self.cx, from, nonce, tip) {
-            return Err(Counter::PacketUnsolicited);
+        let own = self.forks.tip();
+        let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
+        if self.gossip.answered(&self.cx, from, nonce) {
+            self.readiness.note_poll(now, tip_slot, own_slot);
+            self.repair.timed(from, now - nonce);
+        } else {
+            let answer = survey::Answer { tip: tip_slot, is_ready };
+            let is_first = self.readiness.note_answer(from, nonce, answer);
+            if !is_first.ok_or(Counter::PacketUnsolicited)? {
+                return Ok(());
+            }
+            // Surveys favour the large validators, so repair learns of peers from them only when
+            // it is in a hurry. Otherwise every node would come to ask the same few.
+            if self.readiness(now).is_err() {
+                self.repair.timed(from, now - nonce);
+            }
+            self.update_readiness();
         }
-        self.repair.timed(from, now - nonce);
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
             self.server.show_rival(&mut self.cx, from, tip);
         }
-        let own = self.forks.tip();
-        self.gossip.check_ready(&mut self.cx, || own);
         let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
         if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
             self.repair.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));

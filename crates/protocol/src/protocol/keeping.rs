@@ -91,6 +91,9 @@ impl Protocol {
             self.evidence.compare_notes(cx, &last.witness);
         }
         let repaired = self.assembly.was_repaired(block);
+        if repaired {
+            self.readiness.note_repair(cx.now);
+        }
         cx.emit(Event::Complete { info, repaired, later_wave: false });
         self.forks.insert(info).into_iter().for_each(|block| cx.emit(Event::Connected(block)));
 
@@ -98,7 +101,7 @@ impl Protocol {
         match self.repair.wants.chain(&self.forks, block, inherited) {
             Trace::Connected => {
                 self.finality.write_next(cx, &self.forks);
-                self.gossip.check_ready(cx, || self.forks.tip());
+                self.update_readiness();
             }
             Trace::Lacks(_) => self.repair.stir(cx.now),
             Trace::Lost => self.finality.refuse_lost(cx, &self.forks),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, SecretKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, SecretKey, Slot};
 
 use crate::assembly::Assembly;
 use crate::context::Context;
@@ -18,9 +18,10 @@ use crate::deadlines::Deadlines;
 use crate::disk::Disk;
 use crate::evidence::Evidence;
 use crate::finality::Finality;
-use crate::forks::Forks;
+use crate::forks::{Forks, Trace};
 use crate::gossip::Gossip;
 use crate::leader::Leader;
+use crate::readiness::{NotReady, Observed, Readiness};
 use crate::relay::Relay;
 use crate::repair::{Holdings, Reason, Repair};
 use crate::serve::Server;
@@ -61,6 +62,7 @@ pub struct Protocol {
     repair: Repair,
     server: Server,
     gossip: Gossip,
+    readiness: Readiness,
     sweep_at: Time,
     /// Until when every shred that is kept is first checked by itself.
     wary_until: Time,
@@ -93,6 +95,7 @@ impl Protocol {
             repair: Repair::default(),
             server: Server::default(),
             gossip: Gossip::new(&mut cx),
+            readiness: Readiness::new(&mut cx),
             sweep_at: now,
             wary_until: now,
             cx,
@@ -124,7 +127,10 @@ impl Protocol {
         }
         if now >= self.gossip.wake_at {
             self.gossip.tick(&mut self.cx, &self.evidence);
-            self.gossip.check_ready(&mut self.cx, || self.forks.tip());
+            self.update_readiness();
+        }
+        if now >= self.readiness.wake_at() {
+            self.update_readiness();
         }
         if now >= self.repair.wake_at {
             self.repair_round();
@@ -133,6 +139,13 @@ impl Protocol {
         if now >= self.sweep_at {
             self.sweep();
         }
+    }
+
+    fn update_readiness(&mut self) {
+        let [tip, pending_root] =
+            [self.forks.tip(), self.finality.latest_pending()].map(|it| it.map(|block| block.slot));
+        let silences = self.gossip.silences(self.cx.now);
+        self.readiness.update(&mut self.cx, Observed { tip, pending_root, silences });
     }
 
     fn repair_round(&mut self) {
@@ -170,6 +183,7 @@ impl Protocol {
             .wake_at()
             .min(missing_at)
             .min(peers_at)
+            .min(self.readiness.wake_at())
             .min(self.sweep_at.min(self.finality.pruning.wake_at()))
     }
 
@@ -197,7 +211,7 @@ impl Protocol {
         let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
         if leader != self.cx.key.public() {
             Err(PublishError::NotLeader { slot, leader })
-        } else if !self.is_ready() {
+        } else if !self.readiness.has_been_ready() {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot) {
             Err(PublishError::BadParent)
@@ -237,6 +251,7 @@ impl Protocol {
         let status = self.finality.set_root(&mut self.cx, &self.forks, block)?;
         if status == RootStatus::Fetching {
             self.fetch(now, block);
+            self.update_readiness();
         }
         Ok(status)
     }
@@ -262,9 +277,24 @@ impl Protocol {
         &self.cx.auth
     }
 
-    /// Whether the node has caught up since it started.
-    pub fn is_ready(&self) -> bool {
-        self.gossip.is_ready()
+    /// Whether the node is ready at `now`, or else why not.
+    ///
+    /// It takes the time so that the answer is right even straight after a pause, before the next
+    /// [`tick`](Self::tick). A node does not lead until it has been ready once. After that it leads
+    /// whenever its client asks, since refusing would turn a network's bad moment into a halt.
+    pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
+        self.readiness.state(now)
+    }
+
+    /// Whether a block that the store does not hold may be reported as not existing. Without an
+    /// `id`, that is any block of `slot`. If not, the node must say that it does not know yet.
+    ///
+    /// Only the root settles this: the node holds the whole rooted chain, so it knows of the slots
+    /// up to the root, and of the later blocks that lost to the root. Ask before looking in the
+    /// store, since the root may move in between.
+    pub fn can_deny(&self, now: Time, slot: Slot, id: Option<BlockId>) -> bool {
+        let has_lost = |id| self.forks.trace(BlockRef { slot, id }) == Trace::Lost;
+        self.readiness(now).is_ok() && (self.forks.is_final(slot) || id.is_some_and(has_lost))
     }
 
     /// Whether writes are failing.

@@ -13,7 +13,7 @@ mod peers;
 mod requests;
 mod wants;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
@@ -67,6 +67,9 @@ pub(crate) struct Repair {
     /// Keyed by their hashes, so whoever sent them need not be trusted.
     catalogue: BTreeMap<SetId, Header>,
     catalogue_order: VecDeque<SetId>,
+    /// The unseen sets that the last round wanted for consensus or the store, which are exempt from
+    /// `MAX_VERSIONS`. `STEPS_PER_ROUND` bounds it.
+    exempt: BTreeSet<SetId>,
 }
 
 impl Repair {
@@ -78,6 +81,13 @@ impl Repair {
     /// Whether this very set is being asked for.
     pub(crate) fn is_fetching(&self, header: &SignedHeader) -> bool {
         self.requests.is_open(Need::Shreds(header.slot, header.id()))
+    }
+
+    /// Whether a set that is being fetched may be begun. Requests for several versions can be under
+    /// way at once, so the limit on versions is applied again when the first shred arrives.
+    pub(crate) fn has_room_for(&self, header: &SignedHeader, assembly: &Assembly) -> bool {
+        assembly.versions(header.slot, header.number) < MAX_VERSIONS
+            || self.exempt.contains(&header.id())
     }
 
     /// Whether a shred with this header could be the answer to an open request.
@@ -172,6 +182,7 @@ impl Repair {
         let (clock, now) = (cx.clock(), cx.now);
         let delay = ms(cx.cluster.settings().repair_delay_ms.into());
         let running = clock.slot_at(now - delay).unwrap_or_default();
+        self.exempt.clear();
         let mut round = Round {
             cx,
             held,
@@ -179,6 +190,7 @@ impl Repair {
             wants: &self.wants,
             catalogue: &self.catalogue,
             requests: &mut self.requests,
+            exempt: &mut self.exempt,
             window: WINDOW,
             steps: STEPS_PER_ROUND,
             pass: Pass::Asked,
@@ -218,6 +230,7 @@ struct Round<'a> {
     wants: &'a Wants,
     catalogue: &'a BTreeMap<SetId, Header>,
     requests: &'a mut Requests,
+    exempt: &'a mut BTreeSet<SetId>,
     window: usize,
     steps: usize,
     pass: Pass,
@@ -331,6 +344,9 @@ impl Round<'_> {
         let in_place = header.slot == slot && number.map_or(header.last, |n| n == header.number);
         if !in_place || !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
             return None;
+        }
+        if self.pass == Pass::Asked && known.is_none() {
+            self.exempt.insert(set);
         }
         // Versions that are never finished take room too.
         let crowded = self.pass != Pass::Asked

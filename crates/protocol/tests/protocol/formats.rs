@@ -26,8 +26,8 @@ fn messages() -> Vec<Message> {
         Message::Request(nonce, Ask::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] }),
         Message::Nothing(nonce),
         Message::Headers(nonce, vec![header]),
-        Message::Tip(nonce, Some(PARENT)),
-        Message::Tip(nonce, None),
+        Message::Tip(nonce, Some(PARENT), true),
+        Message::Tip(nonce, None, false),
         Message::Request(nonce, Ask::View(slot, number)),
     ]
 }

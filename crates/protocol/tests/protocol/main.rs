@@ -7,6 +7,7 @@ mod formats;
 mod hostile;
 mod leading;
 mod net;
+mod readiness;
 mod relaying;
 mod repair;
 mod starving;

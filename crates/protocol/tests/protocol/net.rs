@@ -140,6 +140,8 @@ pub struct Node {
     pub unanswered: Option<VecDeque<Query>>,
     /// Whether its packets reach anyone, and anyone's reach it.
     pub linked: bool,
+    /// While this is set it gets no ticks, and packets for it are lost.
+    pub paused: bool,
 }
 
 impl Node {
@@ -216,6 +218,7 @@ impl Net {
             stalled: None,
             unanswered: None,
             linked: true,
+            paused: false,
         }
     }
 
@@ -288,7 +291,10 @@ impl Net {
 
     pub fn run_until(&mut self, end: Time) {
         loop {
-            let deadlines = self.nodes.iter().map(|node| node.protocol.next_deadline());
+            let deadlines = self
+                .nodes
+                .iter()
+                .map(|node| if node.paused { Time::NEVER } else { node.protocol.next_deadline() });
             let (tick_at, node) = deadlines.zip(0..).min().unwrap();
             let flight = self.flights.first_entry().filter(|flight| flight.key().0 < tick_at);
             let at = flight.as_ref().map_or(tick_at, |flight| flight.key().0);
@@ -298,7 +304,7 @@ impl Net {
                 None => self.with(node, |protocol, now| protocol.tick(now)),
                 Some(flight) => {
                     let (to, packet) = flight.remove();
-                    if self.nodes.get(to).is_some_and(|node| node.linked) {
+                    if self.nodes.get(to).is_some_and(|node| node.linked && !node.paused) {
                         self.with(to, |protocol, now| {
                             protocol.receive_datagrams(now, &[&packet.to_bytes()])
                         });

@@ -116,7 +116,7 @@ fn unfinished_versions_offered_as_tips_do_not_pile_up() {
     let chain = Vec::from_iter(all.map(|set| **set.header()));
     let mut tips = versions.iter().map(|sets| id_of(sets));
     Puppet::new(&mut net, 0).run(&mut net, 8000, |nonce, ask| match ask {
-        Ask::Status { .. } => vec![Message::Tip(nonce, tips.next()).encode()],
+        Ask::Status { .. } => vec![Message::Tip(nonce, tips.next(), true).encode()],
         Ask::Headers { set, .. } => headers(nonce, &chain, set),
         Ask::Shreds { set, .. } => {
             let set = versions.iter().flatten().find(|it| it.header().id() == set).unwrap();
@@ -134,7 +134,7 @@ fn imaginary_tips_do_not_hold_up_catching_up() {
     let chains = Vec::from_iter((0..20).map(|seed| imaginary_chain(&net, 20..28, seed)));
     let mut tips = chains.iter().cycle().map(|chain| chain[0].block());
     Puppet::new(&mut net, 5).run(&mut net, 3000, |nonce, ask| match ask {
-        Ask::Status { .. } => vec![Message::Tip(nonce, tips.next().unwrap()).encode()],
+        Ask::Status { .. } => vec![Message::Tip(nonce, tips.next().unwrap(), true).encode()],
         Ask::Headers { set, .. } => chains.iter().flat_map(|it| headers(nonce, it, set)).collect(),
         _ => Vec::new(),
     });
@@ -185,7 +185,7 @@ fn one_quick_liar_cannot_keep_a_node_from_being_ready() {
         net.distance = |from, to| 20 + 100 * u64::from(from == 2 || to == 2);
         net.restart(VICTIM, net.nodes[VICTIM].disk.clone());
         let tip = Some(BlockRef { slot: Slot(claimed), id: BlockId([1; 32]) });
-        puppet.run(&mut net, 8000, |nonce, _| vec![Message::Tip(nonce, tip).encode()]);
+        puppet.run(&mut net, 8000, |nonce, _| vec![Message::Tip(nonce, tip, true).encode()]);
         assert!(net.nodes[VICTIM].saw(&Event::Ready));
     }
 }

@@ -1,0 +1,250 @@
+//! When a node says that it is ready, and when it says that a block does not exist.
+
+use std::ops::Range;
+
+use kestrel_protocol::{Body, Event, Message, NotReady};
+use kestrel_shred::{BlockId, BlockRef, Slot};
+
+use crate::net::{Disk, Net, file};
+
+fn readiness(net: &Net, node: usize) -> Result<(), NotReady> {
+    net.nodes[node].protocol.readiness(net.now)
+}
+
+fn can_deny(net: &Net, node: usize, slot: u64, id: Option<BlockId>) -> bool {
+    net.nodes[node].protocol.can_deny(net.now, Slot(slot), id)
+}
+
+/// The changes of readiness that `node` has told of.
+fn changes(net: &Net, node: usize) -> Vec<Result<(), NotReady>> {
+    let change = |(_, event): &(_, Event)| match *event {
+        Event::Ready => Some(Ok(())),
+        Event::NotReady(why) => Some(Err(why)),
+        _ => None,
+    };
+    net.nodes[node].events.iter().filter_map(change).collect()
+}
+
+fn link(net: &mut Net, nodes: Range<usize>, linked: bool) {
+    nodes.for_each(|node| net.nodes[node].linked = linked);
+}
+
+fn restart(net: &mut Net, nodes: Range<usize>) {
+    nodes.for_each(|node| net.restart(node, net.nodes[node].disk.clone()));
+}
+
+fn wipe(net: &mut Net, nodes: Range<usize>) {
+    nodes.for_each(|node| net.restart(node, Disk::default()));
+}
+
+/// Has the `liars` say that they are ready, and that their tip is `tip`.
+fn lie(net: &mut Net, liars: Range<usize>, tip: Option<BlockRef>) {
+    net.meddler = Box::new(move |from, _, body: Body| match Message::parse(body.as_bytes()) {
+        Ok(Message::Tip(nonce, ..)) if liars.contains(&from) => {
+            Some(Message::Tip(nonce, tip, true).encode())
+        }
+        _ => Some(body),
+    });
+}
+
+fn assert_became_ready_only_with(net: &Net, node: usize, tip: BlockRef) {
+    let events = &net.nodes[node].events;
+    let place = |wanted: Event| events.iter().position(|(_, event)| *event == wanted);
+    let connected = place(Event::Connected(tip)).expect("it has fetched the tip");
+    assert!(place(Event::Ready) > Some(connected), "node {node}: {:?}", changes(net, node));
+}
+
+#[test]
+fn a_paused_node_is_not_ready_until_it_has_fetched_what_it_missed() {
+    let mut net = Net::of(5);
+    net.run_to_slot(1);
+    net.nodes[1].paused = true;
+    let chain = net.chain(2..15, 1000);
+    net.run(300);
+    net.nodes[1].events.clear();
+    net.nodes[1].paused = false;
+
+    // This is asked before the node has had a tick.
+    assert_eq!(readiness(&net, 1), Err(NotReady::Paused));
+    net.set_root(1, chain[10]);
+    assert!(!can_deny(&net, 1, chain[10].slot.0, Some(chain[10].id)));
+    net.run(2000);
+    assert_eq!(changes(&net, 1)[0], Err(NotReady::Paused));
+    assert_became_ready_only_with(&net, 1, chain[12]);
+}
+
+#[test]
+fn a_node_whose_peers_have_gone_says_so_once_and_is_ready_when_they_return() {
+    for count in [2, 7, 60] {
+        let mut net = Net::of(count);
+        net.run_to_slot(10);
+        link(&mut net, 1..count, false);
+        net.run(7000);
+        assert_eq!(readiness(&net, 0), Err(NotReady::Isolated));
+        net.run(20_000);
+        link(&mut net, 1..count, true);
+        net.run(2000);
+        assert_eq!(changes(&net, 0), [Ok(()), Err(NotReady::Isolated), Ok(())]);
+    }
+}
+
+#[test]
+fn the_smaller_side_of_a_partition_stops_being_ready() {
+    let mut net = Net::of(7);
+    net.run_to_slot(5);
+    net.meddler = Box::new(|from, to, body| ((from < 3) == (to < 3)).then_some(body));
+    net.run(12_000);
+    (0..3).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Isolated)));
+    (3..7).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
+}
+
+#[test]
+fn a_node_that_falls_behind_says_so_until_it_has_caught_up() {
+    let mut net = Net::of(5);
+    net.nodes[1].disk.full = true;
+    net.chain(0..20, 1000);
+    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+    net.nodes[1].disk.full = false;
+    net.run(4000);
+    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
+}
+
+#[test]
+fn a_node_is_behind_as_soon_as_consensus_finalizes_an_overdue_block_that_it_lacks() {
+    let mut net = Net::of(5);
+    net.nodes[1].disk.full = true;
+    let block = net.publish(0, None, b"missed");
+    net.run(2700);
+    net.set_root(1, block);
+    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+}
+
+#[test]
+fn nodes_on_empty_disks_do_not_vouch_for_each_other() {
+    for wiped in 3..=6 {
+        let mut net = Net::of(7);
+        let chain = net.chain(0..5, 1000);
+        net.run(5000);
+        net.distance = |from, to| if from.min(to) == 0 { 150 } else { 1 };
+        wipe(&mut net, 7 - wiped..7);
+        net.run(8000);
+        (7 - wiped..7).for_each(|node| assert_became_ready_only_with(&net, node, chain[4]));
+    }
+}
+
+#[test]
+fn a_bare_majority_on_empty_disks_waits_for_the_nodes_that_have_the_chain() {
+    let mut net = Net::of(7);
+    let chain = net.chain(0..5, 1000);
+    net.run(5000);
+    link(&mut net, 0..3, false);
+    wipe(&mut net, 3..7);
+    net.run(30_000);
+    (3..7).for_each(|node| assert_eq!(changes(&net, node), [Err(NotReady::Isolated)]));
+    link(&mut net, 0..3, true);
+    net.run(4000);
+    (3..7).for_each(|node| assert_became_ready_only_with(&net, node, chain[4]));
+}
+
+#[test]
+fn a_validator_with_most_of_the_stake_still_catches_up_from_the_others() {
+    let mut net = Net::new(file([1, 1, 1, 1000]));
+    let chain = net.chain(0..5, 1000);
+    net.run(5000);
+    wipe(&mut net, 3..4);
+    net.nodes[3].disk.full = true;
+    net.run(70_000);
+    net.nodes[3].disk.full = false;
+    net.run(4000);
+    assert_became_ready_only_with(&net, 3, chain[4]);
+}
+
+#[test]
+fn those_with_nearly_all_the_stake_restart_and_lead_while_most_heads_are_down() {
+    let mut net = Net::new(file([10_000, 10_000, 10_000, 1, 1, 1, 1, 1, 1, 1]));
+    let chain = net.chain(0..3, 1000);
+    net.run_to_slot(5);
+    link(&mut net, 3..10, false);
+    restart(&mut net, 0..3);
+    net.run(1200);
+    (0..3).for_each(|node| assert_eq!(readiness(&net, node), Ok(())));
+    let block = net.publish(9, Some(chain[2]), b"the chain goes on");
+    net.run(3000);
+    assert!(net.linked().all(|node| node.completed(block).is_some()));
+}
+
+#[test]
+fn with_the_largest_tenth_down_the_rest_stay_ready_and_can_all_restart_at_once() {
+    // More validators than a survey asks, and the last 15 hold 99% of the stake.
+    let mut net = Net::new(file((0..150).map(|node| if node < 135 { 1 } else { 1000 })));
+    net.loss = 0.15;
+    net.run_to_slot(1);
+    link(&mut net, 135..150, false);
+    net.run(40_000);
+    (0..135).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
+    restart(&mut net, 0..135);
+    net.run(5000);
+    (0..135).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
+}
+
+/// Three honest validators with 70% of the stake, and ten liars that answer sooner.
+fn net_with_many_quick_liars() -> (Net, Vec<BlockRef>) {
+    let mut net = Net::new(file((0..13).map(|node| if node < 3 { 70 } else { 9 })));
+    let chain = net.chain(0..3, 1000);
+    net.run_to_slot(20);
+    net.distance = |from, to| if from.max(to) < 3 { 150 } else { 1 };
+    (net, chain)
+}
+
+#[test]
+fn liars_with_under_a_third_of_the_stake_cannot_make_a_node_ready_too_soon() {
+    let (mut net, chain) = net_with_many_quick_liars();
+    lie(&mut net, 3..13, None);
+    wipe(&mut net, 1..2);
+    net.run(4000);
+    assert_became_ready_only_with(&net, 1, chain[2]);
+}
+
+#[test]
+fn liars_with_under_a_third_of_the_stake_cannot_hold_back_a_node_or_a_whole_cluster() {
+    let (mut net, _) = net_with_many_quick_liars();
+    lie(&mut net, 3..13, Some(BlockRef { slot: Slot(19), id: BlockId([1; 32]) }));
+    restart(&mut net, 1..2);
+    net.run(500);
+    assert_eq!(readiness(&net, 1), Ok(()));
+    net.run(20_000);
+    (0..3).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
+
+    restart(&mut net, 0..3);
+    net.run(5000);
+    (0..3).for_each(|node| assert_eq!(readiness(&net, node), Ok(())));
+}
+
+#[test]
+fn a_node_that_has_been_ready_goes_on_leading_while_it_hears_few_peers() {
+    let mut net = Net::of(7);
+    link(&mut net, 2..7, false);
+    net.run_to_slot(25);
+    assert_eq!(readiness(&net, 0), Err(NotReady::Isolated));
+    let block = net.publish(26, None, b"consensus asked for it");
+    net.run(3000);
+    assert!(net.nodes[1].completed(block).is_some());
+}
+
+#[test]
+fn a_block_is_denied_only_when_the_root_has_ruled_it_out() {
+    let mut net = Net::of(4);
+    let first = net.publish(0, None, b"first");
+    let winner = net.publish(2, Some(first), b"winner");
+    let loser = net.publish(3, Some(first), b"loser");
+    net.run(10_000);
+    assert!(!can_deny(&net, 1, 1, None), "consensus may yet finalize a block of slot 1");
+
+    net.set_root(1, winner);
+    assert!(can_deny(&net, 1, 1, None) && can_deny(&net, 1, 2, Some(BlockId([1; 32]))));
+    assert!(can_deny(&net, 1, 3, Some(loser.id)));
+    assert!(!can_deny(&net, 1, 3, None) && !can_deny(&net, 1, 3, Some(BlockId([1; 32]))));
+
+    restart(&mut net, 1..2);
+    assert!(!can_deny(&net, 1, 1, None), "a node answers only after it has caught up");
+}
