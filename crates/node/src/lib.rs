@@ -35,6 +35,18 @@
 //!
 //! The calls are `async`, and work on any runtime; from plain code, wrap them in [`block_on`].
 //!
+//! # Features
+//!
+//! Both features are off by default, and the `kestrel` command turns both on. They save CPU time and
+//! change no byte on the wire or on disk, so nodes with and without them work together.
+//!
+//! - `fast-coder` rebuilds sets with the Reed-Solomon coder of `commonware-cryptography` in place of
+//!   `reed-solomon-simd`. It brings about 80 more packages, including the C library AWS-LC.
+//! - `batched-hashing` hashes 16 shreds at once, through an API that `blake3` does not document.
+//!
+//! Either library may change the interface in question in any release. If you turn a feature on,
+//! keep a lock file; the versions in this project's `Cargo.lock` are the tested ones.
+//!
 //! # Threads
 //!
 //! A node brings its own. The *packet thread* owns the protocol and never waits for a disk or a

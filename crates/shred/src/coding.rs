@@ -1,12 +1,10 @@
-//! The coding rule, which fixes the shape of every set, and the Reed-Solomon code itself.
-
-use std::cell::RefCell;
+//! The coding rule, which fixes the shape of every set, and the coding of a set's payloads.
 
 use bytes::Bytes;
-use commonware_cryptography::reed_solomon::{Decoder, Encoder};
 use serde::{Deserialize, Serialize};
 
 use crate::Header;
+use crate::coder::{self, join};
 
 /// The block bytes, or the parity, in one shred.
 pub const PAYLOAD_BYTES: usize = 1024;
@@ -140,17 +138,6 @@ impl From<CodingRule> for String {
     }
 }
 
-const SUPPORTED: &str = "every `Shape` is within the code's range";
-const DISTINCT: &str = "the caller gives enough payloads, each once";
-
-thread_local! {
-    // The coders keep their working memory from one set to the next.
-    static ENCODER: RefCell<Encoder> =
-        RefCell::new(Encoder::new(1, 1, PAYLOAD_BYTES).expect(SUPPORTED));
-    static DECODER: RefCell<Decoder> =
-        RefCell::new(Decoder::new(1, 1, PAYLOAD_BYTES).expect(SUPPORTED));
-}
-
 /// Builds the code's tables now. Otherwise the first set waits for them, for over 10 ms.
 pub fn warm_up() {
     let (shape, payload) = (CodingRule::default().full(), [0; PAYLOAD_BYTES]);
@@ -184,13 +171,7 @@ pub(crate) fn encode(shape: Shape, data: &[u8]) -> Payloads {
 }
 
 fn with_parity(shape: Shape, data: Vec<u8>) -> Payloads {
-    let parity = ENCODER.with_borrow_mut(|encoder| {
-        encoder.reset(shape.data(), shape.recovery(), PAYLOAD_BYTES).expect(SUPPORTED);
-        for payload in data.chunks(PAYLOAD_BYTES) {
-            encoder.add_original_shard(payload).expect(DISTINCT);
-        }
-        join(shape.recovery(), encoder.encode().expect(DISTINCT).recovery_iter())
-    });
+    let parity = coder::parity(shape, &data);
     Payloads { data: data.into(), parity }
 }
 
@@ -200,34 +181,6 @@ pub(crate) fn decode(shape: Shape, held: &[Option<&Payload>]) -> Payloads {
     if held[..data].iter().all(Option::is_some) {
         return with_parity(shape, join(data, held.iter().flatten().map(|held| &held[..])));
     }
-    DECODER.with_borrow_mut(|decoder| {
-        decoder.reset(data, shape.recovery(), PAYLOAD_BYTES).expect(SUPPORTED);
-        for (index, payload) in held.iter().enumerate() {
-            match payload {
-                Some(payload) if index < data => decoder.add_original_shard(index, payload),
-                Some(payload) => decoder.add_recovery_shard(index - data, payload),
-                None => Ok(()),
-            }
-            .expect(DISTINCT);
-        }
-        let rebuilt = decoder.decode_with_recovery().expect(DISTINCT).expect("data is missing");
-        let payload = |index: usize| {
-            let found = match held[index] {
-                Some(payload) => Some(payload.as_slice()),
-                None if index < data => rebuilt.original(index),
-                None => rebuilt.recovery(index - data),
-            };
-            found.expect("what was not given is rebuilt")
-        };
-        Payloads {
-            data: join(data, (0..data).map(payload)).into(),
-            parity: join(shape.recovery(), (data..shape.total()).map(payload)),
-        }
-    })
-}
-
-fn join<'a>(count: usize, payloads: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
-    let mut joined = Vec::with_capacity(count * PAYLOAD_BYTES);
-    payloads.for_each(|payload| joined.extend_from_slice(payload));
-    joined
+    let (data, parity) = coder::rebuild(shape, held);
+    Payloads { data: data.into(), parity }
 }

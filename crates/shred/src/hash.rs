@@ -2,9 +2,6 @@
 
 use std::array;
 
-use blake3::IncrementCounter;
-use blake3::platform::{Platform, words_from_le_bytes_32};
-
 pub(crate) type Hash = [u8; 32];
 
 /// How many inputs the widest SIMD hashes at once.
@@ -19,24 +16,40 @@ pub(crate) const NODE: Domain = Domain(b"kestrel turbine v1 merkle node..");
 pub(crate) const HEADER: Domain = Domain(b"kestrel turbine v1 set header...");
 pub(crate) const DIGEST: Domain = Domain(b"kestrel turbine v1 shred digest.");
 
-// Flags of the compression function, from the BLAKE3 specification.
-const CHUNK_START: u8 = 1;
-const CHUNK_END: u8 = 2;
-const ROOT: u8 = 8;
-const KEYED_HASH: u8 = 16;
-
 impl Domain {
     pub(crate) fn hash(self, input: &[u8]) -> Hash {
         blake3::keyed_hash(self.0, input).into()
     }
 
-    /// The same as [`Self::hash`] on each of the first `count` inputs, but in about the time of two:
-    /// each takes a SIMD lane. `count` is from 1 to [`LANES`], and later hashes mean nothing.
+    /// Computes [`Self::hash`] of each of the first `count` inputs, one after another. `count` is
+    /// from 1 to [`LANES`], and the hashes after the first `count` mean nothing.
+    #[cfg(not(feature = "batched-hashing"))]
     pub(crate) fn hash_lanes<'a, const N: usize>(
         self,
         count: usize,
         input: impl Fn(usize) -> &'a [u8; N],
     ) -> [Hash; LANES] {
+        array::from_fn(|lane| if lane < count { self.hash(input(lane)) } else { Hash::default() })
+    }
+
+    /// Computes [`Self::hash`] of each of the first `count` inputs at once, each in a SIMD lane.
+    /// `count` is from 1 to [`LANES`], and the hashes after the first `count` mean nothing.
+    #[cfg(feature = "batched-hashing")]
+    pub(crate) fn hash_lanes<'a, const N: usize>(
+        self,
+        count: usize,
+        input: impl Fn(usize) -> &'a [u8; N],
+    ) -> [Hash; LANES] {
+        // `blake3` exports these for its own benchmarks, and does not promise to keep them.
+        use blake3::IncrementCounter;
+        use blake3::platform::{Platform, words_from_le_bytes_32};
+
+        // Flags of the compression function, from the BLAKE3 specification.
+        const CHUNK_START: u8 = 1;
+        const CHUNK_END: u8 = 2;
+        const ROOT: u8 = 8;
+        const KEYED_HASH: u8 = 16;
+
         const { assert!(N > 0 && N.is_multiple_of(blake3::BLOCK_LEN) && N <= blake3::CHUNK_LEN) };
         let inputs: [_; LANES] = array::from_fn(|lane| input(lane.min(count - 1)));
         let mut hashes = [Hash::default(); LANES];
@@ -54,7 +67,7 @@ impl Domain {
         hashes
     }
 
-    /// The same for any number of inputs.
+    /// Computes [`Self::hash`] of any number of inputs, [`LANES`] at a time.
     pub(crate) fn hash_each<'a, const N: usize>(
         self,
         inputs: impl IntoIterator<Item = &'a [u8; N]>,
