@@ -1,0 +1,80 @@
+# The everyday commands. Get `just` with `cargo install --locked just`, and run it to list them.
+# Only `just install-tools` installs system packages.
+
+set positional-arguments
+
+export PATH := env("PATH") + ":" + justfile_directory() / "target/tools/bin"
+
+[private]
+default:
+    @just --list --unsorted
+
+# Run before each commit: lints, the library's weight, and the tests. Needs no outside tools.
+check: lint weight test test-library
+
+# Format the code.
+fmt:
+    cargo fmt --all
+
+# Check formatting, clippy's lints and the API documentation.
+lint:
+    cargo fmt --all --check
+    cargo clippy --workspace --all-targets --locked -- -D warnings
+    cargo clippy --package kestrel-shred --package kestrel-node --all-targets --locked -- -D warnings
+    RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
+
+# Run every test, with the fast coder and batched hashing. Arguments go to `cargo test`.
+test *args:
+    cargo test --workspace --locked "$@"
+
+# Test the default coder and hasher, which embedders get, against the same golden vectors.
+test-library *args:
+    cargo test --package kestrel-shred --package kestrel-protocol --locked "$@"
+
+# Check that `kestrel-node` needs fewer than 90 packages, and that no version is pinned.
+weight:
+    .ci/weight
+
+# Run the twelve-node demonstration from the README.
+demo:
+    cargo run --release --locked -- cluster --scenario scenarios/demo.toml
+
+# Run the micro-benchmarks. `just bench ""` measures the default coder and hasher.
+bench features="kestrel-shred/fast-coder,kestrel-shred/batched-hashing":
+    cargo bench --package kestrel-shred --package kestrel-protocol --bench shreds --bench receive --locked --features "$1"
+
+# Simulate random fault scenarios, and check the promises in each.
+explore scenarios="1000":
+    cargo run --release --locked -- sim --explore "$1"
+
+# Run the protocol's tests on other random streams.
+seeds count="20":
+    for seed in $(seq "$1"); do echo "NET_SEED=$seed"; NET_SEED=$seed cargo test --package kestrel-protocol --locked --quiet || exit; done
+
+# Audit real processes under faults. Needs nft, ip and Python. Arguments go to pytest.
+audit *args:
+    tests/audit/run "$@"
+
+# Check the node against Python's grpcio, Prometheus, systemd and a browser.
+ecosystem:
+    .ci/ecosystem
+
+# Check the dependencies' licences and sources. Needs cargo-deny.
+licenses:
+    cargo deny --locked check licenses bans sources
+
+# Check the dependencies against the RustSec database. Needs cargo-deny and access to GitHub.
+advisories:
+    cargo deny --locked check advisories
+
+# Fuzz: `just fuzz [SECONDS [TARGET...]]`. Needs a nightly toolchain and cargo-fuzz.
+fuzz *args:
+    fuzz/run "$@"
+
+# Break the node on purpose, and check that the tests notice: `just breakages [NAME...]`.
+breakages *args:
+    tests/breakages/run "$@"
+
+# Install the outside tools: Debian packages system-wide (through sudo), Rust tools under target/.
+install-tools *groups:
+    .ci/install-tools "$@"
