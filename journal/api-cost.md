@@ -42,6 +42,6 @@ dropped. A reader holds at most two runs. Each set is still checked against its 
 
 ## A block ends with `finish`, not with its stream
 
-tonic shows a handler a cancelled request stream as one that has ended, and a client that crashes out of its loop closes
-its stream too. If the end of the stream ended the block, either would have the leader sign half a block as whole, and
-a slot cannot be signed again. So `Publish` has an explicit last message.
+To a tonic handler, a cancelled request stream looks the same as one that ended normally, and a client that crashes out
+of its loop closes its stream too. If the end of the stream ended the block, either would have the leader sign half a
+block as whole, and a slot cannot be signed again. So `Publish` has an explicit last message.

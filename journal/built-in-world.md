@@ -29,9 +29,10 @@ And the simulated p99 after the last byte, for `promise.toml --nodes 500 --slots
 | built in | 199 | 208 | 218 | 210 | 226 | 209 | 230 | 195 | 212 |
 | from the files | 205 | 195 | 198 | 186 | 202 | 204 | 180 | 203 | 197 |
 
-The built-in world is 8% the harder on average, and one seed in eight misses the 15%. Short runs and small clusters miss
+The built-in world's p99 is 8% higher on average, and one seed in eight misses the 15%. Short runs and small clusters miss
 it more often, by up to 24% in three runs of 15 slots before the Singapore route. Their p99 is set by the one farthest
-leader, and a seed's leaders stand in different cities in the two worlds. Only a copy of the files could mend that.
+leader, and a seed's leaders stand in different cities in the two worlds. Only shipping the measured data itself could
+remove that difference.
 
 **A wrong guess.** I took the scatter of small clusters for an artefact of resampling, which gives each node the city of a
 random one of the rows that it stands for. Choosing the rows evenly across regions put 56 of 80 seeds within 15% at 30 and

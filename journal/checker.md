@@ -4,22 +4,25 @@
 unseen is a runner that stops listening, skips a fault or loses a host's file.
 
 **The choice.** The plan goes into the record, so the checker knows what should be there, and absence counts against the
-run: a node lacks every rooted block that was not read back from it, a leader without a last shred makes all its pairs
-late, and a fault that was never applied spoils the run, since it would excuse its nodes for nothing. The other way, with
-runners counting their own failures, would have put one definition in two places and made neither checkable afterwards.
+run: a rooted block that was not read back from a node counts as missing there, a block whose last shred was not
+recorded as sent counts as late on every node, and a planned fault that was never applied invalidates the run, since its
+nodes would be excused from the promises without having suffered it. The other way, with runners counting their own
+failures, would have put one definition in two places and made neither checkable afterwards.
 
 **Where a definition could be read two ways,** the stricter reading won:
 
-- "At most 10% touched" holds at each instant, not over the union of the window. More blocks are then within bounds.
+- The bound of at most 10% of nodes affected by faults applies at each instant, not to all the nodes affected at any
+  time in a block's window. More blocks are then held to the timeliness promise.
 - Corrupted packets do not count toward the 15% of loss.
 - A leader that is behind after a fault is measured anyway if it sends its block, or if consensus relied on it. Otherwise a
   node that never says `Ready` would never be measured.
-- A node that was away for an equivocation must have the proof by the end of the run, if any honest node still has it. If
-  no fault kept the versions from meeting, it must in any case: or else nodes could escape by all keeping quiet.
+- A node that was away for an equivocation must have the proof by the end of the run, if any honest node still has it.
+  If no fault prevented the two versions from reaching a common node, the proof is required even if no node has it.
+  Otherwise a run in which no node reported anything would pass.
 - A fork may be pruned once the node has said that its root is durable, not once it has been told the root. Only a node
   that has been crashed or paused is judged by what it was told.
-- A second `Complete` for a block, after a restart and before it is read back, is a lost block: repair was quicker than
-  the reader.
+- A second `Complete` for a block, after a restart and before it is read back, counts as a lost block: the node lost it,
+  and repair fetched it again before the read-back could notice.
 
 Two readings had to be lenient. A node that is cut off or partitioned to the very end is not "up", as it cannot catch up.
 And the record of a host that the scenario kills from outside may break off.

@@ -12,15 +12,16 @@ its own that waits for a pipe to close. Sweeping old folders at the next start w
 A run on one machine takes a loopback address made from its process id, and APIs are Unix sockets. Picking free ports
 would race with other runs, and a crashed node's port could be taken before it returns.
 
-## No orders
+## No control channel
 
-Link faults, cheating and a full disk all follow from the plan by the clock, inside the node's process. So a launcher
-needs no channel to its nodes, and hosts need none to each other. The price is that genesis must be fixed before any node
-starts. The launcher guesses the time that starting takes, and starts again with twice as much if it was wrong.
+Each node's process has the run's plan, and applies its own link faults, cheating and full disk when the clock says so.
+So a launcher needs no channel to its nodes, and hosts need none to each other. The price is that genesis must be fixed
+before any node starts. The launcher guesses the time that starting takes, and starts again with twice as much if it was
+wrong.
 
 Clock offsets could be had from the records alone, from how soon blocks arrive in each direction. That mixes in the very
-waits that are being measured, so launchers exchange NTP-like probes instead. Each takes its median lead over all hosts,
-which needs no reference host to be alive.
+waits that are being measured, so launchers exchange NTP-like probes instead. Each launcher takes the median of its
+clock's offsets from all hosts, which needs no reference host to be alive.
 
 ## The shared disk was the first limit
 
@@ -50,10 +51,11 @@ not removed: removing one put a restart off by 3 s.
 Over six machines, the node that led most slots peaked at 175 MB and the others at 55 to 86. It kept each block's coded
 sets for 2.9 s, though none is sent again after 650 ms. After the fix, no node of fifty passed 69 MB.
 
-## What a replay is not
+## Replayed events are not new events
 
-The first run with an empty disk reported "on time, and yet missing". A replay without a time says only what the disk
-holds now, and the launcher had noted it as an event. It now notes such a replay only if it is news of a held block.
+The first run with an empty disk reported "on time, and yet missing". An event that a subscription replays without a
+timestamp says only what the disk holds now, and the launcher had recorded it as something that had just happened. It
+now records such an event only if it tells of a block that the node holds, and that is not yet recorded.
 
 ## A second run paid for the first one's files
 
@@ -66,5 +68,6 @@ a p99 of 432 to 704 ms where three before had given 639 to 1,569.
 ## The flooder starved itself
 
 `siege` peaked at 167 to 302 MB, always in a flooder's own process, and only on a slow or busy host. Making the flood filled its
-packet thread, whose long turns still read only 256 datagrams each, so its node held half of every set of eleven slots. A
-turn now reads 256 for each millisecond of its period, and forgeries are hashed sixteen at a time. The flood is the same, and the peak is 84 to 97 MB.
+packet thread, whose long turns still read only 256 datagrams each, so the node fell behind, and kept half-received sets
+for eleven slots in memory. A turn now reads 256 for each millisecond of its period, and forgeries are hashed sixteen at
+a time. The flood is the same, and the peak is 84 to 97 MB.

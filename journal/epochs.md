@@ -10,7 +10,7 @@ reproduced both. Yet late epochs cannot simply be refused, since a node that joi
 | rule | why not |
 | --- | --- |
 | Refuse a first slot that is live or past. | Nobody could join. |
-| Take one only while the node is not ready. | A node that was not told goes on being ready. |
+| Take one only while the node is not ready. | A node that missed an epoch goes on reporting that it is ready, so it could never be given that epoch. |
 | Refuse if a slot of which the node holds anything changes leader. | Any former leader could sign one block, and keep that node out for good. |
 | The same, but count only the root if the epoch began before the process did. | This was the rule at first. It kept what former leaders had sent, and a running node had to be restarted. |
 | Require every epoch to name its last slot. | A ledger that changes its validators on demand does not know that slot. |

@@ -10,58 +10,61 @@ so the load on the machine does not touch them. Each is one seed.
 | attack | before | after |
 | --- | --- | --- |
 | none: six nodes at 200 Mbit/s, one of which lacks 8 MB | caught up in 1.05 s | 1.09 s |
-| one orphan on 480 sets that nobody signed | not in 30 s | 2.36 s |
-| blocks begun, and then dripped a shred to each request | not in 28 s | 2.37 s |
+| one block whose claimed ancestry is 480 sets that nobody signed | not in 30 s | 2.36 s |
+| a peer begins blocks, and then answers each request with one shred | not in 28 s | 2.37 s |
 | tips that do not exist | 1.62 s; not in 3 s on an earlier commit | 1.89 s |
 | unfinished versions on disk after 8 s of false tips | 14, and rising | 4 |
-| modest requests served beside six steady askers | 0 of 10 | 10 of 10 |
+| occasional requests that are served while six peers ask continuously | 0 of 10 | 10 of 10 |
 | packets sent while a peer asks for a view 1,000 times | 1,029 | 149 |
 
 ## Repair: who goes first
 
-Repair went latest first, which is right among honest peers, and lets whoever names the latest thing
-take the whole pace. Three cures were weighed, and only the last was built.
+Repair fetched the latest block first. That is right among honest peers, but whoever names the latest block can then use
+up the node's whole rate of repair requests. Three cures were weighed, and only the last was built.
 
 - *Walk only under a checked signature.* That stops false tips, but a leader can sign an orphan.
 - *Give up on a set after some refusals.* But a rare block, such as the rooted version of an
   equivocated slot, looks just the same until its holder is found.
-- *Ask for it last.* A walk stops at its first hopeless set, and goes on only with the capacity that
-  is left over. Being wrong then costs a little speed, and never a block. The hopeless set itself is
-  still asked for in its turn, or an honest walk that had bad luck would wait behind the false one.
+- *Ask for it last.* A [walk](repair.md) stops at the first set that has failed so often that it looks hopeless, and
+  continues only with the request capacity that other walks leave over. Being wrong then costs a little speed, and never
+  a block. The hopeless set itself is still asked for in its turn, or an honest walk that had bad luck would wait behind
+  the false one.
 
 An answer of one shred used to wipe a set's record of failures, so a drip looked like progress. Now
 an answer must bring a fifth of what was asked for.
 
 ## Serving: what "light" means
 
-Half of the common burst was kept for peers with a short backlog. A steady asker never has one, at
-any rate up to its own limit. Lightness is now measured against an equal share of all that is
-served, so the light together cannot pass the whole in the long run.
+A node serves repair from one burst allowance that all peers share. Half of it was reserved for *light* peers, meaning
+those with a short backlog against their own rate limit. But a peer that asks steadily, at any rate up to that limit,
+never builds a backlog, so it always counted as light. A peer is now light only while it has had less than an equal
+share of all that the node serves, so in the long run the light peers together cannot exceed the node's whole rate.
 
-That served 9 of 10, and the test was written to accept 8. The refusals were not noise. A steady asker
-turns light again each time that its share comes round, and a few that do so together fill the half
-that is kept. Over the 20 moments at which the modest could ask, 175 of 200 were served. Now the
-lighter an asker is, the further into that half it may go: 200 of 200 are served, and the steady askers
-that had the least still get their 13 answers each. The test demands all ten.
+That served 9 of 10, and the test was written to accept 8. The refusals were not noise. A steady asker becomes light
+again whenever its share has refilled, and a few that do so together use up the reserved half. With the occasional
+requests sent at each of 20 different moments, 175 of 200 were served. Now the less a peer has had, the more of the
+reserved half it may use: 200 of 200 are served, and the steady askers that had the least still get their 13 answers
+each. The test demands all ten.
 
 ## Lifetimes
 
-Three bugs were one mistake: state that outlived, or did not outlive, what it stood for. Any shred
-renewed an unfinished slot, so a trickle kept it for hours. A prober was forgotten sooner than its
-probes could be replayed. A block being mended was forgotten while its write was still queued, was
-fetched again, and its second copy was taken for a loser.
+Three bugs were one mistake: state was kept for longer, or for less long, than it was needed. Any shred
+renewed an unfinished slot, so a trickle kept it for hours. A node forgot a peer's latest probe while that probe was
+still recent enough to be accepted again as a replay. A damaged block that had been refetched was forgotten while its
+write was still queued, so it was fetched again, and the second copy was mistaken for a losing fork.
 
 The first test of the replayed probes passed without the fix: among three nodes, status requests
 keep every peer remembered. Among 2,000 they do not.
 
-## A vote that was taken on trust
+## Unverified shreds chose the relay's trees
 
-A relay sends its rebuilt shreds under the view that most shreds from its parents named. Shreds taken
-on trust had a vote in that, and kept it when they proved false. So one parent, with one genuine shred
-under the empty view and 254 false ones, sent a relay's debts down the wrong trees; a request between
-batches cleared them away without making the node wary. Giving them no vote would let a few checked
-shreds outvote a hundred honest ones. Now a set that has come under a second view has all its shreds
-checked, and only then do they vote. There is a test for each of the two.
+A relay sends its rebuilt shreds under the view that most shreds from its parents named. Shreds whose [verification was
+deferred](hot-path.md#deferred-verification) were counted too, and stayed counted when they proved to be forged. So a
+malicious parent could send one valid shred and 254 forged ones, all labelled with the empty view. That view won, and
+the relay sent its rebuilt shreds down the wrong trees. A repair request between batches made the node discard the
+forgeries before a rebuild could fail, so it never switched to verifying every shred. Not counting unverified shreds
+would let a few verified ones outvote a hundred honest ones. Now, once a set's shreds have named a second view, the node
+verifies all of them before it counts them. There is a test for each of the two attacks.
 
 ## Budgets that counted the wrong thing
 
@@ -104,5 +107,5 @@ hundreds of sets and an honest baseline to see, and the fuzzer's cluster has nei
 
 Checking a late shred's signature before comparing it with the store would keep forgeries off the
 query thread. But a node that restarts would then pay for a check on every set from every peer. Making
-probe nonces unguessable would stop a peer from faking a short round trip, but it can already lie
-about its remoteness. Both are in [the threat model](../docs/threat-model.md), with the other limits.
+probe nonces unguessable would stop a peer from faking a short round trip, but it can already lie about its median round
+trip to other validators. Both are in [the threat model](../docs/threat-model.md), with the other limits.

@@ -36,7 +36,7 @@ quiet machine:
 | `full-size`, 20 slots | 3 | memory | 18.0 | 162 |
 
 Later, on the Zen 5 machine and its disk, `full-size` took 15.1 and 15.4 CPU ms a MB at 3 ms, with a p99 of 155 and 157.
-At 6 ms it took 11.8 and 13.0, with 160 and 172, since twice as many packets share a parcel. The launcher now gives that
+At 6 ms it took 11.8 and 13.0, with 160 and 172, since twice as many packets share a GSO batch. The launcher now gives that
 scenario 6 ms. That is a trade of wait for CPU on a crowded machine, and no gain for a node that has a machine to itself.
 
 In the table's third row only the first block was slow: 903 ms, against 218 to 326. The Reed-Solomon tables were built on first
@@ -45,9 +45,10 @@ the median node's worst relay time fell from 17 or 18 ms to between 5 and 7.
 
 ## Send threads start when they are needed
 
-The node of most stake sends 198,000 packets a block, which on loopback is nearly three cores. A turn with more than the
-packet thread can send is cut into shares, for threads that start as the queue grows. Its relay p99 was 5 to 7 ms, against
-a target of 3. Single runs on the Zen 5 machine, now idle, with a floor of 1,370 to 1,410 in the later ones:
+The node of most stake sends 198,000 packets a block, which on loopback is nearly three cores. When a turn produces more
+packets than the packet thread can send, they are divided into batches, called shares below, for send threads that start
+as the queue grows. Its relay p99 was 5 to 7 ms, against a target of 3. Single runs on the Zen 5 machine, now idle, with
+a floor of 1,370 to 1,410 in the later ones:
 
 | | p50, ms | p99, ms | CPU ms a block |
 | --- | --- | --- | --- |
@@ -61,26 +62,27 @@ a target of 3. Single runs on the Zen 5 machine, now idle, with a floor of 1,370
 | **shares of 32, rebuilt shreds in a second lane, and turns of 0.5 ms** | 0.9 | 3.2 to 3.5 | 1,730 |
 
 More threads did nothing, because the packet thread was the one that was full. After that there were two causes, and
-removing either alone showed little, so I nearly gave up on the second lane. A set's rebuilding makes 1,600 packets fall
-due at once; and a packet thread that sends 256 alone is deaf for 2 ms. The last row costs an eighth more CPU, on the few
-nodes that need send threads. It then came to send 100 alone, since the median node was waking threads for its rebuilt shreds.
+removing either alone showed little, so I nearly gave up on the second lane, a separate send queue for rebuilt shreds.
+First, rebuilding a set makes 1,600 packets due at once. Second, a packet thread that sends 256 packets itself reads
+nothing for 2 ms. The last row costs an eighth more CPU, on the few nodes that need send threads. The packet thread's
+own limit was later raised to 100 packets, since the median node was waking send threads for its rebuilt shreds.
 
 ## A flood goes to other threads
 
 At 317,000 junk packets a second, the audit saw 1 and 18 of 61 blocks need repair, and the socket drop up to 11%. With
 cheaper shreds the packet thread was only 53% busy, and a block was still late: a 4 MiB buffer is 10 ms of such a flood,
-and one block's work can take longer. A cheaper MAC to check first would have changed the wire format, and left that.
-So during a flood two threads empty the socket and pass on what is authentic. The socket then dropped nothing, and the
-slowest block took 13 ms. The threads end 5 s after the flood, and cost nothing otherwise.
+and one block's work can take longer. A cheaper MAC to check first would have changed the wire format, and the buffer
+would still have overflowed. So during a flood two threads empty the socket and pass on what is authentic. The socket
+then dropped nothing, and the slowest block took 13 ms. The threads end 5 s after the flood, and cost nothing otherwise.
 
-[The way of a leaf's shred](hot-path.md) has the work on the median node.
+[What a leaf spends on each shred](hot-path.md) has the work on the median node.
 
 ## GSO and GRO
 
-Each turn's datagrams are sorted by peer and length, and each run goes as one parcel, after any injected loss. Both
-offloads are found at run time, and GSO is given up if a path refuses it. Among 2,000 validators, few packets of a turn
-share a peer, so `sets_per_tree` lets consecutive sets share their trees. That helps only if they also travel together,
-so the leader waits for the whole group and sends it index by index.
+Each turn's datagrams are sorted by peer and length, and each run goes to the kernel as one GSO batch, after any
+injected loss. Both offloads are found at run time, and GSO is given up if a path refuses it. Among 2,000 validators,
+few packets of a turn share a peer, so `sets_per_tree` lets consecutive sets share their trees. That helps only if they
+also travel together, so the leader waits for the whole group and sends it index by index.
 
 | `sets_per_tree` | 1 | 4 | |
 | --- | --- | --- | --- |
@@ -90,8 +92,8 @@ so the leader waits for the whole group and sends it index by index.
 | its relay p99, ms | 5.6 | 7.1 | the same |
 | `full-size`, CPU ms a MB | 19.7 | 17.2 | quiet, one run each, data in memory, raised malloc thresholds |
 
-The played peers do not use GRO, so the sender still pays to cut each parcel up. What it costs, simulated on
-`promise.toml` with 500 nodes, 10 slots and one seed, as ms after the last byte:
+The peers that the benchmark emulates do not use GRO, so the sender still pays to split each batch. What sharing trees
+costs in waiting, simulated on `promise.toml` with 500 nodes, 10 slots and one seed, as ms after the last byte:
 
 | `sets_per_tree` | 1 | 2 | 4 | 8 |
 | --- | --- | --- | --- | --- |

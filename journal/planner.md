@@ -5,9 +5,10 @@ that, so it is a model, and the simulator is used to check where the model puts 
 
 ## The model
 
-Duty comes from the protocol's own `Duty`, under the view that a leader would make. The shreds that reach a sound head
-are a set's *seeds*. Given their number, eight rounds of "who has enough, rebuilds, and sends what it owes" are followed
-for up to nine groups of nodes. A set either stalls, or leaves each node a small chance of straggling. Both are binomial
+Duty comes from the protocol's own `Duty`, under the view that a leader would make. The shreds that reach a live, honest
+head are a set's *seeds*. Given their number, the model follows up to nine groups of nodes through eight rounds. In each
+round, the nodes that have enough shreds rebuild the set, and relay the shreds that they had missed. Either too few
+nodes rebuild and the set stalls everywhere, or each node has a small chance of being left short. Both are binomial
 tails. They are averaged over the leaders' room for second copies, and over the duty that failed nodes happen to have.
 
 With views, nodes that fail at once cost at most the 12% of the duty at which the leader sends again. That case, and
@@ -43,10 +44,11 @@ were mixed among sets; `crates/lab/tests/planner.rs` repeats the main rows on th
 | 100 | withholding | 0.102: 1%, 0/57 | 0.225: 50%, 22/45 | 0.402: 98%, 32/33 |
 | 100 equal | withholding | 0.280: 2%, 0/45 | 0.350: 61%, 20/44 | 0.410: 98%, 42/42 |
 
-The middle of a cliff is mostly right to within 0.015 of loss or two data shreds. Real cliffs have a wider foot: where
-1% is predicted, up to 12% missed. So the advice gives up four data shreds, and **a chance such as 1e-9 is the model's,
-and has not been observed**. Failing in flight is pessimistic, since the model ignores what the first sending delivered
-before a resend. The 1 kB row is plainly optimistic, probably because at such loss probes and views are lost too.
+The middle of a cliff is mostly right to within 0.015 of loss or two data shreds. Real failures begin earlier than the
+model says: where 1% is predicted, up to 12% missed. So the advice gives up four data shreds, and **a chance such as
+1e-9 is the model's, and has not been observed**. Failing in flight is pessimistic, since the model ignores what the
+first sending delivered before a resend. The 1 kB row is plainly optimistic, probably because at such loss probes and
+views are lost too.
 
 For 2,000 nodes on the promise's links it advises 160:96, and predicts 2.22 wire bytes for each byte of an 8 MB block.
 `promise.toml` with 500 kB blocks and 10 slots kept every pair on time under both rules: 2.75 bytes and a p99 of 159 ms
@@ -54,9 +56,10 @@ at 128:128, 2.24 and 166 ms at 160:96. That was not run with full blocks.
 
 ## Wrong guesses
 
-- **Random stake has its own share of the duty.** Not among few, uneven stakes: the largest do not fit in the share, and
-  the rest gain from the caps. At 100 nodes 1% was predicted where 21 of 44 missed. The mean and variance now come from
-  drawing placements, and only the tail from a formula.
+- **Randomly chosen validators have the same share of the duty as of the stake.** That is false among few, uneven
+  stakes: the largest validators are too large to be in the chosen share, and the caps move duty to the smaller ones. At
+  100 nodes 1% was predicted where 21 of 44 missed. The mean and variance now come from drawing placements, and only the
+  tail from a formula.
 - **It does not matter who leads.** With the least stake leading, an adversary among 60 nodes that was predicted to be
   harmless broke 7 blocks in 10. The two largest validators now lead the slot and the next, and so do not relay.
 - **Nodes that crash at genesis are in every view.** The first leaders have probed them already, so slots 0 to 2 are
@@ -65,7 +68,7 @@ at 128:128, 2.24 and 166 ms at 160:96. That was not run with full blocks.
 ## What it says about withholding
 
 The stake that is survived at one miss in a million: 2,000 nodes, 8 MB, 128:128, the promise's links. The simulator has
-no adversary that steers clear of being far, so that part is the model's alone.
+no adversary that avoids being marked as far from the leader, so that part is the model's alone.
 
 | `far_percent` | 1% loss: random | adversary | 15% loss, 10% down: random | adversary |
 | --- | --- | --- | --- | --- |

@@ -7,8 +7,8 @@ each would be most of the protocol.
 **The choice.** Every set names the one before it, across blocks too, so all of them are one walk backwards
 from a known id. The only question that is not by id is "give me any shred of this slot's last set", which
 yields one. Since each answer is checked against an id known beforehand, headers can travel unsigned, 16 to
-a datagram, and a liar costs only time. A walk runs on into the parent without waiting for the child, so
-catching up is not one round trip for each block.
+a datagram, and a liar costs only time. A walk continues into the parent block without waiting for the child block to
+complete, so catching up is not one round trip for each block.
 
 Whole sets are read from the store, on a thread of their own. Keeping them in memory as well would be quicker
 for fresh sets, but would hold 16 MB for each live block.
@@ -23,8 +23,8 @@ block that it could have had in half of one; `repair_delay_ms` is a setting.
   request to three peers waited for the slowest, which was usually one that had never answered. Waiting for
   the quickest, asking two after a timeout, and learning peers' round trips sooner gave a median of 1.8 s
   and a worst of 2.37 s in 300.
-- A node that had just started waited for the trees of the newest slot, which had passed it by, and that
-  held up the whole walk behind it. Catching up 9 MB took 1.09 s; now it takes under 0.6.
+- A node that had just started waited for the newest slot's broadcast, which had ended before it started, and that held
+  up the repair of all earlier blocks. Catching up 9 MB took 1.09 s; now it takes under 0.6.
 - Drawing peers at random is a poor way to find the only holder of a block among 60: a test that needed
   it within 20 s passed or failed with the random stream. After six refusals, peers are now asked in turn.
 - Random scenarios found two more: answers that came after their timeout were thrown away, so a far peer could
@@ -51,12 +51,13 @@ the last byte, in ms, over the blocks that needed repair. Repair starts at 1,300
 
 `NET_SEED=N` gives the protocol's tests other random streams. Two repair tests failed on about one seed in six.
 
-- *The one holder among 60.* All searches shared one turn, so each skipped peers; half of each search went to a dead leader;
-  and a holder that refused once, being busy with the first burst, was forgotten and had to be found again for each set.
-  Now each search has its turn, the leader takes one place in a request at most, and a holder is kept for a second.
-- *Imaginary tips.* A set that nobody has was asked for whole, again and again, and each request used 15 ms of the pace. After
-  two refusals or failed tries it is now only sampled. Sampling sets of which something *had* come was tried too, and made the first column
-  above a quarter slower.
+- *The one holder among 60.* All searches shared one position in the list of peers to ask, so each search skipped some
+  peers; half of each search went to a dead leader; and a holder that refused once, being busy with the first burst, was
+  forgotten and had to be found again for each set. Now each search has its own position, the leader is at most one of
+  the peers that a request goes to, and a peer that has supplied data is preferred for a second.
+- *Imaginary tips.* A set that nobody has was asked for whole, again and again, and each request used up 15 ms of the
+  node's allowed repair rate. After two refusals or failed tries the node now only samples it, by asking for a small
+  part. Sampling sets of which something *had* come was tried too, and made the first column above a quarter slower.
 
 The first form of this also asked the leader a third as often, and explore's seed 114866 failed: the only holder of a rooted
 version died 4.25 s after sending it. Over 40 seeds of that scenario (30% loss, 300 ms round trips), the first other node had

@@ -24,14 +24,14 @@ was got wrong twice: a probe dated far ahead silenced all later ones from its se
 forgot which requests had been answered. Both are now refused by their dates.
 
 **One header, many signatures.** Ed25519 lets a leader sign one header in many ways. Comparing
-signatures would let it split the network into camps that cannot repair from each other, and ignoring
-them would let a relay spoil a signature and get the next, honest, relay blamed. So a shred of a known
-set is kept, with its signature replaced by the one that was checked.
+signatures would let it split the network into camps that cannot repair from each other, and ignoring them would let a
+relay corrupt a signature and get the next, honest, relay blamed. So a shred of a known set is kept, with its signature
+replaced by the one that was checked.
 
 **A full set is never the last.** Otherwise a streaming leader would have to hold each set back until it
 knew whether more bytes were coming, or the block's id would depend on how the client cut its stream.
 A block of a whole number of sets ends in an empty one, which costs 22 shreds.
 
-**Short sets.** The parity falls in a straight line from the full set's to 20. With 65% of shreds
-arriving, that keeps the margin between 4.7 and 5.4 standard deviations from 8 data shreds to 128
+**Short sets.** As a set gets shorter, its number of recovery shreds falls in a straight line from the full set's to 20.
+With 65% of shreds arriving, that keeps the margin between 4.7 and 5.4 standard deviations from 8 data shreds to 128
 (computed, not measured), which no constant rate does.

@@ -15,8 +15,8 @@ idle real node wakes for a packet at once, so the simulator is about 0.5 ms a ho
 nodes turn in phase.
 
 A node gets its packets by time, then by sender. That does not depend on how nodes are dealt to threads, so the number of
-shards can follow the number of threads. A step waits for its shards, not for the threads, so a thread that has lost its
-core holds up only the shard in its hands.
+shards can follow the number of threads. A step ends when all its shards of nodes are done, whichever threads ran them,
+so a thread that has been descheduled holds up only the shard that it is working on.
 
 Packets travel parsed, and share their bytes. Signature checks, rebuilds, codings, tree layouts and read-back hashes are
 done once and remembered. Each node is still charged for them, and must show enough distinct shreds of the right set
@@ -67,7 +67,7 @@ A failing scenario is cut down, fault by fault, before it is printed. In the fir
 | plan | A leader with a fast clock was asked to publish before its slot, inside a fault that ended as the slot began. | 289 |
 | plan | With a short `finalize_after`, the root passed a skipped block that was still in flight, and still measured. | 1583 |
 | plan | Consensus built on a restarted leader that could hear nobody, and so rightly did not lead. | 2925 |
-| plan | The victim of an equivocation could be a garbler, which passes no proof on. | 7017 |
+| plan | The victim of an equivocation could be a node that corrupts what it sends, and so passes on no valid proof. | 7017 |
 | plan | A split block of 21 shreds could lose a whole version to dead heads or to one run of losses. It now has a full set. | 12424 |
 | mischief | A `tail` equivocator's resends carried only the first version. | 5076 |
 | checker | A node that was away had to learn of an equivocation that no surviving node had seen. | 783 |
@@ -92,16 +92,16 @@ each change of the random streams has so far turned up about one more. A scenari
 | --- | --- | --- |
 | 114866 | The only holder of a rooted version died before anyone had fetched it. | Repair was [made quicker](repair.md#tests-that-passed-by-luck), and it passes; but it is a race. |
 | 105480 | The late versions went to the 12 heads of the first sending, which had all crashed since. The one honest node got none. | The scenario asked the impossible. |
-| 115134 | The late versions went to 15 heads, all garblers. The one honest node that was awake was listed as far, and was no head. | The same. |
+| 115134 | The late versions went to 15 heads, all of which corrupt what they send. The one honest node that was running was marked as far from the leader, and so was never a head. | The same. |
 | 100947 | 15 of 17 nodes withheld. The one honest node completed the block only by repair, and got a proof as the withholding ended. | Probably the same. It had begun to pass before its packets were traced. |
 | 112353 | Of three nodes, one lost its disk and two had a block damaged. The first then refused to lead for 10 s. | A bug in the protocol. |
 
 **The three equivocations.** The checker could have excused a node that was sent nothing, but it does not know who was sent
 what, and an excuse that is a little too wide would hide real bugs. So it is unchanged, and the equivocator was mended:
-if the heads that can speak up did not get two versions between them, it sends one honest node the end of what they lack.
-Every honest node still owes a proof in 3 s. In any other case it sends what it did before.
-At first any pause or one-way partition made a head mute. That was too kind, since such a head still gets its shreds:
-now it is mute only if the fault still holds a second later.
+if the heads that are able to report it did not get two versions between them, it sends one honest node the end of the
+version that they lack. Every honest node still owes a proof in 3 s. In any other case it sends what it did before. At
+first a head under any pause or one-way partition counted as unable to report. That made the test too easy, since such a
+head still gets its shreds: now it counts as unable only if the fault still holds a second later.
 
 **112353.** The first guess, that both copies of one block were damaged, was wrong: they were of slots 0 and 1. Slot 0 was
 fetched from its sound copy. Slot 1 had reached only one other node before the crash, so the faults did destroy both its

@@ -13,15 +13,16 @@ every node would then fail to catch up, through no fault of the protocol.
   code serves all three ways of running, and the checker knows every id and hash before the run starts. Chosen.
 
 **The rule** is in `docs/scenarios.md`. It errs toward not building on a block, because the two mistakes are unequal. A
-block that is passed over is still published, measured and pruned. A block that is wrongly relied on fails the run. So a
-leader must outlast its block by 3 s, long enough to serve repair, and gets 200 Mbit/s rather than the promised 320 to
-catch up after a fault.
+block that is passed over is still published, measured and pruned. A block that is wrongly relied on fails the run. So
+the script builds on a block only if its leader stays up for 3 s afterwards, long enough to serve repair. It also
+assumes that a leader catches up after a fault at 200 Mbit/s rather than the promised 320.
 
 Watching the leader is not enough. If every node later comes back with an empty disk, or the only nodes that heard the
 block go away for good, the block is gone though its leader was healthy. Hence the rule that some node must keep it.
 
-A fork's losers must get their second to complete. If the root moved as soon as the last fork's slot ended, it would
-prune a block that was sent 400 ms before. So it stands still for `finalize_after` more slots.
+Blocks on losing forks must still be given the promised second in which to complete. If the root moved as soon as the
+last fork's slot ended, it would prune a block that was sent 400 ms before. So the root stays where it is for
+`finalize_after` more slots.
 
 **What it costs.** Every block is shredded once beforehand, on every host: planning the 75 slots of 8 MB in
 `forks-and-restarts.toml` took about 1.1 s on a busy machine. Faults applied from outside must be declared, with a margin.

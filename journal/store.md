@@ -29,7 +29,8 @@ damage or rebuild, and pruning is `unlink` where a log needs holes or compaction
 a second sync (the directory's) for a block of one set, and a copy when one of two versions of a slot is pruned.
 
 The root changes every slot on every node, so it overwrites pages that exist, which needs no allocation and worked on
-a full disk. The list of rooted blocks rides along in that page, and costs its own sync once in 32 slots.
+a full disk. The latest entries of the list of rooted blocks are saved in the same page, so the list needs a sync of its
+own only once in 32 slots.
 
 ## When to write
 
@@ -85,7 +86,7 @@ Three other runs of the same code with 1,000 stores gave 2.5 / 30, 4.2 / 452 and
 the disk can take, and twice as much at its peaks, so anything else on the disk shows in the tail.
 
 **The aim of 1 to 2 ms of CPU for 8 MB is missed**: runs ranged from 4.4 to 7.9. The bare calls alone took 2.5 to
-5.5 here. In a profile, switching tasks and ringing the virtual disk's doorbell were the largest items. The checksum
+5.5 here. In a profile, switching tasks and notifying the virtual disk of new requests were the largest items. The checksum
 and the copy into an aligned buffer were each half the size of the first. The copy could go if sets were built in
 aligned memory; larger writes would save more, at the cost of memory and of a longer last write.
 
@@ -98,7 +99,7 @@ aligned memory; larger writes would save more, at the cost of memory and of a lo
 
 Those are reopenings, with the directories still cached. Reading 8 MB back took 14 ms.
 
-## Do the crash tests bite?
+## Do the crash tests catch real mistakes?
 
 They run one script on a disk in memory, and at each of its writes, syncs and changes of name they cut the power
 (losing or tearing what is unsynced), kill the process, or start failing. Twelve safeguards were removed in turn:

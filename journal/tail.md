@@ -6,8 +6,8 @@ showed that this would gain nothing: in `ordinary.toml`, blocks from European le
 148 ms, which is the speed of light, and the three from Asia had 237 to 243. The tail was not loss or
 queues. It was shreds going from Tokyo to Singapore by way of Frankfurt.
 
-A second effect made it worse. When 70% of shreds arrive, a node waits for the 71st percentile of its
-paths, and with 30% of the relays outside Europe that percentile is a detour.
+A second effect made it worse. When 70% of shreds arrive, a node needs half of those sent, so it waits for the 71st
+percentile of its paths, and with 30% of the relays outside Europe that percentile is a detour.
 
 **What was tried.** Simulated, with `promise.toml` cut to 500 nodes, fanout 50 and 2 MB, over 40 slots so as
 to see more leaders. The direct p99 is 153 ms. One run each, on one seed; the simulator is deterministic.
@@ -44,9 +44,9 @@ So the shortcut is purely extra: the last 120 ms of a block, at most, go once mo
 relays are near the leader. It reuses views, trees and relaying as they are. From Tokyo, Singapore's wait
 fell from about 207 ms, with the wider shortcut, to 130.
 
-**Wrong guesses.** A wider shortcut seemed sure to help, and did not: Asia's links cannot carry North
-America as well, so the duty spilled over to relays across the Pacific. A longer window, more or fewer
-relays, and weighing the leader's distance against a node's own all moved the p99 by under 5 ms.
+**Wrong guesses.** A wider shortcut seemed sure to help, and did not: the Asian relays' links cannot serve North America
+as well as Asia, so the duty spilled over to relays across the Pacific. A longer window, more or fewer relays, and
+weighing the leader's distance against a node's own all moved the p99 by under 5 ms.
 
 **What is left.** From Asia, North America waits about 185 ms where one packet takes 80, and South America
 and Africa about 220 where it takes 140 to 190. The leader knows only its own round trips and each node's

@@ -44,7 +44,8 @@ withholding, and it is the quickest. A ledger that trusts its validators more ca
 withholding, 64:64 needed repair and 32:32 failed.
 
 **Relaying rebuilt shreds** is a sixth of the traffic at 15% loss, and I expected the promise to fail without it.
-It did not, since views and second copies already bring a leaf 70% of its shreds. It is what carries withholding.
+It did not, since views and second copies already bring a leaf 70% of its shreds. But without it, blocks are late when
+validators withhold.
 
 **Fanout.** Two hops are a little quicker than 200 everywhere, and the busiest node sends no more, since the caps
 bind either way. The model that this design started from had two hops 24 ms ahead; keeping detours out of the trees
@@ -52,7 +53,8 @@ took most of that. 200 stays: it is the brief's design, and a head sends 290 kB 
 would hold a 1 Gbit/s link for 23 ms.
 
 **The caps.** Lifting them gains nothing. Tightening them to nearly equal duty cuts the busiest node's egress
-eightfold for 23 ms, and fails under withholding, where no node is then a relay often enough to start the rebuilding.
+eightfold for 23 ms, and fails under withholding, where no node is then a relay often enough to collect the shreds for a
+first rebuild.
 
 **Second copies** are worth only 2 ms here. They stay for runs of loss ([`first-hop.md`](first-hop.md)) and for
 the blocks that relays die under.

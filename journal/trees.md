@@ -9,7 +9,7 @@ Offsets step by irrational fractions from one index to the next, so a node's shr
 over each set, and its link sees no bursts.
 
 Leaves are not permuted for each shred either, only rotated: each relay serves a run of neighbours.
-Neighbours then share their luck, but each node's own parents are still independent of who is dead,
+Neighbours then tend to lose the same shreds, but each node's own parents are still independent of who is dead,
 which is all that the code needs.
 
 **What went wrong.** With a whole-number rotation, relay `j` always had the same run length, rounded
@@ -20,8 +20,8 @@ up or down, and a node is nearly always the same `j`. A test of measured load ag
 A fourth layer would cost another ocean crossing and another 15% of loss.
 
 **Caps that no view can lift.** The first idea was to loosen the caps whenever the nodes that are up
-could not carry the duty. A leader could then mark everyone but a victim down. Instead, duty that does
-not fit stays with those marked down, and a test aims three kinds of view at one node.
+could not carry the duty. A leader could then overload a victim by marking every other validator as down. Instead, duty
+that does not fit stays with those marked down, and a test tries to overload one node with three kinds of view.
 
 **What the caps do to stake.** In `promise.toml` a 1 Gbit/s node may send 1.3 copies of the stream, and
 no node may be more than one of a shred's relays, so duty moves from large stakes to small ones. An
