@@ -96,3 +96,8 @@ pub use publisher::Publisher;
 pub use stats::{DiskStats, Histogram, NetworkStats, Stats};
 pub use status::{Fork, Forks, Status};
 pub use subscription::{Notice, Subscription};
+
+/// Compiles and runs the README's example with the documentation tests.
+#[cfg(doctest)]
+#[doc = include_str!("../../../README.md")]
+struct Readme;

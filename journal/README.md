@@ -1,0 +1,44 @@
+# The journal
+
+Each page records one design decision: the problem, the options that were tried, their measurements, and the wrong
+guesses. The pages are history. Their figures belong to the commits and machines that they name, and
+[`docs/`](../docs) says what is true now. New readers might start with [the trees](trees.md), [the tail](tail.md) and
+[the trade-offs](trade-offs.md).
+
+The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* for what is now a relay map.
+
+## The protocol
+
+| page | the question that it answers |
+| --- | --- |
+| [trees](trees.md) | How can every shred have its own stake-weighted tree without a shuffle for every shred? |
+| [shreds-and-authentication](shreds-and-authentication.md) | What does a shred carry, and how is a stranger's packet dropped cheaply? |
+| [trade-offs](trade-offs.md) | What do the code rate, the fanout and the caps on relay duty cost and gain? |
+| [dead-relays](dead-relays.md) | How does a block get through when the validators with the most stake die? |
+| [first-hop](first-hop.md) | What protects the hop from the leader when packets are lost in long runs? |
+| [tail](tail.md) | Why are the slowest nodes slow, and what did routing by distance gain? |
+| [repair](repair.md) | How does one mechanism fetch gaps, missing parents and hours of history? |
+| [epochs](epochs.md) | When may a node accept a validator set whose first slot has passed? |
+| [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
+
+## The node
+
+| page | the question that it answers |
+| --- | --- |
+| [packet-io](packet-io.md) | Which threads read and send packets, in what batches, and what happens in a flood? |
+| [hot-path](hot-path.md) | Where does a typical node's CPU time go, and why is verification deferred? |
+| [store](store.md) | Why is there one file for each slot, and no database? |
+| [api-cost](api-cost.md) | What do the allocator and the gRPC API cost? |
+| [dependencies](dependencies.md) | Why are the fastest coder and hasher optional, and why is no version pinned? |
+
+## Testing and measuring
+
+| page | the question that it answers |
+| --- | --- |
+| [simulator](simulator.md) | How are 2,000 nodes simulated deterministically, and which bugs did that find? |
+| [cluster-launcher](cluster-launcher.md) | How do 1,000 real processes run on one machine, and leave nothing behind? |
+| [stand-in-consensus](stand-in-consensus.md) | Who chooses parents and roots in a test run? |
+| [checker](checker.md) | How does the checker read the promises, and why can an empty record not pass? |
+| [built-in-world](built-in-world.md) | How close are the built-in stakes and latencies to measured ones? |
+| [planner](planner.md) | How does `kestrel plan` predict rare failures, and how well? |
+| [against-agave](against-agave.md) | How was Agave measured without overstating its cost? |
