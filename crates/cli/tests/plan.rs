@@ -38,3 +38,21 @@ fn it_exits_with_1_for_slow_links_and_with_2_for_bad_input() {
         assert!(exit == Some(code) && text.contains(says), "{args}: {text}");
     }
 }
+
+#[test]
+fn the_readme_gives_the_withholding_stake_that_the_planner_works_out() {
+    let survived = |nodes: usize| {
+        let (_, text) = kestrel(Path::new("."), &format!("plan --nodes {nodes}"));
+        let rows = text.lines().filter_map(|line| line.split_once("placed by an adversary"));
+        Vec::from_iter(rows.map(|(_, row)| row.split_whitespace().next().unwrap().to_string()))
+    };
+    let (small, large) = (survived(100), survived(2000));
+    let readme = Vec::from_iter(include_str!("../../../README.md").split_whitespace()).join(" ");
+    for claim in [
+        format!("100 validators survive {} of the stake", small[0]),
+        format!("2,000 validators survive {}.", large[0]),
+        format!("they survive {} and {}.", small[1], large[1]),
+    ] {
+        assert!(readme.contains(&claim), "the README does not say: {claim}");
+    }
+}

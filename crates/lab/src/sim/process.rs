@@ -234,3 +234,9 @@ impl Process {
 
 // A packet then never arrives in the step that sent it, however near its receiver is.
 const _: () = assert!(rates::SEND >= MICRO);
+
+#[test]
+fn the_readme_says_above_how_many_nodes_deferred_verification_is_skipped() {
+    let readme = Vec::from_iter(include_str!("../../../../README.md").split_whitespace()).join(" ");
+    assert!(readme.contains(&format!("above {MOST_NODES_GIVEN_BYTES} nodes it verifies every")));
+}
