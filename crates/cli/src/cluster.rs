@@ -131,9 +131,10 @@ fn unix_ms(text: &str) -> anyhow::Result<u64> {
 }
 
 pub fn run_node(args: NodeArgs) -> Outcome {
-    Log::default().install();
-    cluster::run_node(&args.folder, args.node).map_err(|error| anyhow!(error))?;
-    Ok(ExitCode::SUCCESS)
+    Log::default().around(|| {
+        cluster::run_node(&args.folder, args.node).map_err(|error| anyhow!(error))?;
+        Ok(ExitCode::SUCCESS)
+    })
 }
 
 pub fn run_janitor(args: JanitorArgs) -> Outcome {

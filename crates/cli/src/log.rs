@@ -1,10 +1,15 @@
 //! A node's log: one line for each record, on standard error.
 
+use std::backtrace::Backtrace;
 use std::io::{self, IsTerminal};
+use std::process::ExitCode;
 
 use serde::{Deserialize, Deserializer};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
+
+use crate::Outcome;
+use crate::log_queue::LogQueue;
 
 /// The `[log]` table of a node's config.
 #[derive(Deserialize)]
@@ -33,9 +38,21 @@ impl Default for Log {
 }
 
 impl Log {
-    /// Makes this the process's log.
-    pub fn install(&self) {
-        let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    /// Makes this the process's log, runs `node`, and waits for its last lines to be written.
+    pub fn around(&self, node: impl FnOnce() -> Outcome) -> Outcome {
+        let queue = self.install()?;
+        let outcome = node();
+        if !queue.drain() && outcome.is_err() {
+            // Printing the error would block for as long as standard error does.
+            return Ok(ExitCode::from(2));
+        }
+        outcome
+    }
+
+    fn install(&self) -> io::Result<LogQueue> {
+        let queue = LogQueue::start(io::stderr())?;
+        let writer = queue.clone();
+        let lines = tracing_subscriber::fmt::layer().with_writer(move || writer.clone());
         let lines = match self.format {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
@@ -44,5 +61,15 @@ impl Log {
         let libraries = self.level.min(LevelFilter::WARN);
         let filter = Targets::new().with_target("kestrel", self.level).with_default(libraries);
         tracing_subscriber::registry().with(lines).with(filter).init();
+        // The default hook writes to standard error. If that blocked, a thread that had panicked
+        // would never end, and the node would hang where it should exit.
+        if self.level != LevelFilter::OFF {
+            let queue = queue.clone();
+            std::panic::set_hook(Box::new(move |panic| {
+                tracing::error!(backtrace = %Backtrace::capture(), "{panic}");
+                queue.drain();
+            }));
+        }
+        Ok(queue)
     }
 }

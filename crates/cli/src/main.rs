@@ -13,6 +13,7 @@ mod init;
 mod inspect;
 mod keygen;
 mod log;
+mod log_queue;
 mod node;
 mod plan;
 mod report;

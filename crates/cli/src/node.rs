@@ -19,9 +19,10 @@ pub struct Args {
 pub fn run(args: Args) -> Outcome {
     let file = NodeFile::read(&args.config)?;
     let (config, api) = (file.node()?, file.api()?);
-    file.log.install();
-    let (node, version) = (Node::start(config)?, env!("CARGO_PKG_VERSION"));
-    tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
-    kestrel_api::server::run(node, &api)?;
-    Ok(ExitCode::SUCCESS)
+    file.log.around(|| {
+        let (node, version) = (Node::start(config)?, env!("CARGO_PKG_VERSION"));
+        tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
+        kestrel_api::server::run(node, &api)?;
+        Ok(ExitCode::SUCCESS)
+    })
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
 
+use super::connections::{Connection, Connections, Socket};
 use crate::Address;
 
 /// Whoever may write to a socket's file may call, so only its owner and group may.
@@ -14,13 +15,47 @@ const SOCKET_MODE: u32 = 0o660;
 
 const BACKLOG: u32 = 128;
 
-pub(super) enum Listener {
+/// A listening socket, and the connections that it has admitted.
+pub(super) struct Listener {
+    socket: ListeningSocket,
+    /// With the port that the kernel chose, if 0 was asked for.
+    pub(super) address: Address,
+    pub(super) connections: Connections,
+}
+
+impl Listener {
+    pub(super) async fn bind(address: &Address) -> io::Result<Self> {
+        let socket = ListeningSocket::bind(address).await?;
+        let address = socket.address()?;
+        Ok(Self { socket, connections: Connections::new(&address), address })
+    }
+
+    /// The next connection. This never fails, and never exceeds the bounds of [`Connections`].
+    pub(super) async fn next(&self) -> Connection {
+        self.connections.admit(|| self.socket.accept()).await
+    }
+}
+
+impl axum::serve::Listener for Listener {
+    type Io = Connection;
+    type Addr = ();
+
+    async fn accept(&mut self) -> (Connection, ()) {
+        (self.next().await, ())
+    }
+
+    fn local_addr(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+enum ListeningSocket {
     Tcp(TcpListener),
     Unix(UnixListener, SocketFile),
 }
 
 /// Removes a Unix socket's file when dropped.
-pub(super) struct SocketFile(PathBuf);
+struct SocketFile(PathBuf);
 
 impl Drop for SocketFile {
     fn drop(&mut self) {
@@ -29,8 +64,8 @@ impl Drop for SocketFile {
     }
 }
 
-impl Listener {
-    pub(super) async fn bind(address: &Address) -> io::Result<Self> {
+impl ListeningSocket {
+    async fn bind(address: &Address) -> io::Result<Self> {
         let path = match address {
             Address::Tcp(address) => return TcpListener::bind(address).await.map(Self::Tcp),
             Address::Unix(path) => path,
@@ -46,8 +81,19 @@ impl Listener {
         Ok(Self::Unix(socket.listen(BACKLOG)?, file))
     }
 
-    /// The address, with the port that the kernel chose if 0 was asked for.
-    pub(super) fn address(&self) -> io::Result<Address> {
+    async fn accept(&self) -> io::Result<Box<dyn Socket>> {
+        match self {
+            Self::Tcp(listener) => {
+                let (stream, _) = listener.accept().await?;
+                // This fails only if the client has already gone, which the first read will show.
+                let _ = stream.set_nodelay(true);
+                Ok(Box::new(stream))
+            }
+            Self::Unix(listener, _) => Ok(Box::new(listener.accept().await?.0)),
+        }
+    }
+
+    fn address(&self) -> io::Result<Address> {
         match self {
             Self::Tcp(listener) => listener.local_addr().map(Address::Tcp),
             Self::Unix(_, SocketFile(path)) => Ok(Address::Unix(path.clone())),

@@ -2,7 +2,10 @@
 //!
 //! Nothing here runs on the node's packet thread, and nothing here has a timer while idle. A client
 //! can slow only its own calls: every stream reads from the node no faster than its client does.
+//! `connections` bounds what the clients of each listener can take from the node.
 
+mod admission;
+mod connections;
 mod events;
 mod listen;
 mod metrics;
@@ -11,18 +14,17 @@ mod options;
 mod refusal;
 mod service;
 
+use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::stream;
 use kestrel_node::Node;
 use kestrel_protocol::MAX_BLOCK_BYTES;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use tokio_stream::wrappers::UnixListenerStream;
 use tonic::Request;
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::server::TcpIncoming;
 use tonic::transport::{self, ServerTlsConfig};
 
 use self::listen::Listener;
@@ -40,7 +42,7 @@ const MAX_CALLS: u32 = 256;
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
 
 /// How long clients have, once the node has stopped, to hear so.
-const FAREWELL: Duration = Duration::from_secs(1);
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
 /// How often a client that may be on another machine is asked whether it is still there.
 const KEEPALIVE: Duration = Duration::from_secs(30);
@@ -68,14 +70,13 @@ pub fn run(node: Node, options: &Options) -> Result<(), ServeError> {
 
 /// An API that holds its sockets, and has yet to answer on them.
 pub struct Server {
-    doors: Vec<Door>,
-    metrics: Option<TcpListener>,
+    listeners: Vec<GrpcListener>,
+    metrics: Option<Listener>,
 }
 
 /// One gRPC listener.
-struct Door {
+struct GrpcListener {
     listener: Listener,
-    address: Address,
     access: Access,
     transport: transport::Server,
 }
@@ -83,23 +84,22 @@ struct Door {
 impl Server {
     /// Checks the options and opens every socket.
     pub async fn bind(options: &Options) -> Result<Self, ServeError> {
-        let mut doors = Vec::new();
+        let mut listeners = Vec::new();
         for address in &options.listen {
-            doors.push(Door::open(options, address).await?);
+            listeners.push(GrpcListener::open(options, address).await?);
         }
         let mut metrics = None;
         if let Some(address) = options.metrics {
-            let failed = |error| ServeError::Listen(Address::Tcp(address), error);
-            let listener = TcpListener::bind(address).await.map_err(failed)?;
-            tracing::info!(address = %listener.local_addr().map_err(failed)?, "serving metrics");
+            let listener = bind(&Address::Tcp(address)).await?;
+            tracing::info!(address = %listener.address, "serving metrics");
             metrics = Some(listener);
         }
-        Ok(Self { doors, metrics })
+        Ok(Self { listeners, metrics })
     }
 
     /// Where gRPC is served, with the ports that the kernel chose where 0 was asked for.
     pub fn addresses(&self) -> impl Iterator<Item = &Address> {
-        self.doors.iter().map(|door| &door.address)
+        self.listeners.iter().map(|grpc| &grpc.listener.address)
     }
 
     /// Answers calls until the node stops.
@@ -112,16 +112,16 @@ impl Server {
         if let Some(listener) = self.metrics {
             tasks.spawn(monitor.serve_http(listener));
         }
-        for door in self.doors {
-            tasks.spawn(door.serve(node.clone(), standard.clone()));
+        for grpc in self.listeners {
+            tasks.spawn(grpc.serve(node.clone(), standard.clone()));
         }
         node.stopped().await;
         // A client that has stopped reading must not keep the process alive.
-        let _ = tokio::time::timeout(FAREWELL, tasks.join_all()).await;
+        let _ = tokio::time::timeout(SHUTDOWN_GRACE, tasks.join_all()).await;
     }
 }
 
-impl Door {
+impl GrpcListener {
     async fn open(options: &Options, address: &Address) -> Result<Self, ServeError> {
         let access = options.access(address)?;
         let mut transport = transport::Server::builder().max_concurrent_streams(MAX_CALLS);
@@ -130,34 +130,33 @@ impl Door {
             transport = transport.tls_config(tls).map_err(ServeError::Tls)?;
             transport = transport.http2_keepalive_interval(Some(KEEPALIVE));
         }
-        let failed = |error| ServeError::Listen(address.clone(), error);
-        let listener = Listener::bind(address).await.map_err(failed)?;
-        let address = listener.address().map_err(failed)?;
-        tracing::info!(%address, "serving the API");
-        Ok(Self { listener, address, access, transport })
+        let listener = bind(address).await?;
+        tracing::info!(address = %listener.address, "serving the API");
+        Ok(Self { listener, access, transport })
     }
 
     async fn serve(self, node: Node, standard: Routes) {
-        let Self { listener, address, access, mut transport } = self;
+        let Self { listener, access, mut transport } = self;
         let service = Service { node: node.clone(), access: access.clone() };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let guard = move |call: Request<()>| access.to_read(call.metadata()).map(|()| call);
-        let router =
-            transport.add_routes(standard.add_service(InterceptedService::new(service, guard)));
-        let served = match listener {
-            Listener::Tcp(listener) => {
-                let calls = TcpIncoming::from(listener).with_nodelay(Some(true));
-                router.serve_with_incoming_shutdown(calls, node.stopped()).await
-            }
-            Listener::Unix(listener, _file) => {
-                let calls = UnixListenerStream::new(listener);
-                router.serve_with_incoming_shutdown(calls, node.stopped()).await
-            }
-        };
+        let readers = access.clone();
+        let may_read = move |call: Request<()>| readers.to_read(call.metadata()).map(|()| call);
+        let routes = standard.add_service(InterceptedService::new(service, may_read));
+        let routes = admission::guard(routes, listener.connections.clone(), access);
+        let router = transport.add_routes(routes);
+        let address = listener.address.clone();
+        let incoming = stream::unfold(listener, async |listener| {
+            Some((Ok::<_, Infallible>(listener.next().await), listener))
+        });
+        let served = router.serve_with_incoming_shutdown(incoming, node.stopped()).await;
         if let Err(error) = served {
             tracing::error!(%address, %error, "the API has failed");
         }
     }
+}
+
+async fn bind(address: &Address) -> Result<Listener, ServeError> {
+    Listener::bind(address).await.map_err(|error| ServeError::Listen(address.clone(), error))
 }
 
 /// Both versions of reflection, since tools are split between them.

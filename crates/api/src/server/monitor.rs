@@ -13,11 +13,11 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use kestrel_node::{Error, Node, Notice};
 use kestrel_protocol::Event;
-use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
+use super::listen::Listener;
 use super::metrics::{self, Tally};
 use crate::proto::turbine_server::SERVICE_NAME;
 
@@ -73,7 +73,7 @@ impl Monitor {
     }
 
     /// Serves `/metrics`, `/livez` and `/readyz` until the node stops.
-    pub(super) async fn serve_http(self, listener: TcpListener) {
+    pub(super) async fn serve_http(self, listener: Listener) {
         let node = self.node.clone();
         let routes = Router::new()
             .route("/metrics", get(async |State(it): State<Self>| it.scrape().await))

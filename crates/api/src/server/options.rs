@@ -82,6 +82,11 @@ pub(super) enum Access {
 }
 
 impl Access {
+    /// Whether a call comes from the operator's own client, which the limits on strangers spare.
+    pub(super) fn trusts(&self, metadata: &MetadataMap) -> bool {
+        self.to_change(metadata).is_ok()
+    }
+
     pub(super) fn to_read(&self, metadata: &MetadataMap) -> Result<(), Status> {
         match self {
             Self::Open | Self::OpenToRead(_) => Ok(()),

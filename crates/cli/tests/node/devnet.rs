@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use kestrel_api::client::{Event, Subscription};
 use kestrel_api::{Client, Code, Status, Target};
 use kestrel_node::{BlockRef, Slot};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -192,8 +192,21 @@ impl Devnet {
 
     pub fn start(&mut self, node: u16) {
         let log = File::create(self.path(&format!("node-{node}/log"))).unwrap();
+        self.start_logging_to(node, log);
+    }
+
+    pub fn start_logging_to(&mut self, node: u16, log: impl Into<Stdio>) {
         let mut command = self.command(&format!("node --config node-{node}/node.toml"));
         self.running.insert(node, command.stderr(log).spawn().unwrap());
+    }
+
+    pub fn limit_descriptors(&self, node: u16, limit: u64) {
+        let limit = Rlimit { current: Some(limit), maximum: Some(limit) };
+        prlimit(Some(Pid::from_child(&self.running[&node])), Resource::Nofile, limit).unwrap();
+    }
+
+    pub fn open_descriptors(&self, node: u16) -> usize {
+        fs::read_dir(format!("/proc/{}/fd", self.running[&node].id())).unwrap().count()
     }
 
     pub fn signal(&mut self, node: u16, signal: Signal) -> ExitStatus {
@@ -224,7 +237,8 @@ impl Drop for Devnet {
         for (node, mut child) in std::mem::take(&mut self.running) {
             let _ = child.kill().and_then(|()| child.wait());
             if std::thread::panicking() {
-                eprintln!("node {node}'s log:\n{}", self.text(&format!("node-{node}/log")));
+                let log = fs::read_to_string(self.path(&format!("node-{node}/log")));
+                eprintln!("node {node}'s log:\n{}", log.unwrap_or_default());
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Real `kestrel node` processes, driven as a user would: through the command line and the API.
 
+mod abuse;
 mod access;
 mod blocks;
 mod devnet;

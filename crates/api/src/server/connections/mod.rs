@@ -1,0 +1,251 @@
+//! Bounds what the connections of one listener can take from the node: descriptors, memory and
+//! subscriptions.
+//!
+//! Each connection has a [`Standing`], and each standing has its own places. A client without the
+//! token can therefore push out only other clients without the token. No connection is closed for
+//! being idle. One is closed only when a newer connection needs its place, so a client that holds
+//! places without using them cannot keep anyone out.
+
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, sleep_until};
+
+pub(super) use self::socket::Socket;
+use self::socket::{ClosableSocket, Closer};
+
+/// The most connections that have yet to make a call.
+const MAX_NEW: usize = 64;
+
+/// The most connections that have made calls without the token.
+const MAX_ANONYMOUS: usize = 64;
+
+/// The most calls that those connections may have open between them. An unread `GetBlock` holds
+/// about 2.5 MB, and a `Subscribe` holds one of the node's 255 subscriptions.
+const MAX_ANONYMOUS_CALLS: usize = 64;
+
+/// The most connections that have shown the token, or that came through the Unix socket.
+const MAX_TRUSTED: usize = 128;
+
+/// The least time that a new connection gets for its handshakes and its first call. It also limits
+/// a flood of idle connections to `MAX_NEW` accepts in this time.
+const FIRST_CALL_GRACE: Duration = Duration::from_millis(500);
+
+/// The pause after `accept` fails. Without a free descriptor it fails again at once.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The least time between two warnings from one listener, so that a flood cannot fill the log.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+const UNPOISONED: &str = "nothing panics while it holds this lock";
+
+/// An admitted connection. Reads and writes fail once it has been closed to make room.
+pub(super) type Connection = ClosableSocket<Place>;
+
+/// What a connection has shown about its client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// It has made no call. Connections to the metrics port never leave this standing.
+    New,
+    /// It has made calls, none of which had the token.
+    Anonymous,
+    /// It has shown the token, or needs none. It is never closed to make room.
+    Trusted,
+}
+
+/// The open connections of one listener. Clones share them.
+#[derive(Clone)]
+pub(super) struct Connections(Arc<Mutex<Table>>);
+
+struct Table {
+    /// The listener's address, for the log.
+    listener: String,
+    next_id: u64,
+    /// At most `MAX_NEW + MAX_ANONYMOUS + MAX_TRUSTED` entries.
+    open: BTreeMap<ConnectionId, Entry>,
+    last_warning: Option<Instant>,
+}
+
+struct Entry {
+    standing: Standing,
+    /// When the connection was accepted, or last began a call.
+    last_used: Instant,
+    open_calls: usize,
+    closer: Closer,
+}
+
+/// Names one connection among those of its listener.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ConnectionId(u64);
+
+/// Why a call was not let in.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Overloaded {
+    #[error("this listener already has {MAX_TRUSTED} connections from trusted clients")]
+    TrustedConnections,
+    #[error("clients without the node's token may have only {MAX_ANONYMOUS_CALLS} calls open")]
+    AnonymousCalls,
+    #[error("the connection was closed to make room for another")]
+    Closed,
+}
+
+impl Connections {
+    pub(super) fn new(listener: impl ToString) -> Self {
+        let (listener, open) = (listener.to_string(), BTreeMap::new());
+        Self(Arc::new(Mutex::new(Table { listener, next_id: 0, open, last_warning: None })))
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.0.lock().expect(UNPOISONED)
+    }
+
+    /// Waits for the next connection from `accept`, and makes room for it. Errors are logged and
+    /// retried, because a listener recovers from all of them.
+    pub(super) async fn admit<F>(&self, accept: impl Fn() -> F) -> Connection
+    where
+        F: Future<Output = io::Result<Box<dyn Socket>>>,
+    {
+        loop {
+            let room_at = self.table().next_room_for_new();
+            if let Some(room_at) = room_at {
+                sleep_until(room_at).await;
+            }
+            match accept().await {
+                Ok(socket) => return self.add(socket),
+                Err(error) => self.table().warn(&format!("cannot accept a connection: {error}")),
+            }
+            sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    }
+
+    fn add(&self, socket: Box<dyn Socket>) -> Connection {
+        let mut table = self.table();
+        table.make_room(Standing::New, MAX_NEW);
+        let (id, last_used) = (ConnectionId(table.next_id), Instant::now());
+        table.next_id += 1;
+        let (connection, closer) = Connection::new(socket, Place { id, connections: self.clone() });
+        table.open.insert(id, Entry { standing: Standing::New, last_used, open_calls: 0, closer });
+        connection
+    }
+
+    /// Lets a call begin on connection `id`. The call counts as open until the result is dropped.
+    pub(super) fn begin_call(
+        &self,
+        id: ConnectionId,
+        is_trusted: bool,
+    ) -> Result<OpenCall, Overloaded> {
+        let mut table = self.table();
+        let before = table.open.get(&id).ok_or(Overloaded::Closed)?.standing;
+        let standing = match before {
+            Standing::Trusted => Standing::Trusted,
+            _ if is_trusted && table.with(Standing::Trusted).count() >= MAX_TRUSTED => {
+                return Err(Overloaded::TrustedConnections);
+            }
+            _ if is_trusted => Standing::Trusted,
+            _ => {
+                if before == Standing::New {
+                    table.make_room(Standing::Anonymous, MAX_ANONYMOUS);
+                }
+                table.make_room_for_anonymous_call(id)?;
+                Standing::Anonymous
+            }
+        };
+        let entry = table.open.get_mut(&id).ok_or(Overloaded::Closed)?;
+        (entry.standing, entry.last_used) = (standing, Instant::now());
+        entry.open_calls += 1;
+        Ok(OpenCall { id, connections: self.clone() })
+    }
+}
+
+impl Table {
+    fn with(&self, standing: Standing) -> impl Iterator<Item = (ConnectionId, &Entry)> {
+        let entries = self.open.iter().map(|(&id, entry)| (id, entry));
+        entries.filter(move |(_, entry)| entry.standing == standing)
+    }
+
+    /// If `standing` has no free place, the connection of it that was used least recently.
+    fn next_to_close(&self, standing: Standing, places: usize) -> Option<(ConnectionId, &Entry)> {
+        let is_full = self.with(standing).count() >= places;
+        self.with(standing).min_by_key(|(_, entry)| entry.last_used).filter(|_| is_full)
+    }
+
+    /// When the oldest new connection may be closed, or `None` if a place is free already.
+    fn next_room_for_new(&self) -> Option<Instant> {
+        let (_, oldest) = self.next_to_close(Standing::New, MAX_NEW)?;
+        Some(oldest.last_used + FIRST_CALL_GRACE)
+    }
+
+    fn make_room(&mut self, standing: Standing, places: usize) {
+        if let Some((id, _)) = self.next_to_close(standing, places) {
+            self.close(id);
+        }
+    }
+
+    /// When all anonymous calls are taken, the connection with the most of them gives way. That
+    /// keeps a health check working beside a client that opens streams and never reads them.
+    fn make_room_for_anonymous_call(&mut self, caller: ConnectionId) -> Result<(), Overloaded> {
+        let calls = || self.with(Standing::Anonymous).map(|(id, entry)| (entry.open_calls, id));
+        if calls().map(|(count, _)| count).sum::<usize>() < MAX_ANONYMOUS_CALLS {
+            return Ok(());
+        }
+        let own = self.open.get(&caller).map_or(0, |entry| entry.open_calls);
+        let (_, busiest) =
+            calls().max().filter(|&(count, _)| count > own).ok_or(Overloaded::AnonymousCalls)?;
+        self.close(busiest);
+        Ok(())
+    }
+
+    fn close(&mut self, id: ConnectionId) {
+        if let Some(entry) = self.open.remove(&id) {
+            entry.closer.close();
+        }
+        self.warn("too many clients without the token; closing connections to make room");
+    }
+
+    fn warn(&mut self, message: &str) {
+        if self.last_warning.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
+            self.last_warning = Some(Instant::now());
+            tracing::warn!(listener = self.listener, "{message}");
+        }
+    }
+}
+
+/// Counts one call as open, until it is dropped.
+pub(super) struct OpenCall {
+    id: ConnectionId,
+    connections: Connections,
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        if let Some(entry) = self.connections.table().open.get_mut(&self.id) {
+            entry.open_calls -= 1;
+        }
+    }
+}
+
+/// Holds a connection's place in the table, until it is dropped.
+pub(super) struct Place {
+    id: ConnectionId,
+    connections: Connections,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.connections.table().open.remove(&self.id);
+    }
+}
+
+impl tonic::transport::server::Connected for Connection {
+    type ConnectInfo = ConnectionId;
+
+    fn connect_info(&self) -> ConnectionId {
+        self.guard.id
+    }
+}
