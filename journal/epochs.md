@@ -31,3 +31,23 @@ up, since it may have reached the disk. Until then nothing is accepted for the s
 **Order.** Epochs once had to come in order, so one whose write failed could never be added after a later one had been.
 An epoch now goes wherever its first slot falls, even before another's last slot: refusing that would make one mistyped
 `last_slot` permanent.
+
+## Entries that validators write themselves
+
+**The problem.** A repeated address, an unusable key, or a key with the same first 8 bytes as any other, even one that
+had left long ago, had every node refuse the whole epoch. So one validator could halt the ledger at an epoch's start.
+
+| rule | why not |
+| --- | --- |
+| Drop both entries of a clash. | Anyone could evict a validator by copying its address. |
+| Keep the entry with more stake. | A large validator could evict any smaller one. |
+| Keep the one that an earlier epoch lists. | Nodes that hold different earlier epochs would draw different trees. |
+| Drop an entry whose key is unusable. | The leaders drawn by stake would differ from those that consensus computes. |
+
+**The choice** is to drop nobody. An address need not be unique, since the MAC says whom a packet is for. A prefix need
+not be either, since the MAC also says whom it is from. An unusable key is a member that is always down. Trying the MAC
+of every namesake would let one forged packet cost 65,536 of them, so a node tries those that have already sealed a packet,
+the one that joined first, and 16 others that the packet's tag picks.
+
+**What remains.** When two entries name one key, nothing in the set says which is the holder's. The first with stake
+counts, which is safe if the ledger lists entries in order of registration or asks for proof of possession.

@@ -56,6 +56,7 @@ impl Node {
     /// It blocks for about 40 µs for each validator, to agree on a key with it.
     pub fn start(config: Config) -> Result<Self, StartError> {
         let key = config.key.public();
+        config.cluster.epochs().iter().for_each(|epoch| warn_of_bad_entries(epoch.spec()));
         let disk = config.disk.unwrap_or_else(|| Arc::new(OsDisk));
         let (mut store, mut recovered) =
             Store::open_on(disk, &config.data_dir, config.cluster.id())?;
@@ -253,6 +254,7 @@ impl Node {
     /// proofs that its leaders did not sign, with an event for each, and is refused only if it changes
     /// who led a rooted block. After [`Error::DiskFault`] the node goes on trying to store it.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
+        warn_of_bad_entries(&spec);
         let add = move |driver: &mut Driver| {
             let added = Awaited::EpochAdded(spec.first_slot);
             driver.protocol.add_epoch(driver.now, spec)?;
@@ -281,5 +283,12 @@ impl Node {
 
     fn mailer(&self) -> &Mailer {
         &self.lifeline.0
+    }
+}
+
+fn warn_of_bad_entries(spec: &EpochSpec) {
+    if let bad @ [first, ..] = &spec.bad_entries()[..] {
+        let (epoch, count) = (spec.first_slot.0, bad.len());
+        tracing::warn!(epoch, count, %first, "a validator set has bad entries");
     }
 }

@@ -4,19 +4,26 @@
 //! therefore authentic, and every handler must be safe against seeing it again.
 
 use std::hash::Hasher;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use kestrel_shred::{ClusterId, PublicKey, SecretKey};
+use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher24;
 
 use crate::{Body, Cluster, Compute, KeyPrefix, Packet, Time, ValidatorIndex, WIRE_VERSION};
 
+/// How many of the members that share a prefix are tried for one packet, besides those that are known
+/// to hold their keys. Anyone can list many keys that start like another's, and then send junk.
+const NAMESAKES_TRIED: usize = 16;
+
 /// The key that two validators share.
 pub type PairKey = [u8; 16];
 
-/// The key that `own` shares with `peer`, who must be in a checked validator set.
+/// The key that `own` shares with `peer`. If `peer` is not a usable key, nobody else knows it.
 pub fn pair_key(cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> PairKey {
-    let secret = own.agree(peer).expect("validator keys are checked when they are enrolled");
+    let secret = own
+        .agree(peer)
+        .unwrap_or_else(|| blake3::derive_key("kestrel turbine v1 no peer", &own.seed()));
     let (low, high) = (own.public().min(*peer), own.public().max(*peer));
     let material = [cluster.0, low.0, high.0, secret];
     blake3::derive_key("kestrel turbine v1 pair key", material.as_flattened()).as_chunks().0[0]
@@ -28,19 +35,22 @@ pub struct Authenticator {
     prefix: KeyPrefix,
     /// By validator index.
     keys: Arc<[PairKey]>,
+    /// Of the members that share a prefix, those that have sealed a packet. Finding even three
+    /// secret keys with one prefix takes 2^43 tries, so each list stays short.
+    key_holders: Arc<Mutex<FxHashMap<KeyPrefix, Vec<ValidatorIndex>>>>,
 }
 
 impl Authenticator {
     /// Agrees on a key with everyone in `cluster`, at about 40 µs each.
     pub fn new(cluster: &Cluster, own: &SecretKey, compute: &dyn Compute) -> Self {
         let keys = compute.pair_keys(cluster.id(), own, cluster.keys());
-        Self { prefix: (&own.public()).into(), keys }
+        Self { prefix: (&own.public()).into(), keys, key_holders: Arc::default() }
     }
 
     /// The same, with keys for those who have joined `cluster` since.
     pub fn extended(&self, cluster: &Cluster, own: &SecretKey, compute: &dyn Compute) -> Self {
         let agreed = compute.pair_keys(cluster.id(), own, &cluster.keys()[self.keys.len()..]);
-        Self { prefix: self.prefix, keys: [&*self.keys, &*agreed].concat().into() }
+        Self { keys: [&*self.keys, &*agreed].concat().into(), ..self.clone() }
     }
 
     /// The packet that carries `body` to `to`.
@@ -50,9 +60,33 @@ impl Authenticator {
 
     /// Who sealed `packet` for this validator, if any other member of `cluster` did.
     pub fn open(&self, cluster: &Cluster, now: Time, packet: &Packet) -> Option<ValidatorIndex> {
-        let from = cluster.sender(packet.sender, now).filter(|_| packet.sender != self.prefix)?;
-        let key = self.keys.get(from.get())?;
-        (packet.tag == tag(key, packet.sender, &packet.body)).then_some(from)
+        let from = match cluster.senders(packet.sender) {
+            _ if packet.sender == self.prefix => None,
+            [] => None,
+            &[only] => self.is_sealed_by(only, packet).then_some(only),
+            namesakes => self.find_sealer(namesakes, packet),
+        };
+        from.filter(|&from| cluster.hears(from, now))
+    }
+
+    fn is_sealed_by(&self, from: ValidatorIndex, packet: &Packet) -> bool {
+        let Some(key) = self.keys.get(from.get()) else { return false };
+        packet.tag == tag(key, packet.sender, &packet.body)
+    }
+
+    /// Tells members that share a prefix apart by the MAC. The one that joined first is always
+    /// tried. Among very many, the tag picks which others are, so the true one is found in the end.
+    fn find_sealer(&self, namesakes: &[ValidatorIndex], packet: &Packet) -> Option<ValidatorIndex> {
+        let sealed_it = |member: &ValidatorIndex| self.is_sealed_by(*member, packet);
+        let mut key_holders = self.key_holders.lock().expect("no holder panics");
+        let known = key_holders.entry(packet.sender).or_default();
+        known.iter().copied().find(sealed_it).or_else(|| {
+            let (before, after) =
+                namesakes.split_at((packet.tag % namesakes.len() as u64) as usize);
+            let drawn = after.iter().chain(before).take(NAMESAKES_TRIED);
+            let found = namesakes[..1].iter().chain(drawn).copied().find(sealed_it);
+            found.inspect(|&member| known.push(member))
+        })
     }
 }
 

@@ -1,10 +1,11 @@
 //! What all nodes agree on: the validator file, and the epochs that have been added to it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kestrel_shred::{ClusterId, PublicKey, Slot};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::succession::MAX_WAITING_EPOCHS;
@@ -91,12 +92,6 @@ pub enum BadCluster {
     NoStake,
     #[error("there are {0} validators, and at most {MAX_VALIDATORS} are allowed")]
     TooMany(usize),
-    #[error("the key {0} is listed twice, or starts with the same 8 bytes as another")]
-    RepeatedKey(PublicKey),
-    #[error("the address {0} is listed twice")]
-    RepeatedAddress(SocketAddr),
-    #[error("{0} is not a usable Ed25519 public key")]
-    UnusableKey(PublicKey),
     #[error("the leader {0} is not a validator with stake")]
     UnknownLeader(PublicKey),
     #[error("another epoch starts at slot {0}, and an epoch cannot be changed")]
@@ -120,8 +115,12 @@ pub struct Cluster {
     epochs: Vec<Arc<Epoch>>,
     /// Of everyone who was ever a member, by validator index.
     keys: Vec<PublicKey>,
-    /// For each of them: its index, and until when it is heard.
-    senders: FxHashMap<KeyPrefix, (ValidatorIndex, Time)>,
+    indices: BTreeMap<PublicKey, ValidatorIndex>,
+    /// By validator index: until when each is heard.
+    heard_until: Vec<Time>,
+    /// The usable keys that start with each prefix, in order of joining. There is one, unless
+    /// somebody has listed a key that is made to look like another.
+    senders: FxHashMap<KeyPrefix, Vec<ValidatorIndex>>,
 }
 
 impl Cluster {
@@ -145,6 +144,8 @@ impl Cluster {
             settings: file.protocol,
             epochs: Vec::new(),
             keys: Vec::new(),
+            indices: BTreeMap::new(),
+            heard_until: Vec::new(),
             senders: FxHashMap::default(),
         };
         let ValidatorFile { last_slot, validators, leaders, .. } = file;
@@ -152,7 +153,7 @@ impl Cluster {
     }
 
     /// This cluster with one more epoch, wherever it falls among the others. Giving a known epoch
-    /// again changes nothing.
+    /// again changes nothing. No one entry can have an epoch refused: see [`EpochSpec::bad_entries`].
     pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
         let mut next = self.clone();
         let place =
@@ -164,10 +165,10 @@ impl Cluster {
         check(&spec)?;
         for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
             let farewell = self.clock.start(spec.first_slot) + FAREWELL;
-            next.senders.values_mut().for_each(|(_, until)| *until = farewell.min(*until));
-            spec.validators.iter().try_for_each(|validator| next.enrol(validator.key))?;
+            next.heard_until.iter_mut().for_each(|until| *until = farewell.min(*until));
+            spec.validators.iter().for_each(|validator| next.enrol(validator.key));
         }
-        let epoch = Epoch::new(spec, |key| next.senders[&key.into()].0);
+        let epoch = Epoch::new(spec, |key| next.indices[key]);
         next.epochs.insert(place, Arc::new(epoch));
         Ok(next)
     }
@@ -178,18 +179,18 @@ impl Cluster {
         Ok(Self { settings, ..self.clone() })
     }
 
-    fn enrol(&mut self, key: PublicKey) -> Result<(), BadCluster> {
-        let index = match self.senders.get(&(&key).into()) {
-            Some(&(index, _)) if self.keys[index.get()] == key => index,
-            Some(_) => return Err(BadCluster::RepeatedKey(key)),
-            None if !key.is_usable() => return Err(BadCluster::UnusableKey(key)),
-            None => {
-                self.keys.push(key);
-                ValidatorIndex(self.keys.len() as u32 - 1)
-            }
-        };
-        self.senders.insert((&key).into(), (index, Time::NEVER));
-        Ok(())
+    fn enrol(&mut self, key: PublicKey) {
+        let newcomer = ValidatorIndex(self.keys.len() as u32);
+        let index = *self.indices.entry(key).or_insert(newcomer);
+        if index != newcomer {
+            self.heard_until[index.get()] = Time::NEVER;
+            return;
+        }
+        self.keys.push(key);
+        self.heard_until.push(Time::NEVER);
+        if key.is_usable() {
+            self.senders.entry((&key).into()).or_default().push(index);
+        }
     }
 
     /// The cluster's id.
@@ -251,8 +252,7 @@ impl Cluster {
 
     /// The index of the validator with `key`.
     pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
-        let &(index, _) = self.senders.get(&key.into())?;
-        (self.key(index) == key).then_some(index)
+        self.indices.get(key).copied()
     }
 
     /// Where to reach `validator`: by the current epoch, or else by the latest that lists it.
@@ -261,9 +261,14 @@ impl Cluster {
         epochs.find_map(|epoch| epoch.member(validator)).expect("an index has an epoch").address
     }
 
-    /// Who a packet claims to be from, unless that is a stranger or left long ago.
-    pub(crate) fn sender(&self, prefix: KeyPrefix, now: Time) -> Option<ValidatorIndex> {
-        self.senders.get(&prefix).filter(|(_, until)| now < *until).map(|&(index, _)| index)
+    /// Who may have sent a packet that bears `prefix`.
+    pub(crate) fn senders(&self, prefix: KeyPrefix) -> &[ValidatorIndex] {
+        self.senders.get(&prefix).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether `validator` is a member, will be one, or has only just left.
+    pub(crate) fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
+        now < self.heard_until[validator.get()]
     }
 }
 
@@ -274,19 +279,12 @@ fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
     if let Some(last) = spec.last_slot.filter(|&last| last < spec.first_slot) {
         return Err(BadCluster::EndsBeforeStart(last));
     }
-    let (mut stakes, mut addresses) = (FxHashMap::default(), FxHashSet::default());
-    for validator in &spec.validators {
-        if stakes.insert(validator.key, validator.stake).is_some() {
-            return Err(BadCluster::RepeatedKey(validator.key));
-        }
-        if !addresses.insert(validator.address) {
-            return Err(BadCluster::RepeatedAddress(validator.address));
-        }
-    }
-    if stakes.values().all(|&stake| stake == 0) {
+    let staked = spec.validators.iter().filter(|validator| validator.stake > 0);
+    let staked = BTreeSet::from_iter(staked.map(|validator| validator.key));
+    if staked.is_empty() {
         return Err(BadCluster::NoStake);
     }
-    match spec.leaders.iter().find(|key| stakes.get(key).is_none_or(|&stake| stake == 0)) {
+    match spec.leaders.iter().find(|key| !staked.contains(key)) {
         Some(&key) => Err(BadCluster::UnknownLeader(key)),
         None => Ok(()),
     }

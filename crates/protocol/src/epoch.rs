@@ -1,5 +1,6 @@
 //! One validator set: who is in it, with what stake, and who leads each slot.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use kestrel_shred::{ClusterId, PublicKey, Slot};
@@ -44,12 +45,57 @@ pub struct EpochSpec {
     /// their epoch. Without one, the epoch runs on until the node is given the next.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_slot: Option<Slot>,
-    /// Its members, in any order. A file may list them as the validator file does.
+    /// Its members. Their order matters only [if a key is repeated](BadEntry::RepeatedKey). A file
+    /// may list them as the validator file does.
     #[serde(alias = "validator")]
     pub validators: Vec<Validator>,
     /// Who leads each slot from `first_slot` on, repeated; if empty, leaders are drawn by stake.
     #[serde(default)]
     pub leaders: Vec<PublicKey>,
+}
+
+/// Something wrong with one entry of a validator set, and what every node makes of it.
+///
+/// Validators write their own entries, so none of these is a reason to refuse the set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum BadEntry {
+    #[error("the key {0} is listed again; only its first entry with stake counts")]
+    RepeatedKey(PublicKey),
+    #[error("the address {0} is listed again; whoever is not there counts as down")]
+    RepeatedAddress(SocketAddr),
+    #[error("{0} is not a usable Ed25519 public key; that member counts as down")]
+    UnusableKey(PublicKey),
+}
+
+impl EpochSpec {
+    /// What is wrong with its entries, for warning an operator.
+    pub fn bad_entries(&self) -> Vec<BadEntry> {
+        let (mut keys, mut addresses, mut bad) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for &Validator { key, address, .. } in &self.validators {
+            if !keys.insert(key) {
+                bad.push(BadEntry::RepeatedKey(key));
+            } else if !key.is_usable() {
+                bad.push(BadEntry::UnusableKey(key));
+            } else if !addresses.insert(address) {
+                bad.push(BadEntry::RepeatedAddress(address));
+            }
+        }
+        bad
+    }
+
+    /// The entry that counts for each key: its first with stake, or else its first. Picking by the
+    /// size of the stake would let a large validator take the place of any smaller one.
+    fn entries(&self) -> impl Iterator<Item = &Validator> {
+        let mut entries = BTreeMap::new();
+        for validator in &self.validators {
+            let entry = entries.entry(validator.key).or_insert(validator);
+            if entry.stake == 0 && validator.stake > 0 {
+                *entry = validator;
+            }
+        }
+        entries.into_values()
+    }
 }
 
 /// A member of an epoch.
@@ -80,7 +126,7 @@ pub struct Epoch {
 impl Epoch {
     /// `spec` must have been checked, and `index_of` must know all its keys.
     pub(crate) fn new(spec: EpochSpec, index_of: impl Fn(&PublicKey) -> ValidatorIndex) -> Self {
-        let mut ranked = Vec::from_iter(&spec.validators);
+        let mut ranked = Vec::from_iter(spec.entries());
         ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
         let members: Vec<_> = (ranked.into_iter())
             .map(|&Validator { key, stake, address, link_mbit }| Member {

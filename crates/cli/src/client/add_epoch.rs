@@ -21,6 +21,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Outcome {
     let spec: EpochSpec = read_toml(&args.file)?;
+    spec.bad_entries().iter().for_each(|entry| eprintln!("warning: {entry}"));
     let (first_slot, members) = (spec.first_slot, spec.validators.len());
     args.node.open().await?.add_epoch(spec).await?;
     println!("stored the epoch of {members} members that starts at slot {first_slot}");

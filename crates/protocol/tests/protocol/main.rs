@@ -1,5 +1,6 @@
 //! The protocol's behaviour, seen through its public interface, in virtual time.
 
+mod entries;
 mod epochs;
 mod equivocation;
 mod forks;
