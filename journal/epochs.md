@@ -51,3 +51,17 @@ the one that joined first, and 16 others that the packet's tag picks.
 
 **What remains.** When two entries name one key, nothing in the set says which is the holder's. The first with stake
 counts, which is safe if the ledger lists entries in order of registration or asks for proof of possession.
+
+## Lost epochs, and ports that move
+
+**A deleted epoch file** looked like an epoch that was never given. The node believed the leaders of the one before, and
+refused the epoch when it came again, since it seemed to change who had led rooted slots. Refusing to start would leave
+no way to give the epoch back, and a count of the epochs would not say which is lost. So a separate list holds each epoch's
+first slot and digest. The slots of a lost epoch have no leader, and only the very same epoch is taken in its place. The
+list is not part of the state, which is rewritten in every slot and must not grow.
+
+**A validator whose port had moved** bound its old one when it started on an empty disk, and a running one stayed where it
+was. Unless `bind` is set, a node now opens its listed port 2 s before the epoch that lists it, or as soon as it is given
+a late one, and reads the old port too for 4 s, since peers switch by their own clocks.
+
+**Epochs stay in memory**, because an old block that is mended and an old proof both need their slot's leader.

@@ -21,7 +21,7 @@ pub struct Config {
     /// Where blocks are kept. It is created if need be, and only one node can have it open.
     pub data_dir: PathBuf,
     /// Where to listen. By default that is the validator's listed port: on every interface, unless
-    /// the listed address is a loopback one.
+    /// the listed address is a loopback one. The node then moves when an epoch lists another port.
     pub bind: Option<SocketAddr>,
     /// The size to ask for the socket's buffers. [`Stats`](crate::Stats) says what was granted.
     pub socket_buffer_bytes: usize,

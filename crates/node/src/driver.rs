@@ -4,7 +4,6 @@
 //! thick it naps between turns and lets them gather, since being woken for each one costs more
 //! than handling it. Otherwise it sleeps until there is something to do.
 
-use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,6 +12,7 @@ use kestrel_shred::Slot;
 
 use crate::clock::Clock;
 use crate::disk::DiskThreads;
+use crate::listener::Listener;
 use crate::mailbox::Mailbox;
 use crate::net::{Inbox, Outbox, Socket};
 use crate::sieve::Sieve;
@@ -36,7 +36,7 @@ pub(crate) struct Driver {
     pub(crate) waiters: Waiters,
     /// The figures that are counted here; [`Self::snapshot`] adds the rest.
     pub(crate) stats: Stats,
-    pub(crate) socket: Arc<Socket>,
+    pub(crate) listener: Listener,
     clock: Clock,
     hook: Box<dyn Hook>,
     sieve: Sieve,
@@ -52,7 +52,7 @@ impl Driver {
         protocol: Protocol,
         mut clock: Clock,
         hook: Box<dyn Hook>,
-        socket: Arc<Socket>,
+        listener: Listener,
         outbox: Outbox,
         sieve: Sieve,
         disk: DiskThreads,
@@ -65,7 +65,7 @@ impl Driver {
             stats: Stats::default(),
             outbox,
             sieve,
-            socket,
+            listener,
             clock,
             hook,
             addressed_by: None,
@@ -91,11 +91,11 @@ impl Driver {
             // The protocol's timers pace a leader, so they cut a long turn short. The hook's wait.
             let timer = (self.protocol.next_deadline() - self.now).max(TIMER_GRAIN);
             let is_busy = datagrams > 1 || (datagrams == 1 && began - previous < 2 * period);
-            if is_busy || self.sieve.is_on() {
+            if is_busy || self.sieve.is_on() || self.listener.former().is_some() {
                 thread::sleep(period.min(timer).saturating_sub(took));
             } else {
                 let hook_timer = (self.hook.next_deadline() - self.now).max(period);
-                mailbox.wait(&self.socket, hook_timer.min(timer).saturating_sub(took));
+                mailbox.wait(&self.listener.socket, hook_timer.min(timer).saturating_sub(took));
             }
         }
     }
@@ -122,6 +122,10 @@ impl Driver {
         }
         self.drain();
         self.follow_addresses();
+        if self.listener.follow(&self.protocol, self.now) {
+            self.outbox.move_to(self.listener.socket.clone());
+            self.sieve.move_to(self.listener.socket.clone());
+        }
         datagrams
     }
 
@@ -136,15 +140,23 @@ impl Driver {
     }
 
     fn receive(&mut self, inbox: &mut Inbox, most: usize) -> usize {
+        if let Some(former) = self.listener.former() {
+            self.read(&former, inbox, most);
+        }
         self.sieve.adjust(self.now, &self.protocol);
         if self.sieve.is_on() {
             let passed = self.sieve.take(most);
             self.deliver(&Vec::from_iter(passed.iter().map(Vec::as_slice)));
             return passed.len();
         }
+        self.read(&self.listener.socket.clone(), inbox, most)
+    }
+
+    /// Delivers what has arrived at `socket`, until that is `most` datagrams, and says how many.
+    fn read(&mut self, socket: &Socket, inbox: &mut Inbox, most: usize) -> usize {
         let mut count = 0;
         while count < most {
-            self.socket.receive(inbox);
+            socket.receive(inbox);
             let datagrams = Vec::from_iter(inbox.datagrams());
             count += datagrams.len();
             self.deliver(&datagrams);
@@ -228,10 +240,10 @@ impl Driver {
         stats.network = NetworkStats {
             packets_received: stats.network.packets_received + junk.packets,
             bytes_received: stats.network.bytes_received + junk.bytes,
-            socket_drops: self.socket.overflows(),
-            receive_buffer_bytes: self.socket.receive_buffer_bytes(),
+            socket_drops: self.listener.socket.overflows(),
+            receive_buffer_bytes: self.listener.socket.receive_buffer_bytes(),
             flooded: self.sieve.is_on(),
-            gro: self.socket.has_gro(),
+            gro: self.listener.socket.has_gro(),
             ..self.outbox.stats()
         };
         stats.disk.queued_writes = self.disk.queued_writes();

@@ -62,6 +62,7 @@ mod driver;
 mod error;
 mod files;
 mod hook;
+mod listener;
 mod mailbox;
 pub mod net;
 mod node;

@@ -14,8 +14,9 @@ use crate::clock::Clock;
 use crate::disk::{DiskThreads, Lifeline, Reads};
 use crate::driver::Driver;
 use crate::hook::PassThrough;
+use crate::listener::{Listener, SocketOptions};
 use crate::mailbox::{self, Mailer};
-use crate::net::{Outbox, Socket};
+use crate::net::Outbox;
 use crate::replay::Replay;
 use crate::sieve::Sieve;
 use crate::waiters::Awaited;
@@ -43,7 +44,7 @@ pub enum RootOutcome {
 #[derive(Clone)]
 pub struct Node {
     key: PublicKey,
-    address: SocketAddr,
+    address: watch::Receiver<SocketAddr>,
     lifeline: Arc<Lifeline>,
     reads: Reads,
     /// Closed when all the node's threads have ended.
@@ -77,9 +78,17 @@ impl Node {
         let bind =
             config.bind.or_else(|| config::default_bind(protocol.cluster(), &key, clock.now()));
         let bind = bind.ok_or(StartError::Unlisted(key))?;
-        let socket = Socket::bind(bind, config.socket_buffer_bytes, config.offloads)
-            .map_err(|error| StartError::Bind(bind, error))?;
-        let (address, socket) = (socket.address(), Arc::new(socket));
+        let options = SocketOptions {
+            buffer_bytes: config.socket_buffer_bytes,
+            offloads: config.offloads,
+            follows_epochs: config.bind.is_none(),
+        };
+        let listener =
+            Listener::bind(bind, options).map_err(|error| StartError::Bind(bind, error))?;
+        let (address, socket) = (listener.watch_address(), listener.socket.clone());
+        for lost in protocol.cluster().lost_epochs() {
+            tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
+        }
 
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
         let disk = DiskThreads::start(store, compute, config.scrub_bytes_per_second, &mailer)
@@ -87,8 +96,8 @@ impl Node {
         let reads = disk.reads();
         let hook = config.hook.unwrap_or_else(|| Box::new(PassThrough));
         let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
-        let sieve = Sieve::new(socket.clone(), config.sieve_threads);
-        let driver = Driver::new(protocol, clock, hook, socket, outbox, sieve, disk);
+        let sieve = Sieve::new(socket, config.sieve_threads);
+        let driver = Driver::new(protocol, clock, hook, listener, outbox, sieve, disk);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());
         let run = move || {
@@ -117,7 +126,7 @@ impl Node {
 
     /// Where its socket is bound.
     pub fn address(&self) -> SocketAddr {
-        self.address
+        *self.address.borrow()
     }
 
     /// Waits until the node is ready: in touch with its peers, and caught up with them.

@@ -73,6 +73,11 @@ impl Sieve {
         Self { socket, max_threads, dropped: Arc::default(), window, needed_until, crew: None }
     }
 
+    /// Watches another socket from now on.
+    pub(crate) fn move_to(&mut self, socket: Arc<Socket>) {
+        (self.socket, self.crew) = (socket, None);
+    }
+
     /// Whether the threads have the socket.
     pub(crate) fn is_on(&self) -> bool {
         self.crew.is_some()

@@ -53,7 +53,7 @@ impl Status {
         let epoch = cluster.epoch_at(*now);
         let status = Self {
             key,
-            address: driver.socket.address(),
+            address: driver.listener.socket.address(),
             cluster: cluster.id(),
             now: *now,
             clock: *cluster.clock(),

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::succession::MAX_WAITING_EPOCHS;
 use crate::time::ms;
 use crate::{
-    BadSettings, Epoch, EpochSpec, KeyPrefix, Settings, SlotClock, Time, Validator, ValidatorIndex,
+    BadSettings, Epoch, EpochDigest, EpochSpec, KeyPrefix, Settings, SlotClock, Time, Validator,
+    ValidatorIndex,
 };
 
 /// The largest block that any cluster may allow.
@@ -113,6 +114,8 @@ pub struct Cluster {
     settings: Settings,
     /// In order; the first starts at slot 0.
     epochs: Vec<Arc<Epoch>>,
+    /// The epochs that the node once had, and must be given again.
+    lost: Vec<EpochDigest>,
     /// Of everyone who was ever a member, by validator index.
     keys: Vec<PublicKey>,
     indices: BTreeMap<PublicKey, ValidatorIndex>,
@@ -143,6 +146,7 @@ impl Cluster {
             max_block_bytes: file.max_block_bytes,
             settings: file.protocol,
             epochs: Vec::new(),
+            lost: Vec::new(),
             keys: Vec::new(),
             indices: BTreeMap::new(),
             heard_until: Vec::new(),
@@ -163,6 +167,10 @@ impl Cluster {
                 Err(place) => place,
             };
         check(&spec)?;
+        let lost = next.lost.extract_if(.., |lost| lost.first_slot == spec.first_slot).next();
+        if lost.is_some_and(|lost| lost != spec.digest()) {
+            return Err(BadCluster::EpochTaken(spec.first_slot));
+        }
         for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
             let farewell = self.clock.start(spec.first_slot) + FAREWELL;
             next.heard_until.iter_mut().for_each(|until| *until = farewell.min(*until));
@@ -171,6 +179,18 @@ impl Cluster {
         let epoch = Epoch::new(spec, |key| next.indices[key]);
         next.epochs.insert(place, Arc::new(epoch));
         Ok(next)
+    }
+
+    /// This cluster, knowing that these epochs exist. Nobody leads their slots until they are added.
+    pub(crate) fn with_lost_epochs(&self, lost: &[EpochDigest]) -> Self {
+        let is_held = |first| self.epoch(first).spec().first_slot == first;
+        let lost = lost.iter().copied().filter(|lost| !is_held(lost.first_slot)).collect();
+        Self { lost, ..self.clone() }
+    }
+
+    /// The first slots of the epochs that the node once had, and must be given again.
+    pub fn lost_epochs(&self) -> impl Iterator<Item = Slot> {
+        self.lost.iter().map(|lost| lost.first_slot)
     }
 
     /// The same validators under other settings, to see what those would do.
@@ -231,7 +251,9 @@ impl Cluster {
 
     /// The key that must have signed anything of `slot`; `None` if no known epoch governs the slot.
     pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
-        let is_governed = self.epoch(slot).spec().last_slot.is_none_or(|last| slot <= last);
+        let EpochSpec { first_slot, last_slot, .. } = *self.epoch(slot).spec();
+        let is_governed = last_slot.is_none_or(|last| slot <= last)
+            && !self.lost_epochs().any(|lost| (first_slot..=slot).contains(&lost));
         is_governed.then(|| self.key(self.leader(slot)))
     }
 

@@ -68,7 +68,30 @@ pub enum BadEntry {
     UnusableKey(PublicKey),
 }
 
+/// Names one epoch exactly, so that a node which has lost it knows it when it is given again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EpochDigest {
+    /// The epoch's first slot.
+    pub first_slot: Slot,
+    /// A hash of the rest of it.
+    pub hash: [u8; 16],
+}
+
 impl EpochSpec {
+    /// Its digest.
+    pub fn digest(&self) -> EpochDigest {
+        let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
+        hasher.update(&self.last_slot.map_or(u64::MAX, |slot| slot.0).to_le_bytes());
+        hasher.update(&(self.validators.len() as u64).to_le_bytes());
+        for Validator { key, stake, address, link_mbit } in &self.validators {
+            hasher.update(&key.0).update(&stake.to_le_bytes()).update(&link_mbit.to_le_bytes());
+            hasher.update(address.to_string().as_bytes()).update(&[0]);
+        }
+        self.leaders.iter().for_each(|key| _ = hasher.update(&key.0));
+        let hash = hasher.finalize().as_bytes().as_chunks().0[0];
+        EpochDigest { first_slot: self.first_slot, hash }
+    }
+
     /// What is wrong with its entries, for warning an operator.
     pub fn bad_entries(&self) -> Vec<BadEntry> {
         let (mut keys, mut addresses, mut bad) = (BTreeSet::new(), BTreeSet::new(), Vec::new());

@@ -23,9 +23,12 @@ impl Handover {
         Self { first_slot, before, after }
     }
 
-    /// Whether the epoch changes who leads `slot`.
+    /// Whether the epoch changes who leads `slot`. One that was lost and is given again changes
+    /// nothing, since what is held of its slots was checked against it.
     pub fn changes(&self, slot: Slot) -> bool {
-        slot >= self.first_slot && self.before.signer(slot) != self.after.signer(slot)
+        slot >= self.first_slot
+            && !self.before.lost_epochs().any(|lost| lost == self.first_slot)
+            && self.before.signer(slot) != self.after.signer(slot)
     }
 
     /// The cluster with the epoch.

@@ -58,7 +58,7 @@ pub use bits::Indices;
 pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
 pub use compute::{Compute, Direct};
 pub use counters::{Counter, Counters};
-pub use epoch::{BadEntry, Epoch, EpochSpec, Member, Validator, ValidatorIndex};
+pub use epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex};
 pub use errors::{PublishError, RootError, RootStatus, StartError};
 pub use handover::Handover;
 pub use message::{Ask, Message, Nonce};

@@ -2,7 +2,7 @@
 
 use kestrel_shred::{BlockId, BlockRef, Proof, Set, SetId, SignedHeader, Slot};
 
-use crate::{EpochSpec, Handover};
+use crate::{EpochDigest, EpochSpec, Handover};
 
 /// A completed block, without its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +62,8 @@ pub struct Recovered {
     pub last_led: Option<Slot>,
     /// The validator sets given to [`Write::Epoch`], in order.
     pub epochs: Vec<EpochSpec>,
+    /// Those that were given, and that the store no longer has.
+    pub lost_epochs: Vec<EpochDigest>,
 }
 
 /// The reads that answering peers needs. Whatever is damaged or unreadable counts as absent.

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_shred::{BlockRef, ClusterId};
+use kestrel_shred::{BlockRef, ClusterId, Slot};
 
 use crate::FORMAT;
 
@@ -41,6 +41,9 @@ pub enum Error {
     /// A file that cannot be fetched from peers has no copy left that passes its checksum.
     #[error("{} is damaged beyond repair", .0.display())]
     DamagedFile(PathBuf),
+    /// A validator set was stored, and its file is gone.
+    #[error("the epoch that starts at slot {0} has been lost; give it to the node again")]
+    LostEpoch(Slot),
     /// The block should be here, but cannot be read. `Reader::take_damaged` gives it too.
     #[error("block {0} is damaged on disk, and must be fetched again")]
     Damaged(BlockRef),

@@ -18,6 +18,7 @@ pub const CHAIN: &str = "chain";
 pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
 pub const EPOCHS: &str = "epochs";
+pub const EPOCH_LIST: &str = "epoch-list";
 
 /// Slots whose files share a directory. Opening lists the root's directory and those after it.
 const BUCKET_SLOTS: u64 = 8192;

@@ -35,6 +35,7 @@
 
 mod chain;
 mod disk;
+mod epochs;
 mod error;
 mod files;
 mod folder;

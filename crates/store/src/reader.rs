@@ -13,8 +13,8 @@ use kestrel_shred::{BlockId, BlockRef, ClusterId, Proof, Set, SetId, SignedHeade
 use crate::error::{At, Result};
 use crate::folder::{Folder, PROOFS};
 use crate::index::Index;
-use crate::recovery::{self, Survey};
-use crate::{Access, Error, OsDisk};
+use crate::recovery::Survey;
+use crate::{Access, Error, OsDisk, epochs};
 
 /// The blocks that a walk of the rooted chain reads at a time.
 const WALK_BLOCKS: usize = 1024;
@@ -126,9 +126,14 @@ impl Reader {
         self.index.folder.numbers(PROOFS)
     }
 
-    /// The validator sets, in order.
+    /// The validator sets, in order. It is an error if any has been lost.
     pub fn epochs(&self) -> Result<Vec<EpochSpec>> {
-        recovery::epochs(&self.index.folder)
+        let folder = &self.index.folder;
+        let held = epochs::read(folder)?;
+        match epochs::lost(folder, &held)?.first() {
+            Some(lost) => Err(Error::LostEpoch(lost.first_slot)),
+            None => Ok(held),
+        }
     }
 
     /// The blocks that any reader has found damaged since the last call, for `Protocol::damaged`.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kestrel_protocol::{EpochSpec, Recovered};
+use kestrel_protocol::Recovered;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::error::Result;
@@ -16,7 +16,7 @@ use crate::index::{Found, Index};
 use crate::manifest::Entry;
 use crate::slots::Slots;
 use crate::state::{STATE_FILES, State};
-use crate::{Access, Error};
+use crate::{Access, epochs};
 
 /// What a folder holds. Taking it changes nothing.
 pub struct Survey {
@@ -92,23 +92,15 @@ impl Survey {
     pub fn recovered(&self) -> Result<Recovered> {
         let folder = &self.index.folder;
         let blocks = self.index.lock().forks.values().copied().collect();
+        let epochs = epochs::read(folder)?;
         Ok(Recovered {
             root: self.state.chain.root(),
             recently_rooted: self.state.chain.recent.iter().map(|info| info.block.slot).collect(),
             blocks,
             proofs: folder.numbers(PROOFS)?,
             last_led: self.state.last_led,
-            epochs: epochs(folder)?,
+            lost_epochs: epochs::lost(folder, &epochs)?,
+            epochs,
         })
     }
-}
-
-/// Every validator set. One that is lost is an error: without it, the wrong leaders are believed.
-pub fn epochs(folder: &Folder) -> Result<Vec<EpochSpec>> {
-    let read = |first_slot| {
-        let path = folder.numbered(EPOCHS, first_slot);
-        let json = folder.document(&path)?.unwrap_or_default();
-        serde_json::from_slice(&json).map_err(|_| Error::DamagedFile(path))
-    };
-    folder.numbers(EPOCHS)?.into_iter().map(read).collect()
 }

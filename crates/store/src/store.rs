@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kestrel_protocol::{Handover, Recovered, Write};
+use kestrel_protocol::{EpochSpec, Handover, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, Set, Slot};
 
 use crate::error::{At, Result};
@@ -17,7 +17,7 @@ use crate::page::Pages;
 use crate::recovery::Survey;
 use crate::slots::Slots;
 use crate::state::{STATE_FILES, State};
-use crate::{Access, Disk, Error, OsDisk, Reader};
+use crate::{Access, Disk, Error, OsDisk, Reader, epochs};
 
 /// The blocks in one commit. Each holds a file open, and is read back if a crash follows.
 const COMMIT_BLOCKS: usize = 16;
@@ -63,6 +63,8 @@ impl Store {
         let mut slots = Slots::new(survey.index.clone(), files);
         survey.clean_up(&mut slots)?;
         let recovered = survey.recovered()?;
+        // A crash may have come between an epoch's file and the list. A full disk must not stop the node.
+        let _ = epochs::enlist(&survey.index.folder, &mut slots.files, &recovered.epochs);
         let Survey { index, state, commit, .. } = survey;
         let mut store = Self { index, slots, state, commit, _lock: lock };
         if commit == 0 {
@@ -103,10 +105,7 @@ impl Store {
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::Proof(proof) => vec![self.keep(PROOFS, proof.slot(), &proof.to_bytes())],
                 Write::Void(handover) => vec![self.void(handover)],
-                Write::Epoch(spec) => {
-                    let json = serde_json::to_vec(spec).expect("an epoch is plain data");
-                    vec![self.keep(EPOCHS, spec.first_slot, &json)]
-                }
+                Write::Epoch(spec) => vec![self.keep_epoch(spec)],
             };
             writes = &writes[group.len()..];
             results.extend(group);
@@ -263,6 +262,12 @@ impl Store {
         forks.retain(|block| handover.changes(block.slot));
         // This also makes the removals above durable.
         self.prune(&forks)
+    }
+
+    fn keep_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
+        let json = serde_json::to_vec(spec).expect("an epoch is plain data");
+        self.keep(EPOCHS, spec.first_slot, &json)?;
+        epochs::enlist(&self.index.folder, &mut self.slots.files, std::slice::from_ref(spec))
     }
 
     /// Durably keeps a proof or an epoch.

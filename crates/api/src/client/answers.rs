@@ -151,6 +151,7 @@ pub struct NodeStatus {
     pub stake: u64,
     pub validators: usize,
     pub epochs: Vec<Slot>,
+    pub lost_epochs: Vec<Slot>,
     pub next_leader_slots: Vec<Slot>,
     pub counters: BTreeMap<String, u64>,
 }
@@ -180,6 +181,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             stake: status.stake,
             validators: status.validators as usize,
             epochs: status.epochs.into_iter().map(Slot).collect(),
+            lost_epochs: status.lost_epochs.into_iter().map(Slot).collect(),
             next_leader_slots: status.next_leader_slots.into_iter().map(Slot).collect(),
             counters: status.counters,
         })

@@ -171,6 +171,7 @@ impl Turbine for Service {
             stake: status.stake,
             validators: status.validators as u32,
             epochs: cluster.epochs().iter().map(|epoch| epoch.spec().first_slot.0).collect(),
+            lost_epochs: cluster.lost_epochs().map(|slot| slot.0).collect(),
             counters: metrics::counts(&stats)
                 .map(|(name, _, count)| (name.into(), count))
                 .collect(),

@@ -57,6 +57,10 @@ fn as_text(status: &NodeStatus) -> String {
         NodeStatus { not_ready: Some(why), .. } => format!("not ready: {why}"),
         _ => "ready".into(),
     };
+    let epochs = match &status.lost_epochs[..] {
+        [] => list(&status.epochs),
+        lost => format!("{}; lost, and to be added again: {}", list(&status.epochs), list(lost)),
+    };
     let rows = [
         ("state", state),
         ("key", status.key.to_string()),
@@ -68,7 +72,7 @@ fn as_text(status: &NodeStatus) -> String {
         ("tip", or_genesis(status.tip)),
         ("root", or_genesis(status.root)),
         ("leads", list(&status.next_leader_slots)),
-        ("epochs", list(&status.epochs)),
+        ("epochs", epochs),
         ("version", status.version.clone()),
     ];
     rows.map(|(label, value)| format!("{label:8} {value}\n")).concat()
@@ -90,6 +94,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "root": status.root.map(in_full),
         "next_leader_slots": status.next_leader_slots,
         "epochs": status.epochs,
+        "lost_epochs": status.lost_epochs,
         "version": status.version,
         "counters": status.counters,
     })

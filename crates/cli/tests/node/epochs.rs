@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_api::{Client, Code};
-use kestrel_node::{BlockRef, EpochSpec, Slot, ValidatorFile};
+use kestrel_node::{BlockRef, EpochSpec, PublicKey, Slot, Validator, ValidatorFile};
 use rustix::process::Signal;
 
 use crate::devnet::*;
@@ -94,4 +94,27 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
         leaders: vec![],
     };
     assert_eq!(client.add_epoch(empty).await.unwrap_err().code(), Code::InvalidArgument);
+}
+
+#[tokio::test]
+async fn an_epoch_with_a_last_slot_and_a_bad_entry_is_stored_and_missed_when_deleted() {
+    let mut net = Devnet::init(1, 0);
+    net.start(0);
+    net.up(0).await;
+    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    let mut validators = file.validators.clone();
+    validators.push(Validator { key: PublicKey([0; 32]), ..validators[0] });
+    let (first_slot, last_slot) = (Slot(10_000), Some(Slot(10_002)));
+    let epoch = EpochSpec { first_slot, last_slot, validators, leaders: vec![] };
+    net.write("epoch.toml", toml::to_string(&epoch).unwrap());
+    net.at(0, "add-epoch epoch.toml").says(0, "stored");
+    assert_eq!(net.up(0).await.leaders(Slot(9_999), 10).await.unwrap().len(), 4);
+
+    net.signal(0, Signal::KILL);
+    std::fs::remove_file(net.path("node-0/data/epochs/10000")).unwrap();
+    net.start(0);
+    let client = net.up(0).await;
+    net.at(0, "status").says(0, "lost, and to be added again: 10000");
+    net.at(0, "add-epoch epoch.toml").says(0, "stored");
+    assert_eq!(client.status().await.unwrap().lost_epochs, []);
 }

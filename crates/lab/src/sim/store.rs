@@ -141,6 +141,7 @@ impl Store {
             proofs: proven.map(|(&slot, _)| slot).collect(),
             last_led: self.last_led,
             epochs: self.epochs.clone(),
+            lost_epochs: Vec::new(),
         }
     }
 

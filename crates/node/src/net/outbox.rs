@@ -219,6 +219,15 @@ impl Outbox {
         }
     }
 
+    /// Sends from another socket from now on. Bulk that waits for a send thread may be lost.
+    pub(crate) fn move_to(&mut self, socket: Arc<Socket>) {
+        for lane in &mut self.lanes {
+            *lane = Lane { letters: std::mem::take(&mut lane.letters), ..Lane::new(QUEUED_SHARES) };
+        }
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        self.courier.socket = socket;
+    }
+
     /// Queues a datagram until the next [`Self::flush`].
     pub(crate) fn push(&mut self, peer: ValidatorIndex, datagram: Datagram, is_bulk: bool) {
         let letter = Letter { peer, len: datagram.len() as u32, datagram };

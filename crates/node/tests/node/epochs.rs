@@ -1,11 +1,13 @@
 //! Epochs on real sockets and disks.
 
-use kestrel_node::protocol::{Handover, Write};
+use std::net::UdpSocket;
+
+use kestrel_node::protocol::{BadCluster, Handover, Write};
 use kestrel_node::shred::Shredder;
-use kestrel_node::store::Store;
+use kestrel_node::store::{self, Reader, Store};
 use kestrel_node::{EpochSpec, Error, Event, Proof, Slot};
 
-use crate::rig::{Rig, publish, run, told};
+use crate::rig::{Rig, pause, publish, run, told};
 
 /// The rig's validators from `first_slot` on, all led by validator 1.
 fn epoch(rig: &Rig, first_slot: Slot) -> EpochSpec {
@@ -53,4 +55,64 @@ fn the_store_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
     assert_eq!(store.reader().read_set(Slot(6), loose.header().id()), None);
     drop(store);
     assert_eq!(Store::open(&config.data_dir, id).unwrap().1.proofs, [Slot(4)]);
+}
+
+#[test]
+fn a_deleted_epoch_is_noticed_at_start_and_taken_again() {
+    let rig = Rig::new(2);
+    let nodes = rig.start_all();
+    run(async {
+        let spec = epoch(&rig, Slot(1));
+        for node in &nodes {
+            node.add_epoch(spec.clone()).await?;
+        }
+        let root = publish(&nodes[1], None, b"rooted").await?;
+        let fork = publish(&nodes[1], Some(root), b"complete").await?;
+        told(&nodes[0], Event::Connected(fork)).await?;
+        nodes[0].set_root(root).await?;
+        nodes[0].shutdown().await;
+        let folder = rig.config(0).data_dir;
+        std::fs::remove_dir_all(folder.join("epochs")).unwrap();
+        let read = Reader::open(&folder).unwrap().epochs();
+        assert!(matches!(read, Err(store::Error::LostEpoch(Slot(1)))));
+
+        let node = rig.start(0);
+        assert!(node.cluster().await?.lost_epochs().eq([Slot(1)]));
+        assert_eq!(node.status().await?.next_leader_slots, [], "the old schedule is not believed");
+        let other = node.add_epoch(EpochSpec { leaders: vec![], ..spec.clone() }).await;
+        assert_eq!(other, Err(BadCluster::EpochTaken(Slot(1)).into()));
+        node.add_epoch(spec).await?;
+        assert_eq!(node.status().await?.tip, Some(fork));
+        told(&node, Event::Connected(publish(&nodes[1], Some(fork), b"new").await?)).await?;
+        node.shutdown().await;
+        assert_eq!(Reader::open(&folder).unwrap().epochs().unwrap().len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_validator_follows_its_port_both_while_running_and_from_an_empty_disk() {
+    let rig = Rig::new(2);
+    let (mover, leader) = (rig.start(0), rig.start(1));
+    // At first the new port is taken.
+    let squatter = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let moved = squatter.local_addr().unwrap();
+    run(async {
+        let mut spec = epoch(&rig, Slot(1));
+        spec.validators[0].address = moved;
+        for node in [&mover, &leader] {
+            node.add_epoch(spec.clone()).await?;
+        }
+        pause().await;
+        drop(squatter);
+        let block = publish(&leader, None, b"to the new port").await?;
+        told(&mover, Event::Connected(block)).await?;
+        assert_eq!((mover.address(), mover.status().await?.address), (moved, moved));
+
+        mover.shutdown().await;
+        std::fs::remove_dir_all(rig.config(0).data_dir).unwrap();
+        let mover = rig.start(0);
+        mover.add_epoch(spec).await?;
+        told(&mover, Event::Connected(block)).await
+    });
 }

@@ -80,6 +80,9 @@ impl Protocol {
         for spec in recovered.epochs.iter().cloned() {
             cluster = Arc::new(cluster.with_epoch(spec)?);
         }
+        if !recovered.lost_epochs.is_empty() {
+            cluster = Arc::new(cluster.with_lost_epochs(&recovered.lost_epochs));
+        }
         let mut cx = Context::new(now, cluster, identity.key, identity.seed, compute);
         let root = recovered.root.map(|root| root.slot);
         cx.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));

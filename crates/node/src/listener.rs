@@ -1,0 +1,110 @@
+//! Listening where the epochs say that this validator is.
+//!
+//! An epoch may move a validator to another port, and peers switch when it starts, each by its own
+//! clock. So the new port is opened a little early, and the old one is read for a while longer.
+
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kestrel_protocol::{Protocol, Time};
+use tokio::sync::watch;
+
+use crate::config::default_bind;
+use crate::net::Socket;
+
+/// How long before an epoch its port is opened, and for how long the old one is read from then on.
+const EARLY: Duration = Duration::from_secs(2);
+const OVERLAP: Duration = Duration::from_secs(4);
+
+/// How often a port that cannot be opened is tried again.
+const RETRY: Duration = Duration::from_millis(500);
+
+/// How a node's sockets are made.
+#[derive(Clone, Copy)]
+pub(crate) struct SocketOptions {
+    pub(crate) buffer_bytes: usize,
+    pub(crate) offloads: bool,
+    /// Whether the address comes from the epochs, and not from the operator.
+    pub(crate) follows_epochs: bool,
+}
+
+impl SocketOptions {
+    fn bind(self, address: SocketAddr) -> io::Result<Socket> {
+        let bind = |address| Socket::bind(address, self.buffer_bytes, self.offloads);
+        let is_dual_stack =
+            self.follows_epochs && address.is_ipv6() && address.ip().is_unspecified();
+        match bind(address) {
+            // One member's IPv6 address must not stop a node whose machine has no IPv6.
+            Err(error) if is_dual_stack && error.kind() != ErrorKind::AddrInUse => {
+                bind((Ipv4Addr::UNSPECIFIED, address.port()).into())
+            }
+            bound => bound,
+        }
+    }
+}
+
+pub(crate) struct Listener {
+    pub(crate) socket: Arc<Socket>,
+    /// The socket that it replaced, and when that is closed.
+    former: Option<(Arc<Socket>, Instant)>,
+    /// The listed address that `socket` is known to serve.
+    serves: Option<SocketAddr>,
+    /// When to try again, while the listed port cannot be opened.
+    retry_at: Option<Instant>,
+    options: SocketOptions,
+    address: watch::Sender<SocketAddr>,
+}
+
+impl Listener {
+    pub(crate) fn bind(address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
+        let socket = Arc::new(options.bind(address)?);
+        let address = watch::Sender::new(socket.address());
+        Ok(Self { socket, former: None, serves: None, retry_at: None, options, address })
+    }
+
+    /// Where the node listens, for other threads to look at.
+    pub(crate) fn watch_address(&self) -> watch::Receiver<SocketAddr> {
+        self.address.subscribe()
+    }
+
+    /// The socket that the node has just moved from.
+    pub(crate) fn former(&self) -> Option<Arc<Socket>> {
+        self.former.as_ref().map(|(socket, _)| socket.clone())
+    }
+
+    /// Moves to the node's listed port, if that has changed. Returns whether there is a new socket.
+    pub(crate) fn follow(&mut self, protocol: &Protocol, now: Time) -> bool {
+        self.former.take_if(|(_, close_at)| Instant::now() >= *close_at);
+        let Some(me) = protocol.me().filter(|_| self.options.follows_epochs) else { return false };
+        let cluster = protocol.cluster();
+        let listed = Some(cluster.address(me, now + EARLY));
+        if listed == self.serves || self.retry_at.is_some_and(|at| Instant::now() < at) {
+            return false;
+        }
+        let wanted = default_bind(cluster, cluster.key(me), now + EARLY).expect("it is listed");
+        let bound = self.socket.address();
+        let hears_it = bound.ip() == wanted.ip() || bound.ip().is_unspecified();
+        if wanted.port() == 0 || (hears_it && bound.port() == wanted.port()) {
+            (self.serves, self.retry_at) = (listed, None);
+            return false;
+        }
+        match self.options.bind(wanted) {
+            Ok(socket) => {
+                tracing::info!(from = %bound, to = %wanted, "an epoch has moved this node");
+                self.address.send_replace(socket.address());
+                let former = std::mem::replace(&mut self.socket, Arc::new(socket));
+                self.former = Some((former, Instant::now() + OVERLAP));
+                (self.serves, self.retry_at) = (listed, None);
+                true
+            }
+            Err(error) => {
+                if self.retry_at.replace(Instant::now() + RETRY).is_none() {
+                    tracing::error!(%wanted, %error, "cannot listen at this node's listed address");
+                }
+                false
+            }
+        }
+    }
+}
