@@ -57,7 +57,6 @@ impl Node {
     /// It blocks for about 40 µs for each validator, to agree on a key with it.
     pub fn start(config: Config) -> Result<Self, StartError> {
         let key = config.key.public();
-        config.cluster.epochs().iter().for_each(|epoch| warn_of_bad_entries(epoch.spec()));
         let disk = config.disk.unwrap_or_else(|| Arc::new(OsDisk));
         let (mut store, mut recovered) =
             Store::open_on(disk, &config.data_dir, config.cluster.id())?;

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::succession::MAX_WAITING_EPOCHS;
 use crate::time::ms;
 use crate::{
-    BadSettings, Epoch, EpochDigest, EpochSpec, KeyPrefix, Settings, SlotClock, Time, Validator,
-    ValidatorIndex,
+    BadEntry, BadSettings, Epoch, EpochDigest, EpochSpec, KeyPrefix, Settings, SlotClock, Time,
+    Validator, ValidatorIndex,
 };
 
 /// The largest block that any cluster may allow.
@@ -93,6 +93,8 @@ pub enum BadCluster {
     NoStake,
     #[error("there are {0} validators, and at most {MAX_VALIDATORS} are allowed")]
     TooMany(usize),
+    #[error(transparent)]
+    Entry(#[from] BadEntry),
     #[error("the leader {0} is not a validator with stake")]
     UnknownLeader(PublicKey),
     #[error("another epoch starts at slot {0}, and an epoch cannot be changed")]
@@ -153,7 +155,11 @@ impl Cluster {
             senders: FxHashMap::default(),
         };
         let ValidatorFile { last_slot, validators, leaders, .. } = file;
-        empty.with_epoch(EpochSpec { first_slot: Slot(0), last_slot, validators, leaders })
+        let first = EpochSpec { first_slot: Slot(0), last_slot, validators, leaders };
+        match first.bad_entries().first() {
+            Some(&entry) => Err(entry.into()),
+            None => empty.with_epoch(first),
+        }
     }
 
     /// This cluster with one more epoch, wherever it falls among the others. Giving a known epoch

@@ -56,15 +56,18 @@ pub struct EpochSpec {
 
 /// Something wrong with one entry of a validator set, and what every node makes of it.
 ///
-/// Validators write their own entries, so none of these is a reason to refuse the set.
+/// Validators write their own entries, so none of these is a reason to refuse an epoch. Only the
+/// validator file, which is checked before there is a ledger to halt, is refused for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it all")]
 pub enum BadEntry {
-    #[error("the key {0} is listed again; only its first entry with stake counts")]
+    /// Only the key's first entry with stake counts.
+    #[error("the key {0} is listed twice")]
     RepeatedKey(PublicKey),
-    #[error("the address {0} is listed again; whoever is not there counts as down")]
+    /// Whoever is not at that address counts as down.
+    #[error("the address {0} is listed twice")]
     RepeatedAddress(SocketAddr),
-    #[error("{0} is not a usable Ed25519 public key; that member counts as down")]
+    /// The member counts as down.
+    #[error("{0} is not a usable Ed25519 public key")]
     UnusableKey(PublicKey),
 }
 
