@@ -172,8 +172,8 @@ impl Node {
     /// Given a slot, it first replays the events of that slot and all later ones, with no gap. The
     /// latest 2,048 events come exactly as they were. Before those, the replay tells what the store
     /// shows, slot by slot: each held block as complete, connected and rooted as far as it is, each
-    /// proof, and each overdue slot without a block as missing. A proof or a missing slot may be
-    /// told twice.
+    /// proof, and each decided slot without a block as missing. The proofs for earlier slots are
+    /// replayed too, since a proof can come at any time. A proof or a missing slot may be told twice.
     ///
     /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {

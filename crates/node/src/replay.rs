@@ -3,12 +3,15 @@
 //! The packet thread notes its state at the instant that the subscription goes live, so nothing
 //! falls between the two. The replay first works out, slot by slot from the store, the events that
 //! the node no longer remembers. Then it gives those that it does, which all happened later.
+//!
+//! A subscriber resumes from the last root that it saw. Every earlier slot had its verdict before
+//! that root was told, but a proof can come at any time, so the replay begins with all older proofs.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Event, SlotClock, Time};
+use kestrel_protocol::{BlockInfo, Event, Time};
 use kestrel_shred::{BlockRef, Slot};
 use kestrel_store::Reader;
 
@@ -17,14 +20,18 @@ use crate::driver::Driver;
 use crate::mailbox::Reply;
 use crate::{Error, Forks, Notice};
 
-/// The slots that are read from the store at a time.
+/// The slots, or the older proofs, that are read from the store at a time.
 const PAGE: u64 = 256;
+
+/// Events that were read from the store, and the first slot that is still unread.
+type Page = (VecDeque<Notice>, Slot);
 
 /// A node's state at one instant, and which parts of it the remembered events account for.
 pub(crate) struct Past {
-    now: Time,
-    clock: SlotClock,
     forks: Forks,
+    /// The slots that had begun or were about to, and whose verdicts were still to come. Those
+    /// reach the subscriber as live events.
+    undecided: BTreeSet<Slot>,
     remembered: HashSet<Fact>,
 }
 
@@ -47,14 +54,14 @@ fn facts(event: &Event) -> Vec<Fact> {
         Event::Connected(block) => vec![Fact::Connected(block)],
         Event::Rooted(block) => vec![Fact::Rooted(block)],
         Event::Equivocation(ref proof) => vec![Fact::Proof(proof.slot())],
-        Event::Missing(slot) | Event::Invalid(slot) | Event::Pruned(BlockRef { slot, .. }) => {
+        Event::Missing(slot) | Event::Invalid(slot) => {
             vec![Fact::Verdict(slot)]
         }
         _ => Vec::new(),
     }
 }
 
-/// The slot that an event is about, unless it is about the whole node.
+/// The slot that an event is about, unless every subscriber is to hear of it.
 fn slot_of(event: &Event) -> Option<Slot> {
     match *event {
         Event::Extended { slot, .. }
@@ -68,9 +75,7 @@ fn slot_of(event: &Event) -> Option<Slot> {
         | Event::Pruned(block)
         | Event::Voided(block)
         | Event::Sent(block) => Some(block.slot),
-        Event::Equivocation(ref proof) => Some(proof.slot()),
-        // A subscriber that resumes from its root must still hear of this for an older slot.
-        Event::ProofVoided(_) => None,
+        Event::Equivocation(_) | Event::ProofVoided(_) => None,
         Event::Ready
         | Event::NotReady(_)
         | Event::EpochAdded(_)
@@ -80,18 +85,6 @@ fn slot_of(event: &Event) -> Option<Slot> {
 }
 
 impl Past {
-    /// A slot later than any that the node had heard of.
-    fn end(&self) -> Slot {
-        let held = self.forks.blocks.iter().map(|fork| fork.info.block).chain(self.forks.root);
-        let first_unheard = self.clock.next_after(self.now + self.lookahead());
-        held.map(|block| block.slot.next()).fold(first_unheard, Slot::max)
-    }
-
-    /// How long before its start a slot's shreds are taken.
-    fn lookahead(&self) -> std::time::Duration {
-        self.clock.genesis - self.clock.live(Slot(0)).start
-    }
-
     /// The events of `slots` that are not remembered.
     fn page(&self, reader: &Reader, slots: Range<Slot>) -> Result<VecDeque<Notice>, Error> {
         let root = self.forks.root.map(|root| root.slot);
@@ -109,15 +102,27 @@ impl Past {
                 events.push(complete(fork.info));
                 events.extend(fork.connected.then_some(Event::Connected(fork.info.block)));
             }
-            if events.len() == before && self.clock.missing_at(slot) <= self.now {
+            if events.len() == before && !self.undecided.contains(&slot) {
                 events.push(Event::Missing(slot));
             }
             if proofs.contains(&slot) {
                 events.extend(reader.read_proof(slot).map(Event::Equivocation));
             }
         }
+        Ok(self.unremembered(events))
+    }
+
+    /// A page of the proofs for `slots` that are not remembered, and the slot to go on from.
+    fn proof_page(&self, reader: &Reader, slots: Range<Slot>) -> Result<Page, Error> {
+        let mut proven = reader.proof_slots()?.into_iter().filter(|slot| slots.contains(slot));
+        let proofs = proven.by_ref().take(PAGE as usize).filter_map(|slot| reader.read_proof(slot));
+        let events = self.unremembered(proofs.map(Event::Equivocation).collect());
+        Ok((events, proven.next().unwrap_or(slots.end)))
+    }
+
+    fn unremembered(&self, mut events: Vec<Event>) -> VecDeque<Notice> {
         events.retain(|event| !self.remembered.contains(&facts(event)[0]));
-        Ok(events.into_iter().map(|event| Notice { at: Time(0), event, replayed: true }).collect())
+        events.into_iter().map(|event| Notice { at: Time(0), event, replayed: true }).collect()
     }
 }
 
@@ -129,9 +134,11 @@ fn complete(info: BlockInfo) -> Event {
 pub(crate) struct Replay {
     reads: Reads,
     past: Arc<Past>,
+    /// The slot that the subscriber asked for. Of earlier slots, only the proofs are replayed.
+    from: Slot,
     /// The slots that are yet to be read from the store.
     unread: Range<Slot>,
-    reading: Option<Reply<VecDeque<Notice>>>,
+    reading: Option<Reply<Page>>,
     page: VecDeque<Notice>,
     recent: VecDeque<Notice>,
 }
@@ -141,26 +148,40 @@ impl Replay {
     pub(crate) fn new(driver: &Driver, reads: Reads, from: Slot) -> Self {
         let wanted = |notice: &&Notice| slot_of(&notice.event).is_none_or(|slot| slot >= from);
         let recent: VecDeque<_> = driver.audience.recent.iter().filter(wanted).cloned().collect();
+        let (protocol, clock) = (&driver.protocol, driver.protocol.cluster().clock());
+        let forks = Forks::of(protocol);
+        // The replay ends after every slot that the node holds a block of, or takes shreds of.
+        let held = forks.blocks.iter().map(|fork| fork.info.block).chain(forks.root);
+        let lookahead = clock.start(Slot(0)) - clock.live(Slot(0)).start;
+        let end = held
+            .map(|block| block.slot.next())
+            .fold(clock.next_after(driver.now + lookahead), Slot::max);
+        // An overdue slot counts as decided, even if its report is still on its way.
+        let undue = (clock.first_undue(driver.now).0..end.0).map(Slot);
         let past = Past {
-            now: driver.now,
-            clock: *driver.protocol.cluster().clock(),
-            forks: Forks::of(&driver.protocol),
+            forks,
+            undecided: undue.filter(|&slot| protocol.owes_verdict(slot)).collect(),
             remembered: recent.iter().flat_map(|notice| facts(&notice.event)).collect(),
         };
-        let (unread, page) = (from..past.end(), VecDeque::new());
-        Self { reads, past: Arc::new(past), unread, reading: None, page, recent }
+        let (unread, page) = (Slot(0)..end, VecDeque::new());
+        Self { reads, past: Arc::new(past), from, unread, reading: None, page, recent }
     }
 
     /// The next event, or `None` after the last. After an error, it tries the same read again.
     pub(crate) async fn next(&mut self) -> Result<Option<Notice>, Error> {
         while self.page.is_empty() && !self.unread.is_empty() {
-            let start = self.unread.start;
-            let end = Slot(start.0.saturating_add(PAGE)).min(self.unread.end);
-            let past = self.past.clone();
-            let read = || self.reads.start(move |reader| past.page(reader, start..end));
-            let page = self.reading.get_or_insert_with(read).await;
+            let (past, from, Range { start, end }) =
+                (self.past.clone(), self.from, self.unread.clone());
+            let read = move |reader: &Reader| {
+                if start < from {
+                    return past.proof_page(reader, start..from);
+                }
+                let end = Slot(start.0.saturating_add(PAGE)).min(end);
+                Ok((past.page(reader, start..end)?, end))
+            };
+            let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
             self.reading = None;
-            (self.page, self.unread.start) = (page?, end);
+            (self.page, self.unread.start) = page?;
         }
         Ok(self.page.pop_front().or_else(|| self.recent.pop_front()))
     }

@@ -54,7 +54,8 @@ pub enum Event {
     },
     /// The block and all its ancestors back to the root are held. Parents are told of first.
     Connected(BlockRef),
-    /// No block of the slot was completed here in time. `Complete` may still follow.
+    /// No block of the slot was completed here in time, or before the root passed the slot.
+    /// `Complete` may still follow.
     Missing(Slot),
     /// A version of the slot is badly coded, and no node will ever complete that version.
     Invalid(Slot),

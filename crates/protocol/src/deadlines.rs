@@ -36,6 +36,23 @@ impl Deadlines {
         self.settled.retain(|&slot| !voided(slot));
     }
 
+    /// Reports the unsettled slots up to a new `root` at once, since none of them can complete any
+    /// more. So a client that has been told of a root has a verdict on every slot up to it.
+    pub(crate) fn pass_root(&mut self, cx: &mut Context, root: Slot) {
+        // Only a wrong clock leaves the reports further behind a root than this.
+        let first = self.next.0.max(root.0.saturating_sub(REPORTS_PER_TICK as u64));
+        let passed = (first..=root.0).map(Slot);
+        passed
+            .filter(|&slot| !self.is_settled(slot))
+            .for_each(|slot| cx.emit(Event::Missing(slot)));
+        self.next = self.next.max(root.next());
+    }
+
+    /// Whether `slot` may yet be reported missing.
+    pub(crate) fn is_pending(&self, slot: Slot) -> bool {
+        slot >= self.next && !self.is_settled(slot)
+    }
+
     pub(crate) fn is_settled(&self, slot: Slot) -> bool {
         self.settled.contains(&slot)
     }

@@ -1,6 +1,9 @@
-use kestrel_node::{BlockRef, Event, Slot, Time};
+use kestrel_node::protocol::Write;
+use kestrel_node::shred::{CodedSet, Shredder};
+use kestrel_node::store::Store;
+use kestrel_node::{BlockInfo, BlockRef, Event, Proof, Slot, Time};
 
-use crate::rig::{Rig, begin, contents, publish, run, until};
+use crate::rig::{Rig, begin, contents, publish, run, told, until};
 
 /// What `events` say about blocks, without what a replay from the store cannot know.
 fn about_blocks(events: &[Event]) -> Vec<(&'static str, BlockRef)> {
@@ -109,4 +112,72 @@ fn a_slot_that_nobody_fills_is_reported_missing_by_the_clock() {
         until(&mut events, &Event::Missing(status.clock.next_after(status.now))).await?;
         Ok(())
     });
+}
+
+/// Applies `writes` to the store of a node that is not running.
+fn store(rig: &Rig, node: usize, writes: &[Write]) {
+    let config = rig.config(node);
+    let (mut store, _) = Store::open(&config.data_dir, config.cluster.id()).unwrap();
+    assert!(store.apply(writes).iter().all(Result::is_ok));
+}
+
+/// The only set of a small block that validator 0 signs.
+fn signed(rig: &Rig, slot: Slot, parent: Option<BlockRef>, bytes: &[u8]) -> CodedSet {
+    let (cluster, rule) = (rig.file.cluster, rig.file.protocol.coding);
+    Shredder::new(cluster, rig.keys[0].clone(), rule, slot, parent).next_set(bytes)
+}
+
+#[test]
+fn a_subscriber_that_resumes_from_its_root_hears_of_proofs_for_older_slots() {
+    let mut rig = Rig::new(1);
+    rig.file.genesis_unix_ms -= 600 * 400;
+    let proof = |slot| {
+        let [a, b] = [b"a", b"b"].map(|bytes| signed(&rig, Slot(slot), None, bytes).shred(0));
+        Proof::new(a.into(), b.into()).unwrap()
+    };
+    // More of them than the replay reads at a time.
+    let proofs = Vec::from_iter((0..300).map(proof));
+    store(&rig, 0, &Vec::from_iter(proofs.iter().cloned().map(Write::Proof)));
+    let node = rig.start(0);
+    run(async {
+        let root = publish(&node, None, b"the root").await?;
+        node.set_root(root).await?;
+        let mut resumed = node.subscribe(Some(root.slot)).await?;
+        let mut seen = until(&mut resumed, &Event::Rooted(root)).await?;
+        seen.retain(|event| matches!(event, Event::Equivocation(_)));
+        assert!(seen.into_iter().eq(proofs.into_iter().map(Event::Equivocation)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slot_whose_only_block_is_pruned_at_a_restart_is_replayed_as_missing() {
+    // The slots are long, so that the loser's is surely either still running or long overdue.
+    for running_slot in [2, 5] {
+        let mut rig = Rig::new(1);
+        rig.file.slot_ms = 1_000_000;
+        rig.file.genesis_unix_ms -= running_slot * 1_000_000;
+        let [root, loser] = [1, 2].map(|slot| signed(&rig, Slot(slot), None, b"x"));
+        let info = |set: &CodedSet| BlockInfo {
+            block: set.header().block().unwrap(),
+            parent: None,
+            len: 1,
+        };
+        for set in [&root, &loser] {
+            store(
+                &rig,
+                0,
+                &[Write::Set(set.set()), Write::Block(info(set), vec![set.header().id()])],
+            );
+        }
+        store(&rig, 0, &[Write::Root(vec![info(&root).block])]);
+        let node = rig.start(0);
+        run(async {
+            let pruned = Event::Pruned(info(&loser).block);
+            told(&node, pruned.clone()).await?;
+            let seen = until(&mut node.subscribe(Some(Slot(1))).await?, &pruned).await?;
+            assert!(seen.contains(&Event::Missing(Slot(2))), "{seen:?}");
+            Ok(())
+        });
+    }
 }

@@ -52,6 +52,9 @@ impl Protocol {
             }
             (Write::Root(path), Ok(())) => {
                 cx.succession.extend_chain(path.iter().map(|block| block.slot));
+                if let Some(root) = path.last() {
+                    self.deadlines.pass_root(cx, root.slot);
+                }
                 self.finality.rooted(cx, &mut self.forks, &path);
             }
             (Write::Root(_), Err(_)) => self.finality.root_failed(),

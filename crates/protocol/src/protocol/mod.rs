@@ -300,6 +300,12 @@ impl Protocol {
         self.readiness(now).is_ok() && (self.forks.is_final(slot) || id.is_some_and(has_lost))
     }
 
+    /// Whether the client is still to be told that `slot` is complete, invalid or missing. Of a
+    /// slot up to the root it has been, though perhaps before a restart.
+    pub fn owes_verdict(&self, slot: Slot) -> bool {
+        self.deadlines.is_pending(slot) && !self.forks.is_final(slot)
+    }
+
     /// Whether writes are failing.
     pub fn has_disk_fault(&self) -> bool {
         self.disk.has_fault()

@@ -203,3 +203,16 @@ fn a_rooted_block_that_is_fetched_again_twice_is_not_pruned() {
     assert_eq!(held(&net), [rooted]);
     assert_eq!(net.nodes[1].disk.read(rooted).unwrap(), data);
 }
+
+#[test]
+fn a_slot_that_the_root_skips_is_reported_missing_once_and_before_the_root() {
+    let mut net = Net::of(3);
+    let first = net.publish(0, None, b"first");
+    let root = net.publish(2, Some(first), b"skips slot 1");
+    net.run(300);
+    net.set_root(1, root);
+    net.run(5000);
+    let wanted = [Event::Missing(Slot(1)), Event::Rooted(root)];
+    let events = net.nodes[1].events.iter().map(|(_, event)| event);
+    assert!(events.filter(|event| wanted.contains(event)).eq(&wanted));
+}
