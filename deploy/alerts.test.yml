@@ -7,7 +7,7 @@ tests:
       - { series: 'kestrel_complete_blocks_total{instance="well"}', values: 0+150x15 }
       - { series: 'kestrel_repaired_blocks_total{instance="well"}', values: 0+1x15 }
       - { series: 'kestrel_missing_slots_total{instance="well"}', values: 0+5x15 }
-      - { series: 'kestrel_clock_lag_seconds{instance="well"}', values: 0x15 }
+      - { series: 'kestrel_clock_steps_total{instance="well"}', values: 0x15 }
       - { series: 'kestrel_complete_blocks_total{instance="loss"}', values: 0+150x15 }
       - { series: 'kestrel_repaired_blocks_total{instance="loss"}', values: 0+10x15 }
       - { series: 'kestrel_validators{instance="relays"}', values: 100x15 }
@@ -17,7 +17,7 @@ tests:
       - { series: 'kestrel_socket_drops_total{instance="socket"}', values: 0+100x15 }
       - { series: 'kestrel_disk_sync_seconds_bucket{instance="disk",le="0.128"}', values: 0+100x15 }
       - { series: 'kestrel_disk_sync_seconds_bucket{instance="disk",le="+Inf"}', values: 0+150x15 }
-      - { series: 'kestrel_clock_lag_seconds{instance="clock"}', values: 1x15 }
+      - { series: 'kestrel_clock_steps_total{instance="clock"}', values: 0 1x14 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 15m

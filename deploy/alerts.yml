@@ -79,7 +79,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Syncs take over 100 ms, and every block waits for one." }
       - alert: KestrelClockWrong
-        expr: kestrel_clock_lag_seconds > 0.2 or rate(kestrel_packets_total{outcome="early"}[5m]) > 10
+        expr: increase(kestrel_clock_steps_total[30m]) > 0 or rate(kestrel_packets_total{outcome="early"}[5m]) > 10
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "The clock has stepped back, or is behind the leaders' clocks." }
+        annotations: { summary: "The clock has stepped, or is behind the leaders' clocks." }

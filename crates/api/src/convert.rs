@@ -133,6 +133,7 @@ impl From<NotReady> for proto::NotReady {
         match why {
             NotReady::Starting => Self::Starting,
             NotReady::Paused => Self::Paused,
+            NotReady::ClockStepped => Self::ClockStepped,
             NotReady::Behind => Self::Behind,
             NotReady::Isolated => Self::Isolated,
         }
@@ -144,6 +145,7 @@ pub(crate) fn not_ready(number: i32) -> Result<NotReady, Status> {
     match proto::NotReady::try_from(number) {
         Ok(proto::NotReady::Starting) => Ok(NotReady::Starting),
         Ok(proto::NotReady::Paused) => Ok(NotReady::Paused),
+        Ok(proto::NotReady::ClockStepped) => Ok(NotReady::ClockStepped),
         Ok(proto::NotReady::Behind) => Ok(NotReady::Behind),
         Ok(proto::NotReady::Isolated) => Ok(NotReady::Isolated),
         Ok(proto::NotReady::Unspecified) | Err(_) => Err(Status::invalid_argument(format!(

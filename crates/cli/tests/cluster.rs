@@ -115,6 +115,22 @@ fn nodes_come_back_from_every_disk_and_hold_the_chain() {
 }
 
 #[test]
+fn nodes_come_back_from_wrong_clocks_and_hold_the_chain() {
+    let clock = |(node, step_ms)| {
+        format!(
+            "[[fault]]\nkind = 'clock'\nstep_ms = {step_ms}\npick = 'nodes:{node}'\n\
+             from_slot = 2\nuntil_slot = 7\n"
+        )
+    };
+    let clocks = [(5, 3_600_000), (6, -3_600_000), (7, 3_600_000)].map(clock).concat();
+    let reboot = "[[fault]]\npick = 'nodes:7'\nfrom_slot = 2.5\nuntil_slot = 3\n";
+    let bench = Bench::new(&(clocks + reboot));
+    let report = bench.report(bench.cluster(""));
+    assert_safe(&report);
+    assert!(!report["findings"].to_string().contains("before they had begun"), "{report}");
+}
+
+#[test]
 fn cheats_are_acted_out_and_even_a_dishonest_nodes_blocks_are_read_at_the_end() {
     let leaders =
         ["equivocate", "bad-code", "truncate"].into_iter().zip(1..).map(|(kind, slot)| {

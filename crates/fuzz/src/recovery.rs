@@ -125,7 +125,7 @@ pub fn store(input: &[u8]) {
     let is_rooted = |root| BLOCKS[..ROOTED].iter().any(|block| block.info.block == root);
     assert!(recovered.root.is_none_or(is_rooted));
     assert!(recovered.blocks.iter().all(|info| BLOCKS.iter().any(|block| block.info == *info)));
-    assert!(recovered.last_led.is_none_or(|slot| slot == Slot(4)));
+    assert!(recovered.led.ranges().iter().all(|range| *range == (Slot(4)..=Slot(4))));
     assert!(store.reader().read_proof(Slot(2)).is_none_or(|proof| proof == *PROOF));
 
     let mending = BLOCKS.iter().filter(|block| is_lost(&store, block));

@@ -124,3 +124,27 @@ fn the_promises_hold_in_three_hundred_random_scenarios() {
     let first_findings = failures.iter().map(|it| (it.scenario.seed, it.findings[0].to_string()));
     assert_eq!(Vec::from_iter(first_findings), []);
 }
+
+#[test]
+fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
+    for step_ms in [3_600_000, -3_600_000, 20_000, -20_000, 2_000, -2_000] {
+        let text = format!(
+            "slots = 40
+            validators = {{ count = 20, stake = 'equal' }}
+            blocks.size = '20kB'
+            fault = [
+                {{ kind = 'clock', step_ms = {step_ms}, pick = 'nodes:3,4', from_slot = 8, until_slot = 18 }},
+                {{ kind = 'crash', pick = 'nodes:4', from_slot = 9, until_slot = 10 }},
+            ]"
+        );
+        let record = simulate(&text, 2);
+        let report = check(&record);
+        assert!(report.passed(), "step {step_ms}: {:?}", report.findings);
+        assert_eq!(report.worst_node_on_time, 1.0);
+        // A clock that is far out must really have kept the node from the blocks of that time.
+        let needed_repair = record.parts[0].entries.iter().any(|entry| {
+            entry.node == 3 && matches!(entry.what, What::Complete { repaired: true, .. })
+        });
+        assert!(needed_repair || i64::abs(step_ms) < 20_000);
+    }
+}

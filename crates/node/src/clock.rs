@@ -1,33 +1,49 @@
-//! The time that the protocol is given: it follows the wall clock, but never goes backwards.
+//! The node's two clocks: monotonic time for the protocol, and the wall clock's offset from it.
 //!
-//! A step forward is taken at once. After a step back, time runs at half speed until the wall
-//! clock has caught up. Standing still instead would stop every timer and all pacing.
+//! Monotonic time counts on from the system's Unix time at the start. The operating system slews
+//! both clocks together, so the offset changes only when the wall clock is stepped, or when the
+//! machine has been suspended.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use kestrel_protocol::Time;
+use kestrel_protocol::{Time, WallOffset};
 
-/// The least disagreement between the wall clock and the monotonic one that counts as a step.
+/// The two clocks cannot be read at the same instant, so a smaller change of offset is ignored.
+const READING_ERROR: Duration = Duration::from_millis(2);
+
+/// The least change of offset that is logged and counted as a step.
 const STEP: Duration = Duration::from_millis(100);
 
+/// Says how many milliseconds the node's wall clock is now ahead of the system's.
+pub type ClockOffset = Box<dyn Fn() -> i64 + Send>;
+
 pub(crate) struct Clock {
-    offset_ns: i64,
-    /// The latest readings.
-    wall: Time,
-    instant: Instant,
-    now: Time,
+    /// When the node started, by both of the system's clocks.
+    origin: (Instant, Time),
+    rigged_offset: Option<ClockOffset>,
+    wall: WallOffset,
     steps: u64,
 }
 
 impl Clock {
-    pub(crate) fn new(offset_ms: i64) -> Self {
-        let offset_ns = offset_ms.saturating_mul(1_000_000);
-        let wall = wall_time(offset_ns);
-        Self { offset_ns, wall, instant: Instant::now(), now: wall, steps: 0 }
+    pub(crate) fn new(rigged_offset: Option<ClockOffset>) -> Self {
+        let wall = WallOffset::from_ms(rigged_offset.as_ref().map_or(0, |offset| offset()));
+        Self { origin: (Instant::now(), system_time()), rigged_offset, wall, steps: 0 }
     }
 
+    /// Reads both clocks, and gives the monotonic time.
     pub(crate) fn now(&mut self) -> Time {
-        self.advance(wall_time(self.offset_ns), Instant::now())
+        let rigged = WallOffset::from_ms(self.rigged_offset.as_ref().map_or(0, |offset| offset()));
+        let before = self.monotonic();
+        let wall = rigged.to_wall(system_time());
+        let after = self.monotonic();
+        self.note_reading(before, wall, after);
+        after
+    }
+
+    /// The wall clock's offset at the last reading.
+    pub(crate) fn wall_offset(&self) -> WallOffset {
+        self.wall
     }
 
     /// How often the wall clock has jumped, either way.
@@ -35,53 +51,53 @@ impl Clock {
         self.steps
     }
 
-    /// How far the wall clock is behind, since it stepped back.
-    pub(crate) fn lag(&self) -> Duration {
-        self.now - self.wall
+    fn monotonic(&self) -> Time {
+        self.origin.1 + self.origin.0.elapsed()
     }
 
-    fn advance(&mut self, wall: Time, instant: Instant) -> Time {
-        let elapsed = instant - self.instant;
-        let expected = self.wall + elapsed;
-        let step = (wall - expected).max(expected - wall);
+    /// The wall clock showed `wall` at some time between `before` and `after`. If those are far
+    /// apart, the thread was descheduled, and the reading says nothing.
+    fn note_reading(&mut self, before: Time, wall: Time, after: Time) {
+        let offset = WallOffset::between(after, wall);
+        let step = offset.distance(self.wall);
+        if after - before > READING_ERROR / 2 || step <= READING_ERROR {
+            return;
+        }
         if step >= STEP {
             self.steps += 1;
-            tracing::warn!(?step, forward = wall > expected, "the wall clock stepped");
+            tracing::warn!(?step, forward = offset > self.wall, "the wall clock stepped");
         }
-        self.now = if wall >= self.now { wall } else { self.now + elapsed / 2 };
-        (self.wall, self.instant) = (wall, instant);
-        self.now
+        self.wall = offset;
     }
 }
 
-fn wall_time(offset_ns: i64) -> Time {
-    let wall = Time(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Time(wall.0.saturating_add_signed(offset_ns))
+fn system_time() -> Time {
+    Time(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// What the clock says, in ms, when the wall clock shows `walls` at one-second intervals.
-    fn follow(walls: &[u64]) -> (Vec<u64>, u64) {
-        let (wall, start) = (Time::from_unix_ms(walls[0]), Instant::now());
-        let mut clock = Clock { offset_ns: 0, wall, instant: start, now: wall, steps: 0 };
-        let times = (0..).zip(walls).map(|(second, &wall)| {
-            let instant = start + Duration::from_secs(second);
-            clock.advance(Time::from_unix_ms(wall), instant).0 / 1_000_000
+    /// The offset after each reading of `[before, wall, after]` in ms, and the steps counted.
+    fn follow(readings: &[[u64; 3]]) -> (Vec<i64>, u64) {
+        let mut clock = Clock::new(None);
+        let offsets = readings.iter().map(|reading| {
+            let [before, wall, after] = reading.map(Time::from_unix_ms);
+            clock.note_reading(before, wall, after);
+            clock.wall_offset().0 / 1_000_000
         });
-        (times.collect(), clock.steps())
+        (offsets.collect(), clock.steps())
     }
 
     #[test]
-    fn a_step_forward_is_taken_at_once() {
-        assert_eq!(follow(&[1000, 2000, 9000, 10_000]), (vec![1000, 2000, 9000, 10_000], 1));
+    fn a_step_either_way_moves_the_offset_at_once() {
+        let readings = [[1000, 1000, 1000], [2000, 9000, 2000], [3000, 500, 3000]];
+        assert_eq!(follow(&readings), (vec![0, 7000, -2500], 2));
     }
 
     #[test]
-    fn after_a_step_back_time_runs_slowly_until_the_wall_clock_catches_up() {
-        let walls = [9000, 8000, 9000, 10_000, 11_000];
-        assert_eq!(follow(&walls), (vec![9000, 9500, 10_000, 10_000, 11_000], 1));
+    fn neither_jitter_nor_a_stall_between_readings_is_a_step() {
+        assert_eq!(follow(&[[1000, 1001, 1000], [2000, 2000, 7000]]), (vec![0, 0], 0));
     }
 }

@@ -9,7 +9,7 @@ use kestrel_protocol::{Cluster, Time};
 use kestrel_shred::{PublicKey, SecretKey};
 use kestrel_store::Disk;
 
-use crate::Hook;
+use crate::{ClockOffset, Hook};
 
 /// How to run a node. Make one with [`Config::new`], then change the fields that you need to.
 #[non_exhaustive]
@@ -41,8 +41,8 @@ pub struct Config {
     pub cache_bytes: usize,
     /// For test rigs: something to stand between the node and the network.
     pub hook: Option<Box<dyn Hook>>,
-    /// For test rigs: how far to set the node's clock ahead of the system's.
-    pub clock_offset_ms: i64,
+    /// For test rigs: something to set the node's wall clock apart from the system's.
+    pub clock_offset: Option<ClockOffset>,
     /// For test rigs: something to stand between the store and the file system.
     pub disk: Option<Arc<dyn Disk>>,
 }
@@ -64,7 +64,7 @@ impl Config {
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,
             hook: None,
-            clock_offset_ms: 0,
+            clock_offset: None,
             disk: None,
         }
     }

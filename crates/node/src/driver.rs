@@ -30,7 +30,7 @@ const DATAGRAMS_PER_MS: usize = 256;
 /// Everything that the packet thread owns. Other threads reach it through the mailbox.
 pub(crate) struct Driver {
     pub(crate) protocol: Protocol,
-    /// When the current turn began.
+    /// When the current turn began, in monotonic time.
     pub(crate) now: Time,
     pub(crate) audience: Audience,
     pub(crate) waiters: Waiters,
@@ -100,6 +100,11 @@ impl Driver {
         }
     }
 
+    /// When the current turn began, by the wall clock, which is the time that clients are told.
+    pub(crate) fn wall_time(&self) -> Time {
+        self.clock.wall_offset().to_wall(self.now)
+    }
+
     pub(crate) fn stop(&mut self) {
         self.running = false;
     }
@@ -110,6 +115,7 @@ impl Driver {
         // could be answered as of a time before the pause.
         let mail = Vec::from_iter(mailbox.take());
         self.now = self.clock.now();
+        self.protocol.set_wall_offset(self.now, self.clock.wall_offset());
         mail.into_iter().for_each(|work| work(self));
         // Packets go before timers, so that nothing is asked for that has already arrived.
         let datagrams = self.receive(inbox, most);
@@ -208,7 +214,7 @@ impl Driver {
         let (hook, mut wire) = self.hook_and_wire();
         hook.event(&mut wire, &event);
         self.waiters.observe(&event);
-        self.audience.tell(Notice { at: self.now, event, replayed: false });
+        self.audience.tell(Notice { at: self.wall_time(), event, replayed: false });
     }
 
     /// Takes the results of a batch of writes.
@@ -247,7 +253,7 @@ impl Driver {
             ..self.outbox.stats()
         };
         stats.disk.queued_writes = self.disk.queued_writes();
-        (stats.clock_steps, stats.clock_lag) = (self.clock.steps(), self.clock.lag());
+        stats.clock_steps = self.clock.steps();
         (stats.subscribers, stats.subscribers_cut_off) = self.audience.counts();
         stats
     }

@@ -28,7 +28,7 @@ pub trait Hook: Send {
     /// [`Self::next_deadline`] has come. A busy node gets to it within one [turn](crate::Config::turn).
     fn tick(&mut self, _wire: &mut Wire) {}
 
-    /// When to call [`Self::tick`], by the node's clock.
+    /// When to call [`Self::tick`], in the node's monotonic time.
     fn next_deadline(&self) -> Time {
         Time::NEVER
     }
@@ -47,7 +47,7 @@ pub struct Wire<'a> {
 }
 
 impl Wire<'_> {
-    /// The time by the node's clock, its offset included.
+    /// The node's monotonic time, which counts on from the system's Unix time at its start.
     pub fn now(&self) -> Time {
         self.now
     }

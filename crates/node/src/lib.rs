@@ -77,6 +77,7 @@ mod waiters;
 pub use block::BlockReader;
 pub use byte_stream::{ByteStream, Piece};
 pub use bytes::Bytes;
+pub use clock::ClockOffset;
 pub use config::{Config, default_bind};
 pub use error::{Error, StartError};
 pub use files::{

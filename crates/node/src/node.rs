@@ -64,14 +64,15 @@ impl Node {
 
         kestrel_shred::warm_up();
 
-        let mut clock = Clock::new(config.clock_offset_ms);
+        let mut clock = Clock::new(config.clock_offset);
+        let cluster = Arc::new(config.cluster.with_wall_offset(clock.wall_offset()));
         // Opening reads only the last page of the chain, which may be too short.
-        let undue = config.cluster.clock().first_undue(clock.now());
+        let undue = cluster.clock().first_undue(clock.now());
         if let Ok(rooted) = store.reader().chain(undue.., usize::MAX) {
             recovered.recently_rooted.extend(rooted.iter().map(|info| info.block.slot));
         }
         let identity = Identity { key: config.key, seed: u64::from_le_bytes(files::random()) };
-        let (cluster, compute) = (Arc::new(config.cluster), Arc::new(Direct));
+        let compute = Arc::new(Direct);
         let protocol = Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
 
         let bind =

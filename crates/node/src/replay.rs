@@ -148,11 +148,12 @@ impl Replay {
     pub(crate) fn new(driver: &Driver, reads: Reads, from: Slot) -> Self {
         let wanted = |notice: &&Notice| slot_of(&notice.event).is_none_or(|slot| slot >= from);
         let recent: VecDeque<_> = driver.audience.recent.iter().filter(wanted).cloned().collect();
-        let (protocol, clock) = (&driver.protocol, driver.protocol.cluster().clock());
+        let (protocol, clock) = (&driver.protocol, driver.protocol.reporting_clock());
         let forks = Forks::of(protocol);
         // The replay ends after every slot that the node holds a block of, or takes shreds of.
         let held = forks.blocks.iter().map(|fork| fork.info.block).chain(forks.root);
-        let lookahead = clock.start(Slot(0)) - clock.live(Slot(0)).start;
+        let coming = clock.next_after(driver.now);
+        let lookahead = clock.start(coming) - clock.live(coming).start;
         let end = held
             .map(|block| block.slot.next())
             .fold(clock.next_after(driver.now + lookahead), Slot::max);

@@ -15,8 +15,6 @@ pub struct Stats {
     pub disk: DiskStats,
     /// How often the wall clock has jumped.
     pub clock_steps: u64,
-    /// How far the wall clock is behind the node's time, having stepped back.
-    pub clock_lag: Duration,
     /// The subscriptions and byte streams that are open.
     pub subscribers: usize,
     /// Those that were cut off for being slow.

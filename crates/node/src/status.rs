@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Cluster, NotReady, Protocol, SlotClock, Time};
+use kestrel_protocol::{BlockInfo, Cluster, NotReady, Protocol, SlotClock, Time, WallOffset};
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
 use crate::driver::Driver;
@@ -21,9 +21,9 @@ pub struct Status {
     pub address: SocketAddr,
     /// Its cluster.
     pub cluster: ClusterId,
-    /// The time by its clock.
+    /// The time by its wall clock.
     pub now: Time,
-    /// When each slot is.
+    /// When each slot is, in wall time.
     pub clock: SlotClock,
     /// The slot that is running; `None` before genesis.
     pub slot: Option<Slot>,
@@ -55,8 +55,8 @@ impl Status {
             key,
             address: driver.listener.socket.address(),
             cluster: cluster.id(),
-            now: *now,
-            clock: *cluster.clock(),
+            now: driver.wall_time(),
+            clock: SlotClock { wall: WallOffset(0), ..*cluster.clock() },
             slot: cluster.clock().slot_at(*now),
             readiness: protocol.readiness(*now),
             disk_fault: protocol.has_disk_fault(),

@@ -12,7 +12,7 @@ use crate::succession::MAX_WAITING_EPOCHS;
 use crate::time::ms;
 use crate::{
     BadEntry, BadSettings, Epoch, EpochDigest, EpochSpec, KeyPrefix, Settings, SlotClock, Time,
-    Validator, ValidatorIndex,
+    Validator, ValidatorIndex, WallOffset,
 };
 
 /// The largest block that any cluster may allow.
@@ -121,7 +121,7 @@ pub struct Cluster {
     /// Of everyone who was ever a member, by validator index.
     keys: Vec<PublicKey>,
     indices: BTreeMap<PublicKey, ValidatorIndex>,
-    /// By validator index: until when each is heard.
+    /// By validator index: the wall time until which each is heard.
     heard_until: Vec<Time>,
     /// The usable keys that start with each prefix, in order of joining. There is one, unless
     /// somebody has listed a key that is made to look like another.
@@ -144,7 +144,7 @@ impl Cluster {
         }
         let empty = Self {
             id: file.cluster,
-            clock: SlotClock { genesis, slot_len: ms(file.slot_ms.into()) },
+            clock: SlotClock { genesis, slot_len: ms(file.slot_ms.into()), wall: WallOffset(0) },
             max_block_bytes: file.max_block_bytes,
             settings: file.protocol,
             epochs: Vec::new(),
@@ -178,7 +178,8 @@ impl Cluster {
             return Err(BadCluster::EpochTaken(spec.first_slot));
         }
         for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
-            let farewell = self.clock.start(spec.first_slot) + FAREWELL;
+            let in_wall_time = SlotClock { wall: WallOffset(0), ..self.clock };
+            let farewell = in_wall_time.start(spec.first_slot) + FAREWELL;
             next.heard_until.iter_mut().for_each(|until| *until = farewell.min(*until));
             spec.validators.iter().for_each(|validator| next.enrol(validator.key));
         }
@@ -203,6 +204,11 @@ impl Cluster {
     pub fn with_settings(&self, settings: Settings) -> Result<Self, BadSettings> {
         settings.check()?;
         Ok(Self { settings, ..self.clone() })
+    }
+
+    /// The same cluster, as a node sees it whose wall clock stands at `wall`.
+    pub fn with_wall_offset(self, wall: WallOffset) -> Self {
+        Self { clock: SlotClock { wall, ..self.clock }, ..self }
     }
 
     fn enrol(&mut self, key: PublicKey) {
@@ -296,7 +302,7 @@ impl Cluster {
 
     /// Whether `validator` is a member, will be one, or has only just left.
     pub(crate) fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
-        now < self.heard_until[validator.get()]
+        self.clock.wall.to_wall(now) < self.heard_until[validator.get()]
     }
 }
 

@@ -7,11 +7,12 @@ use std::time::Duration;
 use kestrel_shred::{BadSignature, PublicKey, SecretKey, SignedHeader, Slot, VerifiedHeader};
 
 use crate::meter::{Meter, PeerMeters, Rate};
+use crate::nonces;
 use crate::succession::Succession;
 use crate::time::ms;
 use crate::{
     Action, Authenticator, Body, Cluster, Compute, Counter, Counters, Event, Message, Nonce,
-    SignedView, SlotClock, Time, Transmit, ValidatorIndex, ViewNumber, Write,
+    SignedView, SlotClock, Time, Transmit, ValidatorIndex, ViewNumber, WallOffset, Write,
 };
 
 /// What IPv4 and UDP add to each datagram.
@@ -66,7 +67,7 @@ impl Context {
         let mut cx = Self {
             now,
             started: now,
-            idle_at: now.max(cluster.clock().genesis) + FIRST_BLOCK_WITHIN,
+            idle_at: now.max(cluster.clock().start(Slot(0))) + FIRST_BLOCK_WITHIN,
             me: cluster.index_of(&key.public()),
             auth: Authenticator::new(&cluster, &key, &*compute),
             cluster,
@@ -91,7 +92,22 @@ impl Context {
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.me = cluster.index_of(&self.key.public());
         self.auth = self.auth.extended(&cluster, &self.key, &*self.compute);
+        // The wall clock may have stepped since `cluster` was made.
+        let wall = self.clock().wall;
         self.cluster = cluster;
+        self.set_wall_offset(wall);
+    }
+
+    /// Places the slots by a wall clock that stands at `wall`.
+    pub(crate) fn set_wall_offset(&mut self, wall: WallOffset) {
+        if wall != self.clock().wall {
+            self.cluster = Arc::new(Cluster::clone(&self.cluster).with_wall_offset(wall));
+        }
+    }
+
+    /// What the wall clock shows.
+    pub(crate) fn wall_time(&self) -> Time {
+        self.clock().wall.to_wall(self.now)
     }
 
     /// Takes this node's link capacity from the epoch that is running.
@@ -120,7 +136,7 @@ impl Context {
     }
 
     pub(crate) fn send(&mut self, to: ValidatorIndex, body: Body) {
-        let packet = self.auth.seal(to, body);
+        let packet = self.auth.seal(to, nonces::to_wire(body, self.cluster.clock().wall));
         self.link.charge(self.now, self.link_rate.time_for(packet.wire_len() + IP_UDP_BYTES));
         self.count(Counter::SentPackets);
         self.counters.add(Counter::SentBytes, packet.wire_len());
@@ -139,7 +155,7 @@ impl Context {
         self.actions.push_back(Action::Write(write));
     }
 
-    /// A nonce that this node has not used, in this life or, as clocks go forward, an earlier one.
+    /// A nonce that this process has not used. It is a monotonic time, and so also times the reply.
     pub(crate) fn nonce(&mut self) -> Nonce {
         self.last_nonce = self.now.max(Time(self.last_nonce.0 + 1));
         self.last_nonce

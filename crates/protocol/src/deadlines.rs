@@ -1,17 +1,45 @@
 //! Reports each slot missing that is not settled in time. It runs by the slot clock alone, so it
 //! works for skipped slots, and on a node that hears nothing.
+//!
+//! A report cannot be taken back, so a step of the wall clock is not believed at once. The evidence
+//! for a clock is a broadcast block that arrives when that clock says it should. The new clock is
+//! adopted as soon as a block bears it out, or else when it has stood for some time. Until then
+//! reports go by the old clock if recent blocks bore that out, and otherwise they wait.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kestrel_shred::Slot;
 
 use crate::context::Context;
+use crate::forks::Forks;
+use crate::time::{CLOCK_TOLERANCE, ms};
 use crate::{Event, Recovered, SlotClock, Time};
 
-/// After a long pause or a clock step, the overdue slots are reported this many at a time.
+/// After a long pause, the overdue slots are reported this many at a time.
 const REPORTS_PER_TICK: usize = 1024;
 
+/// A block bears out a clock if it completes no later than this after its slot's end.
+const BLOCK_DELAY: Duration = ms(1000);
+
+/// For how long after such a block a clock is preferred to a newer one that has no evidence.
+const EVIDENCE_LIFETIME: Duration = ms(60_000);
+
+/// How long a new clock must stand to be adopted, if there is no evidence for the old one either.
+const SETTLING_TIME: Duration = ms(2500);
+
+/// How far back the slots that a forward step skipped are still reported: under a clock that a
+/// block has borne out, and under one that has merely stood.
+const CONFIRMED_LOOKBACK: Duration = ms(60_000);
+const UNCONFIRMED_LOOKBACK: Duration = ms(3500);
+
 pub(crate) struct Deadlines {
+    /// The clock that the reports go by.
+    clock: SlotClock,
+    /// Until when blocks vouch for `clock`.
+    vouched_until: Time,
+    /// When the wall clock last stepped, for as long as it disagrees with `clock`.
+    stepped_at: Option<Time>,
     /// The first slot whose deadline has not passed.
     next: Slot,
     /// The live slots that are complete or invalid.
@@ -23,7 +51,8 @@ impl Deadlines {
     pub(crate) fn new(cx: &Context, recovered: &Recovered) -> Self {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
-        Self { next: cx.clock().first_undue(cx.now), settled }
+        let (clock, next) = (cx.clock(), cx.clock().first_undue(cx.now));
+        Self { clock, vouched_until: Time(0), stepped_at: None, next, settled }
     }
 
     /// Returns whether the slot was unsettled until now.
@@ -57,14 +86,64 @@ impl Deadlines {
         self.settled.contains(&slot)
     }
 
-    pub(crate) fn wake_at(&self, clock: &SlotClock) -> Time {
-        clock.missing_at(self.next)
+    pub(crate) fn clock(&self) -> SlotClock {
+        self.clock
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        let (now, clock) = (cx.now, cx.clock());
+    /// The wall clock has stepped. A small step, or one that undoes the last, is taken at once.
+    pub(crate) fn follow_clock(&mut self, cx: &Context) {
+        if cx.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
+            (self.clock, self.stepped_at) = (cx.clock(), None);
+        } else {
+            self.stepped_at = Some(cx.now);
+        }
+    }
+
+    /// Another leader's block of `slot` has just been completed without repair.
+    pub(crate) fn note_broadcast(&mut self, cx: &Context, forks: &Forks, slot: Slot) {
+        let expected = cx.clock().start(slot) - CLOCK_TOLERANCE..cx.clock().end(slot) + BLOCK_DELAY;
+        if expected.contains(&cx.now) {
+            self.adopt_wall_clock(cx, forks, CONFIRMED_LOOKBACK);
+            self.vouched_until = cx.now + EVIDENCE_LIFETIME;
+        }
+    }
+
+    /// Goes by the wall clock from now on, if that has stepped.
+    fn adopt_wall_clock(&mut self, cx: &Context, forks: &Forks, lookback: Duration) {
+        let Some(stepped_at) = self.stepped_at.take() else { return };
+        let before = std::mem::replace(&mut self.clock, cx.clock());
+        if self.clock.wall < before.wall {
+            // The slots that began after the step are owed an answer, even if they had one early.
+            let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
+            let after_step = self.clock.next_after(stepped_at);
+            self.next = self.next.min(after_step.max(after_root));
+            self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
+        }
+        self.next = self.next.max(self.clock.first_undue(cx.started.max(cx.now - lookback)));
+    }
+
+    /// When the wall clock is adopted even without evidence.
+    fn adopt_at(&self) -> Time {
+        self.stepped_at.map_or(Time::NEVER, |at| self.vouched_until.max(at + SETTLING_TIME))
+    }
+
+    /// When the next slot is to be reported.
+    fn report_at(&self) -> Time {
+        let is_in_doubt = self.stepped_at.is_some_and(|at| at >= self.vouched_until);
+        if is_in_doubt { Time::NEVER } else { self.clock.missing_at(self.next) }
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        self.report_at().min(self.adopt_at())
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context, forks: &Forks) {
+        let now = cx.now;
+        if now >= self.adopt_at() {
+            self.adopt_wall_clock(cx, forks, UNCONFIRMED_LOOKBACK);
+        }
         for _ in 0..REPORTS_PER_TICK {
-            if now < self.wake_at(&clock) {
+            if now < self.report_at() {
                 break;
             }
             if !self.is_settled(self.next) {
@@ -72,6 +151,6 @@ impl Deadlines {
             }
             self.next = self.next.next();
         }
-        self.settled.retain(|&slot| slot >= self.next || now < clock.live(slot).end);
+        self.settled.retain(|&slot| slot >= self.next || now < self.clock.live(slot).end);
     }
 }

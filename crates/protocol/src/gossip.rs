@@ -34,8 +34,11 @@ pub(crate) struct Gossip {
 impl Gossip {
     pub(crate) fn new(cx: &mut Context) -> Self {
         // Nodes that all start before genesis would otherwise poll in step.
-        let delay =
-            if cx.now < cx.clock().genesis { PERIOD.mul_f64(cx.rng.f64()) } else { Duration::ZERO };
+        let delay = if cx.now < cx.clock().start(Slot(0)) {
+            PERIOD.mul_f64(cx.rng.f64())
+        } else {
+            Duration::ZERO
+        };
         let (open, round_trips) = Default::default();
         Self { wake_at: cx.now + delay, open, round_trips, page_from: Slot(0) }
     }

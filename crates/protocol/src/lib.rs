@@ -33,8 +33,10 @@ mod gathering;
 mod gossip;
 mod handover;
 mod leader;
+mod led_slots;
 mod message;
 mod meter;
+mod nonces;
 mod packet;
 mod protocol;
 mod pruning;
@@ -61,6 +63,7 @@ pub use counters::{Counter, Counters};
 pub use epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex};
 pub use errors::{PublishError, RootError, RootStatus, StartError};
 pub use handover::Handover;
+pub use led_slots::LedSlots;
 pub use message::{Ask, Message, Nonce};
 pub use packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,
@@ -70,6 +73,6 @@ pub use query::{Answer, Query};
 pub use readiness::NotReady;
 pub use settings::{BadSettings, Settings};
 pub use storage::{BlockInfo, Recovered, Shelf, Write, WriteFailed};
-pub use time::{SlotClock, Time};
+pub use time::{SlotClock, Time, WallOffset};
 pub use tree::{Forest, Tree};
 pub use view::{SignedView, View, ViewNumber};

@@ -5,7 +5,8 @@ use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
 use crate::{Body, Indices, SignedView, Time, View, ViewNumber};
 
-/// Names a request: the asker's clock when it asked, made unique. Replies repeat it.
+/// Names a request: the time at which it was made, made unique. Replies repeat it. On the wire it
+/// is the asker's wall time, and inside the asker it is monotonic time.
 pub type Nonce = Time;
 
 /// The most headers in one [`Message::Headers`].

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   Starting ──────────────┐         ┌── did not run for 2 s ───────────────► Paused
-//!                          ▼         │
+//!                          ▼         ├── the wall clock stepped ────────────► ClockStepped
 //!   any state ─ survey ─► Ready ─────┼── most stake stays ahead for 3 s, or
 //!                                    │   consensus finalized what it lacks ─► Behind
 //!                                    └── too few peers answer for 3 s ──────► Isolated
@@ -61,6 +61,8 @@ pub enum NotReady {
     Behind,
     #[error("the node hears too few peers to know what it has missed")]
     Isolated,
+    #[error("the node's wall clock has stepped, and it is asking its peers what it has missed")]
+    ClockStepped,
 }
 
 /// What the rest of the protocol knows that bears on readiness.
@@ -93,7 +95,7 @@ pub(crate) struct Readiness {
 
 impl Readiness {
     pub(crate) fn new(cx: &mut Context) -> Self {
-        let genesis = cx.clock().genesis;
+        let genesis = cx.clock().start(Slot(0));
         let mut this = Self {
             state: Err(NotReady::Starting),
             has_been_ready: false,
@@ -110,6 +112,14 @@ impl Readiness {
             this.resting_since = Some(genesis);
         }
         this
+    }
+
+    /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
+    pub(crate) fn note_clock_step(&mut self, cx: &mut Context) {
+        // A node that has never surveyed was ready only because its clock showed a time before genesis.
+        self.has_been_ready &= self.survey.is_some();
+        (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
+        self.enter(cx, Err(NotReady::ClockStepped));
     }
 
     /// The state at `now`. It allows for a pause that [`Self::update`] has yet to notice.

@@ -4,7 +4,6 @@
 //! they cannot be aimed at a third party. Each peer has its own budget, and all together get a
 //! quarter of the link, so serving never starves relaying.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Header, Shred};
@@ -15,11 +14,12 @@ use crate::context::Context;
 use crate::evidence::Evidence;
 use crate::forks::Forks;
 use crate::meter::{Meter, Rate};
+use crate::nonces::{FRESHNESS, SeenNonces};
 use crate::query::{HEADERS_PER_ANSWER, Lookup};
 use crate::repair::Wants;
 use crate::time::ms;
 use crate::{
-    Action, Answer, Ask, Body, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Query, Route,
+    Action, Answer, Ask, Body, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Query, Route, Time,
     ValidatorIndex,
 };
 
@@ -56,9 +56,7 @@ const MAX_EXTRA_READS: usize = 128;
 
 const PROOFS_PER_STATUS: usize = 4;
 
-/// A request or probe is refused if its nonce is further than this from the clock, and is
-/// remembered for longer, so none is served twice.
-const FRESHNESS: Duration = ms(30_000);
+/// How far out of order a peer's requests may arrive, once they are over a second old.
 const NONCES_PER_PEER: usize = 64;
 
 /// Comparing a late shred with the store is allowed twenty times a second for each peer, and at
@@ -77,26 +75,20 @@ const VIEW_BURST: Duration = ms(200);
 
 #[derive(Default)]
 struct Asker {
-    last_probe: Nonce,
+    /// When it last sent a new nonce.
+    heard_at: Time,
+    probe_nonces: SeenNonces<0>,
     probes: Meter,
     views: Meter,
     spent: Meter,
     /// What it has had as a light user.
     favoured: Meter,
-    /// The latest nonces. When there are no free places, older ones count as seen.
-    nonces: BTreeSet<Nonce>,
+    nonces: SeenNonces<NONCES_PER_PEER>,
     comparisons: Meter,
     /// Its queries that the store has not answered yet.
     open_queries: usize,
     /// The last few sets of its that were compared, by the first bytes of their ids.
     compared: [u64; 8],
-}
-
-impl Asker {
-    fn is_new(&mut self, nonce: Nonce) -> bool {
-        self.nonces.insert(nonce)
-            && (self.nonces.len() <= NONCES_PER_PEER || self.nonces.pop_first() != Some(nonce))
-    }
 }
 
 #[derive(Default)]
@@ -119,13 +111,13 @@ impl Server {
         nonce: Nonce,
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
-        if nonce <= asker.last_probe || !is_fresh(cx, nonce) {
+        if !asker.probe_nonces.admit(cx.wall_time(), nonce) {
             return Err(Counter::PacketReplayed);
         }
+        asker.heard_at = cx.now;
         if !asker.probes.admit(cx.now, PROBE_COST, PROBE_BURST) {
             return Err(Counter::PacketOverBudget);
         }
-        asker.last_probe = nonce;
         Ok(())
     }
 
@@ -140,9 +132,11 @@ impl Server {
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
         // What was made before this process started, an earlier one may have answered.
-        if nonce < cx.started || !is_fresh(cx, nonce) || !asker.is_new(nonce) {
+        let started = cx.clock().wall.to_wall(cx.started);
+        if nonce < started || !asker.nonces.admit(cx.wall_time(), nonce) {
             return Err(Counter::PacketReplayed);
         }
+        asker.heard_at = cx.now;
         // Even being told to go elsewhere has a limit.
         if !asker.spent.admit(cx.now, peer_rate(cx).time_for(REQUEST_COST), 2 * PEER_BURST) {
             return Err(Counter::PacketOverBudget);
@@ -295,16 +289,12 @@ impl Server {
     pub(crate) fn sweep(&mut self, cx: &Context) {
         self.askers.retain(|_, asker| {
             let meters = [asker.spent, asker.favoured, asker.comparisons];
-            let latest = asker.last_probe.max(asker.nonces.last().copied().unwrap_or_default());
-            cx.now <= latest + FRESHNESS
+            // A nonce may come early by as much as it may come late.
+            cx.now <= asker.heard_at + 2 * FRESHNESS
                 || asker.open_queries > 0
                 || meters.iter().any(|meter| !meter.backlog(cx.now).is_zero())
         });
     }
-}
-
-fn is_fresh(cx: &Context, nonce: Nonce) -> bool {
-    (cx.now - FRESHNESS..=cx.now + FRESHNESS).contains(&nonce)
 }
 
 fn peers(cx: &Context) -> u64 {

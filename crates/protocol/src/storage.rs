@@ -2,7 +2,7 @@
 
 use kestrel_shred::{BlockId, BlockRef, Proof, Set, SetId, SignedHeader, Slot};
 
-use crate::{EpochDigest, EpochSpec, Handover};
+use crate::{EpochDigest, EpochSpec, Handover, LedSlots};
 
 /// A completed block, without its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,8 +58,8 @@ pub struct Recovered {
     pub blocks: Vec<BlockInfo>,
     /// The slots that have a proof.
     pub proofs: Vec<Slot>,
-    /// The latest slot given to [`Write::Lead`].
-    pub last_led: Option<Slot>,
+    /// The slots given to [`Write::Lead`].
+    pub led: LedSlots,
     /// The validator sets given to [`Write::Epoch`], in order.
     pub epochs: Vec<EpochSpec>,
     /// Those that were given, and that the store no longer has.

@@ -1,11 +1,17 @@
 //! Time as the driver tells it, and the slot clock.
+//!
+//! The protocol's [`Time`] is monotonic, so no timer or rate limit is ever disturbed by a step of
+//! the wall clock. A step changes only the [`WallOffset`], which places the slots on that timeline.
 
 use std::ops::{Add, Range, Sub};
 use std::time::Duration;
 
 use kestrel_shred::Slot;
 
-/// Nanoseconds since the Unix epoch, by this node's clock. Arithmetic on it saturates.
+/// An instant, in nanoseconds. Arithmetic on it saturates.
+///
+/// Inside the protocol it is monotonic time, which counts on from the Unix time at which the node
+/// started. On the wire and in the API it is *wall time*: Unix time by the node's wall clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub u64);
 
@@ -16,6 +22,38 @@ impl Time {
     /// The time that many milliseconds after the Unix epoch.
     pub const fn from_unix_ms(ms: u64) -> Self {
         Self(ms.saturating_mul(1_000_000))
+    }
+}
+
+/// How many nanoseconds the wall clock is ahead of monotonic time; zero until the wall clock steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WallOffset(pub i64);
+
+impl WallOffset {
+    /// The offset at which the wall clock shows `wall` at the monotonic time `now`.
+    pub fn between(now: Time, wall: Time) -> Self {
+        let furthest = if wall > now { i64::MAX } else { -i64::MAX };
+        Self(wall.0.checked_signed_diff(now.0).unwrap_or(furthest))
+    }
+
+    /// The offset of a wall clock that is ahead by `ms` milliseconds.
+    pub const fn from_ms(ms: i64) -> Self {
+        Self(ms.saturating_mul(1_000_000))
+    }
+
+    /// What the wall clock shows at the monotonic `time`.
+    pub fn to_wall(self, time: Time) -> Time {
+        Time(time.0.saturating_add_signed(self.0))
+    }
+
+    /// The monotonic time at which the wall clock shows `wall`.
+    pub fn to_monotonic(self, wall: Time) -> Time {
+        Time(wall.0.saturating_sub_signed(self.0))
+    }
+
+    /// The size of the step between this offset and `other`, in either direction.
+    pub fn distance(self, other: Self) -> Duration {
+        Duration::from_nanos(self.0.abs_diff(other.0))
     }
 }
 
@@ -51,19 +89,28 @@ pub(crate) const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// Says when each slot is.
+/// Clocks that differ by no more than this count as agreeing.
+pub(crate) const CLOCK_TOLERANCE: Duration = ms(400);
+
+/// Says when each slot is. Its methods take and give monotonic time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotClock {
-    /// When slot 0 starts.
+    /// When slot 0 starts, in wall time. `start(Slot(0))` gives it in monotonic time.
     pub genesis: Time,
     /// How long each slot lasts; never zero.
     pub slot_len: Duration,
+    /// Where the wall clock stands against monotonic time.
+    pub wall: WallOffset,
 }
 
 impl SlotClock {
     /// When `slot` starts.
     pub fn start(&self, slot: Slot) -> Time {
-        self.genesis + Duration::from_nanos(nanos(self.slot_len).saturating_mul(slot.0))
+        let since_genesis = Duration::from_nanos(nanos(self.slot_len).saturating_mul(slot.0));
+        match self.genesis + since_genesis {
+            Time::NEVER => Time::NEVER,
+            start => self.wall.to_monotonic(start),
+        }
     }
 
     /// When `slot` ends, and the next starts.
@@ -73,6 +120,7 @@ impl SlotClock {
 
     /// The slot that is running at `time`; `None` before genesis.
     pub fn slot_at(&self, time: Time) -> Option<Slot> {
+        let time = self.wall.to_wall(time);
         (time >= self.genesis).then(|| Slot(nanos(time - self.genesis) / nanos(self.slot_len)))
     }
 
@@ -86,12 +134,16 @@ impl SlotClock {
     /// A whole block may leave at the slot's start, and the report is due 3 s later, so this
     /// leaves 400 ms for clock error. Long slots stretch it, so as not to outrun the block.
     pub fn missing_at(&self, slot: Slot) -> Time {
-        (self.start(slot) + ms(2600)).max(self.end(slot) + ms(800))
+        self.start(slot) + self.missing_after()
+    }
+
+    fn missing_after(&self) -> Duration {
+        ms(2600).max(self.slot_len + ms(800))
     }
 
     /// The first slot that is not yet due to be reported missing at `time`.
     pub fn first_undue(&self, time: Time) -> Slot {
-        self.next_after(time - (self.missing_at(Slot(0)) - self.genesis))
+        self.next_after(time - self.missing_after())
     }
 
     /// When a node takes and relays the shreds of `slot` without having asked for them.

@@ -98,7 +98,7 @@ impl Survey {
             recently_rooted: self.state.chain.recent.iter().map(|info| info.block.slot).collect(),
             blocks,
             proofs: folder.numbers(PROOFS)?,
-            last_led: self.state.last_led,
+            led: self.state.led.clone(),
             lost_epochs: epochs::lost(folder, &epochs)?,
             epochs,
         })

@@ -1,10 +1,11 @@
-//! The state: the end of the rooted chain and the last slot led, which change every slot.
+//! The state: the end of the rooted chain and the slots led, which change every slot.
 //!
 //! Two files take turns, so a torn save leaves the one before. Each holds its record twice, so
 //! damage to the latest save does not move the root back. A save overwrites pages that already
 //! exist: it costs one small sync, and needs no free space.
 
 use bytes::{Buf, BufMut};
+use kestrel_protocol::LedSlots;
 use kestrel_shred::Slot;
 
 use crate::chain::{self, Chain};
@@ -19,7 +20,7 @@ pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
 pub struct State {
     /// The commit that saved it.
     pub commit: u64,
-    pub last_led: Option<Slot>,
+    pub led: LedSlots,
     pub chain: Chain,
     /// The slots up to the root whose files may hold anything but a rooted block. Opening looks at
     /// these and at the slots after the root, and at no others.
@@ -61,7 +62,11 @@ impl State {
     fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         bytes.put_u64_le(self.commit);
-        chain::put_slot(&mut bytes, self.last_led);
+        bytes.put_u32_le(self.led.ranges().len() as u32);
+        for range in self.led.ranges() {
+            bytes.put_u64_le(range.start().0);
+            bytes.put_u64_le(range.end().0);
+        }
         bytes.put_u64_le(self.chain.pages);
         bytes.put_u32_le(self.unsettled.len() as u32);
         self.unsettled.iter().for_each(|slot| bytes.put_u64_le(slot.0));
@@ -71,13 +76,16 @@ impl State {
 
     fn decode(mut bytes: &[u8], turn: usize) -> Option<Self> {
         let commit = bytes.try_get_u64_le().ok()?;
-        let last_led = chain::optional_slot(bytes.try_get_u64_le().ok()?);
+        let led = (0..bytes.try_get_u32_le().ok()?)
+            .map(|_| Some(Slot(bytes.try_get_u64_le().ok()?)..=Slot(bytes.try_get_u64_le().ok()?)))
+            .collect::<Option<_>>()
+            .and_then(LedSlots::from_ranges)?;
         let pages = bytes.try_get_u64_le().ok()?;
         let unsettled = (0..bytes.try_get_u32_le().ok()?)
             .map(|_| bytes.try_get_u64_le().ok().map(Slot))
             .collect::<Option<_>>()?;
         let chain = Chain { pages, recent: chain::decode(bytes) };
         (pages == 0 || chain.root().is_some()).then_some(())?;
-        Some(Self { commit, last_led, chain, unsettled, turn })
+        Some(Self { commit, led, chain, unsettled, turn })
     }
 }

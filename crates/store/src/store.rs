@@ -163,7 +163,7 @@ impl Store {
         let checked = Vec::from_iter(writes.iter().map_while(|write| match write {
             Write::Root(blocks) => Some(self.extend_chain(&mut state, blocks)),
             Write::Lead(slot) => {
-                state.last_led = state.last_led.max(Some(*slot));
+                state.led.insert(*slot, state.chain.root().map(|root| root.slot));
                 Some(Ok(()))
             }
             _ => None,

@@ -163,6 +163,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
         let clock = SlotClock {
             genesis: Time::from_unix_ms(status.genesis_unix_ms),
             slot_len: Duration::from_millis(status.slot_ms.max(1).into()),
+            wall: Default::default(),
         };
         Ok(Self {
             key: PublicKey(name("key", &status.key)?),

@@ -123,7 +123,6 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ("send_threads", "Threads started to help sending.", stats.network.send_threads as f64),
         ("flooded", "1 while a flood of junk is being sifted out.", stats.network.flooded.into()),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
-        ("clock_lag_seconds", "How far the clock stepped back.", stats.clock_lag.as_secs_f64()),
     ]
 }
 

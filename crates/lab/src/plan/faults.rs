@@ -35,6 +35,22 @@ impl PlannedFault {
     }
 }
 
+impl Plan {
+    /// How many milliseconds the injected `clock` faults put the wall clock of `node` ahead, `at`
+    /// a time. The node's constant skew comes on top.
+    pub fn clock_step_ms(&self, node: usize, at: Micros) -> i64 {
+        let steps = self.faults_of(node).map(|(_, fault)| match fault.kind {
+            FaultKind::Clock { step_ms }
+                if fault.external_margin.is_none() && fault.span.contains(at) =>
+            {
+                step_ms
+            }
+            _ => 0,
+        });
+        steps.sum()
+    }
+}
+
 /// Plans every fault that does not act on leaders, earliest first, and picks its nodes.
 pub(super) fn pick(plan: &Plan, leaders: &[usize]) -> Result<Vec<PlannedFault>, ScenarioError> {
     let mut faults: Vec<_> = plan.scenario.faults.iter().enumerate().collect();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use kestrel_protocol::Shelf;
+use kestrel_protocol::{Shelf, WallOffset};
 
 use super::client::Client;
 use super::disk::Drive;
@@ -125,6 +125,7 @@ impl Machine {
                     FaultKind::Crash { disk } => self.crash(disk),
                     FaultKind::Pause {} => self.pauses += 1,
                     FaultKind::DiskFull {} => self.around.drive.full += 1,
+                    FaultKind::Clock { .. } => self.step_clock(now),
                     // The link and the mischief follow the plan by themselves.
                     _ => {}
                 }
@@ -138,9 +139,17 @@ impl Machine {
                     }
                     FaultKind::Pause {} => self.pauses -= 1,
                     FaultKind::DiskFull {} => self.around.drive.full -= 1,
+                    FaultKind::Clock { .. } => self.step_clock(now),
                     _ => {}
                 }
             }
+        }
+    }
+
+    fn step_clock(&mut self, now: Micros) {
+        if let Some(process) = &mut self.process {
+            process.wall =
+                WallOffset::from_ms(self.stage.plan.clock_step_ms(self.around.node, now));
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_protocol::{Action, Body, Identity, Packet, Protocol, Recovered, Time};
+use kestrel_protocol::{Action, Body, Identity, Packet, Protocol, Recovered, Time, WallOffset};
 use kestrel_shred::PAYLOAD_BYTES;
 
 use super::client::Client;
@@ -38,8 +38,10 @@ pub(super) struct Process {
     protocol: Protocol,
     meter: Arc<Meter>,
     mischief: Option<Box<Mischief>>,
-    /// What the node's own clock reads at genesis.
+    /// The node's monotonic time at genesis.
     epoch: Nanos,
+    /// Where its wall clock stands. The protocol learns of a step in its next turn.
+    pub wall: WallOffset,
     /// Datagrams that are passing the link's queue, and before them those in the socket.
     inbox: VecDeque<(Micros, Datagram)>,
     /// When the packet thread is free.
@@ -59,7 +61,12 @@ impl Process {
         let seed = dice::rng(plan.scenario.seed, "identity", node as u64).u64(..) ^ now as u64;
         let identity = Identity { key: plan.test_key(node), seed };
         let clock = Time((epoch + now * MICRO) as u64);
-        let protocol = Protocol::new(cluster.clone(), identity, from, meter.clone(), clock)
+        let wall = WallOffset::from_ms(plan.clock_step_ms(node, now));
+        let cluster = match wall {
+            WallOffset(0) => cluster.clone(),
+            _ => Arc::new((**cluster).clone().with_wall_offset(wall)),
+        };
+        let protocol = Protocol::new(cluster, identity, from, meter.clone(), clock)
             .map_err(|error| error.to_string())?;
         let thread = now * MICRO + rates::START + meter.take();
         let inbox = VecDeque::new();
@@ -68,6 +75,7 @@ impl Process {
             meter,
             mischief,
             epoch,
+            wall,
             inbox,
             thread,
             senders: thread,
@@ -116,6 +124,7 @@ impl Process {
         self.thread = self.thread.max(step * MICRO);
         self.sent_this_turn = 0;
         let (now, clock) = (self.now(), self.clock());
+        self.protocol.set_wall_offset(clock, self.wall);
         self.drain_socket(step, clock);
         while let Some((write, result)) = with.drive.poll_written(self.thread) {
             self.protocol.written(clock, write, result);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, EpochSpec, Recovered, Shelf, Write, WriteFailed};
+use kestrel_protocol::{BlockInfo, EpochSpec, LedSlots, Recovered, Shelf, Write, WriteFailed};
 use kestrel_shred::{BlockId, BlockRef, Proof, Set, SetId, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
@@ -16,7 +16,7 @@ use crate::dice::Rng;
 pub(super) struct Store {
     slots: BTreeMap<Slot, StoredSlot>,
     root: Option<BlockRef>,
-    last_led: Option<Slot>,
+    led: LedSlots,
     epochs: Vec<EpochSpec>,
     /// The blocks that reads have found damaged, until they are taken.
     found_damaged: Vec<BlockRef>,
@@ -94,7 +94,7 @@ impl Store {
             Write::Prune(blocks) => blocks.iter().for_each(|&block| self.prune(block)),
             Write::Discard(slot) => self.slot(*slot).discard(),
             Write::Proof(proof) => _ = self.slot(proof.slot()).proof.get_or_insert(proof.clone()),
-            Write::Lead(slot) => self.last_led = self.last_led.max(Some(*slot)),
+            Write::Lead(slot) => self.led.insert(*slot, self.root().map(|root| root.slot)),
             Write::Void(handover) => {
                 let voided = self.slots.iter_mut().filter(|(slot, _)| handover.changes(**slot));
                 voided.for_each(|(_, stored)| stored.void());
@@ -139,7 +139,7 @@ impl Store {
             recently_rooted: rooted.map(|held| held.info.block.slot).collect(),
             blocks: self.all_blocks().filter(|held| !held.rooted).map(|held| held.info).collect(),
             proofs: proven.map(|(&slot, _)| slot).collect(),
-            last_led: self.last_led,
+            led: self.led.clone(),
             epochs: self.epochs.clone(),
             lost_epochs: Vec::new(),
         }

@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::{Body, Counter, Route, Transmit, ValidatorIndex, ViewNumber};
@@ -88,13 +88,34 @@ fn datagrams_of_any_length_are_counted_and_do_no_harm() {
 fn the_clock_offset_moves_the_slot_clock() {
     let rig = Rig::new(1);
     let mut config = rig.config(0);
-    config.clock_offset_ms = -86_400_000;
+    config.clock_offset = Some(Box::new(|| -86_400_000));
     let node = Node::start(config).unwrap();
     run(async {
         let status = node.status().await?;
         assert!(status.now < Time(0) + UNIX_EPOCH.elapsed().unwrap());
         assert_eq!(status.slot, None);
         Ok(())
+    });
+}
+
+#[test]
+fn a_running_node_follows_its_wall_clock_forward_and_back() {
+    const HOUR_MS: i64 = 3_600_000;
+    let (rig, offset) = (Rig::new(1), Arc::new(AtomicI64::new(0)));
+    let (mut config, shared) = (rig.config(0), offset.clone());
+    config.clock_offset = Some(Box::new(move || shared.load(SeqCst)));
+    let node = Node::start(config).unwrap();
+    run(async {
+        for ahead_ms in [HOUR_MS, 0] {
+            offset.store(ahead_ms, SeqCst);
+            let status = node.status().await?;
+            let in_half_an_hour =
+                Time(0) + UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(1800);
+            assert_eq!(status.now > in_half_an_hour, ahead_ms > 0);
+            assert_eq!(status.slot, status.clock.slot_at(status.now));
+        }
+        assert_eq!(node.stats().await?.clock_steps, 2);
+        publish(&node, None, b"on time again").await.map(drop)
     });
 }
 

@@ -115,8 +115,6 @@ impl Publication {
 }
 
 pub(crate) struct Leader {
-    /// The latest slot that an earlier process may have signed.
-    led_before: Option<Slot>,
     /// A slot stays here until it is too late to begin it again.
     publications: BTreeMap<Slot, Publication>,
     pace: Meter,
@@ -125,9 +123,8 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(cx: &Context, led_before: Option<Slot>) -> Self {
+    pub(crate) fn new(cx: &Context) -> Self {
         Self {
-            led_before,
             publications: BTreeMap::new(),
             pace: Meter::default(),
             scout: Scout::new(cx),
@@ -146,7 +143,7 @@ impl Leader {
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
         let clock = cx.clock();
-        if self.publications.contains_key(&slot) || Some(slot) <= self.led_before {
+        if self.publications.contains_key(&slot) {
             return Err(PublishError::AlreadySigned(slot));
         } else if cx.now < clock.live(slot).start {
             return Err(PublishError::TooEarly(slot));
@@ -245,6 +242,20 @@ impl Leader {
     /// A new epoch governs the slots from `first` on.
     pub(crate) fn reschedule(&mut self, first: Slot) {
         self.scout.reschedule(first);
+    }
+
+    /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
+    /// clock, and must not be signed when that slot really comes.
+    pub(crate) fn follow_clock(&mut self, cx: &mut Context) {
+        let (now, clock) = (cx.now, cx.clock());
+        let is_premature = |&slot: &Slot, _: &mut _| now < clock.live(slot).start;
+        for (slot, publication) in self.publications.extract_if(.., is_premature) {
+            if publication.feed != Feed::Over {
+                cx.emit(Event::PublishFailed(slot, PublishError::TooEarly(slot)));
+            }
+        }
+        self.send_at = now;
+        self.scout.follow_clock(cx);
     }
 
     /// Probes, signs and sends whatever is due. Returns the sets that it signed.

@@ -59,6 +59,19 @@ impl Scout {
         self.outlooks.retain(|&slot, _| slot < first);
     }
 
+    /// Goes on from the slot that is running, since the wall clock has stepped.
+    pub(super) fn follow_clock(&mut self, cx: &Context) {
+        let (now, clock) = (cx.now, cx.clock());
+        self.next = self.next.min(clock.next_after(now));
+        self.outlooks.retain(|&slot, _| now >= clock.live(slot).start);
+        if self.outlooks.is_empty() {
+            self.probes.stop();
+        }
+        if cx.cluster.settings().views {
+            self.wake_at = self.wake_at.min(now);
+        }
+    }
+
     /// Returns the slots whose recent sets must be sent again.
     pub(super) fn tick(&mut self, cx: &mut Context) -> Vec<Slot> {
         let (now, clock) = (cx.now, cx.clock());

@@ -5,6 +5,7 @@ use kestrel_shred::{BlockRef, Proof, SetId, Shred, SignedHeader, Slot, VerifiedS
 use super::Protocol;
 use crate::assembly::Stage;
 use crate::gathering::{Gathered, Trusted};
+use crate::nonces;
 use crate::packet::{Batch, Draft};
 use crate::query::Found;
 use crate::repair::Reason;
@@ -219,7 +220,8 @@ impl Protocol {
 
     fn take_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {
         let cx = &mut self.cx;
-        match Message::parse(bytes).or(Err(Counter::PacketMalformed))? {
+        let message = Message::parse(bytes).or(Err(Counter::PacketMalformed))?;
+        match nonces::from_wire(message, cx.clock().wall) {
             Message::Probe(nonce) => {
                 self.server.admit_probe(cx, from, nonce)?;
                 cx.tell(from, &Message::Alive(nonce, self.gossip.remoteness_ms()));

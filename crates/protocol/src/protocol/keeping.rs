@@ -90,6 +90,9 @@ impl Protocol {
             return self.finality.pruning.add(cx, vec![block]);
         }
         self.deadlines.settle(block.slot);
+        if !self.assembly.was_repaired(block) && Some(cx.cluster.leader(block.slot)) != cx.me {
+            self.deadlines.note_broadcast(cx, &self.forks, block.slot);
+        }
         if let Some(last) = self.assembly.find(block.slot, None, block.id.into()) {
             self.evidence.compare_notes(cx, &last.witness);
         }

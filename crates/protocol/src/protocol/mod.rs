@@ -1,7 +1,8 @@
 //! The whole protocol as one state machine: it composes the parts, and holds no logic of its own
 //! beyond what one part tells another. [`intake`] follows a packet; [`keeping`] follows a write;
-//! [`epochs`] follows a new validator set.
+//! [`epochs`] follows a new validator set; [`clock`] follows a step of the wall clock.
 
+mod clock;
 mod epochs;
 mod intake;
 mod keeping;
@@ -27,8 +28,8 @@ use crate::repair::{Holdings, Reason, Repair};
 use crate::serve::Server;
 use crate::time::ms;
 use crate::{
-    Action, Authenticator, BlockInfo, Cluster, Compute, Counters, PublishError, Recovered,
-    RootError, RootStatus, StartError, Time, Transmit, ValidatorIndex,
+    Action, Authenticator, BlockInfo, Cluster, Compute, Counters, LedSlots, PublishError,
+    Recovered, RootError, RootStatus, StartError, Time, Transmit, ValidatorIndex,
 };
 
 /// How often old state is dropped, and failed writes are tried again.
@@ -45,13 +46,16 @@ pub struct Identity {
 
 /// One validator, without sockets, threads, disk or clock.
 ///
-/// Give it packets, ticks, and the results of its writes and queries, each with a time that never
-/// goes backwards. After each batch, drain [`poll_transmit`](Self::poll_transmit) and
+/// Give it packets, ticks, and the results of its writes and queries, each with a monotonic
+/// time, and tell it of each step of the wall clock by [`set_wall_offset`](Self::set_wall_offset).
+/// After each batch, drain [`poll_transmit`](Self::poll_transmit) and
 /// [`poll_action`](Self::poll_action), and call [`tick`](Self::tick) again by
 /// [`next_deadline`](Self::next_deadline).
 pub struct Protocol {
     cx: Context,
     leader: Leader,
+    /// The slots that this process has signed, and those that an earlier one may have.
+    led: LedSlots,
     relay: Relay,
     assembly: Assembly,
     disk: Disk,
@@ -87,7 +91,8 @@ impl Protocol {
         let root = recovered.root.map(|root| root.slot);
         cx.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
         let mut this = Self {
-            leader: Leader::new(&cx, recovered.last_led),
+            leader: Leader::new(&cx),
+            led: recovered.led.clone(),
             relay: Relay::default(),
             assembly: Assembly::default(),
             disk: Disk::default(),
@@ -118,6 +123,7 @@ impl Protocol {
         self.cx.now = now;
         if now >= self.leader.wake_at() {
             for coded in self.leader.tick(&mut self.cx) {
+                self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
                 self.assembly.adopt(&coded);
                 self.keep(&coded);
             }
@@ -125,8 +131,8 @@ impl Protocol {
         if now >= self.relay.stranded.wake_at() {
             self.relay.stranded.tick(&mut self.cx);
         }
-        if now >= self.deadlines.wake_at(self.cx.cluster.clock()) {
-            self.deadlines.tick(&mut self.cx);
+        if now >= self.deadlines.wake_at() {
+            self.deadlines.tick(&mut self.cx, &self.forks);
         }
         if now >= self.gossip.wake_at {
             self.gossip.tick(&mut self.cx, &self.evidence);
@@ -179,7 +185,7 @@ impl Protocol {
 
     /// When [`tick`](Self::tick) is next needed.
     pub fn next_deadline(&self) -> Time {
-        let missing_at = self.deadlines.wake_at(self.cx.cluster.clock());
+        let missing_at = self.deadlines.wake_at();
         let peers_at =
             self.gossip.wake_at.min(self.repair.wake_at).min(self.relay.stranded.wake_at());
         self.leader
@@ -218,7 +224,9 @@ impl Protocol {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot) {
             Err(PublishError::BadParent)
-        } else if self.assembly.sets(slot).next().is_some() {
+        } else if self.led.contains(slot) {
+            Err(PublishError::AlreadySigned(slot))
+        } else if self.assembly.sets(slot).next().is_some() || self.forks.versions(slot) > 0 {
             // Perhaps by another process with this key, such as a hot spare.
             Err(PublishError::AlreadySigned(slot))
         } else {

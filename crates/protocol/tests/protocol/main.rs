@@ -1,5 +1,6 @@
 //! The protocol's behaviour, seen through its public interface, in virtual time.
 
+mod clocks;
 mod entries;
 mod epochs;
 mod equivocation;

@@ -80,7 +80,7 @@ impl Disk {
             Write::Block(..) => return Err(WriteFailed),
             Write::Root(path) => self.rooted.extend(path),
             Write::Proof(proof) => drop(self.proofs.insert(proof.slot(), proof)),
-            Write::Lead(slot) => self.rest.last_led = self.rest.last_led.max(Some(slot)),
+            Write::Lead(slot) => self.rest.led.insert(slot, self.rooted.last().map(|it| it.slot)),
             Write::Epoch(spec) => self.rest.epochs.push(spec),
         }
         Ok(())

@@ -56,7 +56,7 @@ struct Effects {
     rooted: BTreeSet<BlockRef>,
     proofs: BTreeSet<Slot>,
     epochs: BTreeSet<Slot>,
-    last_led: Option<Slot>,
+    led: BTreeSet<Slot>,
 }
 
 impl Effects {
@@ -67,7 +67,7 @@ impl Effects {
             Write::Root(blocks) => self.rooted.extend(blocks),
             Write::Prune(blocks) => self.pruned.extend(blocks),
             Write::Proof(proof) => self.proofs.extend([proof.slot()]),
-            Write::Lead(slot) => self.last_led = self.last_led.max(Some(*slot)),
+            Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
         }
     }
@@ -135,7 +135,8 @@ impl Ledger {
         let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
         assert_between(&acknowledged.epochs, &epochs, &asked.epochs);
         assert!(recovered.epochs.iter().all(|spec| *spec == epoch(spec.first_slot.0)));
-        assert!((acknowledged.last_led..=asked.last_led).contains(&recovered.last_led));
+        let led = recovered.led.ranges().iter().flat_map(|range| range.start().0..=range.end().0);
+        assert_between(&acknowledged.led, &led.map(Slot).collect(), &asked.led);
     }
 }
 

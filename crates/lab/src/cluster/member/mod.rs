@@ -64,11 +64,12 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     let (notes, to_print) = mpsc::unbounded_channel();
     let tally = Arc::<Mutex<Tally>>::default();
     let skew_ms = plan.world.nodes[node].clock_skew / MILLI;
-    let rig = Rig::new(&plan, &cluster, node, clock.now(), skew_ms, tally.clone(), notes);
+    let rig = Rig::new(&plan, &cluster, node, clock.now(), tally.clone(), notes);
     let mut config = Config::new(cluster, plan.test_key(node), layout.data(node));
     config.hook = Some(Box::new(rig));
     config.disk = Some(Arc::new(FillingDisk::new(&plan, node, clock)));
-    config.clock_offset_ms = skew_ms;
+    let steps = plan.clone();
+    config.clock_offset = Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
     config.turn *= crowding(&plan, node);
     if plan.world.nodes[node].link_mbit > 0 {
         // Junk must take its share of the link, so the rig has to see it.

@@ -15,7 +15,7 @@ use super::{Note, Tally};
 use crate::link::{Link, Network};
 use crate::mischief::{Datagram, Mischief};
 use crate::plan::Plan;
-use crate::time::{self, MILLI, Micros, NEVER};
+use crate::time::{self, Micros, NEVER};
 
 /// Packets that are being delayed until one time.
 #[derive(Default)]
@@ -34,7 +34,7 @@ pub(super) struct Rig {
     /// Those times are rounded up to a multiple of this, so that one wake-up serves many packets.
     /// The rounding stands in for up to half of the scenario's jitter.
     grain: Micros,
-    /// What the node's clock shows at genesis, in microseconds since the Unix epoch.
+    /// The node's monotonic time at genesis, in microseconds. No fault moves it.
     genesis: Micros,
     tally: Arc<Mutex<Tally>>,
     /// To whom each packet since the last tick was sent, and its length.
@@ -43,13 +43,12 @@ pub(super) struct Rig {
 }
 
 impl Rig {
-    /// The rig of `node`, whose clock is ahead by `skew_ms`.
+    /// The rig of `node`.
     pub fn new(
         plan: &Arc<Plan>,
         cluster: &Cluster,
         node: usize,
         now: Micros,
-        skew_ms: i64,
         tally: Arc<Mutex<Tally>>,
         notes: UnboundedSender<Note>,
     ) -> Self {
@@ -61,7 +60,7 @@ impl Rig {
             mischief: Mischief::new(plan, &Arc::new(cluster.clone()), node, &Direct, now),
             held: BTreeMap::new(),
             emptied: Vec::new(),
-            genesis: (cluster.clock().genesis.0 / 1_000) as Micros + skew_ms * MILLI,
+            genesis: (cluster.clock().genesis.0 / 1_000) as Micros,
             tally,
             untallied: Vec::new(),
             notes,

@@ -1,0 +1,57 @@
+//! The slots that a node may have signed, and so must never sign again.
+//!
+//! Remembering only the latest would do if clocks only went forward. But a slot that was signed
+//! while the clock was an hour ahead would then bar the node from leading for an hour.
+
+use std::ops::RangeInclusive;
+
+use kestrel_shred::Slot;
+
+/// A set of slots in bounded space. It may hold slots that were never put in, but never loses one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LedSlots {
+    /// In order, with gaps between them; at most [`Self::MAX_RANGES`].
+    ranges: Vec<RangeInclusive<Slot>>,
+}
+
+impl LedSlots {
+    /// The most ranges in a set. They fit in one page of the store, beside the rest of its state.
+    pub const MAX_RANGES: usize = 32;
+
+    /// The set that gave these [`ranges`](Self::ranges); `None` if no set could have.
+    pub fn from_ranges(ranges: Vec<RangeInclusive<Slot>>) -> Option<Self> {
+        let is_sound = ranges.len() <= Self::MAX_RANGES
+            && ranges.iter().all(|range| !range.is_empty())
+            && ranges.is_sorted_by(|earlier, later| earlier.end() < later.start());
+        is_sound.then_some(Self { ranges })
+    }
+
+    /// Its slots, in order.
+    pub fn ranges(&self) -> &[RangeInclusive<Slot>] {
+        &self.ranges
+    }
+
+    /// Whether the node may have signed `slot`.
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.ranges.iter().any(|range| range.contains(&slot))
+    }
+
+    /// Adds `slot`. To make room it fills a gap below the `root`, where no block can be published
+    /// any more, or failing that the narrowest gap.
+    pub fn insert(&mut self, slot: Slot, root: Option<Slot>) {
+        if self.contains(slot) {
+            return;
+        }
+        let place = self.ranges.partition_point(|range| *range.end() < slot);
+        self.ranges.insert(place, slot..=slot);
+        if self.ranges.len() > Self::MAX_RANGES {
+            let slots_lost = |&after: &usize| {
+                let (end, start) = (*self.ranges[after - 1].end(), *self.ranges[after].start());
+                start.0.saturating_sub(end.max(root.unwrap_or_default()).0.saturating_add(1))
+            };
+            let after = (1..self.ranges.len()).min_by_key(slots_lost).expect("there are many");
+            let merged = self.ranges.remove(after);
+            self.ranges[after - 1] = *self.ranges[after - 1].start()..=*merged.end();
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! Wall clocks that step, forward and back, while a node runs or across its start.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use kestrel_protocol::{
+    Ask, Cluster, Counter, Event, LedSlots, Message, PublishError, Time, WallOffset,
+};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::net::{Net, bytes, ms};
+
+const HOUR: i64 = 3_600_000;
+const YEAR: i64 = 365 * 24 * HOUR;
+
+/// Steps that are within a slot's live time, within a nonce's freshness, and beyond both.
+const STEPS: [i64; 10] =
+    [1000, -1000, 5000, -5000, 20_000, -20_000, HOUR, -HOUR, 30 * YEAR, -30 * YEAR];
+
+/// The slots in an hour.
+const HOUR_SLOTS: u64 = 9000;
+
+impl Net {
+    fn set_clock(&mut self, node: usize, ahead_ms: i64) {
+        self.with(node, |protocol, now| {
+            protocol.set_wall_offset(now, WallOffset::from_ms(ahead_ms))
+        });
+    }
+
+    fn restart_with_clock(&mut self, node: usize, ahead_ms: i64) {
+        let wrong = Cluster::clone(&self.cluster).with_wall_offset(WallOffset::from_ms(ahead_ms));
+        let right = std::mem::replace(&mut self.cluster, Arc::new(wrong));
+        self.restart(node, self.nodes[node].disk.clone());
+        self.cluster = right;
+    }
+
+    fn extend_chain(&mut self, chain: &mut Vec<BlockRef>, slots: Range<u64>) {
+        for slot in slots {
+            chain.push(self.publish(slot, chain.last().copied(), &bytes(2000, slot)));
+        }
+    }
+
+    fn reported_missing(&self, node: usize) -> Vec<u64> {
+        let slots = self.nodes[node].events.iter().filter_map(|(_, event)| match event {
+            Event::Missing(slot) => Some(slot.0),
+            _ => None,
+        });
+        slots.collect()
+    }
+
+    /// Has node 0 publish `slot` at once, whatever its clock says.
+    fn lead_now(&mut self, slot: u64) -> Result<(), PublishError> {
+        self.with(0, |protocol, now| {
+            protocol.begin_block(now, Slot(slot), None)?;
+            protocol.finish_block(now, Slot(slot))
+        })
+    }
+
+    fn next_slot(&self) -> u64 {
+        self.cluster.clock().next_after(self.now).0
+    }
+
+    fn is_ready(&self, node: usize) -> bool {
+        self.nodes[node].protocol.readiness(self.now).is_ok()
+    }
+}
+
+/// Node 1's clock has just been put right. Within 5 s it must have caught up, and go on as before.
+fn assert_recovers(net: &mut Net, chain: &mut Vec<BlockRef>, step: i64) {
+    let (from, caught_up) = (net.next_slot() + 1, chain.len());
+    net.extend_chain(chain, from..from + 5);
+    // Nobody fills the next slot.
+    net.extend_chain(chain, from + 6..from + 11);
+    net.run(200);
+    assert!(net.is_ready(1), "step {step}");
+    assert_eq!(net.nodes[1].protocol.tip(), chain.last().copied(), "step {step}");
+    assert!(chain[caught_up..].iter().all(|&it| net.nodes[1].completed(it) == Some(false)));
+    net.run(600);
+    let (_, last) =
+        net.nodes[1].events.iter().rfind(|(_, it)| matches!(it, Event::Missing(_))).unwrap();
+    assert_eq!(*last, Event::Missing(Slot(from + 5)), "step {step}");
+}
+
+#[test]
+fn a_node_works_within_5_s_of_its_clock_being_right_and_calls_no_future_slot_missing() {
+    for (step, wrong_slots) in STEPS.into_iter().flat_map(|step| [(step, 5), (step, 40)]) {
+        let (mut net, mut chain) = (Net::of(5), Vec::new());
+        net.extend_chain(&mut chain, 0..10);
+        net.set_clock(1, step);
+        net.extend_chain(&mut chain, 10..10 + wrong_slots);
+        net.set_clock(1, 0);
+        assert_recovers(&mut net, &mut chain, step);
+        for (at, event) in &net.nodes[1].events {
+            let Event::Missing(slot) = event else { continue };
+            assert!(*at > net.cluster.clock().end(*slot) + ms(1000), "step {step}: {slot}");
+        }
+        assert!(net.reported_missing(1).is_sorted_by(|a, b| a < b), "step {step}");
+    }
+}
+
+#[test]
+fn a_node_that_boots_on_a_wrong_clock_works_within_5_s_of_its_being_right() {
+    for step in STEPS {
+        let (mut net, mut chain) = (Net::of(5), Vec::new());
+        net.extend_chain(&mut chain, 0..10);
+        net.restart_with_clock(1, step);
+        net.extend_chain(&mut chain, 10..20);
+        net.set_clock(1, 0);
+        assert_recovers(&mut net, &mut chain, step);
+        assert!(net.reported_missing(1).len() <= 22, "step {step}");
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_an_hour_out_does_not_say_that_it_is_ready() {
+    for step in [HOUR, -HOUR] {
+        let mut net = Net::of(5);
+        net.run_to_slot(10);
+        net.set_clock(1, step);
+        net.run(2000);
+        assert!(!net.is_ready(1), "step {step}");
+    }
+}
+
+#[test]
+fn in_an_idle_cluster_a_brief_step_changes_no_report_and_a_lasting_one_brings_no_flood() {
+    for step in [HOUR, -HOUR] {
+        let mut net = Net::of(3);
+        net.run_to_slot(10);
+        net.set_clock(1, step);
+        net.run(2000);
+        net.set_clock(1, 0);
+        net.run(1000);
+        assert_eq!(net.reported_missing(1), net.reported_missing(2));
+
+        let before = net.reported_missing(1).len();
+        net.set_clock(1, step);
+        net.run(10_000);
+        net.set_clock(1, 0);
+        net.run(5000);
+        assert!(net.reported_missing(1).len() - before <= 15_000 / 400 + 3);
+        assert_eq!(net.reported_missing(1).last(), net.reported_missing(2).last());
+    }
+}
+
+#[test]
+fn a_slot_signed_under_a_fast_clock_bars_only_that_slot() {
+    for restart in [false, true] {
+        // The whole cluster is wrong, so that the leader is ready and has peers to send to.
+        let mut net = Net::of(3);
+        net.run_to_slot(5);
+        (0..3).for_each(|node| net.set_clock(node, HOUR));
+        net.run_to_slot(15);
+        (1..3).for_each(|node| net.nodes[node].linked = false);
+        net.lead_now(HOUR_SLOTS + 15).unwrap();
+        net.run(10);
+        // Only the record of the slot is left, and not the block.
+        net.nodes[0].disk.blocks.clear();
+        if restart {
+            net.restart_with_clock(0, HOUR);
+        }
+        (0..3).for_each(|node| net.set_clock(node, 0));
+        (1..3).for_each(|node| net.nodes[node].linked = true);
+        let block = net.publish(27, None, b"on time");
+        net.run(500);
+        assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+
+        // Nearly an hour later, the signed slot really comes.
+        net.run_to_slot(40);
+        net.set_clock(0, HOUR - (40 - 15) * 400);
+        let slot = HOUR_SLOTS + 15;
+        assert_eq!(net.lead_now(slot), Err(PublishError::AlreadySigned(Slot(slot))));
+        assert_eq!(net.lead_now(slot + 1), Ok(()));
+    }
+}
+
+#[test]
+fn a_slot_that_was_signed_and_given_up_is_not_signed_again_after_a_step_back() {
+    for restart in [false, true] {
+        let mut net = Net::of(3);
+        net.run_to_slot(5);
+        net.with(0, |protocol, now| {
+            protocol.begin_block(now, Slot(5), None).unwrap();
+            protocol.append_block(now, Slot(5), bytes(140_000, 1).into()).unwrap();
+        });
+        net.run(10);
+        net.with(0, |protocol, _| protocol.abort_block(Slot(5)));
+        assert_eq!(net.nodes[0].count(Counter::SignedSets), 1);
+        net.run_to_slot(200);
+        if restart {
+            net.restart_with_clock(0, 0);
+        }
+        (0..3).for_each(|node| net.set_clock(node, -200 * 400));
+        net.run_to_slot(205);
+        assert_eq!(net.lead_now(5), Err(PublishError::AlreadySigned(Slot(5))));
+        assert_eq!(net.lead_now(6), Ok(()));
+    }
+}
+
+#[test]
+fn a_block_begun_under_a_fast_clock_is_given_up_and_leaves_its_slot_free() {
+    let mut net = Net::of(3);
+    net.run_to_slot(5);
+    (0..3).for_each(|node| net.set_clock(node, 20_000));
+    net.run_to_slot(15);
+    net.lead_now(67).unwrap();
+    (0..3).for_each(|node| net.set_clock(node, 0));
+    assert!(net.nodes[0].saw(&Event::PublishFailed(Slot(67), PublishError::TooEarly(Slot(67)))));
+    net.run_to_slot(68);
+    assert_eq!(net.nodes[0].count(Counter::SignedSets), 0);
+    assert_eq!(net.lead_now(67), Ok(()));
+}
+
+#[test]
+fn a_leader_probes_ahead_of_its_slots_again_after_a_step() {
+    for step in STEPS {
+        let (mut net, mut chain) = (Net::of(12), Vec::new());
+        net.extend_chain(&mut chain, 0..5);
+        net.set_clock(0, step);
+        net.run(2000);
+        net.set_clock(0, 0);
+        net.run_to_slot(18);
+        let [views, down] = [Counter::Views, Counter::ViewedDown].map(|it| net.nodes[0].count(it));
+        net.run(2000);
+        assert!(net.nodes[0].count(Counter::Views) >= views + 5, "step {step}");
+        assert_eq!(net.nodes[0].count(Counter::ViewedDown), down, "step {step}");
+    }
+}
+
+#[test]
+fn nonces_from_the_future_neither_shut_their_sender_out_nor_can_be_replayed() {
+    let kinds: [fn(Time) -> Message; 2] =
+        [Message::Probe, |nonce| Message::Request(nonce, Ask::Tail(Slot(0)))];
+    for message in kinds {
+        let mut net = Net::of(2);
+        net.nodes[1].linked = false;
+        net.run_to_slot(5);
+        let is_refused = |net: &mut Net, nonce| {
+            let before = net.nodes[0].count(Counter::PacketReplayed);
+            net.inject(1, 0, message(nonce).encode());
+            net.nodes[0].count(Counter::PacketReplayed) > before
+        };
+        let early = Vec::from_iter((0..2000).map(|n| net.now + ms(20_000 + n)));
+        let served = Vec::from_iter(early.into_iter().filter(|&it| !is_refused(&mut net, it)));
+        assert!((1000..1100).contains(&served.len()));
+        for _ in 0..30 {
+            net.run(1000);
+            let now = net.now + std::time::Duration::from_nanos(1);
+            net.run(1);
+            assert!(!is_refused(&mut net, now) && is_refused(&mut net, now));
+            assert!(served.iter().all(|&nonce| is_refused(&mut net, nonce)));
+        }
+    }
+}
+
+#[test]
+fn the_record_of_led_slots_is_bounded_loses_none_and_gives_up_the_past_first() {
+    let (mut led, root) = (LedSlots::default(), 10_000_000);
+    let past = (0..100).map(|n| n * 100_000);
+    let under_fast_clock = (0..100).map(|n| root + HOUR_SLOTS + 7 * n);
+    let all = Vec::from_iter(past.chain(under_fast_clock).map(Slot));
+    all.iter().for_each(|&slot| led.insert(slot, Some(slot.min(Slot(root)))));
+    assert!(all.iter().all(|&slot| led.contains(slot)));
+    assert!((root + 1..root + HOUR_SLOTS).all(|slot| !led.contains(Slot(slot))));
+    assert_eq!(LedSlots::from_ranges(led.ranges().to_vec()), Some(led));
+}

@@ -1,0 +1,54 @@
+# Steps of the wall clock
+
+## The problem
+
+The protocol's time followed the wall clock forward at once, and after a step back it ran at half speed until the wall
+clock caught up. So a clock that was an hour ahead for 2 s disabled a node for two hours, during which it said that it
+was ready. It also called 9,000 future slots missing. No scenario stepped a clock, so nothing had shown this.
+
+Reading the code found three more ways in which a wrong clock outlived its correction:
+
+- Nonces never went back, so the peers of a node that had booted on a fast clock refused it, and it never became ready.
+- Peers remembered the highest nonces, so a step of under 30 s shut the node out until the true time caught up.
+- The store kept only the highest slot led, which barred every slot before it.
+
+## The design
+
+**Monotonic time in the core.** A step changes only `WallOffset`, which is part of the slot clock. Timers and rate
+limiters need no handling, now or when more are added. We did not build the two alternatives. Shifting every stored
+deadline needs code in each timer. Rebuilding the protocol's state on a step must also deal with writes, queries and
+client calls in flight, and would still need the three fixes below.
+
+**Nonces are converted at the wire,** so round trips are timed monotonically and peers see wall time. A server remembers
+recent and future nonces one by one, up to a bound, and they do not push timely ones out. The first attempt treated a
+future nonce as ordinary once its time had come. It failed: after a 5 s step, those nonces overtook the leader's real
+probes in flight, and the leader marked live validators down 62 times in 2 s. A nonce now counts only when it is a second old.
+With that alone it was still 46 times, because in virtual time the probes repeated their earlier nonces exactly. Shifting
+nonces by a fraction of a millisecond that depends on the offset brought it to 0.
+
+**A step of over 400 ms ends readiness** until a survey of the peers has succeeded. Peers do not answer a node whose clock is
+over 30 s out, so such a node stays unready.
+
+**The slots led are a set** of at most 32 ranges. When it is full, a gap below the root is filled first, since nothing can
+be published there, and otherwise the narrowest gap. It errs only towards refusing. A slot counts from when it is recorded,
+so after a restart a slot that was begun but not signed is refused too.
+
+**`Missing` does not follow a step at once.** The node cannot tell a step away from the true time from a step towards it,
+but blocks can: one that arrives by broadcast at the expected time bears the clock out. `deadlines.rs` keeps the old clock
+until then. Simply skipping the slots that were jumped over would stop the flood, but would still call the future slots
+missing at the normal rate, and leave the real ones unanswered.
+
+## What was run
+
+`crates/protocol/tests/protocol/clocks.rs` steps a clock by 1 s, 5 s, 20 s, an hour and 30 years, each way, for 2 s and for
+16 s, and across a boot. In every case the node has the tip, is ready and reports a skipped slot within 5 s of the clock
+being right. A node that was running before the step calls no future slot missing. The `clock` fault is tested in the
+simulator and on real processes.
+
+## What remains
+
+- A node that boots on a fast clock, or keeps one for over a minute, has no better clock to go by. It calls future slots
+  missing, one for each slot that passes.
+- Requests still need wall clocks within 30 s of each other. Dropping that, while answering each request only once across
+  restarts, needs a challenge from the server, which costs a round trip on first contact.
+- A node that has lost its disk cannot know what it signed under a fast clock.
