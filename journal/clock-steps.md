@@ -45,10 +45,15 @@ missing at the normal rate, and leave the real ones unanswered.
 being right. A node that was running before the step calls no future slot missing. The `clock` fault is tested in the
 simulator and on real processes.
 
+A sweep of 54 simulations (20 nodes, 5% loss, steps from 300 ms to 28 years each way, one node rebooting meanwhile) failed
+8 times. In each, the clock was set back by 8 s or more, so the node booted before genesis and said at once that it was ready.
+A node that holds a block now knows that genesis has passed, and all 54 pass.
+
 ## What remains
 
 - A node that boots on a fast clock, or keeps one for over a minute, has no better clock to go by. It calls future slots
   missing, one for each slot that passes.
 - Requests still need wall clocks within 30 s of each other. Dropping that, while answering each request only once across
   restarts, needs a challenge from the server, which costs a round trip on first contact.
+- A node that boots on an empty disk with its clock before genesis says that it is ready until the clock is corrected.
 - A node that has lost its disk cannot know what it signed under a fast clock.

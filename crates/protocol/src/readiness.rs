@@ -94,7 +94,7 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(cx: &mut Context) -> Self {
+    pub(crate) fn new(cx: &mut Context, holds_blocks: bool) -> Self {
         let genesis = cx.clock().start(Slot(0));
         let mut this = Self {
             state: Err(NotReady::Starting),
@@ -106,8 +106,9 @@ impl Readiness {
             chasing_since: None,
             repaired_at: cx.now,
         };
-        // Before genesis there is nothing to catch up with.
-        if cx.now < genesis {
+        // Before genesis there is nothing to catch up with. But a stored block shows that genesis has
+        // passed, whatever the clock says.
+        if cx.now < genesis && !holds_blocks {
             this.enter(cx, Ok(()));
             this.resting_since = Some(genesis);
         }

@@ -90,6 +90,7 @@ impl Protocol {
         let mut cx = Context::new(now, cluster, identity.key, identity.seed, compute);
         let root = recovered.root.map(|root| root.slot);
         cx.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
+        let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
             leader: Leader::new(&cx),
             led: recovered.led.clone(),
@@ -103,7 +104,7 @@ impl Protocol {
             repair: Repair::default(),
             server: Server::default(),
             gossip: Gossip::new(&mut cx),
-            readiness: Readiness::new(&mut cx),
+            readiness: Readiness::new(&mut cx, holds_blocks),
             sweep_at: now,
             wary_until: now,
             cx,

@@ -123,6 +123,15 @@ fn a_node_whose_clock_is_an_hour_out_does_not_say_that_it_is_ready() {
 }
 
 #[test]
+fn a_node_that_holds_blocks_is_not_ready_merely_because_its_clock_is_before_genesis() {
+    let mut net = Net::of(5);
+    net.chain(0..5, 100);
+    net.restart_with_clock(1, -HOUR);
+    net.run(2000);
+    assert!(!net.nodes[1].saw(&Event::Ready));
+}
+
+#[test]
 fn in_an_idle_cluster_a_brief_step_changes_no_report_and_a_lasting_one_brings_no_flood() {
     for step in [HOUR, -HOUR] {
         let mut net = Net::of(3);
