@@ -4,8 +4,9 @@
 //! falls between the two. The replay first works out, slot by slot from the store, the events that
 //! the node no longer remembers. Then it gives those that it does, which all happened later.
 //!
-//! A subscriber resumes from the last root that it saw. Every earlier slot had its verdict before
-//! that root was told, but a proof can come at any time, so the replay begins with all older proofs.
+//! A subscriber resumes from the last root that it saw. Two things about earlier slots can have
+//! happened since: a proof can come at any time, and a slot that had not ended when that root was
+//! set is reported missing only later. The replay includes both.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
@@ -28,6 +29,8 @@ type Page = (VecDeque<Notice>, Slot);
 
 /// A node's state at one instant, and which parts of it the remembered events account for.
 pub(crate) struct Past {
+    /// The slot that the subscriber asked for.
+    from: Slot,
     forks: Forks,
     /// The slots that had begun or were about to, and whose verdicts were still to come. Those
     /// reach the subscriber as live events.
@@ -109,6 +112,9 @@ impl Past {
                 events.extend(reader.read_proof(slot).map(Event::Equivocation));
             }
         }
+        events.retain(|event| {
+            matches!(event, Event::Missing(_)) || slot_of(event).is_none_or(|it| it >= self.from)
+        });
         Ok(self.unremembered(events))
     }
 
@@ -134,8 +140,8 @@ fn complete(info: BlockInfo) -> Event {
 pub(crate) struct Replay {
     reads: Reads,
     past: Arc<Past>,
-    /// The slot that the subscriber asked for. Of earlier slots, only the proofs are replayed.
-    from: Slot,
+    /// Of the slots before this one, only the proofs are replayed.
+    first: Slot,
     /// The slots that are yet to be read from the store.
     unread: Range<Slot>,
     reading: Option<Reply<Page>>,
@@ -160,22 +166,25 @@ impl Replay {
         // An overdue slot counts as decided, even if its report is still on its way.
         let undue = (clock.first_undue(driver.now).0..end.0).map(Slot);
         let past = Past {
+            from,
             forks,
             undecided: undue.filter(|&slot| protocol.owes_verdict(slot)).collect(),
             remembered: recent.iter().flat_map(|notice| facts(&notice.event)).collect(),
         };
+        // The earliest slot that may still have been running when `from` became the root.
+        let first = clock.slot_at(clock.live(from).start).unwrap_or_default().min(from);
         let (unread, page) = (Slot(0)..end, VecDeque::new());
-        Self { reads, past: Arc::new(past), from, unread, reading: None, page, recent }
+        Self { reads, past: Arc::new(past), first, unread, reading: None, page, recent }
     }
 
     /// The next event, or `None` after the last. After an error, it tries the same read again.
     pub(crate) async fn next(&mut self) -> Result<Option<Notice>, Error> {
         while self.page.is_empty() && !self.unread.is_empty() {
-            let (past, from, Range { start, end }) =
-                (self.past.clone(), self.from, self.unread.clone());
+            let (past, first, Range { start, end }) =
+                (self.past.clone(), self.first, self.unread.clone());
             let read = move |reader: &Reader| {
-                if start < from {
-                    return past.proof_page(reader, start..from);
+                if start < first {
+                    return past.proof_page(reader, start..first);
                 }
                 let end = Slot(start.0.saturating_add(PAGE)).min(end);
                 Ok((past.page(reader, start..end)?, end))

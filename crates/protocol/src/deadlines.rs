@@ -65,16 +65,15 @@ impl Deadlines {
         self.settled.retain(|&slot| !voided(slot));
     }
 
-    /// Reports the unsettled slots up to a new `root` at once, since none of them can complete any
-    /// more. So a client that has been told of a root has a verdict on every slot up to it.
+    /// Reports the unsettled slots below a new `root` at once, since none of them can complete any
+    /// more. A leader may have signed the root early; slots that have not ended still wait.
     pub(crate) fn pass_root(&mut self, cx: &mut Context, root: Slot) {
+        let end = cx.clock().slot_at(cx.now).unwrap_or_default().min(root);
         // Only a wrong clock leaves the reports further behind a root than this.
-        let first = self.next.0.max(root.0.saturating_sub(REPORTS_PER_TICK as u64));
-        let passed = (first..=root.0).map(Slot);
-        passed
-            .filter(|&slot| !self.is_settled(slot))
-            .for_each(|slot| cx.emit(Event::Missing(slot)));
-        self.next = self.next.max(root.next());
+        let first = self.next.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
+        let skipped = (first..end.0).map(Slot).filter(|&slot| !self.is_settled(slot));
+        skipped.for_each(|slot| cx.emit(Event::Missing(slot)));
+        self.next = self.next.max(end);
     }
 
     /// Whether `slot` may yet be reported missing.

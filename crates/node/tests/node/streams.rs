@@ -144,6 +144,7 @@ fn a_subscriber_that_resumes_from_its_root_hears_of_proofs_for_older_slots() {
         node.set_root(root).await?;
         let mut resumed = node.subscribe(Some(root.slot)).await?;
         let mut seen = until(&mut resumed, &Event::Rooted(root)).await?;
+        assert!(seen.contains(&Event::Missing(Slot(root.slot.0 - 1))));
         seen.retain(|event| matches!(event, Event::Equivocation(_)));
         assert!(seen.into_iter().eq(proofs.into_iter().map(Event::Equivocation)));
         Ok(())

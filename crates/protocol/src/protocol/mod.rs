@@ -309,8 +309,8 @@ impl Protocol {
         self.readiness(now).is_ok() && (self.forks.is_final(slot) || id.is_some_and(has_lost))
     }
 
-    /// Whether the client is still to be told that `slot` is complete, invalid or missing. Of a
-    /// slot up to the root it has been, though perhaps before a restart.
+    /// Whether the client is still to be told that `slot` is complete, invalid or missing. The
+    /// root itself is the verdict on the slots up to it.
     pub fn owes_verdict(&self, slot: Slot) -> bool {
         self.deadlines.is_pending(slot) && !self.forks.is_final(slot)
     }

@@ -216,3 +216,23 @@ fn a_slot_that_the_root_skips_is_reported_missing_once_and_before_the_root() {
     let events = net.nodes[1].events.iter().map(|(_, event)| event);
     assert!(events.filter(|event| wanted.contains(event)).eq(&wanted));
 }
+
+#[test]
+fn a_root_that_was_signed_early_does_not_make_a_running_slot_missing() {
+    let mut net = Net::of(3);
+    net.run_to_slot(1);
+    let sets = net.shred(3, None, b"two slots early");
+    for index in 0..8 {
+        net.inject(
+            0,
+            1,
+            Body::Shred(Route::Tree(ViewNumber::default()), sets[0].shred(index).into()),
+        );
+    }
+    net.set_root(1, id_of(&sets));
+    assert!(net.nodes[1].saw(&Event::Rooted(id_of(&sets))));
+    assert!(net.nodes[1].saw(&Event::Missing(Slot(0))));
+    assert!(!net.nodes[1].saw(&Event::Missing(Slot(1))));
+    net.run(4000);
+    assert!((1..3).all(|slot| net.nodes[1].saw(&Event::Missing(Slot(slot)))));
+}

@@ -1,0 +1,44 @@
+# Readiness as a continuing condition
+
+**The problem.** A node used to become ready once, when its tip reached the median of up to nine peers' tips. That went
+wrong in four ways, each reproduced at `0feb51d`:
+
+- It stayed ready after a pause, or after all its peers had gone, and said `NOT_FOUND` of finalized blocks.
+- Three of seven nodes that restarted on empty disks heard each other first, and vouched for an empty chain.
+- It counted heads. Three validators with 99.98% of the stake could not restart while seven tiny ones were down.
+- For the same reason, ten quick liars with 30% of the stake could make a node ready too soon, or never.
+
+Of the 14 tests in `crates/protocol/tests/protocol/readiness.rs`, 13 fail on that commit when its one flag stands in for
+the new queries. All 14 pass now, with `NET_SEED` from 0 to 12.
+
+**The choice.** One state machine (`readiness.rs`), fed by surveys of peers' tips (`survey.rs`). Requirements D4 to D6 in
+[the specification](../docs/protocol.md) have the rules. These are the reasons for them.
+
+| option | why not |
+| --- | --- |
+| Require answers from a majority of the stake. | The largest tenth of the validators hold about 70%, and the promise allows them to be down. |
+| Require a majority of the heads. | That was the old halt. So a node needs either, and weighs whoever answers by stake. |
+| Believe only peers that are ready. | A cluster that restarts at once has none. Without such peers a node must hear two thirds, and fetch the best tip that anyone names. |
+| Ask every validator. | That is 2,000 requests for each survey. A sample of about 128 always includes the large ones. |
+| Survey periodically, even when all is well. | This was built first, and failed the test that holds an idle node to 4.2 packets a second. A ready node now surveys only when its ordinary polls give it cause. |
+| Refuse to lead whenever the node is not ready. | A partition or a lossy spell would become a halt. A block on a stale parent is only a fork that loses, and consensus chooses the parent. So only the first readiness gates leading. |
+| Say `NOT_FOUND` whenever the node is ready. | Readiness is an estimate, and consensus may yet finalize a block that this node never saw. Only the root is proof, so a wrong estimate can no longer cause a wrong answer. |
+
+**What it cannot do.** A node cannot tell validators that are down from validators that it cannot reach. So the bound on
+liars is a third of the stake that *answers*. While the largest tenth are silent, that is about a tenth of all stake. A
+node that is cut off together with most of the heads believes them, however little stake they have. Above 32 validators
+the shares are estimates, so liars that are just under a third can sway a survey now and then; that was not measured.
+
+**A defect that surveys uncovered.** A survey brings several tips at once. Repair checked its limit of four versions
+when it sent a request, so requests that were under way together overshot it: a test found five. The limit is now
+applied again when a version's first shred arrives.
+
+## Resuming a subscription
+
+A subscriber resumes from its last root, and lost two kinds of events about earlier slots. Proofs can come at any time.
+The node does not know when the subscriber left, so the replay now gives every older proof. A slot that the root had
+skipped was reported missing up to 2.6 s after its start, which could be after the root. It is now reported before.
+
+The first form of that reported every slot below the root, and nine audit tests failed: a dishonest leader can sign 1.5 s
+early, so slots that were still running were called missing. Those now wait for their time, and the replay reaches back
+1.5 s for them.
