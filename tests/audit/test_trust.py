@@ -229,7 +229,7 @@ def test_blocks_arrive_through_altered_shreds_loss_restarts_and_a_flood(make_clu
         cluster.record.note("measure", nodes=live, slots=[slot], within=1, repair=False)
         return block
 
-    # Over 50,000 a second has the junk sifted by other threads.
+    # Over 50,000 a second has the junk filtered by other threads.
     with Flood(cluster, flooded, 60_000 if CORES >= 8 else 1000):
         # A node that has restarted trusts again.
         for restarting in rest:

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, EpochSpec, NotReady, Validator};
-use kestrel_shred::{BlockId, BlockRef, Proof, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tonic::Status;
 
 use crate::proto;
@@ -70,14 +70,14 @@ impl TryFrom<proto::BlockInfo> for BlockInfo {
     }
 }
 
-impl From<Proof> for proto::Proof {
-    fn from(proof: Proof) -> Self {
+impl From<EquivocationProof> for proto::Proof {
+    fn from(proof: EquivocationProof) -> Self {
         let conflict = proof.conflict().to_string();
         Self { slot: proof.slot().0, encoded: proof.to_bytes().into(), conflict }
     }
 }
 
-impl TryFrom<proto::Proof> for Proof {
+impl TryFrom<proto::Proof> for EquivocationProof {
     type Error = Status;
 
     fn try_from(proof: proto::Proof) -> Result<Self, Status> {

@@ -26,7 +26,7 @@ pub struct NodeFile {
     offloads: Option<bool>,
     turn_us: Option<u64>,
     max_send_threads: Option<usize>,
-    sieve_threads: Option<usize>,
+    flood_filter_threads: Option<usize>,
     scrub_bytes_per_second: Option<u64>,
     cache_bytes: Option<usize>,
     #[serde(default)]
@@ -87,7 +87,8 @@ impl NodeFile {
         config.offloads = self.offloads.unwrap_or(config.offloads);
         config.turn = self.turn_us.map_or(config.turn, Duration::from_micros);
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
-        config.sieve_threads = self.sieve_threads.unwrap_or(config.sieve_threads);
+        config.flood_filter_threads =
+            self.flood_filter_threads.unwrap_or(config.flood_filter_threads);
         config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =
             self.scrub_bytes_per_second.unwrap_or(config.scrub_bytes_per_second);

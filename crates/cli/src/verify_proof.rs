@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use kestrel_node::read_validator_file;
 use kestrel_protocol::Cluster;
-use kestrel_shred::Proof;
+use kestrel_shred::EquivocationProof;
 
 use crate::Outcome;
 use crate::config::{read, with_epochs};
@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn check(cluster: &Cluster, bytes: &[u8]) -> Result<String> {
-    let proof = Proof::from_bytes(bytes)?;
+    let proof = EquivocationProof::from_bytes(bytes)?;
     let slot = proof.slot();
     let leader = cluster.signer(slot);
     let leader = leader.with_context(|| format!("no epoch that was given governs slot {slot}"))?;

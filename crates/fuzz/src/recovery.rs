@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{BlockInfo, Write};
-use kestrel_shred::{BlockRef, Proof, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, Slot};
 use kestrel_store::{DiskFile, Error, Store};
 
 use crate::memory_disk::MemoryDisk;
@@ -47,9 +47,9 @@ static BLOCKS: LazyLock<Vec<Block>> = LazyLock::new(|| {
     blocks
 });
 
-static PROOF: LazyLock<Proof> = LazyLock::new(|| {
+static PROOF: LazyLock<EquivocationProof> = LazyLock::new(|| {
     let half = |bytes| cast::shred(cast::leader(Slot(2)), Slot(2), None, bytes)[0].shred(0).into();
-    Proof::new(half(b"one"), half(b"two")).unwrap()
+    EquivocationProof::new(half(b"one"), half(b"two")).unwrap()
 });
 
 static FOLDER: LazyLock<MemoryDisk> = LazyLock::new(|| {

@@ -1,7 +1,7 @@
 //! What anyone can send: datagrams, messages and proofs. Each has exactly one encoding.
 
 use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES, Message, Packet, Time};
-use kestrel_shred::{Proof, Shred};
+use kestrel_shred::{EquivocationProof, Shred};
 
 use crate::cast::{self, AUTHENTICATORS, CLUSTER};
 
@@ -40,11 +40,14 @@ pub fn message(input: &[u8]) {
 
 /// Parses and verifies a proof. No leader of this cluster has signed one.
 pub fn proof(input: &[u8]) {
-    let Ok(proof) = Proof::from_bytes(input) else { return };
+    let Ok(proof) = EquivocationProof::from_bytes(input) else { return };
     assert_eq!(proof.to_bytes(), input);
     proof.shreds().iter().for_each(check_shred);
     let [first, second] = proof.shreds().clone();
     assert_ne!(first.signed_header().id(), second.signed_header().id());
-    assert_eq!(Proof::new(second, first).map(|proof| proof.conflict()), Some(proof.conflict()));
+    assert_eq!(
+        EquivocationProof::new(second, first).map(|proof| proof.conflict()),
+        Some(proof.conflict())
+    );
     assert!(proof.verify(cast::ID, &cast::leader(proof.slot()).public()).is_err());
 }

@@ -9,7 +9,7 @@ use kestrel_shred::{SetId, Slot};
 use crate::disk::Reads;
 use crate::mailbox::Reply;
 use crate::subscription::Feed;
-use crate::{Error, Notice};
+use crate::{Error, TimedEvent};
 
 /// The pieces that are remembered as given, so that their successors may follow.
 const REMEMBERED: usize = 4096;
@@ -57,8 +57,8 @@ impl ByteStream {
     pub async fn next(&mut self) -> Result<Piece, Error> {
         loop {
             let Some(reading) = &mut self.reading else {
-                let notice = self.feed.next().await?;
-                self.reading = self.read(notice);
+                let timed = self.feed.next().await?;
+                self.reading = self.read(timed);
                 continue;
             };
             let piece = reading.await;
@@ -78,7 +78,7 @@ impl ByteStream {
         piece.number == 0 || self.given.contains(&piece.previous)
     }
 
-    fn read(&self, Notice { at, event, .. }: Notice) -> Option<Reply<Option<Piece>>> {
+    fn read(&self, TimedEvent { at, event, .. }: TimedEvent) -> Option<Reply<Option<Piece>>> {
         let Event::Extended { slot, number, set } = event else { return None };
         let offset = u32::from(number) * self.set_bytes as u32;
         Some(self.reads.start(move |reader| {

@@ -33,7 +33,7 @@ pub struct Config {
     /// The most threads that may be started to help the packet thread with sending.
     pub max_send_threads: usize,
     /// The threads that empty the socket during a flood of junk. A hook does not see what they drop.
-    pub sieve_threads: usize,
+    pub flood_filter_threads: usize,
     /// How fast stored blocks are read again in the background, to find damage; 0 for never.
     pub scrub_bytes_per_second: u64,
     /// The memory for what was stored in the last second, which spares the disk a read of each
@@ -60,7 +60,7 @@ impl Config {
             offloads: true,
             turn: Duration::from_millis(1),
             max_send_threads: cores.min(8),
-            sieve_threads: (cores / 2).min(2),
+            flood_filter_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,
             hook: None,

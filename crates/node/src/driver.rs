@@ -18,7 +18,7 @@ use crate::net::{Inbox, Outbox, Socket};
 use crate::sieve::Sieve;
 use crate::subscription::Audience;
 use crate::waiters::Waiters;
-use crate::{Hook, NetworkStats, Notice, Stats, Wire};
+use crate::{Hook, NetworkStats, Stats, TimedEvent, Wire};
 
 /// Timers wake the thread no more often than this.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
@@ -214,7 +214,7 @@ impl Driver {
         let (hook, mut wire) = self.hook_and_wire();
         hook.event(&mut wire, &event);
         self.waiters.observe(&event);
-        self.audience.tell(Notice { at: self.wall_time(), event, replayed: false });
+        self.audience.tell(TimedEvent { at: self.wall_time(), event, replayed: false });
     }
 
     /// Takes the results of a batch of writes.

@@ -89,7 +89,8 @@ pub use kestrel_protocol::{
     ValidatorFile,
 };
 pub use kestrel_shred::{
-    self as shred, BlockId, BlockRef, ClusterId, Proof, PublicKey, SecretKey, SetId, Slot,
+    self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,
+    Slot,
 };
 pub use kestrel_store as store;
 pub use node::{Node, RootOutcome};
@@ -97,7 +98,7 @@ pub use pollster::block_on;
 pub use publisher::Publisher;
 pub use stats::{DiskStats, Histogram, NetworkStats, Stats};
 pub use status::{Fork, Forks, Status};
-pub use subscription::{Notice, Subscription};
+pub use subscription::{Subscription, TimedEvent};
 
 /// Compiles and runs the README's example with the documentation tests.
 #[cfg(doctest)]

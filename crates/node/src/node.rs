@@ -6,7 +6,7 @@ use std::thread;
 
 use bytes::Bytes;
 use kestrel_protocol::{Cluster, Direct, EpochSpec, Identity, Protocol, RootStatus};
-use kestrel_shred::{BlockId, BlockRef, Proof, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use kestrel_store::{OsDisk, Store};
 use tokio::sync::watch;
 
@@ -96,7 +96,7 @@ impl Node {
         let reads = disk.reads();
         let hook = config.hook.unwrap_or_else(|| Box::new(PassThrough));
         let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
-        let sieve = Sieve::new(socket, config.sieve_threads);
+        let sieve = Sieve::new(socket, config.flood_filter_threads);
         let driver = Driver::new(protocol, clock, hook, listener, outbox, sieve, disk);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());
@@ -249,7 +249,7 @@ impl Node {
     }
 
     /// Up to `limit` proofs of equivocation, for the slot `from` and later ones, in order.
-    pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<Proof>, Error> {
+    pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<EquivocationProof>, Error> {
         let read = self.reads.start(move |reader| {
             let slots = reader.proof_slots()?.into_iter().filter(|&slot| slot >= from);
             Ok(slots.filter_map(|slot| reader.read_proof(slot)).take(limit).collect())

@@ -19,13 +19,13 @@ use kestrel_store::Reader;
 use crate::disk::Reads;
 use crate::driver::Driver;
 use crate::mailbox::Reply;
-use crate::{Error, Forks, Notice};
+use crate::{Error, Forks, TimedEvent};
 
 /// The slots, or the older proofs, that are read from the store at a time.
 const PAGE: u64 = 256;
 
 /// Events that were read from the store, and the first slot that is still unread.
-type Page = (VecDeque<Notice>, Slot);
+type Page = (VecDeque<TimedEvent>, Slot);
 
 /// A node's state at one instant, and which parts of it the remembered events account for.
 pub(crate) struct Past {
@@ -89,7 +89,7 @@ fn slot_of(event: &Event) -> Option<Slot> {
 
 impl Past {
     /// The events of `slots` that are not remembered.
-    fn page(&self, reader: &Reader, slots: Range<Slot>) -> Result<VecDeque<Notice>, Error> {
+    fn page(&self, reader: &Reader, slots: Range<Slot>) -> Result<VecDeque<TimedEvent>, Error> {
         let root = self.forks.root.map(|root| root.slot);
         let mut chain = reader.chain(slots.clone(), PAGE as usize)?;
         chain.retain(|info| Some(info.block.slot) <= root);
@@ -126,9 +126,9 @@ impl Past {
         Ok((events, proven.next().unwrap_or(slots.end)))
     }
 
-    fn unremembered(&self, mut events: Vec<Event>) -> VecDeque<Notice> {
+    fn unremembered(&self, mut events: Vec<Event>) -> VecDeque<TimedEvent> {
         events.retain(|event| !self.remembered.contains(&facts(event)[0]));
-        events.into_iter().map(|event| Notice { at: Time(0), event, replayed: true }).collect()
+        events.into_iter().map(|event| TimedEvent { at: Time(0), event, replayed: true }).collect()
     }
 }
 
@@ -145,14 +145,14 @@ pub(crate) struct Replay {
     /// The slots that are yet to be read from the store.
     unread: Range<Slot>,
     reading: Option<Reply<Page>>,
-    page: VecDeque<Notice>,
-    recent: VecDeque<Notice>,
+    page: VecDeque<TimedEvent>,
+    recent: VecDeque<TimedEvent>,
 }
 
 impl Replay {
     /// Everything from the slot `from` on that `driver` has told so far.
     pub(crate) fn new(driver: &Driver, reads: Reads, from: Slot) -> Self {
-        let wanted = |notice: &&Notice| slot_of(&notice.event).is_none_or(|slot| slot >= from);
+        let wanted = |timed: &&TimedEvent| slot_of(&timed.event).is_none_or(|slot| slot >= from);
         let recent: VecDeque<_> = driver.audience.recent.iter().filter(wanted).cloned().collect();
         let (protocol, clock) = (&driver.protocol, driver.protocol.reporting_clock());
         let forks = Forks::of(protocol);
@@ -169,7 +169,7 @@ impl Replay {
             from,
             forks,
             undecided: undue.filter(|&slot| protocol.owes_verdict(slot)).collect(),
-            remembered: recent.iter().flat_map(|notice| facts(&notice.event)).collect(),
+            remembered: recent.iter().flat_map(|timed| facts(&timed.event)).collect(),
         };
         // The earliest slot that may still have been running when `from` became the root.
         let first = clock.slot_at(clock.live(from).start).unwrap_or_default().min(from);
@@ -178,7 +178,7 @@ impl Replay {
     }
 
     /// The next event, or `None` after the last. After an error, it tries the same read again.
-    pub(crate) async fn next(&mut self) -> Result<Option<Notice>, Error> {
+    pub(crate) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
         while self.page.is_empty() && !self.unread.is_empty() {
             let (past, first, Range { start, end }) =
                 (self.past.clone(), self.first, self.unread.clone());

@@ -19,7 +19,7 @@ const REMEMBERED: usize = 2048;
 
 /// An event, and when it happened.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Notice {
+pub struct TimedEvent {
     /// When it happened, by the node's clock. `Time(0)` if a replay worked it out from the store.
     pub at: Time,
     /// What happened.
@@ -30,12 +30,12 @@ pub struct Notice {
 
 /// A client's end of its queue.
 pub(crate) struct Feed {
-    queue: mpsc::Receiver<Result<Notice, Error>>,
+    queue: mpsc::Receiver<Result<TimedEvent, Error>>,
     end: Error,
 }
 
 impl Feed {
-    pub(crate) async fn next(&mut self) -> Result<Notice, Error> {
+    pub(crate) async fn next(&mut self) -> Result<TimedEvent, Error> {
         let next = self.queue.recv().await.unwrap_or_else(|| Err(self.end.clone()));
         next.inspect_err(|error| self.end = error.clone())
     }
@@ -44,7 +44,7 @@ impl Feed {
 /// The node's ends of the queues of one kind of client.
 #[derive(Default)]
 pub(crate) struct Listeners {
-    queues: Vec<mpsc::Sender<Result<Notice, Error>>>,
+    queues: Vec<mpsc::Sender<Result<TimedEvent, Error>>>,
     cut_off: u64,
 }
 
@@ -60,11 +60,11 @@ impl Listeners {
         Ok(Feed { queue, end: Error::Stopped })
     }
 
-    fn tell(&mut self, notice: &Notice) {
+    fn tell(&mut self, timed: &TimedEvent) {
         self.queues.retain(|queue| {
             let has_room = queue.capacity() > 1;
             self.cut_off += u64::from(!has_room);
-            let next = if has_room { Ok(notice.clone()) } else { Err(Error::Lagged) };
+            let next = if has_room { Ok(timed.clone()) } else { Err(Error::Lagged) };
             queue.try_send(next).is_ok() && has_room
         });
     }
@@ -75,19 +75,19 @@ impl Listeners {
 pub(crate) struct Audience {
     pub(crate) subscribers: Listeners,
     pub(crate) byte_streams: Listeners,
-    pub(crate) recent: VecDeque<Notice>,
+    pub(crate) recent: VecDeque<TimedEvent>,
 }
 
 impl Audience {
-    pub(crate) fn tell(&mut self, notice: Notice) {
-        if let Event::Extended { .. } = notice.event {
-            return self.byte_streams.tell(&notice);
+    pub(crate) fn tell(&mut self, timed: TimedEvent) {
+        if let Event::Extended { .. } = timed.event {
+            return self.byte_streams.tell(&timed);
         }
-        self.subscribers.tell(&notice);
+        self.subscribers.tell(&timed);
         if self.recent.len() == REMEMBERED {
             self.recent.pop_front();
         }
-        self.recent.push_back(Notice { replayed: true, ..notice });
+        self.recent.push_back(TimedEvent { replayed: true, ..timed });
     }
 
     /// Whether anyone follows blocks set by set.
@@ -115,10 +115,10 @@ impl Subscription {
     /// # Errors
     /// [`Error::Lagged`] after the last event that a slow subscriber had room for, and
     /// [`Error::Stopped`] after the node's last. Either is final.
-    pub async fn next(&mut self) -> Result<Notice, Error> {
+    pub async fn next(&mut self) -> Result<TimedEvent, Error> {
         if let Some(replay) = &mut self.replay {
             match replay.next().await? {
-                Some(notice) => return Ok(notice),
+                Some(timed) => return Ok(timed),
                 None => self.replay = None,
             }
         }
@@ -133,8 +133,8 @@ mod tests {
     use super::*;
     use crate::block_on;
 
-    fn missing(slot: usize) -> Notice {
-        Notice { at: Time(1), event: Event::Missing(Slot(slot as u64)), replayed: false }
+    fn missing(slot: usize) -> TimedEvent {
+        TimedEvent { at: Time(1), event: Event::Missing(Slot(slot as u64)), replayed: false }
     }
 
     #[test]

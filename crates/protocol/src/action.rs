@@ -1,6 +1,6 @@
 //! What the protocol asks of its driver, and what it tells its client.
 
-use kestrel_shred::{BlockRef, Proof, SetId, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, SetId, Slot};
 
 use crate::{BlockInfo, NotReady, Packet, PublishError, Query, ValidatorIndex, Write};
 
@@ -60,7 +60,7 @@ pub enum Event {
     /// A version of the slot is badly coded, and no node will ever complete that version.
     Invalid(Slot),
     /// The slot's leader signed two versions. Told once for each slot.
-    Equivocation(Proof),
+    Equivocation(EquivocationProof),
     /// The block is durably on the rooted chain. Told for each block, oldest first.
     Rooted(BlockRef),
     /// A root that was asked for, and had to be fetched first, is not on the rooted chain.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_shred::{Proof, Shred, Slot};
+use kestrel_shred::{EquivocationProof, Shred, Slot};
 
 use crate::context::Context;
 use crate::message::PROOF_SLOTS_PER_MESSAGE;
@@ -51,11 +51,11 @@ pub(crate) struct Evidence {
     untold: BTreeSet<Slot>,
     /// Old proofs, and those to be tried again. They go to the store one at a time, because blocks
     /// wait in the same queue, and each proof costs two syncs.
-    waiting: VecDeque<Proof>,
+    waiting: VecDeque<EquivocationProof>,
     /// The slot of the proof from `waiting` that the store has now.
     writing: Option<Slot>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
-    failed: Vec<Proof>,
+    failed: Vec<EquivocationProof>,
     halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
     old_proofs: Meter,
     /// When an old proof against each leader was last adopted; at most one entry for each validator.
@@ -110,7 +110,8 @@ impl Evidence {
             return Ok(());
         }
         let waiting = self.halves.entry(from).or_default();
-        let paired = |(other, _): &(Shred, Time)| Proof::new(other.clone(), half.clone());
+        let paired =
+            |(other, _): &(Shred, Time)| EquivocationProof::new(other.clone(), half.clone());
         if let Some(proof) = waiting.iter().find_map(paired) {
             return self.consider(cx, from, proof);
         }
@@ -126,7 +127,7 @@ impl Evidence {
         &mut self,
         cx: &mut Context,
         from: ValidatorIndex,
-        proof: Proof,
+        proof: EquivocationProof,
     ) -> Result<(), Counter> {
         if self.has(proof.slot()) {
             return Ok(());
@@ -178,7 +179,7 @@ impl Evidence {
     pub(crate) fn written(
         &mut self,
         cx: &mut Context,
-        proof: Proof,
+        proof: EquivocationProof,
         result: Result<(), WriteFailed>,
     ) {
         if self.untold.remove(&proof.slot()) {
@@ -220,7 +221,7 @@ fn some_peers(cx: &mut Context, count: usize) -> Vec<ValidatorIndex> {
     cx.rng.choose_multiple(members.filter(|&peer| Some(peer) != cx.me), count)
 }
 
-fn push(cx: &mut Context, proof: &Proof) {
+fn push(cx: &mut Context, proof: &EquivocationProof) {
     // A small cluster has too few peers for one of them to be sure to hear, so they get repeats.
     let mut peers = Vec::from_iter(some_peers(cx, PUSH_TO).into_iter().cycle().take(PUSH_TO));
     peers.extend((0..PUSH_BY_STAKE).filter_map(|_| cx.peer_by_stake()));

@@ -1,6 +1,6 @@
 //! Work that reads the store, and so is done off the packet path.
 
-use kestrel_shred::{BlockRef, Header, Proof, SetId, Shred, SignedHeader, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, Header, SetId, Shred, SignedHeader, Slot};
 
 use crate::message::HEADERS_PER_MESSAGE;
 use crate::{Body, Compute, Indices, Message, Nonce, Route, Shelf, ValidatorIndex};
@@ -66,7 +66,7 @@ pub struct Answer {
 pub(crate) enum Found {
     Reply(Vec<Body>),
     /// The signatures are unchecked.
-    Conflict(Option<Proof>),
+    Conflict(Option<EquivocationProof>),
 }
 
 impl Query {
@@ -115,7 +115,7 @@ impl Query {
 }
 
 /// A proof as it travels: two shreds exceed one datagram.
-pub(crate) fn halves(proof: &Proof) -> [Body; 2] {
+pub(crate) fn halves(proof: &EquivocationProof) -> [Body; 2] {
     proof.shreds().clone().map(|shred| Body::Shred(Route::Evidence, shred))
 }
 
@@ -152,12 +152,12 @@ impl Reader<'_> {
         })
     }
 
-    fn conflict(&mut self, shred: Shred) -> Option<Proof> {
+    fn conflict(&mut self, shred: Shred) -> Option<EquivocationProof> {
         let slot = shred.signed_header().slot;
         let stored = self.shelf.blocks(slot).into_iter().find_map(|block| {
             let mut chain = self.chain(slot, block.into(), slot, 1);
             chain.find(|header| header.conflict(shred.signed_header()).is_some())
         })?;
-        Proof::new(self.any_shred(slot, stored.id())?, shred)
+        EquivocationProof::new(self.any_shred(slot, stored.id())?, shred)
     }
 }

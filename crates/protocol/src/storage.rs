@@ -1,6 +1,6 @@
 //! The contract between the protocol and whatever keeps its blocks.
 
-use kestrel_shred::{BlockId, BlockRef, Proof, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
 
 use crate::{EpochDigest, EpochSpec, Handover, LedSlots};
 
@@ -32,7 +32,7 @@ pub enum Write {
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
     /// Keep the proof for its slot, for ever unless it is voided.
-    Proof(Proof),
+    Proof(EquivocationProof),
     /// Remember that this node may have signed this slot.
     Lead(Slot),
     /// Drop the proof, and every set and block off the rooted chain, of each slot that changes hands.
@@ -78,5 +78,5 @@ pub trait Shelf {
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId>;
 
     /// The proof for a slot.
-    fn proof(&mut self, slot: Slot) -> Option<Proof>;
+    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof>;
 }

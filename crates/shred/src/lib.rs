@@ -4,7 +4,7 @@
 //! tree over all its shreds, and a signed [`Header`] that links it to the set before. Every
 //! [`Shred`] carries that header and its own Merkle path, so it can be checked alone. Any large
 //! enough subset of a set's shreds rebuilds all of them ([`CodedSet::rebuild`]), and two shreds
-//! that cannot lie on one chain are a [`Proof`] of equivocation.
+//! that cannot lie on one chain are a [`EquivocationProof`] of equivocation.
 //!
 //! The crate is pure: it reads no clock and does no I/O. `docs/protocol.md` specifies its formats.
 //!
@@ -39,7 +39,7 @@ pub use coding::{BadRule, CodingRule, MAX_SHREDS, PAYLOAD_BYTES, Payload, Shape,
 pub use header::{Conflict, Header, SignedHeader, VerifiedHeader};
 pub use ids::{BadHex, BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
 pub use keys::{BadSignature, SecretKey, Signature};
-pub use proof::{BadProof, Proof};
+pub use proof::{BadProof, EquivocationProof};
 pub use set::{BadCode, CodedSet, Set};
 pub use shred::{Malformed, Shred, Unhashed, VerifiedShred};
 pub use shredder::Shredder;

@@ -7,7 +7,7 @@ const FORMAT: u8 = 1;
 
 /// Two shreds of one slot whose headers conflict. Anyone can [verify](Self::verify) it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Proof {
+pub struct EquivocationProof {
     shreds: [Shred; 2],
     conflict: Conflict,
 }
@@ -26,7 +26,7 @@ pub enum BadProof {
     NoConflict,
 }
 
-impl Proof {
+impl EquivocationProof {
     /// Pairs two shreds, if they conflict. Their signatures are not checked.
     pub fn new(first: Shred, second: Shred) -> Option<Self> {
         let conflict = first.signed_header().conflict(second.signed_header())?;

@@ -25,8 +25,11 @@ pub struct Set {
 }
 
 impl Set {
-    /// A set that was verified before it was stored, and has since passed the store's checksum.
-    pub fn from_storage(header: SignedHeader, data: Bytes) -> Result<Self, Malformed> {
+    /// Makes a set without checking the header's signature, or the data against the Merkle root.
+    ///
+    /// Shreds that are made from the result count as verified. So use this only for a set that was
+    /// verified before it was stored, and has since passed the store's checksum.
+    pub fn from_storage_unchecked(header: SignedHeader, data: Bytes) -> Result<Self, Malformed> {
         if data.len() == header.len as usize { Ok(Self { header, data }) } else { Err(Malformed) }
     }
 

@@ -1,8 +1,8 @@
 //! What must hold for any block, any subset of its shreds, and any tampering.
 
 use kestrel_shred::{
-    BadCode, BlockId, BlockRef, ClusterId, CodedSet, CodingRule, Conflict, Header, PAYLOAD_BYTES,
-    Proof, SecretKey, SetId, Shred, Shredder, Slot, Unhashed, VerifiedShred,
+    BadCode, BlockId, BlockRef, ClusterId, CodedSet, CodingRule, Conflict, EquivocationProof,
+    Header, PAYLOAD_BYTES, SecretKey, SetId, Shred, Shredder, Slot, Unhashed, VerifiedShred,
 };
 use proptest::prelude::*;
 
@@ -96,7 +96,7 @@ proptest! {
     #[test]
     fn no_bytes_make_the_parsers_panic(bytes in prop::collection::vec(0..3u8, 0..3000)) {
         let _ = Shred::parse(&bytes);
-        let _ = Proof::from_bytes(&bytes);
+        let _ = EquivocationProof::from_bytes(&bytes);
     }
 }
 
@@ -145,7 +145,8 @@ fn the_rule_refuses_other_shapes_and_oversized_blocks() {
 fn every_kind_of_conflict_makes_a_proof_and_one_block_makes_none() {
     let rule = CodingRule::new(2, 2).unwrap();
     let honest = shred(rule, &block(9000, 0));
-    let proof = |a: &CodedSet, b: &CodedSet| Proof::new(a.shred(0).into(), b.shred(1).into());
+    let proof =
+        |a: &CodedSet, b: &CodedSet| EquivocationProof::new(a.shred(0).into(), b.shred(1).into());
     assert!(honest.iter().all(|a| honest.iter().all(|b| proof(a, b).is_none())));
 
     let other = shred(rule, &block(9000, 1));
@@ -157,7 +158,7 @@ fn every_kind_of_conflict_makes_a_proof_and_one_block_makes_none() {
         (&honest[3], &short[0], Conflict::AfterLast),
         (&honest[3], &orphan, Conflict::TwoParents),
     ] {
-        let proof = Proof::from_bytes(&proof(a, b).unwrap().to_bytes()).unwrap();
+        let proof = EquivocationProof::from_bytes(&proof(a, b).unwrap().to_bytes()).unwrap();
         assert_eq!(proof.conflict(), conflict);
         assert!(proof.verify(CLUSTER, &leader().public()).is_ok());
         assert!(proof.verify(ClusterId([0; 32]), &leader().public()).is_err());

@@ -49,7 +49,7 @@ impl Entry {
     /// The set, if `data` passes its checksum.
     pub fn check(&self, data: Bytes) -> Option<Set> {
         (page::checksum(&data) == self.checksum).then_some(())?;
-        Set::from_storage(self.header, data).ok()
+        Set::from_storage_unchecked(self.header, data).ok()
     }
 
     /// The bytes of the file that it takes.

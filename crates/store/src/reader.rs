@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, EpochSpec, Shelf};
-use kestrel_shred::{BlockId, BlockRef, ClusterId, Proof, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{
+    BlockId, BlockRef, ClusterId, EquivocationProof, Set, SetId, SignedHeader, Slot,
+};
 
 use crate::error::{At, Result};
 use crate::folder::{Folder, PROOFS};
@@ -115,9 +117,10 @@ impl Reader {
     }
 
     /// The proof for a slot, unless it is damaged.
-    pub fn read_proof(&self, slot: Slot) -> Option<Proof> {
+    pub fn read_proof(&self, slot: Slot) -> Option<EquivocationProof> {
         let folder = &self.index.folder;
-        let proof = Proof::from_bytes(&folder.document(&folder.numbered(PROOFS, slot)).ok()??);
+        let proof =
+            EquivocationProof::from_bytes(&folder.document(&folder.numbered(PROOFS, slot)).ok()??);
         proof.ok().filter(|proof| proof.slot() == slot)
     }
 
@@ -179,7 +182,7 @@ impl Shelf for Reader {
         manifest.blocks().map(|(info, _)| info.block.id).collect()
     }
 
-    fn proof(&mut self, slot: Slot) -> Option<Proof> {
+    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
         self.read_proof(slot)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, NotReady, SlotClock, Time};
-use kestrel_shred::{BlockRef, ClusterId, Proof, PublicKey, SetId, Slot};
+use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, SetId, Slot};
 use tonic::Status;
 
 use crate::convert::{name, not_ready, optional, required};
@@ -13,7 +13,7 @@ use crate::proto::{self, event::Kind};
 
 /// An event, and when it happened.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Notice {
+pub struct TimedEvent {
     /// By the node's clock; `Time(0)` for a replayed event whose time is no longer known.
     pub at: Time,
     /// Whether it happened before the subscription began.
@@ -30,7 +30,7 @@ pub enum Event {
     Connected(BlockRef),
     Missing(Slot),
     Invalid(Slot),
-    Equivocation(Proof),
+    Equivocation(EquivocationProof),
     Rooted(BlockRef),
     RootRefused(BlockRef),
     Pruned(BlockRef),
@@ -73,7 +73,7 @@ impl TryFrom<Kind> for Event {
     }
 }
 
-impl TryFrom<proto::Event> for Notice {
+impl TryFrom<proto::Event> for TimedEvent {
     type Error = Status;
 
     fn try_from(proto::Event { unix_nanos, replayed, kind }: proto::Event) -> Result<Self, Status> {

@@ -23,12 +23,12 @@ mod streams;
 
 use bytes::Bytes;
 use kestrel_protocol::EpochSpec;
-use kestrel_shred::{BlockId, BlockRef, Proof, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio_stream::StreamExt;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
-pub use self::answers::{Event, Forks, NodeStatus, Notice, Piece};
+pub use self::answers::{Event, Forks, NodeStatus, Piece, TimedEvent};
 pub use self::streams::{BlockReader, ByteStream, Publisher, Subscription};
 use crate::convert::{keys, name_bytes};
 use crate::proto::turbine_client::TurbineClient;
@@ -150,7 +150,7 @@ impl Client {
     }
 
     /// The proofs of equivocation for the slot `from` and later ones.
-    pub async fn proofs(&self, from: Slot) -> Result<Vec<Proof>, Status> {
+    pub async fn proofs(&self, from: Slot) -> Result<Vec<EquivocationProof>, Status> {
         let request = self.request(proto::ListProofsRequest { from_slot: from.0 });
         let proofs = self.stub().list_proofs(request).await?.into_inner();
         proofs.map(|proof| proof?.try_into()).collect().await

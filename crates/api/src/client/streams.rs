@@ -9,7 +9,7 @@ use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 
-use super::{Client, Notice, Piece};
+use super::{Client, Piece, TimedEvent};
 use crate::convert::required;
 use crate::proto::publish_request::{Begin, Part};
 use crate::proto::{self, PublishRequest};
@@ -81,7 +81,7 @@ pub struct Subscription(pub(super) Streaming<proto::Event>);
 
 impl Subscription {
     /// The next event of a kind that this client knows. Cancel-safe.
-    pub async fn next(&mut self) -> Result<Notice, Status> {
+    pub async fn next(&mut self) -> Result<TimedEvent, Status> {
         loop {
             let event = self.0.message().await?.ok_or_else(ended)?;
             if event.kind.is_some() {

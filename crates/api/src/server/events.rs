@@ -1,6 +1,6 @@
 //! What a node tells its subscribers, as the .proto's messages.
 
-use kestrel_node::{Notice, Piece};
+use kestrel_node::{Piece, TimedEvent};
 use kestrel_protocol::Event;
 
 use crate::convert::name_bytes;
@@ -8,8 +8,8 @@ use crate::proto::event::{Complete, Kind, PublishFailed};
 use crate::proto::{self, Nothing};
 
 /// `None` for the one event that has a stream of its own.
-pub(super) fn message(notice: Notice) -> Option<proto::Event> {
-    let kind = match notice.event {
+pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
+    let kind = match timed.event {
         Event::Extended { .. } => return None,
         Event::Complete { info, repaired, later_wave } => {
             Kind::Complete(Complete { info: Some(info.into()), repaired, later_wave })
@@ -33,7 +33,7 @@ pub(super) fn message(notice: Notice) -> Option<proto::Event> {
         Event::DiskFault => Kind::DiskFault(Nothing {}),
         Event::DiskRecovered => Kind::DiskRecovered(Nothing {}),
     };
-    Some(proto::Event { unix_nanos: notice.at.0, replayed: notice.replayed, kind: Some(kind) })
+    Some(proto::Event { unix_nanos: timed.at.0, replayed: timed.replayed, kind: Some(kind) })
 }
 
 pub(super) fn verified_bytes(piece: Piece) -> proto::VerifiedBytes {

@@ -121,7 +121,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ("subscribers", "Open event and byte streams; one is ours.", stats.subscribers as f64),
         ("socket_buffer_bytes", "The receive buffer that the system granted.", buffer),
         ("send_threads", "Threads started to help sending.", stats.network.send_threads as f64),
-        ("flooded", "1 while a flood of junk is being sifted out.", stats.network.flooded.into()),
+        ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
     ]
 }

@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use kestrel_node::{Error, Node, Notice};
+use kestrel_node::{Error, Node, TimedEvent};
 use kestrel_protocol::Event;
 use tokio::sync::Mutex;
 use tonic_health::ServingStatus;
@@ -55,9 +55,9 @@ impl Monitor {
     /// Keeps the tally and gRPC's health service up to date, until the node stops.
     pub(super) async fn follow(self) {
         // Subscribing again covers having been cut off.
-        while let Ok(mut notices) = self.node.subscribe(None).await {
+        while let Ok(mut events) = self.node.subscribe(None).await {
             self.report_health().await;
-            while let Ok(Notice { event, .. }) = notices.next().await {
+            while let Ok(TimedEvent { event, .. }) = events.next().await {
                 self.tally.lock().await.count(&event);
                 if matches!(
                     event,

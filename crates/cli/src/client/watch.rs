@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use kestrel_api::client::{Event, Notice};
+use kestrel_api::client::{Event, TimedEvent};
 use kestrel_protocol::{SlotClock, Time};
 use kestrel_shred::{BlockRef, Slot};
 use serde_json::json;
@@ -32,17 +32,17 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Outcome {
     let client = args.node.open().await?;
-    let mut notices = client.subscribe(args.from.map(Slot)).await?;
+    let mut events = client.subscribe(args.from.map(Slot)).await?;
     let clock = client.status().await?.clock;
     let mut completed = 0;
     while Some(completed) != args.blocks {
-        let notice = notices.next().await?;
-        match notice.event {
+        let timed = events.next().await?;
+        match timed.event {
             Event::Missing(_) if args.quiet => continue,
             Event::Complete { .. } => completed += 1,
             _ => {}
         }
-        let line = if args.json { as_json(&notice).to_string() } else { as_text(&notice, &clock) };
+        let line = if args.json { as_json(&timed).to_string() } else { as_text(&timed, &clock) };
         writeln!(io::stdout(), "{line}")?;
     }
     Ok(ExitCode::SUCCESS)
@@ -73,14 +73,14 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
     }
 }
 
-fn as_text(notice: &Notice, clock: &SlotClock) -> String {
-    let (name, slot, block) = subject(&notice.event);
+fn as_text(timed: &TimedEvent, clock: &SlotClock) -> String {
+    let (name, slot, block) = subject(&timed.event);
     let about = block.map(|block| block.to_string()).or(slot.map(|slot| slot.to_string()));
-    let detail = match &notice.event {
+    let detail = match &timed.event {
         Event::Complete { info, repaired, later_wave } => {
             let mut detail = format!(" on {}, {} bytes", or_genesis(info.parent), info.len);
-            if notice.at != Time(0) {
-                let delay = notice.at - clock.start(info.block.slot);
+            if timed.at != Time(0) {
+                let delay = timed.at - clock.start(info.block.slot);
                 detail += &format!(", {} ms after the slot began", delay.as_millis());
             }
             if *later_wave {
@@ -96,9 +96,9 @@ fn as_text(notice: &Notice, clock: &SlotClock) -> String {
     format!("{name:14} {}{detail}", about.unwrap_or_default()).trim_end().into()
 }
 
-fn as_json(notice: &Notice) -> serde_json::Value {
-    let (name, slot, block) = subject(&notice.event);
-    let mut object = match &notice.event {
+fn as_json(timed: &TimedEvent) -> serde_json::Value {
+    let (name, slot, block) = subject(&timed.event);
+    let mut object = match &timed.event {
         Event::Complete { info, repaired, later_wave } => {
             json!({
                 "parent": info.parent.map(in_full),
@@ -115,7 +115,7 @@ fn as_json(notice: &Notice) -> serde_json::Value {
     object["event"] = json!(name);
     object["slot"] = json!(slot);
     object["block"] = json!(block.map(in_full));
-    object["unix_nanos"] = json!(notice.at.0);
-    object["replayed"] = json!(notice.replayed);
+    object["unix_nanos"] = json!(timed.at.0);
+    object["replayed"] = json!(timed.replayed);
     object
 }

@@ -5,8 +5,8 @@ use std::net::UdpSocket;
 use kestrel_node::protocol::{Authenticator, Body, Direct, Route, ValidatorIndex, ViewNumber};
 use kestrel_node::shred::{Shred, Shredder};
 use kestrel_node::{
-    Cluster, EpochSpec, Proof, SecretKey, Slot, Time, Validator, generate_key, read_key_file,
-    read_validator_file,
+    Cluster, EpochSpec, EquivocationProof, SecretKey, Slot, Time, Validator, generate_key,
+    read_key_file, read_validator_file,
 };
 
 use crate::devnet::*;
@@ -51,7 +51,7 @@ fn a_proof_is_valid_only_against_the_epoch_in_which_its_signer_led() {
     let epoch = EpochSpec { first_slot: Slot(100), last_slot: None, validators, leaders: vec![] };
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     let [one, two] = two_versions(&cluster, &key, Slot(100));
-    let mut proof = Proof::new(one, two).unwrap().to_bytes();
+    let mut proof = EquivocationProof::new(one, two).unwrap().to_bytes();
     net.write("proof", hex::encode(&proof) + "\n");
 
     let verify = "verify-proof proof --validators validators.toml";

@@ -14,7 +14,7 @@ use std::time::Duration;
 use blake3::IncrementCounter;
 use blake3::platform::Platform;
 use commonware_cryptography::reed_solomon::{Decoder, Encoder};
-use kestrel_node::net::{BATCH, Inbox, Parcel, Socket};
+use kestrel_node::net::{BATCH, GsoBatch, Inbox, Socket};
 use kestrel_node::store::{Access, Disk, OsDisk};
 use kestrel_protocol::ENVELOPE_BYTES;
 use kestrel_shred::{PAYLOAD_BYTES, Shape, Shred};
@@ -64,13 +64,13 @@ impl Floor {
 
         let datagram = vec![0; ENVELOPE_BYTES + Shred::len_in_set_of(shape.total())];
         let children = played.iter().flat_map(|slot| &slot.duties).flat_map(|duty| &duty.children);
-        let parcels = Vec::from_iter(children.map(|child| Parcel {
+        let batches = Vec::from_iter(children.map(|child| GsoBatch {
             to: stage.cast.validators[child.get()].address,
             bytes: &datagram,
             datagram_len: datagram.len(),
         }));
-        let packets = parcels.len() + played.iter().map(|slot| slot.packets).sum::<usize>();
-        let ((sent, send_ms), _) = peers.listen(stage, || cpu_ms(|| send(&socket, &parcels)));
+        let packets = batches.len() + played.iter().map(|slot| slot.packets).sum::<usize>();
+        let ((sent, send_ms), _) = peers.listen(stage, || cpu_ms(|| send(&socket, &batches)));
         let (written, write_ms) = write(dir, played.len());
         sent.and(written)?;
 
@@ -108,9 +108,9 @@ fn receive(stage: &Stage, socket: &Socket, slots: u64) -> io::Result<(Vec<Played
     })
 }
 
-fn send(socket: &Socket, mut parcels: &[Parcel]) -> io::Result<()> {
-    while !parcels.is_empty() {
-        parcels = &parcels[socket.send(&parcels[..parcels.len().min(BATCH)])?..];
+fn send(socket: &Socket, mut batches: &[GsoBatch]) -> io::Result<()> {
+    while !batches.is_empty() {
+        batches = &batches[socket.send(&batches[..batches.len().min(BATCH)])?..];
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use kestrel_node::net::{BATCH, Parcel, Socket};
+use kestrel_node::net::{BATCH, GsoBatch, Socket};
 use kestrel_protocol::{
     Ask, Body, Forest, Indices, Message, Route, SignedView, Time, ValidatorIndex, ViewNumber,
 };
@@ -118,7 +118,7 @@ impl Cue {
         Self { due, from, bytes: stage.link(from).seal(body).to_bytes(), shred: None }
     }
 
-    /// Whether the two would have left their sender in one parcel.
+    /// Whether the two would have left their sender in one batch.
     fn joins(&self, other: &Self) -> bool {
         (self.due, self.from, self.bytes.len()) == (other.due, other.from, other.bytes.len())
     }
@@ -179,15 +179,15 @@ fn script(stage: &Stage, slot: Slot, block: &Block) -> (Vec<Cue>, Vec<Duty>) {
 
 /// Sends up to a batch of the cues that are due `at`, and says how many.
 fn send(stage: &Stage, socket: &Socket, cues: &[Cue], at: Time) -> io::Result<usize> {
-    let most = if socket.has_gso() { Parcel::MAX_DATAGRAMS } else { 1 };
+    let most = if socket.has_gso() { GsoBatch::MAX_DATAGRAMS } else { 1 };
     let runs = cues.chunk_by(Cue::joins).flat_map(|run| run.chunks(most));
     let runs = runs.take(BATCH).take_while(|run| run[0].due <= at);
     let join = |run: &[Cue]| Vec::from_iter(run.iter().map(|cue| &cue.bytes[..])).concat();
     let joined = Vec::from_iter(runs.map(|run| (join(run), run[0].bytes.len())));
-    let parcels =
-        joined.iter().map(|(bytes, len)| Parcel { to: stage.address, bytes, datagram_len: *len });
-    let parcels = Vec::from_iter(parcels);
-    Ok(parcels[..socket.send(&parcels)?].iter().map(Parcel::datagrams).sum())
+    let batches =
+        joined.iter().map(|(bytes, len)| GsoBatch { to: stage.address, bytes, datagram_len: *len });
+    let batches = Vec::from_iter(batches);
+    Ok(batches[..socket.send(&batches)?].iter().map(GsoBatch::datagrams).sum())
 }
 
 fn perform(stage: &Stage, socket: &Socket, block: Block) -> io::Result<Played> {

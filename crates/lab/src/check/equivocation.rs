@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use kestrel_shred::{Proof, Slot};
+use kestrel_shred::{EquivocationProof, Slot};
 
 use super::Findings;
 use super::history::Run;
@@ -51,7 +51,7 @@ fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
     let bad = |cause: &dyn std::fmt::Display| format!("reported equivocation, but {cause}");
     let planned = run.plan.slot(slot).ok_or_else(|| bad(&"the slot had no block"))?;
     let bytes = run.record.proofs.get(&digest).ok_or_else(|| bad(&"no proof is on record"))?;
-    let proof = Proof::from_bytes(bytes).map_err(|error| bad(&error))?;
+    let proof = EquivocationProof::from_bytes(bytes).map_err(|error| bad(&error))?;
     if proof.slot() != slot {
         return Err(bad(&"the proof is for another slot"));
     }

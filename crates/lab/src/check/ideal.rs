@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_shred::{BlockRef, Proof, Shred};
+use kestrel_shred::{BlockRef, EquivocationProof, Shred};
 
 use crate::plan::{Cue, Plan, PlannedSlot};
 use crate::record::{Counters, Mode, Occasion, Record, Recorder, What};
@@ -37,7 +37,7 @@ pub fn act(plan: &Plan, host: usize, mut recorder: Recorder) -> Recorder {
 pub fn proof(plan: &Plan, slot: &PlannedSlot) -> Vec<u8> {
     let [first, second] = [b"one", b"two"].map(|data| plan.shredder(slot).next_set(data).shred(0));
     let [first, second] = [first, second].map(|shred| Shred::parse(shred.as_bytes()).unwrap());
-    Proof::new(first, second).unwrap().to_bytes()
+    EquivocationProof::new(first, second).unwrap().to_bytes()
 }
 
 struct Actor<'a> {

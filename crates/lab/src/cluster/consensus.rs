@@ -8,7 +8,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_api::client::{Event, Notice, Subscription};
+use kestrel_api::client::{Event, Subscription, TimedEvent};
 use kestrel_api::{Client, Code, Status, Target};
 use kestrel_protocol::Time;
 use kestrel_shred::{BlockRef, Slot};
@@ -91,13 +91,13 @@ impl Heard {
     }
 
     /// Takes a fact, and says whether it is an event that the record lacks.
-    fn take(&mut self, fact: Fact, notice: &Notice, at: Micros) -> bool {
+    fn take(&mut self, fact: Fact, timed: &TimedEvent, at: Micros) -> bool {
         let stood = self.stands(fact);
         let known = self.facts.insert(fact, at).is_some();
-        match notice {
-            Notice { replayed: false, .. } => true,
+        match timed {
+            TimedEvent { replayed: false, .. } => true,
             // With no time, it says only what the disk holds now, or lacks.
-            Notice { at: Time(0), .. } => !known && !matches!(fact, Fact::Missing(_)),
+            TimedEvent { at: Time(0), .. } => !known && !matches!(fact, Fact::Missing(_)),
             _ => !stood,
         }
     }
@@ -181,12 +181,12 @@ impl Consensus {
         heard: &watch::Sender<Heard>,
         completed: &mpsc::UnboundedSender<BlockRef>,
     ) {
-        while let Ok(notice) = events.next().await {
-            let Some((what, proof)) = describe(notice.event.clone()) else { continue };
+        while let Ok(timed) = events.next().await {
+            let Some((what, proof)) = describe(timed.event.clone()) else { continue };
             let at = self.run.clock.now();
             let mut is_news = true;
             if let Some(fact) = Fact::of(&what) {
-                heard.send_modify(|heard| is_news = heard.take(fact, &notice, at));
+                heard.send_modify(|heard| is_news = heard.take(fact, &timed, at));
             }
             if !is_news {
                 continue;

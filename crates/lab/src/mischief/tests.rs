@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{Direct, Time, ViewNumber};
-use kestrel_shred::{CodedSet, Proof, SetId};
+use kestrel_shred::{CodedSet, EquivocationProof, SetId};
 
 use super::*;
 use crate::scenario::Scenario;
@@ -156,8 +156,9 @@ fn every_way_to_equivocate_sends_a_proof_and_says_when_it_is_done() {
                 let mut sets = bench.sets(version).into_iter();
                 assert!(sets.any(|set| ids.contains(&set.header().id())), "{how} {version}");
             }
-            let conflicts =
-                |a: &Shred| sent.iter().any(|b| Proof::new(a.clone(), b.clone()).is_some());
+            let conflicts = |a: &Shred| {
+                sent.iter().any(|b| EquivocationProof::new(a.clone(), b.clone()).is_some())
+            };
             assert!(sent.iter().any(conflicts), "{how}");
         }
     }
@@ -176,7 +177,10 @@ fn a_bad_code_is_one_signed_chain_with_a_set_that_cannot_be_rebuilt() {
         CodedSet::rebuild(&header, &Vec::from_iter(shreds)).is_ok()
     };
     assert_eq!(Vec::from_iter(sets.iter().map(rebuilds)), [true, false, true]);
-    assert!(sets.windows(2).all(|two| Proof::new(two[0][0].clone(), two[1][0].clone()).is_none()));
+    assert!(
+        sets.windows(2)
+            .all(|two| EquivocationProof::new(two[0][0].clone(), two[1][0].clone()).is_none())
+    );
 }
 
 #[test]

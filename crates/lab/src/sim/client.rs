@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{Event, Protocol, Shelf, Time};
-use kestrel_shred::{BlockRef, Proof, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, Slot};
 
 use super::Stage;
 use super::store::Store;
@@ -17,7 +17,7 @@ use crate::time::{Micros, NEVER};
 /// Something for the record.
 pub(super) enum Note {
     Plain(What),
-    Equivocation(Proof),
+    Equivocation(EquivocationProof),
 }
 
 enum Call {

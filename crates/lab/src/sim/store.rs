@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, EpochSpec, LedSlots, Recovered, Shelf, Write, WriteFailed};
-use kestrel_shred::{BlockId, BlockRef, Proof, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::dice::Rng;
@@ -30,7 +30,7 @@ struct StoredSlot {
     /// Sets whose checksum would fail.
     damaged: Vec<SetId>,
     blocks: Vec<StoredBlock>,
-    proof: Option<Proof>,
+    proof: Option<EquivocationProof>,
 }
 
 #[derive(Clone)]
@@ -207,7 +207,7 @@ impl Shelf for Store {
         blocks.map(|held| held.info.block.id).collect()
     }
 
-    fn proof(&mut self, slot: Slot) -> Option<Proof> {
+    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
         self.slots.get(&slot)?.proof.clone()
     }
 }

@@ -10,7 +10,7 @@ use arrayvec::ArrayVec;
 use libc::{c_int, cmsghdr, iovec, mmsghdr};
 use socket2::SockAddr;
 
-use super::socket::{Arrival, BATCH, Parcel};
+use super::socket::{BATCH, GsoBatch, RecvMeta};
 
 /// A control message that holds one integer, laid out as `CMSG_DATA` and `CMSG_SPACE` expect.
 #[repr(C)]
@@ -52,7 +52,7 @@ impl<T: Into<c_int>> Headers<T> {
 pub fn receive<'a>(
     socket: &UdpSocket,
     buffers: impl Iterator<Item = &'a mut [u8]>,
-    arrivals: &mut Vec<Arrival>,
+    arrivals: &mut Vec<RecvMeta>,
 ) -> io::Result<()> {
     let mut headers = Headers::<c_int>::zeroed();
     let mut count = 0;
@@ -69,13 +69,13 @@ pub fn receive<'a>(
         let len = message.msg_len as usize;
         let kind = (control.header.cmsg_level, control.header.cmsg_type);
         let joined = kind == (libc::SOL_UDP, libc::UDP_GRO);
-        Arrival { len, datagram_len: if joined { control.value as usize } else { len } }
+        RecvMeta { len, datagram_len: if joined { control.value as usize } else { len } }
     }));
     Ok(())
 }
 
 /// Sends some of `parcels`, from the first on, and says how many. An error is the first one's.
-pub fn send(socket: &UdpSocket, parcels: &[Parcel]) -> io::Result<usize> {
+pub fn send(socket: &UdpSocket, parcels: &[GsoBatch]) -> io::Result<usize> {
     let mut headers = Headers::<u16>::zeroed();
     let count = parcels.len().min(BATCH);
     let addresses =

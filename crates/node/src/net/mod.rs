@@ -10,4 +10,4 @@ mod outbox;
 mod socket;
 
 pub(crate) use outbox::{Datagram, Outbox};
-pub use socket::{BATCH, Inbox, Parcel, Socket};
+pub use socket::{BATCH, GsoBatch, Inbox, Socket};

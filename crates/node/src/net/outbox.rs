@@ -17,7 +17,7 @@ use crossbeam_channel::{Receiver, Sender, select_biased};
 use kestrel_protocol::{MAX_DATAGRAM_BYTES, Packet, ValidatorIndex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::{BATCH, Parcel, Socket};
+use super::{BATCH, GsoBatch, Socket};
 use crate::NetworkStats;
 
 /// The packet thread sends alone if each parcel has this much of a turn, which is about what it takes.
@@ -78,7 +78,7 @@ fn runs(letters: &[Letter], gso: bool) -> impl Iterator<Item = &[Letter]> {
         gso && (a.peer, a.len) == (b.peer, b.len)
             && (1..=MAX_DATAGRAM_BYTES).contains(&(a.len as usize))
     };
-    letters.chunk_by(joins).flat_map(|run| run.chunks(Parcel::MAX_DATAGRAMS))
+    letters.chunk_by(joins).flat_map(|run| run.chunks(GsoBatch::MAX_DATAGRAMS))
 }
 
 #[derive(Default)]
@@ -128,7 +128,7 @@ impl Courier {
             }
         }
         let parcels =
-            ArrayVec::<_, BATCH>::from_iter(staged.into_iter().map(|(first, range)| Parcel {
+            ArrayVec::<_, BATCH>::from_iter(staged.into_iter().map(|(first, range)| GsoBatch {
                 to: self.socket.route(addresses[first.peer.get()]),
                 bytes: &self.staging[range],
                 datagram_len: first.len as usize,
@@ -141,9 +141,9 @@ impl Courier {
     }
 
     /// Tries a refused parcel's datagrams one by one. If they go, it was GSO that was refused.
-    fn send_singly(&self, refused: &Parcel) -> usize {
+    fn send_singly(&self, refused: &GsoBatch) -> usize {
         let singles = refused.bytes.chunks(refused.datagram_len.max(1));
-        let singles = Vec::from_iter(singles.map(|bytes| Parcel { bytes, ..*refused }));
+        let singles = Vec::from_iter(singles.map(|bytes| GsoBatch { bytes, ..*refused }));
         let sent = self.count(&singles[..self.socket.send(&singles).unwrap_or(0)]);
         if sent > 1 {
             tracing::warn!(peer = %refused.to, "the network refuses GSO; sending without it");
@@ -153,8 +153,8 @@ impl Courier {
         refused.datagrams()
     }
 
-    fn count(&self, sent: &[Parcel]) -> usize {
-        let sizes = || sent.iter().map(Parcel::datagrams);
+    fn count(&self, sent: &[GsoBatch]) -> usize {
+        let sizes = || sent.iter().map(GsoBatch::datagrams);
         add(&self.tally.packets, sizes().sum());
         add(&self.tally.with_gso, sizes().filter(|&size| size > 1).sum());
         add(&self.tally.bytes, sent.iter().map(|parcel| parcel.bytes.len()).sum());

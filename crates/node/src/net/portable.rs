@@ -3,21 +3,21 @@
 use std::io;
 use std::net::UdpSocket;
 
-use super::socket::{Arrival, Parcel};
+use super::socket::{GsoBatch, RecvMeta};
 
 pub fn receive<'a>(
     socket: &UdpSocket,
     buffers: impl Iterator<Item = &'a mut [u8]>,
-    arrivals: &mut Vec<Arrival>,
+    arrivals: &mut Vec<RecvMeta>,
 ) -> io::Result<()> {
     for buffer in buffers {
         let len = socket.recv(buffer)?;
-        arrivals.push(Arrival { len, datagram_len: len });
+        arrivals.push(RecvMeta { len, datagram_len: len });
     }
     Ok(())
 }
 
-pub fn send(socket: &UdpSocket, parcels: &[Parcel]) -> io::Result<usize> {
+pub fn send(socket: &UdpSocket, parcels: &[GsoBatch]) -> io::Result<usize> {
     parcels.first().map_or(Ok(0), |parcel| socket.send_to(parcel.bytes, parcel.to).map(|_| 1))
 }
 

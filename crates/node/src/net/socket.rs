@@ -18,7 +18,7 @@ const ARRIVAL_BYTES: usize = (64 << 10) + 1472;
 
 /// One or more datagrams for one peer, end to end. More than one needs [`Socket::has_gso`].
 #[derive(Clone, Copy, Debug)]
-pub struct Parcel<'a> {
+pub struct GsoBatch<'a> {
     /// The peer, as [`Socket::route`] gives it.
     pub to: SocketAddr,
     /// The datagrams.
@@ -27,7 +27,7 @@ pub struct Parcel<'a> {
     pub datagram_len: usize,
 }
 
-impl Parcel<'_> {
+impl GsoBatch<'_> {
     /// The most datagrams in a parcel: as many full ones as fit in 64 KiB.
     pub const MAX_DATAGRAMS: usize = 44;
 
@@ -38,7 +38,7 @@ impl Parcel<'_> {
 }
 
 /// What the kernel put in one buffer: datagrams of one length, the last perhaps shorter.
-pub struct Arrival {
+pub struct RecvMeta {
     pub len: usize,
     pub datagram_len: usize,
 }
@@ -46,7 +46,7 @@ pub struct Arrival {
 /// The buffers that datagrams are received into. Only the pages that get used take memory.
 pub struct Inbox {
     buffers: Vec<u8>,
-    arrivals: Vec<Arrival>,
+    arrivals: Vec<RecvMeta>,
 }
 
 impl Default for Inbox {
@@ -59,7 +59,7 @@ impl Inbox {
     /// The datagrams of the latest [`Socket::receive`].
     pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
         let filled = self.buffers.chunks(ARRIVAL_BYTES).zip(&self.arrivals);
-        filled.flat_map(|(buffer, &Arrival { len, datagram_len })| {
+        filled.flat_map(|(buffer, &RecvMeta { len, datagram_len })| {
             buffer[..len].chunks(datagram_len.max(1)).chain((len == 0).then_some(&[][..]))
         })
     }
@@ -123,7 +123,7 @@ impl Socket {
     ///
     /// # Errors
     /// If the first could not be sent; [`WouldBlock`](io::ErrorKind) if the buffer is full.
-    pub fn send(&self, parcels: &[Parcel]) -> io::Result<usize> {
+    pub fn send(&self, parcels: &[GsoBatch]) -> io::Result<usize> {
         os::send(&self.udp, parcels)
     }
 

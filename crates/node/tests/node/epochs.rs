@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use kestrel_node::protocol::{BadCluster, Handover, Write};
 use kestrel_node::shred::Shredder;
 use kestrel_node::store::{self, Reader, Store};
-use kestrel_node::{EpochSpec, Error, Event, Proof, Slot};
+use kestrel_node::{EpochSpec, EquivocationProof, Error, Event, Slot};
 
 use crate::rig::{Rig, pause, publish, run, told};
 
@@ -43,7 +43,7 @@ fn the_store_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
     };
     let proof = |slot| {
         let [a, b] = [b"a", b"b"].map(|data| set(slot, data).shred(0).into());
-        Write::Proof(Proof::new(a, b).unwrap())
+        Write::Proof(EquivocationProof::new(a, b).unwrap())
     };
     let after = config.cluster.with_epoch(epoch(&rig, Slot(5))).unwrap();
     let void = Write::Void(Handover::new(Slot(5), config.cluster.into(), after.into()));

@@ -267,10 +267,10 @@ fn on_a_full_disk_a_call_fails_rather_than_hangs_and_the_node_recovers() {
 }
 
 #[test]
-fn a_flood_is_sifted_out_and_counted_while_blocks_get_through() {
+fn a_flood_is_filtered_out_and_counted_while_blocks_get_through() {
     let rig = Rig::new(3);
     let mut config = rig.config(1);
-    config.sieve_threads = 2;
+    config.flood_filter_threads = 2;
     let nodes = [rig.start(0), Node::start(config).unwrap(), rig.start(2)];
     let (victim, stranger) = (&nodes[1], UdpSocket::bind("127.0.0.1:0").unwrap());
     let flood = || (0..2000).for_each(|_| drop(stranger.send_to(&[9; 20], victim.address())));

@@ -1,6 +1,6 @@
 use std::net::UdpSocket;
 
-use kestrel_node::net::{Inbox, Parcel, Socket};
+use kestrel_node::net::{GsoBatch, Inbox, Socket};
 
 fn bind(address: &str, buffer_bytes: usize, offloads: bool) -> Socket {
     Socket::bind(address.parse().unwrap(), buffer_bytes, offloads).unwrap()
@@ -18,12 +18,12 @@ fn receive(socket: &Socket, count: usize) -> Vec<Vec<u8>> {
 #[test]
 fn a_parcel_arrives_as_its_datagrams_with_or_without_gro() {
     let sender = bind("127.0.0.1:0", 1 << 20, true);
-    let count = if sender.has_gso() { Parcel::MAX_DATAGRAMS } else { 1 };
+    let count = if sender.has_gso() { GsoBatch::MAX_DATAGRAMS } else { 1 };
     let datagrams = Vec::from_iter((0..count).map(|i| vec![i as u8; 1452]));
     for offloads in [false, true] {
         let receiver = bind("127.0.0.1:0", 1 << 20, offloads);
         let (to, bytes) = (receiver.address(), &datagrams.concat());
-        assert_eq!(sender.send(&[Parcel { to, bytes, datagram_len: 1452 }]).unwrap(), 1);
+        assert_eq!(sender.send(&[GsoBatch { to, bytes, datagram_len: 1452 }]).unwrap(), 1);
         assert_eq!(receive(&receiver, count), datagrams);
     }
 }
@@ -35,7 +35,7 @@ fn an_ipv6_socket_reaches_ipv4_peers() {
     }
     let (sender, receiver) = (bind("[::]:0", 1 << 20, true), bind("127.0.0.1:0", 1 << 20, true));
     let to = sender.route(receiver.address());
-    sender.send(&[Parcel { to, bytes: b"hello", datagram_len: 5 }]).unwrap();
+    sender.send(&[GsoBatch { to, bytes: b"hello", datagram_len: 5 }]).unwrap();
     assert_eq!(receive(&receiver, 1), [b"hello"]);
 }
 
@@ -43,7 +43,7 @@ fn an_ipv6_socket_reaches_ipv4_peers() {
 #[test]
 fn datagrams_that_overflow_the_receive_buffer_are_counted() {
     let (sender, receiver) = (bind("127.0.0.1:0", 1 << 20, true), bind("127.0.0.1:0", 4096, true));
-    let parcel = Parcel { to: receiver.address(), bytes: &[0; 1000], datagram_len: 1000 };
-    assert_eq!(sender.send(&[parcel; 50]).unwrap(), 50);
+    let batch = GsoBatch { to: receiver.address(), bytes: &[0; 1000], datagram_len: 1000 };
+    assert_eq!(sender.send(&[batch; 50]).unwrap(), 50);
     assert!((30..50).contains(&receiver.overflows()));
 }

@@ -1,7 +1,7 @@
 use kestrel_node::protocol::Write;
 use kestrel_node::shred::{CodedSet, Shredder};
 use kestrel_node::store::Store;
-use kestrel_node::{BlockInfo, BlockRef, Event, Proof, Slot, Time};
+use kestrel_node::{BlockInfo, BlockRef, EquivocationProof, Event, Slot, Time};
 
 use crate::rig::{Rig, begin, contents, publish, run, told, until};
 
@@ -133,7 +133,7 @@ fn a_subscriber_that_resumes_from_its_root_hears_of_proofs_for_older_slots() {
     rig.file.genesis_unix_ms -= 600 * 400;
     let proof = |slot| {
         let [a, b] = [b"a", b"b"].map(|bytes| signed(&rig, Slot(slot), None, bytes).shred(0));
-        Proof::new(a.into(), b.into()).unwrap()
+        EquivocationProof::new(a.into(), b.into()).unwrap()
     };
     // More of them than the replay reads at a time.
     let proofs = Vec::from_iter((0..300).map(proof));

@@ -1,6 +1,6 @@
 //! The way of a packet: authenticate the hop, verify the shred, relay it, and add it to its set.
 
-use kestrel_shred::{BlockRef, Proof, SetId, Shred, SignedHeader, Slot, VerifiedShred};
+use kestrel_shred::{BlockRef, EquivocationProof, SetId, Shred, SignedHeader, Slot, VerifiedShred};
 
 use super::Protocol;
 use crate::assembly::Stage;
@@ -201,7 +201,9 @@ impl Protocol {
     fn look_for_conflict(&mut self, from: ValidatorIndex, shred: &Shred) -> Result<bool, Counter> {
         let header = shred.signed_header();
         let rival = self.assembly.conflict(header).cloned();
-        if let Some(proof) = rival.and_then(|rival| Proof::new(rival.into(), shred.clone())) {
+        if let Some(proof) =
+            rival.and_then(|rival| EquivocationProof::new(rival.into(), shred.clone()))
+        {
             return self.evidence.consider(&mut self.cx, from, proof).map(|()| true);
         }
         if self.is_stored(header.slot) && !self.evidence.has(header.slot) {

@@ -3,7 +3,7 @@ use kestrel_protocol::{
     Packet, Route, Settings, SignedView, Time, ValidatorFile, ValidatorIndex, View, ViewNumber,
     pair_key,
 };
-use kestrel_shred::{BlockId, BlockRef, Proof, Shredder, Slot};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Shredder, Slot};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
@@ -50,7 +50,8 @@ fn vectors() -> Value {
     let shred = |set: usize, index| {
         Body::Shred(Route::Tree(ViewNumber::default()), sets[set].shred(index).into())
     };
-    let proof = Proof::new(sets[0].shred(0).into(), shredder().next_set(b"").shred(0).into());
+    let proof =
+        EquivocationProof::new(sets[0].shred(0).into(), shredder().next_set(b"").shred(0).into());
     let tree = |view: View, set, index| {
         let ranks = |marked: fn(&View, usize) -> bool| {
             Vec::from_iter((0..12).filter(|&rank| marked(&view, rank)))

@@ -10,8 +10,8 @@ use kestrel_protocol::{
     ValidatorFile, ValidatorIndex, Write, WriteFailed,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, ClusterId, CodedSet, Proof, SecretKey, Set, SetId, Shredder, SignedHeader,
-    Slot,
+    BlockId, BlockRef, ClusterId, CodedSet, EquivocationProof, SecretKey, Set, SetId, Shredder,
+    SignedHeader, Slot,
 };
 
 pub const GENESIS_MS: u64 = 1_700_000_000_000;
@@ -56,7 +56,7 @@ pub struct Disk {
     pub sets: BTreeMap<SetId, Set>,
     pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>)>,
     rooted: BTreeSet<BlockRef>,
-    proofs: BTreeMap<Slot, Proof>,
+    proofs: BTreeMap<Slot, EquivocationProof>,
     rest: Recovered,
     pub full: bool,
 }
@@ -125,7 +125,7 @@ impl Shelf for Disk {
         self.blocks.keys().filter(|block| block.slot == slot).map(|block| block.id).collect()
     }
 
-    fn proof(&mut self, slot: Slot) -> Option<Proof> {
+    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
         self.proofs.get(&slot).cloned()
     }
 }

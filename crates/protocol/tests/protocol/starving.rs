@@ -8,7 +8,9 @@ use kestrel_protocol::{
     Ask, Body, Counter, Direct, Event, Indices, Message, Nonce, Route, Shelf, ValidatorFile,
     ValidatorIndex, ViewNumber,
 };
-use kestrel_shred::{BlockId, BlockRef, CodedSet, Header, Proof, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{
+    BlockId, BlockRef, CodedSet, EquivocationProof, Header, Set, SetId, SignedHeader, Slot,
+};
 
 use crate::net::{Disk, Net, bytes, file, id_of, ms};
 
@@ -267,7 +269,7 @@ impl Shelf for CountingDisk<'_> {
         self.0.blocks(slot)
     }
 
-    fn proof(&mut self, slot: Slot) -> Option<Proof> {
+    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
         self.1.insert(slot);
         self.0.proof(slot)
     }

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use kestrel_protocol::{BlockInfo, EpochSpec, Recovered, Validator, Write};
-use kestrel_shred::{ClusterId, CodingRule, Proof, SecretKey, Set, Shred, Shredder, Slot};
+use kestrel_shred::{
+    ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder, Slot,
+};
 use kestrel_store::Store;
 
 pub const CLUSTER: ClusterId = ClusterId([7; 32]);
@@ -68,12 +70,12 @@ pub fn leader() -> SecretKey {
     SecretKey::from_seed([9; 32])
 }
 
-pub fn proof(slot: u64) -> Proof {
+pub fn proof(slot: u64) -> EquivocationProof {
     let [first, second] = [b"one", b"two"].map(|bytes| {
         let mut cut = Shredder::new(CLUSTER, leader(), CodingRule::default(), Slot(slot), None);
         Shred::parse(cut.next_set(bytes).shred(0).as_bytes()).unwrap()
     });
-    Proof::new(first, second).unwrap()
+    EquivocationProof::new(first, second).unwrap()
 }
 
 pub fn epoch(first_slot: u64) -> EpochSpec {

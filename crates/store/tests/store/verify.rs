@@ -23,7 +23,7 @@ fn a_sound_folder_passes_only_with_its_true_leaders() {
 fn data_that_was_wrong_before_its_checksum_was_taken_is_found() {
     let mut blocks = chain(0..1, None, SET + 1);
     let set = &mut blocks[0].sets[1];
-    *set = Set::from_storage(*set.header(), vec![!set.data()[0]].into()).unwrap();
+    *set = Set::from_storage_unchecked(*set.header(), vec![!set.data()[0]].into()).unwrap();
     let folder = folder_with(&blocks);
     let flaws = Reader::open(folder.path()).unwrap().verify(&|_| None).flaws;
     assert!(matches!(flaws[..], [Flaw::WrongData(_, 1)]), "{flaws:?}");

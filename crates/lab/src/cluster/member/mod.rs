@@ -73,7 +73,7 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     config.turn *= crowding(&plan, node);
     if plan.world.nodes[node].link_mbit > 0 {
         // Junk must take its share of the link, so the rig has to see it.
-        config.sieve_threads = 0;
+        config.flood_filter_threads = 0;
     }
     let api = Options { listen: vec![layout.api(node)], ..Options::default() };
     let node = Node::start(config)?;
