@@ -1,15 +1,16 @@
 //! What is one node's own to choose. What all nodes must agree on is in the validator file.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::{Cluster, Time};
-use kestrel_shred::{PublicKey, SecretKey};
+use kestrel_protocol::Cluster;
+use kestrel_shred::SecretKey;
 use kestrel_store::Disk;
 
-use crate::{ClockOffset, Hook};
+use crate::clock::ClockOffset;
+use crate::hook::Hook;
 
 /// How to run a node. Make one with [`Config::new`], then change the fields that you need to.
 #[non_exhaustive]
@@ -68,16 +69,4 @@ impl Config {
             disk: None,
         }
     }
-}
-
-/// Where the node with `key` listens if it is not told; `None` if no epoch lists it.
-pub fn default_bind(cluster: &Cluster, key: &PublicKey, now: Time) -> Option<SocketAddr> {
-    let listed = cluster.address(cluster.index_of(key)?, now);
-    let mut members = cluster.epochs().iter().flat_map(|epoch| epoch.members());
-    let ip = match listed.ip() {
-        ip if ip.is_loopback() => ip,
-        _ if members.any(|member| member.address.is_ipv6()) => IpAddr::V6(Ipv6Addr::UNSPECIFIED),
-        _ => IpAddr::V4(Ipv4Addr::UNSPECIFIED),
-    };
-    Some(SocketAddr::new(ip, listed.port()))
 }

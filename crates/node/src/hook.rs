@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use kestrel_protocol::{Event, Protocol, Time, Transmit, ValidatorIndex};
 
-use crate::net::{Datagram, Outbox};
+use crate::net::outbox::{Datagram, Outbox};
 
 /// Stands between a node and its socket. By default, it passes everything on.
 ///
@@ -34,11 +34,6 @@ pub trait Hook: Send {
     }
 }
 
-/// The hook of a node that was given none.
-pub(crate) struct PassThrough;
-
-impl Hook for PassThrough {}
-
 /// What a [`Hook`] can do: reach the socket on one side, and the protocol on the other.
 pub struct Wire<'a> {
     pub(crate) now: Time,
@@ -59,7 +54,7 @@ impl Wire<'_> {
 
     /// Puts a packet on the network.
     pub fn send(&mut self, transmit: Transmit) {
-        self.outbox.push(transmit.to, Datagram::Packet(transmit.packet), transmit.is_bulk);
+        self.outbox.push_packet(transmit);
     }
 
     /// Puts any bytes on the network, as one datagram.

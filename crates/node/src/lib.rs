@@ -53,8 +53,7 @@
 //! client. One thread writes to the store, one reads it for peers, and one reads it for clients.
 //! Send threads start only if the packet thread cannot keep up.
 
-mod block;
-mod byte_stream;
+mod client;
 mod clock;
 mod config;
 mod disk;
@@ -62,23 +61,21 @@ mod driver;
 mod error;
 mod files;
 mod hook;
-mod listener;
-mod mailbox;
+mod joiner;
 pub mod net;
 mod node;
-mod publisher;
-mod replay;
-mod sieve;
+mod reply;
 mod stats;
 mod status;
-mod subscription;
-mod waiters;
 
-pub use block::BlockReader;
-pub use byte_stream::{ByteStream, Piece};
 pub use bytes::Bytes;
+pub use client::block::BlockReader;
+pub use client::byte_stream::{ByteStream, Piece};
+pub use client::publisher::Publisher;
+pub use client::subscribers::TimedEvent;
+pub use client::subscription::Subscription;
 pub use clock::ClockOffset;
-pub use config::{Config, default_bind};
+pub use config::Config;
 pub use error::{Error, StartError};
 pub use files::{
     FileError, FileProblem, generate_key, read_key_file, read_validator_file, write_key_file,
@@ -93,12 +90,11 @@ pub use kestrel_shred::{
     Slot,
 };
 pub use kestrel_store as store;
+pub use net::listener::default_bind;
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
-pub use publisher::Publisher;
 pub use stats::{DiskStats, Histogram, NetworkStats, Stats};
 pub use status::{Fork, Forks, Status};
-pub use subscription::{Subscription, TimedEvent};
 
 /// Compiles and runs the README's example with the documentation tests.
 #[cfg(doctest)]

@@ -10,20 +10,25 @@ use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use kestrel_store::{OsDisk, Store};
 use tokio::sync::watch;
 
+use crate::client::block::BlockReader;
+use crate::client::byte_stream::ByteStream;
+use crate::client::command::Command;
+use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
+use crate::client::publisher::Publisher;
+use crate::client::subscription::Subscription;
 use crate::clock::Clock;
-use crate::disk::{DiskThreads, Lifeline, Reads};
+use crate::config::Config;
+use crate::disk::reads::Reads;
+use crate::disk::threads::DiskThreads;
 use crate::driver::Driver;
-use crate::hook::PassThrough;
-use crate::listener::{Listener, SocketOptions};
-use crate::mailbox::{self, Mailer};
-use crate::net::Outbox;
-use crate::replay::Replay;
-use crate::sieve::Sieve;
-use crate::waiters::Awaited;
-use crate::{
-    BlockReader, ByteStream, Config, Error, Forks, Publisher, StartError, Stats, Status,
-    Subscription, config, files,
-};
+use crate::error::{Error, StartError};
+use crate::files;
+use crate::net::flood_filter::FloodFilter;
+use crate::net::listener::{Listener, SocketOptions, default_bind};
+use crate::net::outbox::Outbox;
+use crate::reply::Reply;
+use crate::stats::Stats;
+use crate::status::{Forks, Status};
 
 /// What came of [`Node::set_root`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +50,7 @@ pub enum RootOutcome {
 pub struct Node {
     key: PublicKey,
     address: watch::Receiver<SocketAddr>,
-    lifeline: Arc<Lifeline>,
+    stop_on_drop: Arc<StopOnDrop>,
     reads: Reads,
     /// Closed when all the node's threads have ended.
     running: watch::Receiver<()>,
@@ -75,8 +80,7 @@ impl Node {
         let compute = Arc::new(Direct);
         let protocol = Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
 
-        let bind =
-            config.bind.or_else(|| config::default_bind(protocol.cluster(), &key, clock.now()));
+        let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
         let bind = bind.ok_or(StartError::Unlisted(key))?;
         let options = SocketOptions {
             buffer_bytes: config.socket_buffer_bytes,
@@ -91,13 +95,15 @@ impl Node {
         }
 
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
-        let disk = DiskThreads::start(store, compute, config.scrub_bytes_per_second, &mailer)
+        let disk_mailer = mailer.clone();
+        let report = move |result| disk_mailer.post(Mail::Disk(result));
+        let disk = DiskThreads::start(store, compute, config.scrub_bytes_per_second, report)
             .map_err(StartError::Threads)?;
         let reads = disk.reads();
-        let hook = config.hook.unwrap_or_else(|| Box::new(PassThrough));
         let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
-        let sieve = Sieve::new(socket, config.flood_filter_threads);
-        let driver = Driver::new(protocol, clock, hook, listener, outbox, sieve, disk);
+        let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
+        let driver =
+            Driver::new(protocol, clock, config.hook, listener, outbox, flood_filter, disk);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());
         let run = move || {
@@ -105,12 +111,12 @@ impl Node {
             drop(alive);
         };
         packet_thread.spawn(run).map_err(StartError::Threads)?;
-        Ok(Self { key, address, lifeline: Arc::new(Lifeline(mailer)), reads, running })
+        Ok(Self { key, address, stop_on_drop: Arc::new(StopOnDrop(mailer)), reads, running })
     }
 
     /// Stops the node. When this returns its writes are done, and its folder and port are free.
     pub async fn shutdown(&self) {
-        self.mailer().post(Driver::stop);
+        self.mailer().send_now(Command::Stop);
         self.stopped().await;
     }
 
@@ -134,14 +140,7 @@ impl Node {
     /// A node does not lead until it has been ready once. It may stop being ready later, which
     /// [`Event::NotReady`](crate::Event::NotReady) and [`Self::status`] report.
     pub async fn ready(&self) -> Result<(), Error> {
-        let reply = self.mailer().call(|driver| {
-            let is_ready = driver.protocol.readiness(driver.now).is_ok();
-            Ok((!is_ready).then(|| driver.waiters.wait_for(Awaited::Ready)))
-        });
-        match reply.await? {
-            Some(ready) => ready.await,
-            None => Ok(()),
-        }
+        self.mailer().call(Command::AwaitReady).await
     }
 
     /// Publishes a whole block, as [`Self::begin_block`] and a [`Publisher`] would.
@@ -178,14 +177,7 @@ impl Node {
     ///
     /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
-        let reads = self.reads.clone();
-        let subscribe = move |driver: &mut Driver| {
-            // The replay is made from the protocol's state, so all that led to it must be told.
-            driver.drain();
-            let live = driver.audience.subscribers.add()?;
-            Ok(Subscription { live, replay: from.map(|from| Replay::new(driver, reads, from)) })
-        };
-        self.mailer().call(subscribe).await
+        self.mailer().call(|reply| Command::Subscribe(from, reply)).await
     }
 
     /// Follows the bytes of every block that starts to arrive from now on, so that executing it
@@ -194,12 +186,7 @@ impl Node {
     /// Pieces of different slots and versions are interleaved. A version may never end, or may turn
     /// out invalid: only [`Event::Complete`](crate::Event::Complete) says that it is a block.
     pub async fn follow_bytes(&self) -> Result<ByteStream, Error> {
-        let reads = self.reads.clone();
-        let follow = move |driver: &mut Driver| {
-            let set_bytes = driver.protocol.cluster().settings().coding.set_bytes();
-            Ok(ByteStream::new(driver.audience.byte_streams.add()?, reads, set_bytes))
-        };
-        self.mailer().call(follow).await
+        self.mailer().call(Command::FollowBytes).await
     }
 
     /// Opens a completed block. Without an id, that is the slot's rooted version or its only one.
@@ -210,42 +197,28 @@ impl Node {
     /// not reached the slot.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
         // This is asked first: a block that was absent before the root moved may be rooted after.
-        let can_deny =
-            move |driver: &mut Driver| Ok(driver.protocol.can_deny(driver.now, slot, id));
-        let can_deny = self.mailer().call(can_deny).await?;
+        let can_deny = self.mailer().call(|reply| Command::CanDeny(slot, id, reply)).await?;
         BlockReader::open(&self.reads, slot, id, can_deny).await
     }
 
     /// Makes `block` final. Once that is durable, the forks that lost are dropped.
     pub async fn set_root(&self, block: BlockRef) -> Result<RootOutcome, Error> {
-        let set = move |driver: &mut Driver| {
-            Ok(match driver.protocol.set_root(driver.now, block)? {
-                RootStatus::Rooted => (RootOutcome::Rooted, None),
-                RootStatus::Fetching => (RootOutcome::Fetching, None),
-                RootStatus::Writing => {
-                    (RootOutcome::Rooted, Some(driver.waiters.wait_for(Awaited::Rooted(block))))
-                }
-            })
-        };
-        let (outcome, written) = self.mailer().call(set).await?;
-        if let Some(written) = written {
-            written.await?;
+        let (written, durable) = Reply::new();
+        match self.mailer().call(|status| Command::SetRoot { block, status, written }).await? {
+            RootStatus::Rooted => Ok(RootOutcome::Rooted),
+            RootStatus::Fetching => Ok(RootOutcome::Fetching),
+            RootStatus::Writing => durable.await.map(|()| RootOutcome::Rooted),
         }
-        Ok(outcome)
     }
 
     /// Has the node get this version of a slot from its peers. An event says when it is complete.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Error> {
-        let fetch = move |driver: &mut Driver| {
-            driver.protocol.fetch(driver.now, block);
-            Ok(())
-        };
-        self.mailer().call(fetch).await
+        self.mailer().call(|reply| Command::Fetch(block, reply)).await
     }
 
     /// The root, and the completed blocks above it.
     pub async fn forks(&self) -> Result<Forks, Error> {
-        self.mailer().call(|driver| Ok(Forks::of(&driver.protocol))).await
+        self.mailer().call(Command::GetForks).await
     }
 
     /// Up to `limit` proofs of equivocation, for the slot `from` and later ones, in order.
@@ -264,34 +237,28 @@ impl Node {
     /// who led a rooted block. After [`Error::DiskFault`] the node goes on trying to store it.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
-        let add = move |driver: &mut Driver| {
-            let added = Awaited::EpochAdded(spec.first_slot);
-            driver.protocol.add_epoch(driver.now, spec)?;
-            Ok(driver.waiters.wait_for(added))
-        };
-        self.mailer().call(add).await?.await
+        self.mailer().call(|reply| Command::AddEpoch(spec, reply)).await
     }
 
     /// The cluster, with the epochs added so far. It says who leads each slot, and when.
     pub async fn cluster(&self) -> Result<Arc<Cluster>, Error> {
-        self.mailer().call(|driver| Ok(driver.protocol.cluster().clone())).await
+        self.mailer().call(Command::GetCluster).await
     }
 
     /// Where the node stands.
     pub async fn status(&self) -> Result<Status, Error> {
-        let key = self.key;
         let (status, cluster) =
-            self.mailer().call(move |driver| Ok(Status::of(driver, key))).await?;
+            self.mailer().call(|reply| Command::GetStatus(self.key, reply)).await?;
         Ok(status.with_leader_slots(&cluster))
     }
 
     /// The node's figures, for metrics.
     pub async fn stats(&self) -> Result<Stats, Error> {
-        self.mailer().call(|driver| Ok(driver.snapshot())).await
+        self.mailer().call(Command::GetStats).await
     }
 
     fn mailer(&self) -> &Mailer {
-        &self.lifeline.0
+        &self.stop_on_drop.0
     }
 }
 

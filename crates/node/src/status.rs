@@ -1,16 +1,13 @@
 //! Where a node stands.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Cluster, NotReady, Protocol, SlotClock, Time, WallOffset};
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
-use crate::driver::Driver;
-
 /// How many slots ahead a status looks for those that the node leads, and how many it lists.
-const HORIZON: usize = 4096;
-const LISTED: usize = 16;
+const LEADER_SLOT_HORIZON: usize = 4096;
+const MAX_LISTED_LEADER_SLOTS: usize = 16;
 
 /// Where a node stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,18 +44,23 @@ pub struct Status {
 
 impl Status {
     /// All but the leader slots, which take too long to find on the packet thread.
-    pub(crate) fn of(driver: &Driver, key: PublicKey) -> (Self, Arc<Cluster>) {
-        let Driver { protocol, now, .. } = driver;
+    pub(crate) fn of(
+        protocol: &Protocol,
+        key: PublicKey,
+        address: SocketAddr,
+        now: Time,
+        wall_time: Time,
+    ) -> Self {
         let cluster = protocol.cluster();
-        let epoch = cluster.epoch_at(*now);
-        let status = Self {
+        let epoch = cluster.epoch_at(now);
+        Self {
             key,
-            address: driver.listener.socket.address(),
+            address,
             cluster: cluster.id(),
-            now: driver.wall_time(),
+            now: wall_time,
             clock: SlotClock { wall: WallOffset(0), ..*cluster.clock() },
-            slot: cluster.clock().slot_at(*now),
-            readiness: protocol.readiness(*now),
+            slot: cluster.clock().slot_at(now),
+            readiness: protocol.readiness(now),
             disk_fault: protocol.has_disk_fault(),
             root: protocol.root(),
             tip: protocol.tip(),
@@ -66,14 +68,13 @@ impl Status {
             validators: epoch.members().len(),
             max_block_bytes: cluster.max_block_bytes(),
             next_leader_slots: Vec::new(),
-        };
-        (status, cluster.clone())
+        }
     }
 
     pub(crate) fn with_leader_slots(self, cluster: &Cluster) -> Self {
-        let coming = (self.clock.next_after(self.now).0..).take(HORIZON).map(Slot);
+        let coming = (self.clock.next_after(self.now).0..).take(LEADER_SLOT_HORIZON).map(Slot);
         let led = coming.filter(|&slot| cluster.signer(slot) == Some(&self.key));
-        Self { next_leader_slots: led.take(LISTED).collect(), ..self }
+        Self { next_leader_slots: led.take(MAX_LISTED_LEADER_SLOTS).collect(), ..self }
     }
 }
 

@@ -10,7 +10,7 @@ use arrayvec::ArrayVec;
 use libc::{c_int, cmsghdr, iovec, mmsghdr};
 use socket2::SockAddr;
 
-use super::socket::{BATCH, GsoBatch, RecvMeta};
+use crate::net::message::{BATCH, GsoBatch, RecvMeta};
 
 /// A control message that holds one integer, laid out as `CMSG_DATA` and `CMSG_SPACE` expect.
 #[repr(C)]
@@ -52,7 +52,7 @@ impl<T: Into<c_int>> Headers<T> {
 pub fn receive<'a>(
     socket: &UdpSocket,
     buffers: impl Iterator<Item = &'a mut [u8]>,
-    arrivals: &mut Vec<RecvMeta>,
+    metas: &mut Vec<RecvMeta>,
 ) -> io::Result<()> {
     let mut headers = Headers::<c_int>::zeroed();
     let mut count = 0;
@@ -65,7 +65,7 @@ pub fn receive<'a>(
     // that are borrowed mutably for the whole of this function.
     let received = unsafe { libc::recvmmsg(fd, messages, count as _, 0, ptr::null_mut()) };
     let filled = headers.messages.iter().zip(&headers.controls).take(checked(received)?);
-    arrivals.extend(filled.map(|(message, control)| {
+    metas.extend(filled.map(|(message, control)| {
         let len = message.msg_len as usize;
         let kind = (control.header.cmsg_level, control.header.cmsg_type);
         let joined = kind == (libc::SOL_UDP, libc::UDP_GRO);
@@ -74,22 +74,22 @@ pub fn receive<'a>(
     Ok(())
 }
 
-/// Sends some of `parcels`, from the first on, and says how many. An error is the first one's.
-pub fn send(socket: &UdpSocket, parcels: &[GsoBatch]) -> io::Result<usize> {
+/// Sends some of `gso_batches`, from the first on, and says how many. An error is the first one's.
+pub fn send(socket: &UdpSocket, gso_batches: &[GsoBatch]) -> io::Result<usize> {
     let mut headers = Headers::<u16>::zeroed();
-    let count = parcels.len().min(BATCH);
+    let count = gso_batches.len().min(BATCH);
     let addresses =
-        ArrayVec::<_, BATCH>::from_iter(parcels[..count].iter().map(|p| SockAddr::from(p.to)));
-    for (i, (parcel, address)) in parcels.iter().zip(&addresses).enumerate() {
-        let iov_base = parcel.bytes.as_ptr().cast_mut().cast();
-        headers.vectors[i] = iovec { iov_base, iov_len: parcel.bytes.len() };
+        ArrayVec::<_, BATCH>::from_iter(gso_batches[..count].iter().map(|p| SockAddr::from(p.to)));
+    for (i, (gso_batch, address)) in gso_batches.iter().zip(&addresses).enumerate() {
+        let iov_base = gso_batch.bytes.as_ptr().cast_mut().cast();
+        headers.vectors[i] = iovec { iov_base, iov_len: gso_batch.bytes.len() };
         headers.messages[i].msg_hdr.msg_name = address.as_ptr().cast_mut().cast();
         headers.messages[i].msg_hdr.msg_namelen = address.len();
-        if parcel.datagrams() > 1 {
+        if gso_batch.datagrams() > 1 {
             let Control { header, value } = &mut headers.controls[i];
             header.cmsg_len = (size_of::<cmsghdr>() + size_of::<u16>()) as _;
             (header.cmsg_level, header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
-            *value = parcel.datagram_len as u16;
+            *value = gso_batch.datagram_len as u16;
         }
     }
     let messages = headers.link(count, |control| control.value != 0);
@@ -98,7 +98,7 @@ pub fn send(socket: &UdpSocket, parcels: &[GsoBatch]) -> io::Result<usize> {
     checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), messages, count as _, 0) })
 }
 
-/// Whether the kernel can cut one parcel into many datagrams.
+/// Whether the kernel can cut one gso_batch into many datagrams.
 pub fn has_gso(socket: &UdpSocket) -> bool {
     set_option(socket, libc::SOL_UDP, libc::UDP_SEGMENT, 0)
 }
@@ -108,7 +108,7 @@ pub fn enable_gro(socket: &UdpSocket) -> bool {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
 }
 
-/// How many arrivals the kernel has dropped, since the receive buffer was full.
+/// How many metas the kernel has dropped, since the receive buffer was full.
 pub fn overflows(socket: &UdpSocket) -> u64 {
     let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
     let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);

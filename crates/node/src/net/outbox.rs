@@ -1,4 +1,4 @@
-//! Sending: gathers one turn's datagrams, joins those for one peer, and shares out the work.
+//! Sending: gathers one turn's datagrams, joins those for one peer, and chunks out the work.
 //!
 //! The packet thread sends for itself as long as that is quick. Whatever would hold it up, be it a
 //! large batch or a full socket buffer, goes to send threads, which start when first needed. A
@@ -14,26 +14,27 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, select_biased};
-use kestrel_protocol::{MAX_DATAGRAM_BYTES, Packet, ValidatorIndex};
+use kestrel_protocol::{MAX_DATAGRAM_BYTES, Packet, Transmit, ValidatorIndex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::{BATCH, GsoBatch, Socket};
-use crate::NetworkStats;
+use crate::net::message::{BATCH, GsoBatch};
+use crate::net::socket::Socket;
+use crate::stats::NetworkStats;
 
-/// The packet thread sends alone if each parcel has this much of a turn, which is about what it takes.
-const TIME_PER_PARCEL: Duration = Duration::from_micros(10);
+/// The packet thread sends inline_limit if each gso_batch has this much of a turn, which is about what it takes.
+const TIME_PER_GSO_BATCH: Duration = Duration::from_micros(10);
 
-/// Otherwise they all go to the send threads, in shares of this many.
-const SHARE: usize = 32;
+/// Otherwise they all go to the send threads, in chunks of this many.
+const GSO_BATCHES_PER_CHUNK: usize = 32;
 
-/// The shares of each lane that may wait for a send thread: a tenth of a second of sending, or so.
-const QUEUED_SHARES: usize = 2048;
+/// The chunks of each lane that may wait for a send thread: a tenth of a second of sending, or so.
+const MAX_QUEUED_CHUNKS: usize = 2048;
 
-/// Another send thread is started when this many shares are waiting for each that there is.
-const SHARES_PER_THREAD: usize = 2;
+/// Another send thread is started when this many chunks are waiting for each that there is.
+const CHUNKS_PER_THREAD: usize = 2;
 
-/// How long a send thread waits for room in the socket buffer, before it drops its share.
-const PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+/// How long a send thread waits for room in the socket buffer, before it drops its chunk.
+const SEND_BUFFER_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 /// Something to send.
 pub(crate) enum Datagram {
@@ -60,7 +61,7 @@ impl Datagram {
     }
 }
 
-struct Letter {
+struct QueuedDatagram {
     peer: ValidatorIndex,
     len: u32,
     datagram: Datagram,
@@ -70,19 +71,19 @@ struct Letter {
 type Addresses = Arc<[SocketAddr]>;
 
 /// Letters for a send thread.
-type Share = (Vec<Letter>, Addresses);
+type Chunk = (Vec<QueuedDatagram>, Addresses);
 
-/// Cuts `letters` into runs that can each go as one parcel.
-fn runs(letters: &[Letter], gso: bool) -> impl Iterator<Item = &[Letter]> {
-    let joins = move |a: &Letter, b: &Letter| {
+/// Cuts `datagrams` into runs that can each go as one gso_batch.
+fn runs(datagrams: &[QueuedDatagram], gso: bool) -> impl Iterator<Item = &[QueuedDatagram]> {
+    let joins = move |a: &QueuedDatagram, b: &QueuedDatagram| {
         gso && (a.peer, a.len) == (b.peer, b.len)
             && (1..=MAX_DATAGRAM_BYTES).contains(&(a.len as usize))
     };
-    letters.chunk_by(joins).flat_map(|run| run.chunks(GsoBatch::MAX_DATAGRAMS))
+    datagrams.chunk_by(joins).flat_map(|run| run.chunks(GsoBatch::MAX_DATAGRAMS))
 }
 
 #[derive(Default)]
-struct Tally {
+struct SendCounters {
     packets: AtomicU64,
     bytes: AtomicU64,
     with_gso: AtomicU64,
@@ -96,19 +97,19 @@ fn add(counter: &AtomicU64, amount: usize) {
 
 /// One thread's means of sending.
 #[derive(Clone)]
-struct Courier {
+struct BatchSender {
     socket: Arc<Socket>,
-    tally: Arc<Tally>,
+    counters: Arc<SendCounters>,
     /// The bytes of one batch.
     staging: Vec<u8>,
 }
 
-impl Courier {
-    /// Sends `letters` until the socket buffer is full, and says how many it got through.
-    fn send(&mut self, letters: &[Letter], addresses: &Addresses) -> usize {
+impl BatchSender {
+    /// Sends `datagrams` until the socket buffer is full, and says how many it got through.
+    fn send(&mut self, datagrams: &[QueuedDatagram], addresses: &Addresses) -> usize {
         let mut done = 0;
-        while done < letters.len() {
-            match self.send_batch(&letters[done..], addresses) {
+        while done < datagrams.len() {
+            match self.send_batch(&datagrams[done..], addresses) {
                 Some(count) => done += count,
                 None => break,
             }
@@ -116,31 +117,31 @@ impl Courier {
         done
     }
 
-    fn send_batch(&mut self, letters: &[Letter], addresses: &Addresses) -> Option<usize> {
+    fn send_batch(&mut self, datagrams: &[QueuedDatagram], addresses: &Addresses) -> Option<usize> {
         self.staging.clear();
         let mut staged = ArrayVec::<_, BATCH>::new();
-        for run in runs(letters, self.socket.has_gso()).take(BATCH) {
+        for run in runs(datagrams, self.socket.has_gso()).take(BATCH) {
             let start = self.staging.len();
-            run.iter().for_each(|letter| letter.datagram.append_to(&mut self.staging));
+            run.iter().for_each(|queued| queued.datagram.append_to(&mut self.staging));
             staged.push((&run[0], start..self.staging.len()));
             if self.staging.len() >= 2 * BATCH * MAX_DATAGRAM_BYTES {
                 break;
             }
         }
-        let parcels =
+        let gso_batches =
             ArrayVec::<_, BATCH>::from_iter(staged.into_iter().map(|(first, range)| GsoBatch {
                 to: self.socket.route(addresses[first.peer.get()]),
                 bytes: &self.staging[range],
                 datagram_len: first.len as usize,
             }));
-        match self.socket.send(&parcels) {
-            Ok(sent) => Some(self.count(&parcels[..sent])),
+        match self.socket.send(&gso_batches) {
+            Ok(sent) => Some(self.count(&gso_batches[..sent])),
             Err(error) if error.kind() == ErrorKind::WouldBlock => None,
-            Err(_) => Some(self.send_singly(&parcels[0])),
+            Err(_) => Some(self.send_singly(&gso_batches[0])),
         }
     }
 
-    /// Tries a refused parcel's datagrams one by one. If they go, it was GSO that was refused.
+    /// Tries a refused gso_batch's datagrams one by one. If they go, it was GSO that was refused.
     fn send_singly(&self, refused: &GsoBatch) -> usize {
         let singles = refused.bytes.chunks(refused.datagram_len.max(1));
         let singles = Vec::from_iter(singles.map(|bytes| GsoBatch { bytes, ..*refused }));
@@ -149,47 +150,47 @@ impl Courier {
             tracing::warn!(peer = %refused.to, "the network refuses GSO; sending without it");
             self.socket.give_up_gso();
         }
-        add(&self.tally.errors, refused.datagrams() - sent);
+        add(&self.counters.errors, refused.datagrams() - sent);
         refused.datagrams()
     }
 
     fn count(&self, sent: &[GsoBatch]) -> usize {
         let sizes = || sent.iter().map(GsoBatch::datagrams);
-        add(&self.tally.packets, sizes().sum());
-        add(&self.tally.with_gso, sizes().filter(|&size| size > 1).sum());
-        add(&self.tally.bytes, sent.iter().map(|parcel| parcel.bytes.len()).sum());
+        add(&self.counters.packets, sizes().sum());
+        add(&self.counters.with_gso, sizes().filter(|&size| size > 1).sum());
+        add(&self.counters.bytes, sent.iter().map(|gso_batch| gso_batch.bytes.len()).sum());
         sizes().sum()
     }
 
     /// The life of a send thread.
-    fn serve(mut self, [urgent, bulk]: [Receiver<Share>; 2]) {
+    fn serve(mut self, [urgent, bulk]: [Receiver<Chunk>; 2]) {
         let next =
-            || select_biased! { recv(urgent) -> share => share, recv(bulk) -> share => share };
-        while let Ok((share, addresses)) = next() {
-            let mut done = self.send(&share, &addresses);
-            while done < share.len() && self.wait_for_room() {
-                done += self.send(&share[done..], &addresses);
+            || select_biased! { recv(urgent) -> chunk => chunk, recv(bulk) -> chunk => chunk };
+        while let Ok((chunk, addresses)) = next() {
+            let mut done = self.send(&chunk, &addresses);
+            while done < chunk.len() && self.wait_for_room() {
+                done += self.send(&chunk[done..], &addresses);
             }
-            add(&self.tally.dropped, share.len() - done);
+            add(&self.counters.dropped, chunk.len() - done);
         }
     }
 
     fn wait_for_room(&self) -> bool {
-        poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&PATIENCE)) != Ok(0)
+        poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&SEND_BUFFER_TIMEOUT)) != Ok(0)
     }
 }
 
 /// Datagrams of one urgency: this turn's, and those that wait for a send thread.
 struct Lane {
-    letters: Vec<Letter>,
-    queue: Sender<Share>,
-    shares: Receiver<Share>,
+    datagrams: Vec<QueuedDatagram>,
+    queue: Sender<Chunk>,
+    chunks: Receiver<Chunk>,
 }
 
 impl Lane {
     fn new(room: usize) -> Self {
-        let (queue, shares) = crossbeam_channel::bounded(room);
-        Self { letters: Vec::new(), queue, shares }
+        let (queue, chunks) = crossbeam_channel::bounded(room);
+        Self { datagrams: Vec::new(), queue, chunks }
     }
 }
 
@@ -199,21 +200,22 @@ pub(crate) struct Outbox {
     pub(crate) addresses: Addresses,
     /// The urgent one, then the bulk.
     lanes: [Lane; 2],
-    courier: Courier,
-    /// The most parcels of a lane that the packet thread sends itself.
-    alone: usize,
+    sender: BatchSender,
+    /// The most gso_batches of a lane that the packet thread sends itself.
+    inline_limit: usize,
     threads: Vec<JoinHandle<()>>,
     max_threads: usize,
 }
 
 impl Outbox {
     pub(crate) fn new(socket: Arc<Socket>, max_threads: usize, turn: Duration) -> Self {
-        let alone = SHARE.max(turn.div_duration_f64(TIME_PER_PARCEL) as usize);
+        let inline_limit =
+            GSO_BATCHES_PER_CHUNK.max(turn.div_duration_f64(TIME_PER_GSO_BATCH) as usize);
         Self {
             addresses: Arc::new([]),
-            lanes: [QUEUED_SHARES; 2].map(Lane::new),
-            courier: Courier { socket, tally: Arc::default(), staging: Vec::new() },
-            alone: if max_threads == 0 { usize::MAX } else { alone },
+            lanes: [MAX_QUEUED_CHUNKS; 2].map(Lane::new),
+            sender: BatchSender { socket, counters: Arc::default(), staging: Vec::new() },
+            inline_limit: if max_threads == 0 { usize::MAX } else { inline_limit },
             threads: Vec::new(),
             max_threads,
         }
@@ -222,16 +224,24 @@ impl Outbox {
     /// Sends from another socket from now on. Bulk that waits for a send thread may be lost.
     pub(crate) fn move_to(&mut self, socket: Arc<Socket>) {
         for lane in &mut self.lanes {
-            *lane = Lane { letters: std::mem::take(&mut lane.letters), ..Lane::new(QUEUED_SHARES) };
+            *lane = Lane {
+                datagrams: std::mem::take(&mut lane.datagrams),
+                ..Lane::new(MAX_QUEUED_CHUNKS)
+            };
         }
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
-        self.courier.socket = socket;
+        self.sender.socket = socket;
     }
 
     /// Queues a datagram until the next [`Self::flush`].
     pub(crate) fn push(&mut self, peer: ValidatorIndex, datagram: Datagram, is_bulk: bool) {
-        let letter = Letter { peer, len: datagram.len() as u32, datagram };
-        self.lanes[usize::from(is_bulk)].letters.push(letter);
+        let queued = QueuedDatagram { peer, len: datagram.len() as u32, datagram };
+        self.lanes[usize::from(is_bulk)].datagrams.push(queued);
+    }
+
+    /// Queues one of the protocol's packets until the next [`Self::flush`].
+    pub(crate) fn push_packet(&mut self, transmit: Transmit) {
+        self.push(transmit.to, Datagram::Packet(transmit.packet), transmit.is_bulk);
     }
 
     /// Sends all that is queued, or hands it to the send threads. Returns whether they got any.
@@ -240,47 +250,49 @@ impl Outbox {
     }
 
     fn flush_lane(&mut self, lane: usize) -> bool {
-        let gso = self.courier.socket.has_gso();
-        let mut letters = std::mem::take(&mut self.lanes[lane].letters);
+        let gso = self.sender.socket.has_gso();
+        let mut datagrams = std::mem::take(&mut self.lanes[lane].datagrams);
         if gso {
-            letters.sort_by_cached_key(|letter| (letter.peer, letter.len));
+            datagrams.sort_by_cached_key(|queued| (queued.peer, queued.len));
         }
-        if runs(&letters, gso).nth(self.alone).is_none() {
-            let sent = self.courier.send(&letters, &self.addresses);
-            letters.drain(..sent);
+        if runs(&datagrams, gso).nth(self.inline_limit).is_none() {
+            let sent = self.sender.send(&datagrams, &self.addresses);
+            datagrams.drain(..sent);
         }
-        let (any_left, mut left) = (!letters.is_empty(), letters.drain(..));
-        while let count @ 1.. = runs(left.as_slice(), gso).take(SHARE).map(<[_]>::len).sum() {
+        let (any_left, mut left) = (!datagrams.is_empty(), datagrams.drain(..));
+        while let count @ 1.. =
+            runs(left.as_slice(), gso).take(GSO_BATCHES_PER_CHUNK).map(<[_]>::len).sum()
+        {
             self.hand_over(lane, left.by_ref().take(count).collect());
         }
         drop(left);
-        self.lanes[lane].letters = letters;
+        self.lanes[lane].datagrams = datagrams;
         any_left
     }
 
-    fn hand_over(&mut self, lane: usize, share: Vec<Letter>) {
+    fn hand_over(&mut self, lane: usize, chunk: Vec<QueuedDatagram>) {
         let (queue, threads) = (&self.lanes[lane].queue, self.threads.len());
-        if queue.len() >= SHARES_PER_THREAD * threads && threads < self.max_threads {
-            let (courier, lanes) =
-                (self.courier.clone(), self.lanes.each_ref().map(|lane| lane.shares.clone()));
+        if queue.len() >= CHUNKS_PER_THREAD * threads && threads < self.max_threads {
+            let (sender, lanes) =
+                (self.sender.clone(), self.lanes.each_ref().map(|lane| lane.chunks.clone()));
             let builder = thread::Builder::new().name("kestrel-send".into());
-            self.threads.extend(builder.spawn(move || courier.serve(lanes)));
+            self.threads.extend(builder.spawn(move || sender.serve(lanes)));
         }
-        let len = share.len();
-        if self.threads.is_empty() || queue.try_send((share, self.addresses.clone())).is_err() {
-            add(&self.courier.tally.dropped, len);
+        let len = chunk.len();
+        if self.threads.is_empty() || queue.try_send((chunk, self.addresses.clone())).is_err() {
+            add(&self.sender.counters.dropped, len);
         }
     }
 
     /// The figures for sending; those for receiving are left at zero.
     pub(crate) fn stats(&self) -> NetworkStats {
-        let Courier { socket, tally, .. } = &self.courier;
+        let BatchSender { socket, counters, .. } = &self.sender;
         NetworkStats {
-            packets_sent: tally.packets.load(Relaxed),
-            bytes_sent: tally.bytes.load(Relaxed),
-            packets_sent_with_gso: tally.with_gso.load(Relaxed),
-            send_drops: tally.dropped.load(Relaxed),
-            send_errors: tally.errors.load(Relaxed),
+            packets_sent: counters.packets.load(Relaxed),
+            bytes_sent: counters.bytes.load(Relaxed),
+            packets_sent_with_gso: counters.with_gso.load(Relaxed),
+            send_drops: counters.dropped.load(Relaxed),
+            send_errors: counters.errors.load(Relaxed),
             gso: socket.has_gso(),
             send_threads: self.threads.len(),
             ..NetworkStats::default()
@@ -291,7 +303,7 @@ impl Outbox {
 impl Drop for Outbox {
     /// Waits for the send threads, so that the port is free afterwards.
     fn drop(&mut self) {
-        self.lanes.iter().flat_map(|lane| lane.shares.try_iter()).for_each(drop);
+        self.lanes.iter().flat_map(|lane| lane.chunks.try_iter()).for_each(drop);
         self.lanes = [0; 2].map(Lane::new);
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
@@ -300,7 +312,7 @@ impl Drop for Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::Inbox;
+    use crate::net::socket::Inbox;
 
     fn bind() -> Socket {
         Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, true).unwrap()
@@ -324,6 +336,10 @@ mod tests {
         for (peer, socket) in (0..).zip(&peers) {
             let mut received = Vec::new();
             while received.len() < each.into() {
+                // The limit is there only so that a lost datagram fails the test.
+                let limit = Timespec { tv_sec: 60, tv_nsec: 0 };
+                let waited = poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&limit));
+                assert_ne!(waited, Ok(0), "peer {peer} got {} of {each}", received.len());
                 socket.receive(&mut inbox);
                 received.extend(inbox.datagrams().map(<[u8]>::to_vec));
             }
@@ -334,7 +350,7 @@ mod tests {
     }
 
     #[test]
-    fn datagrams_of_one_length_for_one_peer_share_a_parcel_and_need_no_thread() {
+    fn datagrams_of_one_length_for_one_peer_share_a_gso_batch_and_need_no_thread() {
         let stats = exchange(3, 60, |nth| if nth == 7 { 100 } else { 1452 });
         assert_eq!(stats.packets_sent_with_gso, if stats.gso { 3 * 59 } else { 0 });
         assert_eq!((stats.packets_sent, stats.send_threads), (180, 0));

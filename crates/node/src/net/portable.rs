@@ -3,22 +3,24 @@
 use std::io;
 use std::net::UdpSocket;
 
-use super::socket::{GsoBatch, RecvMeta};
+use crate::net::message::{GsoBatch, RecvMeta};
 
 pub fn receive<'a>(
     socket: &UdpSocket,
     buffers: impl Iterator<Item = &'a mut [u8]>,
-    arrivals: &mut Vec<RecvMeta>,
+    metas: &mut Vec<RecvMeta>,
 ) -> io::Result<()> {
     for buffer in buffers {
         let len = socket.recv(buffer)?;
-        arrivals.push(RecvMeta { len, datagram_len: len });
+        metas.push(RecvMeta { len, datagram_len: len });
     }
     Ok(())
 }
 
-pub fn send(socket: &UdpSocket, parcels: &[GsoBatch]) -> io::Result<usize> {
-    parcels.first().map_or(Ok(0), |parcel| socket.send_to(parcel.bytes, parcel.to).map(|_| 1))
+pub fn send(socket: &UdpSocket, gso_batches: &[GsoBatch]) -> io::Result<usize> {
+    gso_batches
+        .first()
+        .map_or(Ok(0), |gso_batch| socket.send_to(gso_batch.bytes, gso_batch.to).map(|_| 1))
 }
 
 pub fn has_gso(_: &UdpSocket) -> bool {

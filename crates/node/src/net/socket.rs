@@ -7,58 +7,29 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use socket2::{Domain, SockRef, Type};
 
-use super::os;
-
-/// The most arrivals or parcels that one system call moves.
-pub const BATCH: usize = 64;
+use crate::net::message::{BATCH, GsoBatch, RecvMeta};
+use crate::net::os;
 
 /// The room for one arrival. With GRO it can be 64 KiB; the odd extra keeps the buffers of a
 /// batch from all falling on the same cache sets.
-const ARRIVAL_BYTES: usize = (64 << 10) + 1472;
-
-/// One or more datagrams for one peer, end to end. More than one needs [`Socket::has_gso`].
-#[derive(Clone, Copy, Debug)]
-pub struct GsoBatch<'a> {
-    /// The peer, as [`Socket::route`] gives it.
-    pub to: SocketAddr,
-    /// The datagrams.
-    pub bytes: &'a [u8],
-    /// The length of each.
-    pub datagram_len: usize,
-}
-
-impl GsoBatch<'_> {
-    /// The most datagrams in a parcel: as many full ones as fit in 64 KiB.
-    pub const MAX_DATAGRAMS: usize = 44;
-
-    /// How many datagrams it holds.
-    pub fn datagrams(&self) -> usize {
-        if self.bytes.len() > self.datagram_len { self.bytes.len() / self.datagram_len } else { 1 }
-    }
-}
-
-/// What the kernel put in one buffer: datagrams of one length, the last perhaps shorter.
-pub struct RecvMeta {
-    pub len: usize,
-    pub datagram_len: usize,
-}
+const RECV_BUFFER_BYTES: usize = (64 << 10) + 1472;
 
 /// The buffers that datagrams are received into. Only the pages that get used take memory.
 pub struct Inbox {
     buffers: Vec<u8>,
-    arrivals: Vec<RecvMeta>,
+    metas: Vec<RecvMeta>,
 }
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self { buffers: vec![0; BATCH * ARRIVAL_BYTES], arrivals: Vec::with_capacity(BATCH) }
+        Self { buffers: vec![0; BATCH * RECV_BUFFER_BYTES], metas: Vec::with_capacity(BATCH) }
     }
 }
 
 impl Inbox {
     /// The datagrams of the latest [`Socket::receive`].
     pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
-        let filled = self.buffers.chunks(ARRIVAL_BYTES).zip(&self.arrivals);
+        let filled = self.buffers.chunks(RECV_BUFFER_BYTES).zip(&self.metas);
         filled.flat_map(|(buffer, &RecvMeta { len, datagram_len })| {
             buffer[..len].chunks(datagram_len.max(1)).chain((len == 0).then_some(&[][..]))
         })
@@ -66,7 +37,7 @@ impl Inbox {
 
     /// Whether every buffer was used, so that more may be waiting.
     pub fn is_full(&self) -> bool {
-        self.arrivals.len() == BATCH
+        self.metas.len() == BATCH
     }
 }
 
@@ -113,21 +84,21 @@ impl Socket {
 
     /// Fills `inbox` with up to a batch of what has arrived, which may be nothing.
     pub fn receive(&self, inbox: &mut Inbox) {
-        inbox.arrivals.clear();
-        let buffers = inbox.buffers.chunks_mut(ARRIVAL_BYTES);
+        inbox.metas.clear();
+        let buffers = inbox.buffers.chunks_mut(RECV_BUFFER_BYTES);
         // An error only says that nothing is waiting, or that an earlier datagram bounced.
-        let _ = os::receive(&self.udp, buffers, &mut inbox.arrivals);
+        let _ = os::receive(&self.udp, buffers, &mut inbox.metas);
     }
 
-    /// Sends some of `parcels`, from the first on, and says how many.
+    /// Sends some of `gso_batches`, from the first on, and says how many.
     ///
     /// # Errors
     /// If the first could not be sent; [`WouldBlock`](io::ErrorKind) if the buffer is full.
-    pub fn send(&self, parcels: &[GsoBatch]) -> io::Result<usize> {
-        os::send(&self.udp, parcels)
+    pub fn send(&self, gso_batches: &[GsoBatch]) -> io::Result<usize> {
+        os::send(&self.udp, gso_batches)
     }
 
-    /// Whether a parcel may hold several datagrams.
+    /// Whether a gso_batch may hold several datagrams.
     pub fn has_gso(&self) -> bool {
         self.gso.load(Relaxed)
     }
@@ -147,7 +118,7 @@ impl Socket {
         SockRef::from(&self.udp).recv_buffer_size().unwrap_or(0)
     }
 
-    /// How many arrivals were dropped for want of room in the receive buffer, if the system says.
+    /// How many metas were dropped for want of room in the receive buffer, if the system says.
     pub fn overflows(&self) -> u64 {
         os::overflows(&self.udp)
     }

@@ -1,72 +1,54 @@
-//! The threads that wait for the disk, so that the packet thread never does.
-//!
-//! One applies the protocol's writes, in order. One answers peers' queries. One reads for clients,
-//! and scrubs when it is due. Whatever damage a read finds is reported to the protocol. The
-//! protocol bounds its writes and queries; each client's call or stream has one read at a time.
+//! Starting the three disk threads, and the loop that each one runs.
 
 use std::io;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::{self};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use kestrel_protocol::{Compute, Query, Write};
+use kestrel_protocol::{Answer, Compute, Query, Write};
+use kestrel_shred::BlockRef;
 use kestrel_store::{Reader, Scrubber, Store};
 
-use crate::Error;
-use crate::mailbox::{Mailer, Reply};
+use crate::disk::reads::{Job, Reads};
+use crate::joiner::Joiner;
 
 /// The most writes that are applied together. None is acknowledged before all are done.
 const WRITES_AT_ONCE: usize = 64;
 
 /// In the middle of a block, the write thread lets sets gather for this long. Waking it for each
 /// would cost more than writing them, and the store holds them back anyway.
-const GATHER: Duration = Duration::from_millis(25);
+const WRITE_BATCH_DELAY: Duration = Duration::from_millis(25);
 
 /// The least time between two blocks of the scrub, so that an idle node stays idle.
 const SCRUB_PAUSE: Duration = Duration::from_secs(2);
 
-enum Job {
-    Read(Box<dyn FnOnce(&Reader) + Send>),
-    Stop,
+/// What a disk thread reports to the packet thread.
+pub(crate) enum DiskResult {
+    /// A batch of writes has been applied. There is one result for each write, in order.
+    Written { writes: Vec<Write>, results: Vec<Result<(), kestrel_store::Error>>, took: Duration },
+    /// A peer's query has been answered.
+    Answered(Answer),
+    /// The scrub has checked this many more bytes.
+    Scrubbed { bytes: u64 },
+    /// A read has found a block damaged.
+    Damaged(BlockRef),
+    /// A thread has ended, perhaps by a panic. The node cannot go on without it.
+    ThreadEnded,
 }
 
-/// Reads the store for clients.
-#[derive(Clone)]
-pub(crate) struct Reads(Sender<Job>);
+/// One disk thread's way to the packet thread. Dropping it reports [`DiskResult::ThreadEnded`].
+struct Reporter(Arc<dyn Fn(DiskResult) + Send + Sync>);
 
-impl Reads {
-    /// Starts a read.
-    pub(crate) fn start<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(&Reader) -> Result<T, Error> + Send + 'static,
-    ) -> Reply<T> {
-        let (replier, reply) = Reply::new();
-        let _ = self.0.send(Job::Read(Box::new(move |reader| {
-            if !replier.is_closed() {
-                let _ = replier.send(read(reader));
-            }
-        })));
-        reply
+impl Reporter {
+    fn report(&self, result: DiskResult) {
+        (self.0)(result);
     }
 }
 
-/// Waits for threads when it is dropped.
-#[derive(Default)]
-pub(crate) struct Joiner(pub(crate) Vec<JoinHandle<()>>);
-
-impl Drop for Joiner {
+impl Drop for Reporter {
     fn drop(&mut self) {
-        self.0.drain(..).for_each(|thread| drop(thread.join()));
-    }
-}
-
-/// Stops the node when it is dropped, so that the node does not outlive something that it needs.
-pub(crate) struct Lifeline(pub(crate) Mailer);
-
-impl Drop for Lifeline {
-    fn drop(&mut self) {
-        self.0.post(|driver| driver.stop());
+        self.report(DiskResult::ThreadEnded);
     }
 }
 
@@ -84,19 +66,23 @@ impl DiskThreads {
         store: Store,
         compute: Arc<dyn Compute>,
         scrub_bytes_per_second: u64,
-        mailer: &Mailer,
+        report: impl Fn(DiskResult) + Send + Sync + 'static,
     ) -> io::Result<Self> {
+        let report = Arc::new(report);
+        let reporter = || Reporter(report.clone());
         let (writes, write_queue) = crossbeam_channel::unbounded();
         let (queries, query_queue) = crossbeam_channel::unbounded();
-        let (reads, read_queue) = crossbeam_channel::unbounded();
-        let mut disk = Self { writes, queries, reads: Reads(reads), threads: Joiner::default() };
+        let (reads, read_queue) = Reads::new();
+        let mut disk = Self { writes, queries, reads, threads: Joiner::default() };
         let (for_peers, for_clients) = (store.reader(), store.reader());
-        disk.spawn("kestrel-write", mailer, move |mailer| write(store, write_queue, mailer))?;
-        disk.spawn("kestrel-serve", mailer, move |mailer| {
-            serve(for_peers, &*compute, query_queue, mailer);
+        disk.spawn("kestrel-write", reporter(), move |reporter| {
+            write(store, write_queue, reporter)
         })?;
-        disk.spawn("kestrel-read", mailer, move |mailer| {
-            read(for_clients, read_queue, scrub_bytes_per_second, mailer);
+        disk.spawn("kestrel-serve", reporter(), move |reporter| {
+            serve(for_peers, &*compute, query_queue, reporter);
+        })?;
+        disk.spawn("kestrel-read", reporter(), move |reporter| {
+            read(for_clients, read_queue, scrub_bytes_per_second, reporter);
         })?;
         Ok(disk)
     }
@@ -104,14 +90,10 @@ impl DiskThreads {
     fn spawn(
         &mut self,
         name: &str,
-        mailer: &Mailer,
-        work: impl FnOnce(&Mailer) + Send + 'static,
+        reporter: Reporter,
+        work: impl FnOnce(&Reporter) + Send + 'static,
     ) -> io::Result<()> {
-        let lifeline = Lifeline(mailer.clone());
-        let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            let lifeline = lifeline;
-            work(&lifeline.0);
-        })?;
+        let thread = thread::Builder::new().name(name.into()).spawn(move || work(&reporter))?;
         self.threads.0.push(thread);
         Ok(())
     }
@@ -140,12 +122,11 @@ impl DiskThreads {
 
 impl Drop for DiskThreads {
     fn drop(&mut self) {
-        // Clients hold this queue too, so it does not close by itself.
-        let _ = self.reads.0.send(Job::Stop);
+        self.reads.stop();
     }
 }
 
-fn write(mut store: Store, queue: Receiver<Write>, mailer: &Mailer) {
+fn write(mut store: Store, queue: Receiver<Write>, reporter: &Reporter) {
     while let Ok(first) = queue.recv() {
         let writes =
             Vec::from_iter([first].into_iter().chain(&mut queue.try_iter()).take(WRITES_AT_ONCE));
@@ -153,9 +134,9 @@ fn write(mut store: Store, queue: Receiver<Write>, mailer: &Mailer) {
         let results = store.apply(&writes);
         let took = started.elapsed();
         let more_will_come = writes.iter().all(is_mid_block) && queue.is_empty();
-        mailer.post(move |driver| driver.written(writes, results, took));
+        reporter.report(DiskResult::Written { writes, results, took });
         if more_will_come {
-            thread::park_timeout(GATHER);
+            thread::park_timeout(WRITE_BATCH_DELAY);
         }
     }
 }
@@ -164,15 +145,15 @@ fn is_mid_block(write: &Write) -> bool {
     matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
 }
 
-fn serve(mut reader: Reader, compute: &dyn Compute, queue: Receiver<Query>, mailer: &Mailer) {
+fn serve(mut reader: Reader, compute: &dyn Compute, queue: Receiver<Query>, reporter: &Reporter) {
     for query in queue {
         let answer = query.answer(&mut reader, compute);
-        mailer.post(move |driver| driver.protocol.answered(driver.now, answer));
-        report_damage(&reader, mailer);
+        reporter.report(DiskResult::Answered(answer));
+        report_damage(&reader, reporter);
     }
 }
 
-fn read(reader: Reader, queue: Receiver<Job>, scrub_bytes_per_second: u64, mailer: &Mailer) {
+fn read(reader: Reader, queue: Receiver<Job>, scrub_bytes_per_second: u64, reporter: &Reporter) {
     let mut scrubber = Scrubber::new(reader.clone());
     let mut scrub_at = (scrub_bytes_per_second > 0).then(|| Instant::now() + SCRUB_PAUSE);
     loop {
@@ -188,20 +169,17 @@ fn read(reader: Reader, queue: Receiver<Job>, scrub_bytes_per_second: u64, maile
                 let pause = Duration::from_secs_f64(bytes as f64 / scrub_bytes_per_second as f64);
                 scrub_at = Some(Instant::now() + pause.max(SCRUB_PAUSE));
                 if bytes > 0 {
-                    mailer.post(move |driver| driver.stats.disk.scrubbed_bytes += bytes);
+                    reporter.report(DiskResult::Scrubbed { bytes });
                 }
             }
         }
-        report_damage(&reader, mailer);
+        report_damage(&reader, reporter);
     }
 }
 
-fn report_damage(reader: &Reader, mailer: &Mailer) {
+fn report_damage(reader: &Reader, reporter: &Reporter) {
     for block in reader.take_damaged() {
         tracing::warn!(%block, "a stored block is damaged; fetching it again");
-        mailer.post(move |driver| {
-            driver.stats.disk.damaged_blocks += 1;
-            driver.protocol.damaged(driver.now, block);
-        });
+        reporter.report(DiskResult::Damaged(block));
     }
 }

@@ -5,17 +5,16 @@ use std::collections::VecDeque;
 use kestrel_protocol::{Event, Time};
 use tokio::sync::mpsc;
 
-use crate::Error;
-use crate::replay::Replay;
+use crate::error::Error;
 
 /// The events that a client may be behind by before it is cut off: some minutes' worth.
-const BACKLOG: usize = 4096;
+const MAX_BACKLOG: usize = 4096;
 
 /// The most subscriptions, and the most byte streams.
-const MAX_LISTENERS: usize = 256;
+const MAX_QUEUES: usize = 256;
 
 /// The latest events, which a replay gives exactly as they were.
-const REMEMBERED: usize = 2048;
+const REMEMBERED_EVENTS: usize = 2048;
 
 /// An event, and when it happened.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,19 +42,19 @@ impl Feed {
 
 /// The node's ends of the queues of one kind of client.
 #[derive(Default)]
-pub(crate) struct Listeners {
+pub(crate) struct Queues {
     queues: Vec<mpsc::Sender<Result<TimedEvent, Error>>>,
     cut_off: u64,
 }
 
-impl Listeners {
+impl Queues {
     pub(crate) fn add(&mut self) -> Result<Feed, Error> {
         self.queues.retain(|queue| !queue.is_closed());
-        if self.queues.len() == MAX_LISTENERS {
+        if self.queues.len() == MAX_QUEUES {
             return Err(Error::TooManySubscribers);
         }
         // The last place is kept for saying that the others are full.
-        let (sender, queue) = mpsc::channel(BACKLOG + 1);
+        let (sender, queue) = mpsc::channel(MAX_BACKLOG + 1);
         self.queues.push(sender);
         Ok(Feed { queue, end: Error::Stopped })
     }
@@ -72,19 +71,19 @@ impl Listeners {
 
 /// Everyone who listens to a node, and what it has lately told them.
 #[derive(Default)]
-pub(crate) struct Audience {
-    pub(crate) subscribers: Listeners,
-    pub(crate) byte_streams: Listeners,
+pub(crate) struct Subscribers {
+    pub(crate) events: Queues,
+    pub(crate) byte_streams: Queues,
     pub(crate) recent: VecDeque<TimedEvent>,
 }
 
-impl Audience {
+impl Subscribers {
     pub(crate) fn tell(&mut self, timed: TimedEvent) {
         if let Event::Extended { .. } = timed.event {
             return self.byte_streams.tell(&timed);
         }
-        self.subscribers.tell(&timed);
-        if self.recent.len() == REMEMBERED {
+        self.events.tell(&timed);
+        if self.recent.len() == REMEMBERED_EVENTS {
             self.recent.pop_front();
         }
         self.recent.push_back(TimedEvent { replayed: true, ..timed });
@@ -97,32 +96,9 @@ impl Audience {
 
     /// How many listen, and how many have been cut off.
     pub(crate) fn counts(&self) -> (usize, u64) {
-        let all = [&self.subscribers, &self.byte_streams];
+        let all = [&self.events, &self.byte_streams];
         let open = all.iter().flat_map(|kind| &kind.queues).filter(|queue| !queue.is_closed());
         (open.count(), all.iter().map(|kind| kind.cut_off).sum())
-    }
-}
-
-/// A node's events, in order. See [`Node::subscribe`](crate::Node::subscribe).
-pub struct Subscription {
-    pub(crate) replay: Option<Replay>,
-    pub(crate) live: Feed,
-}
-
-impl Subscription {
-    /// The next event. If the call is cancelled, no event is lost.
-    ///
-    /// # Errors
-    /// [`Error::Lagged`] after the last event that a slow subscriber had room for, and
-    /// [`Error::Stopped`] after the node's last. Either is final.
-    pub async fn next(&mut self) -> Result<TimedEvent, Error> {
-        if let Some(replay) = &mut self.replay {
-            match replay.next().await? {
-                Some(timed) => return Ok(timed),
-                None => self.replay = None,
-            }
-        }
-        self.live.next().await
     }
 }
 
@@ -139,23 +115,23 @@ mod tests {
 
     #[test]
     fn a_slow_subscriber_gets_an_unbroken_run_and_then_the_reason_while_others_go_on() {
-        let mut audience = Audience::default();
-        let [mut slow, mut quick] = [(); 2].map(|()| audience.subscribers.add().unwrap());
-        for slot in 0..2 * BACKLOG {
-            audience.tell(missing(slot));
+        let mut subscribers = Subscribers::default();
+        let [mut slow, mut quick] = [(); 2].map(|()| subscribers.events.add().unwrap());
+        for slot in 0..2 * MAX_BACKLOG {
+            subscribers.tell(missing(slot));
             assert_eq!(block_on(quick.next()), Ok(missing(slot)));
         }
-        (0..BACKLOG).for_each(|slot| assert_eq!(block_on(slow.next()), Ok(missing(slot))));
+        (0..MAX_BACKLOG).for_each(|slot| assert_eq!(block_on(slow.next()), Ok(missing(slot))));
         (0..2).for_each(|_| assert_eq!(block_on(slow.next()), Err(Error::Lagged)));
-        assert_eq!((audience.counts(), audience.recent.len()), ((1, 1), REMEMBERED));
+        assert_eq!((subscribers.counts(), subscribers.recent.len()), ((1, 1), REMEMBERED_EVENTS));
     }
 
     #[test]
     fn a_subscriber_that_leaves_makes_room_for_another() {
-        let mut listeners = Listeners::default();
-        let mut feeds = Vec::from_iter((0..MAX_LISTENERS).map(|_| listeners.add().unwrap()));
-        assert_eq!(listeners.add().err(), Some(Error::TooManySubscribers));
+        let mut queues = Queues::default();
+        let mut feeds = Vec::from_iter((0..MAX_QUEUES).map(|_| queues.add().unwrap()));
+        assert_eq!(queues.add().err(), Some(Error::TooManySubscribers));
         feeds.pop();
-        assert!(listeners.add().is_ok());
+        assert!(queues.add().is_ok());
     }
 }

@@ -4,21 +4,26 @@
 //! thick it naps between turns and lets them gather, since being woken for each one costs more
 //! than handling it. Otherwise it sleeps until there is something to do.
 
+mod log;
+mod on_mail;
+
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Action, Event, Protocol, Time, ValidatorIndex, Write, WriteFailed};
+use kestrel_protocol::{Action, Event, Protocol, Time, ValidatorIndex};
 use kestrel_shred::Slot;
 
+use crate::client::mailbox::Mailbox;
+use crate::client::subscribers::{Subscribers, TimedEvent};
+use crate::client::waiters::Waiters;
 use crate::clock::Clock;
-use crate::disk::DiskThreads;
-use crate::listener::Listener;
-use crate::mailbox::Mailbox;
-use crate::net::{Inbox, Outbox, Socket};
-use crate::sieve::Sieve;
-use crate::subscription::Audience;
-use crate::waiters::Waiters;
-use crate::{Hook, NetworkStats, Stats, TimedEvent, Wire};
+use crate::disk::threads::DiskThreads;
+use crate::hook::{Hook, Wire};
+use crate::net::flood_filter::FloodFilter;
+use crate::net::listener::Listener;
+use crate::net::outbox::Outbox;
+use crate::net::socket::{Inbox, Socket};
+use crate::stats::{NetworkStats, Stats};
 
 /// Timers wake the thread no more often than this.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
@@ -29,17 +34,17 @@ const DATAGRAMS_PER_MS: usize = 256;
 
 /// Everything that the packet thread owns. Other threads reach it through the mailbox.
 pub(crate) struct Driver {
-    pub(crate) protocol: Protocol,
+    protocol: Protocol,
     /// When the current turn began, in monotonic time.
-    pub(crate) now: Time,
-    pub(crate) audience: Audience,
-    pub(crate) waiters: Waiters,
-    /// The figures that are counted here; [`Self::snapshot`] adds the rest.
-    pub(crate) stats: Stats,
-    pub(crate) listener: Listener,
+    now: Time,
+    subscribers: Subscribers,
+    waiters: Waiters,
+    /// The figures that are counted here; [`Self::snapshot_stats`] adds the rest.
+    stats: Stats,
+    listener: Listener,
     clock: Clock,
-    hook: Box<dyn Hook>,
-    sieve: Sieve,
+    hook: Option<Box<dyn Hook>>,
+    flood_filter: FloodFilter,
     outbox: Outbox,
     /// How many epochs there were when the outbox got its addresses, and the running one's start.
     addressed_by: Option<(usize, Slot)>,
@@ -51,20 +56,20 @@ impl Driver {
     pub(crate) fn new(
         protocol: Protocol,
         mut clock: Clock,
-        hook: Box<dyn Hook>,
+        hook: Option<Box<dyn Hook>>,
         listener: Listener,
         outbox: Outbox,
-        sieve: Sieve,
+        flood_filter: FloodFilter,
         disk: DiskThreads,
     ) -> Self {
         Self {
             protocol,
             now: clock.now(),
-            audience: Audience::default(),
+            subscribers: Subscribers::default(),
             waiters: Waiters::default(),
             stats: Stats::default(),
             outbox,
-            sieve,
+            flood_filter,
             listener,
             clock,
             hook,
@@ -77,50 +82,47 @@ impl Driver {
     /// Takes turns until it is stopped: while it is busy, one in each `period`.
     pub(crate) fn run(mut self, mailbox: Mailbox, period: Duration) {
         let (mut inbox, mut began) = (Inbox::default(), Instant::now());
-        let most = DATAGRAMS_PER_MS * (period.as_millis() as usize).max(1);
+        let max_datagrams = DATAGRAMS_PER_MS * (period.as_millis() as usize).max(1);
         while self.running {
             let previous = std::mem::replace(&mut began, Instant::now());
-            let datagrams = self.turn(&mailbox, &mut inbox, most);
+            let datagrams = self.turn(&mailbox, &mut inbox, max_datagrams);
             // Beside so much sending that it takes other threads, waking costs next to nothing.
             let period = if self.outbox.flush() { period / 2 } else { period };
             let took = began.elapsed();
             self.stats.turn_time.record(took);
-            if datagrams >= most || !self.running {
+            if datagrams >= max_datagrams || !self.running {
                 continue;
             }
             // The protocol's timers pace a leader, so they cut a long turn short. The hook's wait.
             let timer = (self.protocol.next_deadline() - self.now).max(TIMER_GRAIN);
             let is_busy = datagrams > 1 || (datagrams == 1 && began - previous < 2 * period);
-            if is_busy || self.sieve.is_on() || self.listener.former().is_some() {
+            if is_busy || self.flood_filter.is_on() || self.listener.former().is_some() {
                 thread::sleep(period.min(timer).saturating_sub(took));
             } else {
-                let hook_timer = (self.hook.next_deadline() - self.now).max(period);
+                let hook_timer = (self.hook_deadline() - self.now).max(period);
                 mailbox.wait(&self.listener.socket, hook_timer.min(timer).saturating_sub(took));
             }
         }
     }
 
     /// When the current turn began, by the wall clock, which is the time that clients are told.
-    pub(crate) fn wall_time(&self) -> Time {
+    fn wall_time(&self) -> Time {
         self.clock.wall_offset().to_wall(self.now)
     }
 
-    pub(crate) fn stop(&mut self) {
-        self.running = false;
-    }
-
     /// Takes one turn as far as the outbox, and says how many datagrams it read.
-    fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox, most: usize) -> usize {
+    fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox, max_datagrams: usize) -> usize {
         // The clock is read after the mail is taken. Otherwise a call that was made during a pause
         // could be answered as of a time before the pause.
         let mail = Vec::from_iter(mailbox.take());
         self.now = self.clock.now();
         self.protocol.set_wall_offset(self.now, self.clock.wall_offset());
-        mail.into_iter().for_each(|work| work(self));
+        mail.into_iter().for_each(|mail| self.handle_mail(mail));
         // Packets go before timers, so that nothing is asked for that has already arrived.
-        let datagrams = self.receive(inbox, most);
-        if self.hook.next_deadline() <= self.now {
-            let (hook, mut wire) = self.hook_and_wire();
+        let datagrams = self.receive(inbox, max_datagrams);
+        if self.hook_deadline() <= self.now
+            && let Some((hook, mut wire)) = self.hook_and_wire()
+        {
             hook.tick(&mut wire);
         }
         if self.protocol.next_deadline() <= self.now {
@@ -130,7 +132,7 @@ impl Driver {
         self.follow_addresses();
         if self.listener.follow(&self.protocol, self.now) {
             self.outbox.move_to(self.listener.socket.clone());
-            self.sieve.move_to(self.listener.socket.clone());
+            self.flood_filter.move_to(self.listener.socket.clone());
         }
         datagrams
     }
@@ -145,23 +147,23 @@ impl Driver {
         }
     }
 
-    fn receive(&mut self, inbox: &mut Inbox, most: usize) -> usize {
+    fn receive(&mut self, inbox: &mut Inbox, max_datagrams: usize) -> usize {
         if let Some(former) = self.listener.former() {
-            self.read(&former, inbox, most);
+            self.read(&former, inbox, max_datagrams);
         }
-        self.sieve.adjust(self.now, &self.protocol);
-        if self.sieve.is_on() {
-            let passed = self.sieve.take(most);
+        self.flood_filter.adjust(self.now, &self.protocol);
+        if self.flood_filter.is_on() {
+            let passed = self.flood_filter.take(max_datagrams);
             self.deliver(&Vec::from_iter(passed.iter().map(Vec::as_slice)));
             return passed.len();
         }
-        self.read(&self.listener.socket.clone(), inbox, most)
+        self.read(&self.listener.socket.clone(), inbox, max_datagrams)
     }
 
     /// Delivers what has arrived at `socket`, until that is `most` datagrams, and says how many.
-    fn read(&mut self, socket: &Socket, inbox: &mut Inbox, most: usize) -> usize {
+    fn read(&mut self, socket: &Socket, inbox: &mut Inbox, max_datagrams: usize) -> usize {
         let mut count = 0;
-        while count < most {
+        while count < max_datagrams {
             socket.receive(inbox);
             let datagrams = Vec::from_iter(inbox.datagrams());
             count += datagrams.len();
@@ -177,25 +179,36 @@ impl Driver {
         let network = &mut self.stats.network;
         network.packets_received += datagrams.len() as u64;
         network.bytes_received += datagrams.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
-        let (hook, mut wire) = self.hook_and_wire();
-        hook.incoming(&mut wire, datagrams);
+        match self.hook_and_wire() {
+            None => self.protocol.receive_datagrams(self.now, datagrams),
+            Some((hook, mut wire)) => hook.incoming(&mut wire, datagrams),
+        }
     }
 
-    fn hook_and_wire(&mut self) -> (&mut dyn Hook, Wire<'_>) {
+    fn hook_deadline(&self) -> Time {
+        self.hook.as_ref().map_or(Time::NEVER, |hook| hook.next_deadline())
+    }
+
+    /// The test rig's hook and what it may touch; `None` in production.
+    fn hook_and_wire(&mut self) -> Option<(&mut dyn Hook, Wire<'_>)> {
         let Self { hook, now, protocol, outbox, .. } = self;
-        (&mut **hook, Wire { now: *now, protocol, outbox })
+        Some((hook.as_deref_mut()?, Wire { now: *now, protocol, outbox }))
     }
 
     /// Carries out all that the protocol has asked for. Packets go as far as the outbox.
-    pub(crate) fn drain(&mut self) {
+    fn drain(&mut self) {
         loop {
-            let (hook, mut wire) = self.hook_and_wire();
-            while let Some(transmit) = wire.protocol.poll_transmit() {
-                hook.outgoing(&mut wire, transmit);
+            while let Some(transmit) = self.protocol.poll_transmit() {
+                match self.hook_and_wire() {
+                    None => self.outbox.push_packet(transmit),
+                    Some((hook, mut wire)) => hook.outgoing(&mut wire, transmit),
+                }
             }
             match self.protocol.poll_action() {
-                Some(Action::Event(event)) => self.tell(event),
-                Some(Action::Write(write)) => self.disk.write(write, self.audience.wants_bytes()),
+                Some(Action::Event(event)) => self.handle_event(event),
+                Some(Action::Write(write)) => {
+                    self.disk.write(write, self.subscribers.wants_bytes())
+                }
                 Some(Action::Query(query)) => self.disk.query(query),
                 None => break,
             }
@@ -205,77 +218,36 @@ impl Driver {
         }
     }
 
-    fn tell(&mut self, event: Event) {
+    fn handle_event(&mut self, event: Event) {
         if let Event::Complete { info, .. } = event {
             let slot_end = self.protocol.cluster().clock().end(info.block.slot);
             self.stats.completion_delay.record(self.now - slot_end);
         }
-        log(&event);
-        let (hook, mut wire) = self.hook_and_wire();
-        hook.event(&mut wire, &event);
-        self.waiters.observe(&event);
-        self.audience.tell(TimedEvent { at: self.wall_time(), event, replayed: false });
-    }
-
-    /// Takes the results of a batch of writes.
-    pub(crate) fn written(
-        &mut self,
-        writes: Vec<Write>,
-        results: Vec<Result<(), kestrel_store::Error>>,
-        took: Duration,
-    ) {
-        let disk = &mut self.stats.disk;
-        let synced = writes.iter().any(|write| !matches!(write, Write::Set(_) | Write::Discard(_)));
-        if synced { &mut disk.sync_time } else { &mut disk.write_time }.record(took);
-        for (write, result) in writes.into_iter().zip(results) {
-            if let Err(error) = &result {
-                disk.failed_writes += 1;
-                if !self.protocol.has_disk_fault() {
-                    tracing::error!(%error, "a write to the store failed");
-                }
-            }
-            self.protocol.written(self.now, write, result.or(Err(WriteFailed)));
+        log::event(&event);
+        if let Some((hook, mut wire)) = self.hook_and_wire() {
+            hook.event(&mut wire, &event);
         }
+        self.waiters.observe(&event);
+        self.subscribers.tell(TimedEvent { at: self.wall_time(), event, replayed: false });
     }
 
-    pub(crate) fn snapshot(&self) -> Stats {
+    fn snapshot_stats(&self) -> Stats {
         let mut stats = self.stats.clone();
         stats.protocol = self.protocol.counters().clone();
-        let junk = self.sieve.dropped();
+        let junk = self.flood_filter.dropped();
         junk.outcomes.iter().for_each(|(outcome, n)| stats.protocol.add(outcome, n as usize));
         stats.network = NetworkStats {
             packets_received: stats.network.packets_received + junk.packets,
             bytes_received: stats.network.bytes_received + junk.bytes,
             socket_drops: self.listener.socket.overflows(),
             receive_buffer_bytes: self.listener.socket.receive_buffer_bytes(),
-            flooded: self.sieve.is_on(),
+            flooded: self.flood_filter.is_on(),
             gro: self.listener.socket.has_gro(),
             ..self.outbox.stats()
         };
         stats.disk.queued_writes = self.disk.queued_writes();
         stats.clock_steps = self.clock.steps();
-        (stats.subscribers, stats.subscribers_cut_off) = self.audience.counts();
+        (stats.subscribers, stats.subscribers_cut_off) = self.subscribers.counts();
         stats
-    }
-}
-
-/// Only what is rare is logged above `debug`: a log that blocks would hold up the packet thread.
-fn log(event: &Event) {
-    match event {
-        Event::Extended { .. } => {}
-        Event::Equivocation(proof) => {
-            tracing::warn!(slot = proof.slot().0, conflict = %proof.conflict(), "equivocation");
-        }
-        Event::Invalid(slot) => tracing::warn!(slot = slot.0, "a badly coded block"),
-        Event::PublishFailed(slot, error) => {
-            tracing::warn!(slot = slot.0, %error, "publishing failed");
-        }
-        Event::Ready => tracing::info!("ready: caught up with the peers"),
-        Event::NotReady(why) => tracing::warn!("not ready: {why}"),
-        Event::Voided(block) => tracing::warn!(%block, "a late epoch voids a block"),
-        Event::ProofVoided(slot) => tracing::warn!(slot = slot.0, "a late epoch voids a proof"),
-        Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),
-        Event::DiskRecovered => tracing::info!("the disk works again"),
-        _ => tracing::debug!(?event),
     }
 }

@@ -12,11 +12,11 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{Authenticator, Cluster, Counter, Counters, Packet, Protocol, Time};
 
-use crate::disk::Joiner;
-use crate::net::{Inbox, Socket};
+use crate::joiner::Joiner;
+use crate::net::socket::{Inbox, Socket};
 
 /// This much junk in one window is a flood: 50,000 datagrams a second.
-const FLOOD: u64 = 5000;
+const FLOOD_THRESHOLD: u64 = 5000;
 const WINDOW: Duration = Duration::from_millis(100);
 
 /// How long after a flood the threads stay, in case it comes in bursts.
@@ -26,7 +26,7 @@ const LINGER: Duration = Duration::from_secs(5);
 const QUEUED_DATAGRAMS: usize = 8192;
 
 /// How long a thread lets datagrams gather, once it has emptied the socket.
-const NAP: Duration = Duration::from_micros(250);
+const IDLE_SLEEP: Duration = Duration::from_micros(250);
 
 const JUNK: [Counter; 3] =
     [Counter::PacketUnauthenticated, Counter::PacketMalformed, Counter::PacketUnknownVersion];
@@ -41,51 +41,51 @@ pub(crate) struct Dropped {
 }
 
 /// Watches for floods, and runs the threads during one.
-pub(crate) struct Sieve {
+pub(crate) struct FloodFilter {
     socket: Arc<Socket>,
     max_threads: usize,
     dropped: Arc<Mutex<Dropped>>,
     /// When the window began, and all the junk that had come by then.
     window: (Time, u64),
     needed_until: Time,
-    crew: Option<Crew>,
+    threads: Option<FilterThreads>,
 }
 
 /// The running threads. Dropping it ends them.
-struct Crew {
+struct FilterThreads {
     /// The validators that they know.
     cluster: Arc<Cluster>,
-    dismissed: Arc<AtomicBool>,
+    stop: Arc<AtomicBool>,
     passed: Receiver<Vec<u8>>,
     /// Last, so that no thread is left waiting for room in the queue.
-    _threads: Joiner,
+    _handles: Joiner,
 }
 
-impl Drop for Crew {
+impl Drop for FilterThreads {
     fn drop(&mut self) {
-        self.dismissed.store(true, Relaxed);
+        self.stop.store(true, Relaxed);
     }
 }
 
-impl Sieve {
+impl FloodFilter {
     pub(crate) fn new(socket: Arc<Socket>, max_threads: usize) -> Self {
         let (window, needed_until) = Default::default();
-        Self { socket, max_threads, dropped: Arc::default(), window, needed_until, crew: None }
+        Self { socket, max_threads, dropped: Arc::default(), window, needed_until, threads: None }
     }
 
     /// Watches another socket from now on.
     pub(crate) fn move_to(&mut self, socket: Arc<Socket>) {
-        (self.socket, self.crew) = (socket, None);
+        (self.socket, self.threads) = (socket, None);
     }
 
     /// Whether the threads have the socket.
     pub(crate) fn is_on(&self) -> bool {
-        self.crew.is_some()
+        self.threads.is_some()
     }
 
     /// Up to `most` of the datagrams that they have passed.
     pub(crate) fn take(&self, most: usize) -> Vec<Vec<u8>> {
-        self.crew.iter().flat_map(|crew| crew.passed.try_iter().take(most)).collect()
+        self.threads.iter().flat_map(|threads| threads.passed.try_iter().take(most)).collect()
     }
 
     pub(crate) fn dropped(&self) -> Dropped {
@@ -99,72 +99,73 @@ impl Sieve {
         }
         let refused: u64 = JUNK.iter().map(|&outcome| protocol.counters()[outcome]).sum();
         let junk = refused + self.dropped().packets;
-        if junk - std::mem::replace(&mut self.window, (now, junk)).1 >= FLOOD {
+        if junk - std::mem::replace(&mut self.window, (now, junk)).1 >= FLOOD_THRESHOLD {
             self.needed_until = now + LINGER;
         }
         let needed = now < self.needed_until;
-        self.crew.take_if(|crew| !needed || !Arc::ptr_eq(&crew.cluster, protocol.cluster()));
-        if needed && self.crew.is_none() {
-            self.crew = self.start(now, protocol);
+        self.threads
+            .take_if(|threads| !needed || !Arc::ptr_eq(&threads.cluster, protocol.cluster()));
+        if needed && self.threads.is_none() {
+            self.threads = self.start(now, protocol);
         }
     }
 
-    fn start(&self, now: Time, protocol: &Protocol) -> Option<Crew> {
+    fn start(&self, now: Time, protocol: &Protocol) -> Option<FilterThreads> {
         let (pass, passed) = crossbeam_channel::bounded(QUEUED_DATAGRAMS);
-        let sifter = Sifter {
+        let worker = FilterWorker {
             socket: self.socket.clone(),
             cluster: protocol.cluster().clone(),
             authenticator: protocol.authenticator().clone(),
             started: now,
-            dismissed: Arc::default(),
+            stop: Arc::default(),
             dropped: self.dropped.clone(),
             pass,
         };
-        let spawn = |sifter: Sifter| {
-            thread::Builder::new().name("kestrel-sieve".into()).spawn(move || sifter.run()).ok()
+        let spawn = |worker: FilterWorker| {
+            thread::Builder::new().name("kestrel-filter".into()).spawn(move || worker.run()).ok()
         };
-        let threads = Vec::from_iter((0..self.max_threads).filter_map(|_| spawn(sifter.clone())));
-        let Sifter { cluster, dismissed, .. } = sifter;
-        (!threads.is_empty()).then(|| Crew {
+        let handles = Vec::from_iter((0..self.max_threads).filter_map(|_| spawn(worker.clone())));
+        let FilterWorker { cluster, stop, .. } = worker;
+        (!handles.is_empty()).then(|| FilterThreads {
             cluster,
-            dismissed,
+            stop,
             passed,
-            _threads: Joiner(threads),
+            _handles: Joiner(handles),
         })
     }
 }
 
 /// One thread's means of sifting.
 #[derive(Clone)]
-struct Sifter {
+struct FilterWorker {
     socket: Arc<Socket>,
     cluster: Arc<Cluster>,
     authenticator: Authenticator,
     /// Whoever was a validator then is let through.
     started: Time,
-    dismissed: Arc<AtomicBool>,
+    stop: Arc<AtomicBool>,
     dropped: Arc<Mutex<Dropped>>,
     pass: Sender<Vec<u8>>,
 }
 
-impl Sifter {
+impl FilterWorker {
     fn run(self) {
         let mut inbox = Inbox::default();
-        while !self.dismissed.load(Relaxed) {
+        while !self.stop.load(Relaxed) {
             self.socket.receive(&mut inbox);
-            self.sift(&Vec::from_iter(inbox.datagrams()));
+            self.filter(&Vec::from_iter(inbox.datagrams()));
             if !inbox.is_full() {
-                thread::sleep(NAP);
+                thread::sleep(IDLE_SLEEP);
             }
         }
     }
 
-    fn sift(&self, datagrams: &[&[u8]]) {
+    fn filter(&self, datagrams: &[&[u8]]) {
         let mut junk = Vec::with_capacity(datagrams.len());
         for (datagram, packet) in datagrams.iter().zip(Packet::parse_each(datagrams)) {
             let open = |packet| self.authenticator.open(&self.cluster, self.started, &packet);
             match packet.map(open) {
-                // That fails only once the threads are dismissed.
+                // That fails only once the threads are stop.
                 Ok(Some(_)) => drop(self.pass.send(datagram.to_vec())),
                 Ok(None) => junk.push((Counter::PacketUnauthenticated, datagram.len())),
                 Err(why) => junk.push((why.into(), datagram.len())),

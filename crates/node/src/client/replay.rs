@@ -12,14 +12,15 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Event, Time};
+use kestrel_protocol::{BlockInfo, Event, Protocol, Time};
 use kestrel_shred::{BlockRef, Slot};
 use kestrel_store::Reader;
 
-use crate::disk::Reads;
-use crate::driver::Driver;
-use crate::mailbox::Reply;
-use crate::{Error, Forks, TimedEvent};
+use crate::client::subscribers::TimedEvent;
+use crate::disk::reads::Reads;
+use crate::error::Error;
+use crate::reply::Reply;
+use crate::status::Forks;
 
 /// The slots, or the older proofs, that are read from the store at a time.
 const PAGE: u64 = 256;
@@ -28,7 +29,7 @@ const PAGE: u64 = 256;
 type Page = (VecDeque<TimedEvent>, Slot);
 
 /// A node's state at one instant, and which parts of it the remembered events account for.
-pub(crate) struct Past {
+pub(crate) struct Snapshot {
     /// The slot that the subscriber asked for.
     from: Slot,
     forks: Forks,
@@ -87,7 +88,7 @@ fn slot_of(event: &Event) -> Option<Slot> {
     }
 }
 
-impl Past {
+impl Snapshot {
     /// The events of `slots` that are not remembered.
     fn page(&self, reader: &Reader, slots: Range<Slot>) -> Result<VecDeque<TimedEvent>, Error> {
         let root = self.forks.root.map(|root| root.slot);
@@ -139,7 +140,7 @@ fn complete(info: BlockInfo) -> Event {
 /// The events that a subscriber missed.
 pub(crate) struct Replay {
     reads: Reads,
-    past: Arc<Past>,
+    snapshot: Arc<Snapshot>,
     /// Of the slots before this one, only the proofs are replayed.
     first: Slot,
     /// The slots that are yet to be read from the store.
@@ -151,21 +152,26 @@ pub(crate) struct Replay {
 
 impl Replay {
     /// Everything from the slot `from` on that `driver` has told so far.
-    pub(crate) fn new(driver: &Driver, reads: Reads, from: Slot) -> Self {
+    pub(crate) fn new(
+        protocol: &Protocol,
+        now: Time,
+        recent: &VecDeque<TimedEvent>,
+        reads: Reads,
+        from: Slot,
+    ) -> Self {
         let wanted = |timed: &&TimedEvent| slot_of(&timed.event).is_none_or(|slot| slot >= from);
-        let recent: VecDeque<_> = driver.audience.recent.iter().filter(wanted).cloned().collect();
-        let (protocol, clock) = (&driver.protocol, driver.protocol.reporting_clock());
+        let recent: VecDeque<_> = recent.iter().filter(wanted).cloned().collect();
+        let clock = protocol.reporting_clock();
         let forks = Forks::of(protocol);
         // The replay ends after every slot that the node holds a block of, or takes shreds of.
         let held = forks.blocks.iter().map(|fork| fork.info.block).chain(forks.root);
-        let coming = clock.next_after(driver.now);
+        let coming = clock.next_after(now);
         let lookahead = clock.start(coming) - clock.live(coming).start;
-        let end = held
-            .map(|block| block.slot.next())
-            .fold(clock.next_after(driver.now + lookahead), Slot::max);
+        let end =
+            held.map(|block| block.slot.next()).fold(clock.next_after(now + lookahead), Slot::max);
         // An overdue slot counts as decided, even if its report is still on its way.
-        let undue = (clock.first_undue(driver.now).0..end.0).map(Slot);
-        let past = Past {
+        let undue = (clock.first_undue(now).0..end.0).map(Slot);
+        let snapshot = Snapshot {
             from,
             forks,
             undecided: undue.filter(|&slot| protocol.owes_verdict(slot)).collect(),
@@ -174,20 +180,20 @@ impl Replay {
         // The earliest slot that may still have been running when `from` became the root.
         let first = clock.slot_at(clock.live(from).start).unwrap_or_default().min(from);
         let (unread, page) = (Slot(0)..end, VecDeque::new());
-        Self { reads, past: Arc::new(past), first, unread, reading: None, page, recent }
+        Self { reads, snapshot: Arc::new(snapshot), first, unread, reading: None, page, recent }
     }
 
     /// The next event, or `None` after the last. After an error, it tries the same read again.
     pub(crate) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
         while self.page.is_empty() && !self.unread.is_empty() {
-            let (past, first, Range { start, end }) =
-                (self.past.clone(), self.first, self.unread.clone());
+            let (snapshot, first, Range { start, end }) =
+                (self.snapshot.clone(), self.first, self.unread.clone());
             let read = move |reader: &Reader| {
                 if start < first {
-                    return past.proof_page(reader, start..first);
+                    return snapshot.proof_page(reader, start..first);
                 }
                 let end = Slot(start.0.saturating_add(PAGE)).min(end);
-                Ok((past.page(reader, start..end)?, end))
+                Ok((snapshot.page(reader, start..end)?, end))
             };
             let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
             self.reading = None;

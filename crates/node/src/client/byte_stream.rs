@@ -6,13 +6,13 @@ use bytes::Bytes;
 use kestrel_protocol::{Event, Time};
 use kestrel_shred::{SetId, Slot};
 
-use crate::disk::Reads;
-use crate::mailbox::Reply;
-use crate::subscription::Feed;
-use crate::{Error, TimedEvent};
+use crate::client::subscribers::{Feed, TimedEvent};
+use crate::disk::reads::Reads;
+use crate::error::Error;
+use crate::reply::Reply;
 
 /// The pieces that are remembered as given, so that their successors may follow.
-const REMEMBERED: usize = 4096;
+const REMEMBERED_PIECES: usize = 4096;
 
 /// The bytes of one set of one version of a slot, as its leader signed them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,7 +65,7 @@ impl ByteStream {
             self.reading = None;
             // A version that has been dropped meanwhile just stops, like one that is never ended.
             if let Some(piece) = piece?.filter(|piece| self.follows(piece)) {
-                if self.given.len() == REMEMBERED {
+                if self.given.len() == REMEMBERED_PIECES {
                     self.given.pop_back();
                 }
                 self.given.push_front(piece.set);

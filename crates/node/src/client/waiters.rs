@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use kestrel_protocol::{Event, PublishError};
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::Error;
-use crate::mailbox::{Replier, Reply};
+use crate::error::Error;
+use crate::reply::Replier;
 
 /// What a call waits for.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,7 +21,11 @@ pub(crate) enum Awaited {
 
 /// Tells one attempt at publishing a slot from another.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Attempt(pub(crate) u64);
+pub(crate) struct Attempt {
+    pub(crate) slot: Slot,
+    /// No two attempts in one process have the same number.
+    pub(crate) number: u64,
+}
 
 /// A block of this node's that is yet to be both sent and stored.
 struct Publishing {
@@ -40,20 +44,18 @@ pub(crate) struct Waiters {
 }
 
 impl Waiters {
-    pub(crate) fn wait_for(&mut self, awaited: Awaited) -> Reply<()> {
-        let (replier, reply) = Reply::new();
+    pub(crate) fn add(&mut self, awaited: Awaited, replier: Replier<()>) {
         self.calls.retain(|(_, replier)| !replier.is_closed());
         self.calls.push((awaited, replier));
-        reply
     }
 
-    pub(crate) fn begin_block(&mut self, slot: Slot, attempt: Attempt, replier: Replier<BlockRef>) {
+    pub(crate) fn begin_block(&mut self, attempt: Attempt, replier: Replier<BlockRef>) {
         let own = Publishing { attempt, sent: None, stored: Vec::new(), overtaken: false, replier };
-        self.blocks.insert(slot, own);
+        self.blocks.insert(attempt.slot, own);
     }
 
-    pub(crate) fn is_publishing(&self, slot: Slot, attempt: Attempt) -> bool {
-        self.blocks.get(&slot).is_some_and(|block| block.attempt == attempt)
+    pub(crate) fn is_publishing(&self, attempt: Attempt) -> bool {
+        self.blocks.get(&attempt.slot).is_some_and(|block| block.attempt == attempt)
     }
 
     pub(crate) fn end_block(&mut self, slot: Slot, result: Result<BlockRef, Error>) {

@@ -4,22 +4,22 @@
 //! clock. So the new port is opened a little early, and the old one is read for a while longer.
 
 use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Protocol, Time};
+use kestrel_protocol::{Cluster, Protocol, Time};
+use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
-use crate::config::default_bind;
-use crate::net::Socket;
+use crate::net::socket::Socket;
 
 /// How long before an epoch its port is opened, and for how long the old one is read from then on.
-const EARLY: Duration = Duration::from_secs(2);
+const OPEN_AHEAD: Duration = Duration::from_secs(2);
 const OVERLAP: Duration = Duration::from_secs(4);
 
 /// How often a port that cannot be opened is tried again.
-const RETRY: Duration = Duration::from_millis(500);
+const RETRY_PERIOD: Duration = Duration::from_millis(500);
 
 /// How a node's sockets are made.
 #[derive(Clone, Copy)]
@@ -79,11 +79,12 @@ impl Listener {
         self.former.take_if(|(_, close_at)| Instant::now() >= *close_at);
         let Some(me) = protocol.me().filter(|_| self.options.follows_epochs) else { return false };
         let cluster = protocol.cluster();
-        let listed = Some(cluster.address(me, now + EARLY));
+        let listed = Some(cluster.address(me, now + OPEN_AHEAD));
         if listed == self.serves || self.retry_at.is_some_and(|at| Instant::now() < at) {
             return false;
         }
-        let wanted = default_bind(cluster, cluster.key(me), now + EARLY).expect("it is listed");
+        let wanted =
+            default_bind(cluster, cluster.key(me), now + OPEN_AHEAD).expect("it is listed");
         let bound = self.socket.address();
         let hears_it = bound.ip() == wanted.ip() || bound.ip().is_unspecified();
         if wanted.port() == 0 || (hears_it && bound.port() == wanted.port()) {
@@ -100,11 +101,23 @@ impl Listener {
                 true
             }
             Err(error) => {
-                if self.retry_at.replace(Instant::now() + RETRY).is_none() {
+                if self.retry_at.replace(Instant::now() + RETRY_PERIOD).is_none() {
                     tracing::error!(%wanted, %error, "cannot listen at this node's listed address");
                 }
                 false
             }
         }
     }
+}
+
+/// Where the node with `key` listens if it is not told; `None` if no epoch lists it.
+pub fn default_bind(cluster: &Cluster, key: &PublicKey, now: Time) -> Option<SocketAddr> {
+    let listed = cluster.address(cluster.index_of(key)?, now);
+    let mut members = cluster.epochs().iter().flat_map(|epoch| epoch.members());
+    let ip = match listed.ip() {
+        ip if ip.is_loopback() => ip,
+        _ if members.any(|member| member.address.is_ipv6()) => IpAddr::V6(Ipv6Addr::UNSPECIFIED),
+        _ => IpAddr::V4(Ipv4Addr::UNSPECIFIED),
+    };
+    Some(SocketAddr::new(ip, listed.port()))
 }

@@ -5,9 +5,9 @@ use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockId, Set, Slot};
 use kestrel_store::{BlockSets, Reader};
 
-use crate::Error;
-use crate::disk::Reads;
-use crate::mailbox::Reply;
+use crate::disk::reads::Reads;
+use crate::error::Error;
+use crate::reply::Reply;
 
 /// The bytes of a completed block. See [`Node::block`](crate::Node::block).
 pub struct BlockReader {

@@ -1,0 +1,118 @@
+//! How other threads reach the packet thread: they post [`Mail`], and wake the thread if it sleeps.
+//!
+//! Clients share a fixed number of places in the mailbox, and wait when none is free. The disk
+//! threads never wait, because they post only one result for each thing that they were asked to do.
+
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender};
+use rustix::event::{PollFd, PollFlags, poll};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::client::command::Command;
+use crate::disk::threads::DiskResult;
+use crate::error::Error;
+use crate::net::socket::Socket;
+use crate::reply::{Replier, Reply};
+
+/// The most client commands that may wait in the mailbox at once.
+const MAX_QUEUED_COMMANDS: usize = 256;
+
+/// Everything that can happen to the packet thread, besides packets and timers.
+pub(crate) enum Mail {
+    /// A client's command, and the place in the mailbox that it holds until it has been handled.
+    Command(Command, Option<OwnedSemaphorePermit>),
+    Disk(DiskResult),
+}
+
+/// Wakes the packet thread through a pipe. That costs a system call only when the thread is asleep.
+struct Waker {
+    asleep: AtomicBool,
+    pipe: (PipeReader, PipeWriter),
+}
+
+pub(crate) fn new() -> io::Result<(Mailer, Mailbox)> {
+    let waker = Arc::new(Waker { asleep: false.into(), pipe: io::pipe()? });
+    let (sender, mail) = crossbeam_channel::unbounded();
+    let places = Arc::new(Semaphore::new(MAX_QUEUED_COMMANDS));
+    Ok((Mailer { sender, places, waker: waker.clone() }, Mailbox { mail, waker }))
+}
+
+/// The other threads' end of the mailbox. Mail that is posted after the node has stopped is dropped.
+#[derive(Clone)]
+pub(crate) struct Mailer {
+    sender: Sender<Mail>,
+    places: Arc<Semaphore>,
+    waker: Arc<Waker>,
+}
+
+impl Mailer {
+    /// Posts mail at once.
+    pub(crate) fn post(&self, mail: Mail) {
+        if self.sender.send(mail).is_ok() && self.waker.asleep.swap(false, SeqCst) {
+            // This write cannot fail: the pipe is never full, and both its ends live in the waker.
+            let _ = (&self.waker.pipe.1).write(&[0]);
+        }
+    }
+
+    /// Posts a command without waiting for a place, as a destructor must.
+    pub(crate) fn send_now(&self, command: Command) {
+        self.post(Mail::Command(command, None));
+    }
+
+    /// Posts a command, once there is a place for it.
+    pub(crate) async fn send(&self, command: Command) {
+        let place = self.places.clone().acquire_owned().await.ok();
+        self.post(Mail::Command(command, place));
+    }
+
+    /// Posts the command that `command` makes around a replier, and waits for the reply.
+    pub(crate) async fn call<T>(
+        &self,
+        command: impl FnOnce(Replier<T>) -> Command,
+    ) -> Result<T, Error> {
+        let (replier, reply) = Reply::new();
+        self.send(command(replier)).await;
+        reply.await
+    }
+}
+
+/// Stops the node when it is dropped. All the clones of a [`Node`](crate::Node) share one.
+pub(crate) struct StopOnDrop(pub(crate) Mailer);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.send_now(Command::Stop);
+    }
+}
+
+/// The packet thread's end.
+pub(crate) struct Mailbox {
+    mail: Receiver<Mail>,
+    waker: Arc<Waker>,
+}
+
+impl Mailbox {
+    /// The work that is waiting now. What is posted meanwhile is left for the next call.
+    pub(crate) fn take(&self) -> impl Iterator<Item = Mail> {
+        self.mail.try_iter().take(self.mail.len())
+    }
+
+    /// Sleeps until there is mail, a datagram arrives, or `timeout` has passed.
+    pub(crate) fn wait(&self, socket: &Socket, timeout: Duration) {
+        let Waker { asleep, pipe: (pipe, _) } = &*self.waker;
+        asleep.store(true, SeqCst);
+        let mut sources = [PollFd::new(pipe, PollFlags::IN), PollFd::new(socket, PollFlags::IN)];
+        if self.mail.is_empty() {
+            // It can only be interrupted, and waking early is harmless.
+            let _ = poll(&mut sources, timeout.try_into().ok().as_ref());
+        }
+        asleep.store(false, SeqCst);
+        if !sources[0].revents().is_empty() {
+            let _ = (&*pipe).read(&mut [0; 16]);
+        }
+    }
+}

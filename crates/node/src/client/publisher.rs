@@ -1,0 +1,77 @@
+//! Publishing a block as its bytes are produced.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::client::command::Command;
+use crate::client::mailbox::Mailer;
+use crate::client::waiters::Attempt;
+use crate::error::Error;
+use crate::reply::Reply;
+
+/// A block that this node has begun to lead. Each set goes out as soon as its bytes are here.
+///
+/// Dropping it abandons the block. If nothing had been signed yet, the slot may be begun again;
+/// otherwise it stays unfinished, since a slot is never signed twice.
+pub struct Publisher {
+    mailer: Mailer,
+    attempt: Attempt,
+    outcome: Reply<BlockRef>,
+    /// The outcome, once it has been taken.
+    failure: Option<Error>,
+}
+
+impl Publisher {
+    pub(crate) async fn begin(
+        mailer: &Mailer,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<Self, Error> {
+        static ATTEMPTS: AtomicU64 = AtomicU64::new(0);
+        let attempt = Attempt { slot, number: ATTEMPTS.fetch_add(1, Relaxed) };
+        let (replier, outcome) = Reply::new();
+        // The publisher is made first, so that dropping it abandons the block even if this call is
+        // cancelled.
+        let publisher = Self { mailer: mailer.clone(), attempt, outcome, failure: None };
+        mailer
+            .call(|begun| Command::BeginBlock { attempt, parent, begun, outcome: replier })
+            .await?;
+        Ok(publisher)
+    }
+
+    /// Adds bytes to the block, in pieces of any size.
+    ///
+    /// It does not wait for the node to take them, so a failure that they cause is returned by a
+    /// later call, at the latest by [`Self::finish`].
+    pub async fn append(&mut self, bytes: impl Into<Bytes>) -> Result<(), Error> {
+        self.send(Command::AppendBlock(self.attempt, bytes.into())).await
+    }
+
+    /// Ends the block, and returns its name once every shred is sent and it is on disk.
+    ///
+    /// If the root passes the slot first, it fails with [`TooLate`](kestrel_protocol::PublishError::TooLate).
+    pub async fn finish(mut self) -> Result<BlockRef, Error> {
+        self.send(Command::FinishBlock(self.attempt)).await?;
+        (&mut self.outcome).await
+    }
+
+    /// Sends a command about the block, unless the block is known to have failed.
+    async fn send(&mut self, command: Command) -> Result<(), Error> {
+        if self.failure.is_none() && self.outcome.is_ready() {
+            self.failure = (&mut self.outcome).await.err();
+        }
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        self.mailer.send(command).await;
+        Ok(())
+    }
+}
+
+impl Drop for Publisher {
+    fn drop(&mut self) {
+        self.mailer.send_now(Command::AbandonBlock(self.attempt));
+    }
+}

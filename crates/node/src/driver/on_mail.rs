@@ -1,0 +1,172 @@
+//! What the packet thread does with each client's command and each disk thread's result.
+
+use std::time::Duration;
+
+use kestrel_protocol::{PublishError, RootStatus, Write, WriteFailed};
+use kestrel_shred::{BlockRef, Slot};
+
+use super::Driver;
+use crate::client::byte_stream::ByteStream;
+use crate::client::command::Command;
+use crate::client::mailbox::Mail;
+use crate::client::replay::Replay;
+use crate::client::subscription::Subscription;
+use crate::client::waiters::{Attempt, Awaited};
+use crate::disk::threads::DiskResult;
+use crate::error::Error;
+use crate::reply::Replier;
+use crate::status::{Forks, Status};
+
+/// Answers a call. Its caller may have stopped waiting, which is no error.
+fn answer<T>(replier: Replier<T>, result: Result<T, Error>) {
+    let _ = replier.send(result);
+}
+
+impl Driver {
+    pub(super) fn handle_mail(&mut self, mail: Mail) {
+        match mail {
+            Mail::Command(command, _place) => self.handle_command(command),
+            Mail::Disk(result) => self.handle_disk_result(result),
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        let now = self.now;
+        match command {
+            Command::AwaitReady(reply) => match self.protocol.readiness(now) {
+                Ok(()) => answer(reply, Ok(())),
+                Err(_) => self.waiters.add(Awaited::Ready, reply),
+            },
+            Command::BeginBlock { attempt, parent, begun, outcome } => {
+                answer(begun, self.begin_block(attempt, parent, outcome));
+            }
+            Command::AppendBlock(attempt, bytes) => {
+                self.continue_block(attempt, |it| {
+                    it.protocol.append_block(now, attempt.slot, bytes)
+                });
+            }
+            Command::FinishBlock(attempt) => {
+                self.continue_block(attempt, |it| it.protocol.finish_block(now, attempt.slot));
+            }
+            Command::AbandonBlock(attempt) => self.abandon_block(attempt, Error::Stopped),
+            Command::Subscribe(from, reply) => answer(reply, self.subscribe(from)),
+            Command::FollowBytes(reply) => answer(reply, self.follow_bytes()),
+            Command::CanDeny(slot, id, reply) => {
+                answer(reply, Ok(self.protocol.can_deny(now, slot, id)));
+            }
+            Command::SetRoot { block, status, written } => {
+                let result = self.protocol.set_root(now, block);
+                if result == Ok(RootStatus::Writing) {
+                    self.waiters.add(Awaited::Rooted(block), written);
+                }
+                answer(status, result.map_err(Error::from));
+            }
+            Command::Fetch(block, reply) => {
+                self.protocol.fetch(now, block);
+                answer(reply, Ok(()));
+            }
+            Command::AddEpoch(spec, reply) => {
+                let added = Awaited::EpochAdded(spec.first_slot);
+                match self.protocol.add_epoch(now, spec) {
+                    Ok(()) => self.waiters.add(added, reply),
+                    Err(refusal) => answer(reply, Err(refusal.into())),
+                }
+            }
+            Command::GetCluster(reply) => answer(reply, Ok(self.protocol.cluster().clone())),
+            Command::GetForks(reply) => answer(reply, Ok(Forks::of(&self.protocol))),
+            Command::GetStatus(key, reply) => {
+                let address = self.listener.socket.address();
+                let status = Status::of(&self.protocol, key, address, now, self.wall_time());
+                answer(reply, Ok((status, self.protocol.cluster().clone())));
+            }
+            Command::GetStats(reply) => answer(reply, Ok(self.snapshot_stats())),
+            Command::Stop => self.running = false,
+        }
+    }
+
+    fn begin_block(
+        &mut self,
+        attempt: Attempt,
+        parent: Option<BlockRef>,
+        outcome: Replier<BlockRef>,
+    ) -> Result<(), Error> {
+        // An event that ends an earlier attempt at this slot must not be taken for this one's.
+        self.drain();
+        self.protocol.begin_block(self.now, attempt.slot, parent)?;
+        self.waiters.begin_block(attempt, outcome);
+        Ok(())
+    }
+
+    /// Takes a step in publishing, unless the attempt has already ended. A failure ends it.
+    fn continue_block(
+        &mut self,
+        attempt: Attempt,
+        step: impl FnOnce(&mut Self) -> Result<(), PublishError>,
+    ) {
+        if self.waiters.is_publishing(attempt)
+            && let Err(error) = step(self)
+        {
+            // If the protocol had already given the block up, its event has the better reason.
+            self.drain();
+            self.abandon_block(attempt, error.into());
+        }
+    }
+
+    fn abandon_block(&mut self, attempt: Attempt, why: Error) {
+        if self.waiters.is_publishing(attempt) {
+            self.waiters.end_block(attempt.slot, Err(why));
+            self.protocol.abort_block(attempt.slot);
+        }
+    }
+
+    fn subscribe(&mut self, from: Option<Slot>) -> Result<Subscription, Error> {
+        // The replay is made from the protocol's state, so the events that led to that state must
+        // go out first. Otherwise the new subscriber would get them twice.
+        self.drain();
+        let live = self.subscribers.events.add()?;
+        let recent = &self.subscribers.recent;
+        let replay =
+            from.map(|from| Replay::new(&self.protocol, self.now, recent, self.disk.reads(), from));
+        Ok(Subscription { live, replay })
+    }
+
+    fn follow_bytes(&mut self) -> Result<ByteStream, Error> {
+        let set_bytes = self.protocol.cluster().settings().coding.set_bytes();
+        Ok(ByteStream::new(self.subscribers.byte_streams.add()?, self.disk.reads(), set_bytes))
+    }
+
+    fn handle_disk_result(&mut self, result: DiskResult) {
+        match result {
+            DiskResult::Written { writes, results, took } => {
+                self.handle_writes(writes, results, took)
+            }
+            DiskResult::Answered(answer) => self.protocol.answered(self.now, answer),
+            DiskResult::Scrubbed { bytes } => self.stats.disk.scrubbed_bytes += bytes,
+            DiskResult::Damaged(block) => {
+                self.stats.disk.damaged_blocks += 1;
+                self.protocol.damaged(self.now, block);
+            }
+            DiskResult::ThreadEnded => self.running = false,
+        }
+    }
+
+    fn handle_writes(
+        &mut self,
+        writes: Vec<Write>,
+        results: Vec<Result<(), kestrel_store::Error>>,
+        took: Duration,
+    ) {
+        let disk = &mut self.stats.disk;
+        let synced = writes.iter().any(|write| !matches!(write, Write::Set(_) | Write::Discard(_)));
+        if synced { &mut disk.sync_time } else { &mut disk.write_time }.record(took);
+        for (write, result) in writes.into_iter().zip(results) {
+            if let Err(error) = &result {
+                disk.failed_writes += 1;
+                if !self.protocol.has_disk_fault() {
+                    tracing::error!(%error, "a write to the store failed");
+                }
+            }
+            self.protocol.written(self.now, write, result.or(Err(WriteFailed)));
+        }
+    }
+}
