@@ -2,9 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use kestrel_protocol::{
-    Authenticator, Cluster, Direct, EpochSpec, Settings, Validator, ValidatorFile,
-};
+use kestrel_protocol::{Authenticator, Cluster, EpochSpec, Settings, Validator, ValidatorFile};
 use kestrel_shred::{BlockRef, ClusterId, CodedSet, CodingRule, SecretKey, Shredder, Slot};
 
 pub const ID: ClusterId = ClusterId([7; 32]);
@@ -32,7 +30,7 @@ pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
 });
 
 pub static AUTHENTICATORS: LazyLock<Vec<Authenticator>> =
-    LazyLock::new(|| KEYS.iter().map(|key| Authenticator::new(&CLUSTER, key, &Direct)).collect());
+    LazyLock::new(|| KEYS.iter().map(|key| Authenticator::new(&CLUSTER, key)).collect());
 
 /// The same members and the same schedule, with other stakes.
 pub fn epoch(first_slot: Slot, stakes: [u64; STAKES.len()]) -> EpochSpec {

@@ -3,76 +3,63 @@
 //! [`Protocol`] is one validator with no sockets, threads, disk or clock, so the real node and the
 //! simulator drive the very same code. `docs/protocol.md` specifies what it does.
 //!
-//! | to follow | read |
+//! Each module imports only from the modules above it in this table.
+//!
+//! | module | what it holds |
 //! | --- | --- |
-//! | a shred from the socket | `packet`, `auth`, `protocol/intake`, `relay`, `assembly` |
-//! | a block to the disk and the root | `protocol/keeping`, `storage`, `forks`, `finality`, `pruning` |
-//! | a block from its leader | `leader`, `leader/outflow`, `leader/scout` |
-//! | who relays what | `epoch`, `view`, `duty`, `tree` |
-//! | what happens when that fails | `repair`, `serve`, `query`, `gossip`, `deadlines` |
-//! | whether the node has caught up | `readiness`, `survey` |
-//! | a cheating leader | `evidence` |
+//! | `time`, `rate_limiter` | monotonic time, the slot clock, and the one rate limiter |
+//! | `wire` | the formats of packets, messages and relay maps |
+//! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
+//! | `tree` | who relays which shred to whom |
+//! | `io` | what the parts read (`Env`) and produce (`Outputs`), and the store's contract |
+//! | `chain` | completed blocks: forks, the root, pruning, and reports of missing slots |
+//! | `equivocation` | keeping and spreading proofs that a leader signed two versions of a slot |
+//! | `relay` | sending shreds on down their trees |
+//! | `ingest` | collecting shreds into sets, and sets into blocks |
+//! | `repair` | asking peers for what the trees did not bring, and answering their requests |
+//! | `readiness` | deciding whether the node has caught up with its peers |
+//! | `leader` | signing and sending this node's own blocks |
+//! | `protocol` | [`Protocol`], which hands each packet, write result and timer to those parts |
+//!
+//! To follow a shred from the socket to the disk, start at `protocol/on_packet.rs`, and go on to
+//! `protocol/on_write.rs`.
 
-mod action;
-mod assembly;
-mod auth;
-mod bits;
+mod chain;
 mod cluster;
-mod compute;
-mod context;
-mod counters;
-mod deadlines;
-mod disk;
-pub mod duty;
-mod epoch;
-mod errors;
-mod evidence;
-mod finality;
-mod forks;
-mod gathering;
-mod gossip;
-mod handover;
+mod equivocation;
+mod ingest;
+mod io;
 mod leader;
-mod led_slots;
-mod message;
-mod meter;
-mod nonces;
-mod packet;
 mod protocol;
-mod pruning;
-mod query;
+mod rate_limiter;
 mod readiness;
 mod relay;
 mod repair;
-mod serve;
-mod settings;
-mod storage;
-mod stranded;
-mod succession;
-mod survey;
 mod time;
 mod tree;
-mod view;
+mod wire;
 
-pub use action::{Action, Event, Transmit};
-pub use auth::{Authenticator, PairKey, pair_key};
-pub use bits::Indices;
+pub use cluster::auth::{Authenticator, PairKey, pair_key};
+pub use cluster::epoch::{
+    BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
+};
+pub use cluster::handover::Handover;
+pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
-pub use compute::{Compute, Direct};
-pub use counters::{Counter, Counters};
-pub use epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex};
-pub use errors::{PublishError, RootError, RootStatus, StartError};
-pub use handover::Handover;
-pub use led_slots::LedSlots;
-pub use message::{Ask, Message, Nonce};
-pub use packet::{
+pub use io::action::{Action, Event, Transmit};
+pub use io::compute::{Compute, Direct};
+pub use io::counters::{Counter, Counters};
+pub use io::errors::{NotReady, PublishError, RootError, RootStatus, StartError};
+pub use io::led_slots::LedSlots;
+pub use io::query::{Answer, Query};
+pub use io::storage::{BlockInfo, Recovered, Shelf, Write, WriteFailed};
+pub use protocol::{Identity, Protocol};
+pub use time::{SlotClock, Time, WallOffset};
+pub use tree::duty;
+pub use tree::{Forest, Tree};
+pub use wire::message::{Ask, Message, Nonce};
+pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,
 };
-pub use protocol::{Identity, Protocol};
-pub use query::{Answer, Query};
-pub use readiness::NotReady;
-pub use settings::{BadSettings, Settings};
-pub use storage::{BlockInfo, Recovered, Shelf, Write, WriteFailed};
-pub use time::{SlotClock, Time, WallOffset};
-pub use tree::{Forest, Tree};
-pub use view::{SignedView, View, ViewNumber};
+pub use wire::relay_map::{SignedView, View, ViewNumber};
+pub use wire::shred_bitmap::Indices;

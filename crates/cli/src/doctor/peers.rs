@@ -11,8 +11,7 @@ use std::time::Duration;
 use kestrel_api::Client;
 use kestrel_node::{Config, default_bind};
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Direct, MAX_DATAGRAM_BYTES, Member, Message, Packet, Time,
-    ValidatorIndex,
+    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, Packet, Time, ValidatorIndex,
 };
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
@@ -51,7 +50,7 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
         Ok(socket) => socket,
         Err(error) => return Err(cannot_bind(file, bind, error).await),
     };
-    let auth = Authenticator::new(cluster, &config.key, &Direct);
+    let auth = Authenticator::new(cluster, &config.key);
     let members = cluster.epoch_at(now()).members();
     let peers = Vec::from_iter(members.iter().filter(|peer| peer.index != me).copied());
     let (round_trips, clocks) = Default::default();

@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use kestrel_node::protocol::{Authenticator, Body, Direct, Route, ValidatorIndex, ViewNumber};
+use kestrel_node::protocol::{Authenticator, Body, Route, ValidatorIndex, ViewNumber};
 use kestrel_node::shred::{Shred, Shredder};
 use kestrel_node::{
     Cluster, EpochSpec, EquivocationProof, SecretKey, Slot, Time, Validator, generate_key,
@@ -25,7 +25,7 @@ async fn a_leader_that_signs_twice_is_reported_with_a_proof_that_checks_offline(
     let (net, clients) = Devnet::init(3, 0).launch().await;
     let cluster = read_validator_file(&net.path("validators.toml")).unwrap();
     let leader = read_key_file(&net.path("node-0/node.key")).unwrap();
-    let (auth, victim) = (Authenticator::new(&cluster, &leader, &Direct), ValidatorIndex(1));
+    let (auth, victim) = (Authenticator::new(&cluster, &leader), ValidatorIndex(1));
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let proof = eventually(async || {
         for shred in two_versions(&cluster, &leader, own_slot(&clients[0]).await) {

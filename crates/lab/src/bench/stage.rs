@@ -5,8 +5,8 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Direct, Packet, Settings, Time, Validator, ValidatorFile,
-    ValidatorIndex, View,
+    Authenticator, Body, Cluster, Packet, Settings, Time, Validator, ValidatorFile, ValidatorIndex,
+    View,
 };
 use kestrel_shred::{ClusterId, SecretKey};
 use rayon::prelude::*;
@@ -75,7 +75,7 @@ impl Link {
     fn new(cast: &Cast, node: usize, peer: usize) -> Option<Self> {
         let both = vec![cast.validators[node].clone(), cast.validators[peer].clone()];
         let pair = Cluster::new(ValidatorFile::new(CLUSTER, 0, both)).ok()?;
-        Some(Self { authenticator: Authenticator::new(&pair, &cast.keys[peer], &Direct), pair })
+        Some(Self { authenticator: Authenticator::new(&pair, &cast.keys[peer]), pair })
     }
 
     pub fn seal(&self, body: Body) -> Packet {

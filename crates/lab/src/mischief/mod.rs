@@ -109,7 +109,9 @@ impl Mischief {
         let spans = |kind| faults().filter(move |(_, f)| f.kind == kind).map(|(_, f)| f.span);
         let to_come = || cheats().filter(|slot| plan.publish_at(slot) >= now);
         let genesis = cluster.clock().genesis;
-        let authenticator = Authenticator::new(cluster, &plan.test_key(node), compute);
+        let own = plan.test_key(node);
+        let pair_keys = compute.pair_keys(cluster.id(), &own, cluster.keys());
+        let authenticator = Authenticator::with_keys(&own.public(), pair_keys);
         Some(Self {
             cluster: cluster.clone(),
             node,

@@ -72,7 +72,7 @@ impl Bench {
 
     /// The bodies among them that their receivers would take as this node's.
     fn authentic_until(&mut self, end: Micros) -> Vec<Body> {
-        let key = |node| Authenticator::new(&self.cluster, &self.plan.test_key(node), &Direct);
+        let key = |node| Authenticator::new(&self.cluster, &self.plan.test_key(node));
         let keys = Vec::from_iter((0..5).map(key));
         let sent = self.sent_until(end).into_iter().filter_map(|(to, datagram)| {
             let packet = Packet::parse(&datagram.to_bytes()).ok()?;

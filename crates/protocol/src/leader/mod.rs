@@ -4,13 +4,8 @@
 //! signed, is never signed before it starts, and is never signed if it began before this process
 //! did. The last two hold even on an empty disk, unless the clock is stepped back across a restart.
 
-mod outflow;
-mod outlook;
-mod pass;
-mod probes;
-mod scout;
-mod second_copies;
-mod shortcut;
+mod liveness;
+mod send;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,15 +14,18 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
 
-use self::outflow::Outflow;
-use self::pass::{Group, MIXED_SETS, Trees};
-use self::probes::Probes;
-use self::scout::Scout;
-use self::shortcut::Shortcut;
-use crate::context::Context;
-use crate::meter::Meter;
-use crate::time::ms;
-use crate::{Counter, Event, PublishError, Time, View, ViewNumber, Write, WriteFailed};
+use crate::io::action::Event;
+use crate::io::context::Context;
+use crate::io::counters::Counter;
+use crate::io::errors::PublishError;
+use crate::io::storage::{Write, WriteFailed};
+use crate::leader::liveness::Scout;
+use crate::leader::liveness::probes::Probes;
+use crate::leader::send::batch::{Group, MIXED_SETS, Shortcut, Trees};
+use crate::leader::send::queue::Outflow;
+use crate::rate_limiter::Meter;
+use crate::time::{Time, ms};
+use crate::wire::relay_map::{View, ViewNumber};
 
 /// How long after its slot a block may still be begun, and by when it must have been sent.
 const BEGIN_BY: Duration = ms(1000);

@@ -1,11 +1,11 @@
 //! The whole protocol as one state machine: it composes the parts, and holds no logic of its own
-//! beyond what one part tells another. [`intake`] follows a packet; [`keeping`] follows a write;
-//! [`epochs`] follows a new validator set; [`clock`] follows a step of the wall clock.
+//! beyond what one part tells another. [`on_packet`] follows a packet; [`on_write`] follows a
+//! write; [`on_epoch`] follows a new validator set; [`on_clock`] follows a step of the wall clock.
 
-mod clock;
-mod epochs;
-mod intake;
-mod keeping;
+mod on_clock;
+mod on_epoch;
+mod on_packet;
+mod on_write;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,24 +13,30 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_shred::{BlockId, BlockRef, SecretKey, Slot};
 
-use crate::assembly::Assembly;
-use crate::context::Context;
-use crate::deadlines::Deadlines;
-use crate::disk::Disk;
-use crate::evidence::Evidence;
-use crate::finality::Finality;
-use crate::forks::{Forks, Trace};
-use crate::gossip::Gossip;
+use crate::chain::deadlines::Deadlines;
+use crate::chain::finality::Finality;
+use crate::chain::forks::{Forks, Trace};
+use crate::chain::write_queue::Disk;
+use crate::cluster::Cluster;
+use crate::cluster::auth::Authenticator;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::Evidence;
+use crate::ingest::assembly::Assembly;
+use crate::io::action::{Action, Transmit};
+use crate::io::compute::Compute;
+use crate::io::context::Context;
+use crate::io::counters::Counters;
+use crate::io::errors::{NotReady, PublishError, RootError, RootStatus, StartError};
+use crate::io::led_slots::LedSlots;
+use crate::io::storage::{BlockInfo, Recovered};
 use crate::leader::Leader;
-use crate::readiness::{NotReady, Observed, Readiness};
+use crate::readiness::{Observed, Readiness};
 use crate::relay::Relay;
-use crate::repair::{Holdings, Reason, Repair};
-use crate::serve::Server;
-use crate::time::ms;
-use crate::{
-    Action, Authenticator, BlockInfo, Cluster, Compute, Counters, LedSlots, PublishError,
-    Recovered, RootError, RootStatus, StartError, Time, Transmit, ValidatorIndex,
-};
+use crate::repair::server::Server;
+use crate::repair::status::Gossip;
+use crate::repair::wants::Reason;
+use crate::repair::{Holdings, Repair};
+use crate::time::{Time, ms};
 
 /// How often old state is dropped, and failed writes are tried again.
 const SWEEP_PERIOD: Duration = ms(500);

@@ -11,22 +11,27 @@
 
 mod peers;
 mod requests;
-mod wants;
+pub(crate) mod server;
+pub(crate) mod status;
+pub(crate) mod wants;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
 
-use self::requests::{Need, Requests};
-pub(crate) use self::wants::{Reason, Wants};
-use crate::assembly::{Assembly, Stage};
-use crate::context::Context;
-use crate::deadlines::Deadlines;
-use crate::evidence::Evidence;
-use crate::forks::Forks;
-use crate::time::ms;
-use crate::{Ask, Counter, Indices, Nonce, Time, ValidatorIndex};
+use crate::chain::deadlines::Deadlines;
+use crate::chain::forks::Forks;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::Evidence;
+use crate::ingest::assembly::{Assembly, Stage};
+use crate::io::context::Context;
+use crate::io::counters::Counter;
+use crate::repair::requests::{Need, Requests};
+use crate::repair::wants::{Reason, Wants};
+use crate::time::{Time, ms};
+use crate::wire::message::{Ask, Nonce};
+use crate::wire::shred_bitmap::Indices;
 
 /// The sets that may be on their way at once: enough to fill a link across the world.
 const WINDOW: usize = 192;
@@ -240,7 +245,8 @@ struct Round<'a> {
 }
 
 impl Round<'_> {
-    /// Repairs the live slots before `running`, and then the blocks that peers or blocks have named.
+    /// Repairs the live slots before `running`, and then the blocks that peers or blocks have
+    /// named.
     fn unasked(&mut self, pass: Pass, running: Slot) {
         self.pass = pass;
         let (now, clock) = (self.cx.now, self.cx.clock());

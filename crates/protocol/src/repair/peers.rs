@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::ValidatorIndex;
-use crate::context::Context;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::context::Context;
 use crate::time::ms;
 
 const REMEMBERED: usize = 32;
@@ -68,8 +68,8 @@ impl Peers {
     }
 }
 
-/// Goes through all the peers, which finds a rare one far more surely than drawing does. Each search
-/// keeps its own `turn`, or it would skip the peers that other searches had taken.
+/// Goes through all the peers, which finds a rare one far more surely than drawing does. Each
+/// search keeps its own `turn`, or it would skip the peers that other searches had taken.
 pub(super) fn next_in_turn(cx: &mut Context, turn: &mut Option<usize>) -> Option<ValidatorIndex> {
     let staked = cx.cluster.epoch_at(cx.now).staked();
     let next = turn.map_or_else(|| cx.rng.usize(..staked.len()), |last| last + 1);

@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use kestrel_shred::{SetId, Slot};
 
-use super::peers::{self, Peers};
-use crate::context::Context;
-use crate::meter::{Meter, Rate};
-use crate::time::ms;
-use crate::{Ask, Counter, MAX_DATAGRAM_BYTES, Message, Nonce, Time, ValidatorIndex};
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::context::Context;
+use crate::io::counters::Counter;
+use crate::rate_limiter::{Meter, Rate};
+use crate::repair::peers::{self, Peers};
+use crate::time::{Time, ms};
+use crate::wire::message::{Ask, Message, Nonce};
+use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
 /// Answers are asked for at this rate at most, and at half the link, so that they neither overflow
 /// the socket nor crowd out the trees.
@@ -22,12 +25,14 @@ const HEDGE: usize = 3;
 /// After this many refusals, few have what is needed, and everyone is asked in turn.
 const RARE: u32 = 6;
 
-/// A set of which nothing has come after this many setbacks may not exist, so only a sample is asked
-/// for: every shred asked for is charged to the pace, and by the peer, whether it is sent or not.
+/// A set of which nothing has come after this many setbacks may not exist, so only a sample is
+/// asked for: every shred asked for is charged to the pace, and by the peer, whether it is sent or
+/// not.
 const DOUBTFUL: u32 = 2;
 const SAMPLE: u8 = 16;
 
-/// A peer also refuses when it is only busy, so a holder is kept to for this long after it last gave.
+/// A peer also refuses when it is only busy, so a holder is kept to for this long after it last
+/// gave.
 const LOYALTY: Duration = ms(1000);
 
 /// An answer's packets come together, so after one of them the rest are not long.
@@ -190,8 +195,8 @@ impl Requests {
         }
     }
 
-    /// Who gets the first of a request's `hedge` places. Once found, a holder is mostly kept to. Until
-    /// then, a refused block is asked of its leader, though not so often as to swamp it.
+    /// Who gets the first of a request's `hedge` places. Once found, a holder is mostly kept to.
+    /// Until then, a refused block is asked of its leader, though not so often as to swamp it.
     fn favourite(
         &self,
         cx: &mut Context,

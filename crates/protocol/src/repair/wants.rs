@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::Time;
-use crate::forks::{Forks, Trace, first_of};
+use crate::chain::forks::{Forks, Trace, first_of};
+use crate::time::Time;
 
 const MAX_HINTS: usize = 8;
 const MAX_ASKED: usize = 1024;

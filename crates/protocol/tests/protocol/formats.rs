@@ -1,7 +1,6 @@
 use kestrel_protocol::{
-    Ask, Authenticator, Body, Cluster, Direct, Forest, Indices, MAX_DATAGRAM_BYTES, Message,
-    Packet, Route, Settings, SignedView, Time, ValidatorFile, ValidatorIndex, View, ViewNumber,
-    pair_key,
+    Ask, Authenticator, Body, Cluster, Forest, Indices, MAX_DATAGRAM_BYTES, Message, Packet, Route,
+    Settings, SignedView, Time, ValidatorFile, ValidatorIndex, View, ViewNumber, pair_key,
 };
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Shredder, Slot};
 use proptest::prelude::*;
@@ -45,7 +44,7 @@ fn vectors() -> Value {
     };
     let block = Vec::from_iter((0..140_000).map(|i| (i % 251) as u8));
     let sets = Vec::from_iter(shredder().sets(&block));
-    let auth = Authenticator::new(&cluster, &leader_key, &Direct);
+    let auth = Authenticator::new(&cluster, &leader_key);
     let datagram = |body| hex::encode(auth.seal(to, body).to_bytes());
     let shred = |set: usize, index| {
         Body::Shred(Route::Tree(ViewNumber::default()), sets[set].shred(index).into())

@@ -1,6 +1,6 @@
 use kestrel_protocol::{
-    Ask, Authenticator, Body, Cluster, Counter, Direct, Event, Forest, Indices, Message, Route,
-    SignedView, ValidatorIndex, View, ViewNumber,
+    Ask, Authenticator, Body, Cluster, Counter, Event, Forest, Indices, Message, Route, SignedView,
+    ValidatorIndex, View, ViewNumber,
 };
 use kestrel_shred::{BlockRef, ClusterId, CodedSet, CodingRule, SecretKey, Shredder, Slot};
 
@@ -29,7 +29,7 @@ fn strangers_reflections_and_alterations_fail_before_any_signature_check() {
     let mut net = started(3);
     let set = net.shred(0, None, b"block").remove(0);
     let larger = Cluster::new(file([1; 4])).unwrap();
-    let stranger = Authenticator::new(&larger, &key(3), &Direct);
+    let stranger = Authenticator::new(&larger, &key(3));
     let honest = net.authenticator(0).seal(ValidatorIndex(1), by_tree(&set, 0));
     let (mut reflected, mut rerouted) = (honest.clone(), honest.clone());
     reflected.sender = (&key(1).public()).into();

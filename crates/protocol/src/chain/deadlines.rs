@@ -1,0 +1,156 @@
+//! Reports each slot missing that is not settled in time. It runs by the slot clock alone, so it
+//! works for skipped slots, and on a node that hears nothing.
+//!
+//! A report cannot be taken back, so a step of the wall clock is not believed at once. The evidence
+//! for a clock is a broadcast block that arrives when that clock says it should. The new clock is
+//! adopted as soon as a block bears it out, or else when it has stood for some time. Until then
+//! reports go by the old clock if recent blocks bore that out, and otherwise they wait.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use crate::chain::forks::Forks;
+use crate::io::action::Event;
+use crate::io::context::Context;
+use crate::io::storage::Recovered;
+use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
+
+/// After a long pause, the overdue slots are reported this many at a time.
+const REPORTS_PER_TICK: usize = 1024;
+
+/// A block bears out a clock if it completes no later than this after its slot's end.
+const BLOCK_DELAY: Duration = ms(1000);
+
+/// For how long after such a block a clock is preferred to a newer one that has no evidence.
+const EVIDENCE_LIFETIME: Duration = ms(60_000);
+
+/// How long a new clock must stand to be adopted, if there is no evidence for the old one either.
+const SETTLING_TIME: Duration = ms(2500);
+
+/// How far back the slots that a forward step skipped are still reported: under a clock that a
+/// block has borne out, and under one that has merely stood.
+const CONFIRMED_LOOKBACK: Duration = ms(60_000);
+const UNCONFIRMED_LOOKBACK: Duration = ms(3500);
+
+pub(crate) struct Deadlines {
+    /// The clock that the reports go by.
+    clock: SlotClock,
+    /// Until when blocks vouch for `clock`.
+    vouched_until: Time,
+    /// When the wall clock last stepped, for as long as it disagrees with `clock`.
+    stepped_at: Option<Time>,
+    /// The first slot whose deadline has not passed.
+    next: Slot,
+    /// The live slots that are complete or invalid.
+    settled: BTreeSet<Slot>,
+}
+
+impl Deadlines {
+    /// Answers for the slots whose deadlines are still to come.
+    pub(crate) fn new(cx: &Context, recovered: &Recovered) -> Self {
+        let forks = recovered.blocks.iter().map(|info| info.block.slot);
+        let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
+        let (clock, next) = (cx.clock(), cx.clock().first_undue(cx.now));
+        Self { clock, vouched_until: Time(0), stepped_at: None, next, settled }
+    }
+
+    /// Returns whether the slot was unsettled until now.
+    pub(crate) fn settle(&mut self, slot: Slot) -> bool {
+        self.settled.insert(slot)
+    }
+
+    /// Takes back the verdicts on the slots that `voided` picks.
+    pub(crate) fn unsettle(&mut self, voided: impl Fn(Slot) -> bool) {
+        self.settled.retain(|&slot| !voided(slot));
+    }
+
+    /// Reports the unsettled slots below a new `root` at once, since none of them can complete any
+    /// more. A leader may have signed the root early; slots that have not ended still wait.
+    pub(crate) fn pass_root(&mut self, cx: &mut Context, root: Slot) {
+        let end = cx.clock().slot_at(cx.now).unwrap_or_default().min(root);
+        // Only a wrong clock leaves the reports further behind a root than this.
+        let first = self.next.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
+        let skipped = (first..end.0).map(Slot).filter(|&slot| !self.is_settled(slot));
+        skipped.for_each(|slot| cx.emit(Event::Missing(slot)));
+        self.next = self.next.max(end);
+    }
+
+    /// Whether `slot` may yet be reported missing.
+    pub(crate) fn is_pending(&self, slot: Slot) -> bool {
+        slot >= self.next && !self.is_settled(slot)
+    }
+
+    pub(crate) fn is_settled(&self, slot: Slot) -> bool {
+        self.settled.contains(&slot)
+    }
+
+    pub(crate) fn clock(&self) -> SlotClock {
+        self.clock
+    }
+
+    /// The wall clock has stepped. A small step, or one that undoes the last, is taken at once.
+    pub(crate) fn follow_clock(&mut self, cx: &Context) {
+        if cx.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
+            (self.clock, self.stepped_at) = (cx.clock(), None);
+        } else {
+            self.stepped_at = Some(cx.now);
+        }
+    }
+
+    /// Another leader's block of `slot` has just been completed without repair.
+    pub(crate) fn note_broadcast(&mut self, cx: &Context, forks: &Forks, slot: Slot) {
+        let expected = cx.clock().start(slot) - CLOCK_TOLERANCE..cx.clock().end(slot) + BLOCK_DELAY;
+        if expected.contains(&cx.now) {
+            self.adopt_wall_clock(cx, forks, CONFIRMED_LOOKBACK);
+            self.vouched_until = cx.now + EVIDENCE_LIFETIME;
+        }
+    }
+
+    /// Goes by the wall clock from now on, if that has stepped.
+    fn adopt_wall_clock(&mut self, cx: &Context, forks: &Forks, lookback: Duration) {
+        let Some(stepped_at) = self.stepped_at.take() else { return };
+        let before = std::mem::replace(&mut self.clock, cx.clock());
+        if self.clock.wall < before.wall {
+            // The slots that began after the step are owed an answer, even if they had one early.
+            let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
+            let after_step = self.clock.next_after(stepped_at);
+            self.next = self.next.min(after_step.max(after_root));
+            self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
+        }
+        self.next = self.next.max(self.clock.first_undue(cx.started.max(cx.now - lookback)));
+    }
+
+    /// When the wall clock is adopted even without evidence.
+    fn adopt_at(&self) -> Time {
+        self.stepped_at.map_or(Time::NEVER, |at| self.vouched_until.max(at + SETTLING_TIME))
+    }
+
+    /// When the next slot is to be reported.
+    fn report_at(&self) -> Time {
+        let is_in_doubt = self.stepped_at.is_some_and(|at| at >= self.vouched_until);
+        if is_in_doubt { Time::NEVER } else { self.clock.missing_at(self.next) }
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        self.report_at().min(self.adopt_at())
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context, forks: &Forks) {
+        let now = cx.now;
+        if now >= self.adopt_at() {
+            self.adopt_wall_clock(cx, forks, UNCONFIRMED_LOOKBACK);
+        }
+        for _ in 0..REPORTS_PER_TICK {
+            if now < self.report_at() {
+                break;
+            }
+            if !self.is_settled(self.next) {
+                cx.emit(Event::Missing(self.next));
+            }
+            self.next = self.next.next();
+        }
+        self.settled.retain(|&slot| slot >= self.next || now < self.clock.live(slot).end);
+    }
+}

@@ -1,0 +1,115 @@
+//! Moving the root: check that it stays on one chain, make it durable, and only then prune.
+
+use std::collections::BTreeSet;
+
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::chain::forks::{Forks, Trace};
+use crate::chain::pruning::Pruning;
+use crate::io::action::Event;
+use crate::io::context::Context;
+use crate::io::errors::{RootError, RootStatus};
+use crate::io::storage::Write;
+
+/// Roots that wait for blocks. Beyond this the oldest is forgotten: a later one covers it.
+const MAX_WAITING: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Finality {
+    /// The roots that consensus has asked for, and that are not durable yet.
+    waiting: BTreeSet<BlockRef>,
+    /// The one that is being written.
+    writing: Option<BlockRef>,
+    pub(crate) pruning: Pruning,
+}
+
+impl Finality {
+    /// Whether a root at or above `slot` is on its way to the disk.
+    pub(crate) fn is_closing(&self, slot: Slot) -> bool {
+        self.writing.is_some_and(|root| slot <= root.slot)
+    }
+
+    /// The latest root that consensus has asked for, and that is not durable yet.
+    pub(crate) fn latest_pending(&self) -> Option<BlockRef> {
+        self.waiting.last().copied()
+    }
+
+    /// The latest root that is certain to be written.
+    pub(crate) fn promised(&self, forks: &Forks) -> Option<BlockRef> {
+        self.waiting.iter().copied().rfind(|&root| forks.is_connected(Some(root)))
+    }
+
+    pub(crate) fn set_root(
+        &mut self,
+        cx: &mut Context,
+        forks: &Forks,
+        asked: BlockRef,
+    ) -> Result<RootStatus, RootError> {
+        let promised = self.promised(forks);
+        match promised.or(forks.root()) {
+            _ if forks.root() == Some(asked) && promised.is_none() => {
+                return Ok(RootStatus::Rooted);
+            }
+            Some(root) if root == asked => return Ok(RootStatus::Writing),
+            Some(root) if root.slot > asked.slot => {
+                return Err(RootError::Backwards { root, asked });
+            }
+            Some(root) if root.slot == asked.slot => return Err(RootError::OffChain(asked)),
+            _ if cx.now < cx.clock().live(asked.slot).start => {
+                return Err(RootError::Future(asked.slot));
+            }
+            _ => {}
+        }
+        let status = match forks.trace(asked) {
+            Trace::Lacks(_) => RootStatus::Fetching,
+            Trace::Connected if promised.is_none_or(|p| forks.path_to(asked).contains(&p)) => {
+                RootStatus::Writing
+            }
+            _ => return Err(RootError::OffChain(asked)),
+        };
+        self.waiting.insert(asked);
+        if self.waiting.len() > MAX_WAITING {
+            self.waiting.pop_first();
+        }
+        self.write_next(cx, forks);
+        Ok(status)
+    }
+
+    /// Starts writing the next root whose blocks are all held.
+    pub(crate) fn write_next(&mut self, cx: &mut Context, forks: &Forks) {
+        if self.writing.is_some() {
+            return;
+        }
+        // The earliest decides the chain; go as far along it as has been asked.
+        let ready = self.waiting.iter().filter(|&&root| forks.is_connected(Some(root)));
+        let Some(earliest) = ready.clone().next() else { return };
+        let mut paths = ready.rev().map(|&root| forks.path_to(root));
+        if let Some(path) = paths.find(|path| path.contains(earliest)) {
+            self.writing = path.last().copied();
+            cx.write(Write::Root(path));
+        }
+    }
+
+    /// The store has made `path` durable.
+    pub(crate) fn rooted(&mut self, cx: &mut Context, forks: &mut Forks, path: &[BlockRef]) {
+        self.writing = None;
+        for block in path {
+            self.waiting.remove(block);
+            cx.emit(Event::Rooted(*block));
+        }
+        self.pruning.add(cx, forks.advance(path));
+        self.refuse_lost(cx, forks);
+        self.write_next(cx, forks);
+    }
+
+    /// Gives up on the waiting roots that have turned out not to descend from the root.
+    pub(crate) fn refuse_lost(&mut self, cx: &mut Context, forks: &Forks) {
+        for root in self.waiting.extract_if(.., |&root| forks.trace(root) == Trace::Lost) {
+            cx.emit(Event::RootRefused(root));
+        }
+    }
+
+    pub(crate) fn root_failed(&mut self) {
+        self.writing = None;
+    }
+}

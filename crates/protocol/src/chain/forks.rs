@@ -1,0 +1,186 @@
+//! The tree of completed blocks above the root. Their bytes are on disk, not here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_shred::{BlockId, BlockRef, Slot};
+
+use crate::io::storage::BlockInfo;
+
+/// How many losers are remembered after the root has passed them, for reads that were under way.
+const REMEMBERED_LOSERS: usize = 1024;
+
+/// Where following a block's parents leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trace {
+    /// To the root.
+    Connected,
+    /// To a block that is not held.
+    Lacks(BlockRef),
+    /// Past the root: the block can never be rooted.
+    Lost,
+}
+
+struct Entry {
+    info: BlockInfo,
+    connected: bool,
+}
+
+/// Holds a few versions of each slot above the root, so moving the root is what bounds it.
+pub(crate) struct Forks {
+    root: Option<BlockRef>,
+    /// In slot order, so every parent comes before its children.
+    blocks: BTreeMap<BlockRef, Entry>,
+    /// The pruned blocks whose slots are above the root, and the latest of the others.
+    losers: BTreeSet<BlockRef>,
+}
+
+impl Forks {
+    pub(crate) fn new(root: Option<BlockRef>, blocks: &[BlockInfo]) -> Self {
+        let entries = blocks.iter().map(|&info| (info.block, Entry { info, connected: false }));
+        let mut forks = Self { root, blocks: entries.collect(), losers: BTreeSet::new() };
+        forks.connect_from(Slot(0));
+        forks
+    }
+
+    pub(crate) fn root(&self) -> Option<BlockRef> {
+        self.root
+    }
+
+    /// Whether the root has reached `slot`, so that no further block of it can matter.
+    pub(crate) fn is_final(&self, slot: Slot) -> bool {
+        self.root.is_some_and(|root| slot <= root.slot)
+    }
+
+    /// The latest connected block.
+    pub(crate) fn tip(&self) -> Option<BlockRef> {
+        self.iter().rfind(|(_, connected)| *connected).map(|(info, _)| info.block).or(self.root)
+    }
+
+    /// The latest connected block that is not `damaged`, and has no such ancestor above the root.
+    pub(crate) fn sound_tip(&self, damaged: impl Iterator<Item = BlockRef>) -> Option<BlockRef> {
+        let mut spoilt = BTreeSet::from_iter(damaged.filter(|&block| self.holds(block)));
+        if spoilt.is_empty() {
+            return self.tip();
+        }
+        let mut tip = self.root;
+        for (BlockInfo { block, parent, .. }, connected) in self.iter() {
+            if parent.is_some_and(|parent| spoilt.contains(&parent)) {
+                spoilt.insert(block);
+            } else if connected && !spoilt.contains(&block) {
+                tip = Some(block);
+            }
+        }
+        tip
+    }
+
+    /// Every block, and whether it is connected.
+    pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (BlockInfo, bool)> {
+        self.blocks.values().map(|entry| (entry.info, entry.connected))
+    }
+
+    pub(crate) fn holds(&self, block: BlockRef) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
+    /// Whether `block` is not held, and might yet be rooted.
+    pub(crate) fn lacks(&self, block: BlockRef) -> bool {
+        !(self.holds(block) || self.is_final(block.slot) || self.losers.contains(&block))
+    }
+
+    /// Whether `block`, which the store has lately had, is one that it is to keep.
+    pub(crate) fn keeps(&self, block: BlockRef) -> bool {
+        self.holds(block) || (self.is_final(block.slot) && !self.losers.contains(&block))
+    }
+
+    /// How many versions of `slot` are held.
+    pub(crate) fn versions(&self, slot: Slot) -> usize {
+        self.blocks.range(first_of(slot)..).take_while(|(block, _)| block.slot == slot).count()
+    }
+
+    pub(crate) fn is_connected(&self, block: Option<BlockRef>) -> bool {
+        block == self.root || block.and_then(|b| self.blocks.get(&b)).is_some_and(|e| e.connected)
+    }
+
+    pub(crate) fn trace(&self, block: BlockRef) -> Trace {
+        let mut reached = Some(block);
+        while !self.is_connected(reached) {
+            let Some(block) = reached else { return Trace::Lost };
+            match self.blocks.get(&block) {
+                Some(entry) => reached = entry.info.parent,
+                None if self.lacks(block) => return Trace::Lacks(block),
+                None => return Trace::Lost,
+            }
+        }
+        Trace::Connected
+    }
+
+    /// Whether no child of `parent` can ever be rooted.
+    pub(crate) fn is_dead_end(&self, parent: Option<BlockRef>) -> bool {
+        parent.map_or(self.root.is_some(), |parent| self.trace(parent) == Trace::Lost)
+    }
+
+    /// The blocks from just above the root up to a connected `block`.
+    pub(crate) fn path_to(&self, block: BlockRef) -> Vec<BlockRef> {
+        let parent = |entry: &&Entry| self.blocks.get(&entry.info.parent?);
+        let entries = std::iter::successors(self.blocks.get(&block), parent);
+        let mut path = Vec::from_iter(entries.map(|entry| entry.info.block));
+        path.reverse();
+        path
+    }
+
+    /// Adds a block, and returns those that it connects, parents first.
+    pub(crate) fn insert(&mut self, info: BlockInfo) -> Vec<BlockRef> {
+        self.blocks.insert(info.block, Entry { info, connected: false });
+        if self.is_connected(info.parent) { self.connect_from(info.block.slot) } else { Vec::new() }
+    }
+
+    /// Removes and returns the blocks of the slots that `voided` picks. Their descendants stay.
+    pub(crate) fn void(&mut self, voided: impl Fn(Slot) -> bool) -> Vec<BlockRef> {
+        let gone = self.blocks.extract_if(.., |block, _| voided(block.slot));
+        let gone = Vec::from_iter(gone.map(|(block, _)| block));
+        if !gone.is_empty() {
+            self.blocks.values_mut().for_each(|entry| entry.connected = false);
+            self.connect_from(Slot(0));
+        }
+        gone
+    }
+
+    fn connect_from(&mut self, slot: Slot) -> Vec<BlockRef> {
+        let entries = self.blocks.range(first_of(slot)..).map(|(_, entry)| entry);
+        let mut loose = Vec::from_iter(entries.filter(|e| !e.connected).map(|entry| entry.info));
+        loose.retain(|info| {
+            let connected = self.is_connected(info.parent);
+            self.blocks.insert(info.block, Entry { info: *info, connected });
+            connected
+        });
+        loose.into_iter().map(|info| info.block).collect()
+    }
+
+    /// Moves the root along `path`, which may be empty, and removes and returns the losers.
+    pub(crate) fn advance(&mut self, path: &[BlockRef]) -> Vec<BlockRef> {
+        for block in path {
+            self.blocks.remove(block);
+            self.root = Some(*block);
+        }
+        let Some(root) = self.root else { return Vec::new() };
+        let mut pruned = Vec::new();
+        self.blocks.retain(|&block, entry| {
+            let viable =
+                |parent: BlockRef| parent.slot > root.slot && !self.losers.contains(&parent);
+            let survives = entry.info.parent.is_some_and(|parent| parent == root || viable(parent));
+            if !survives {
+                self.losers.insert(block);
+                pruned.push(block);
+            }
+            survives
+        });
+        let passed = self.losers.range(..first_of(root.slot.next())).count();
+        (REMEMBERED_LOSERS..passed).for_each(|_| _ = self.losers.pop_first());
+        pruned
+    }
+}
+
+/// Sorts before every block of `slot`.
+pub(crate) fn first_of(slot: Slot) -> BlockRef {
+    BlockRef { slot, id: BlockId::default() }
+}

@@ -1,0 +1,8 @@
+//! The completed blocks: the tree of forks, the root, pruning, the reports of missing slots, and the
+//! state of the store that holds them.
+
+pub(crate) mod deadlines;
+pub(crate) mod finality;
+pub(crate) mod forks;
+mod pruning;
+pub(crate) mod write_queue;

@@ -1,0 +1,63 @@
+//! How the store is doing: whether it keeps up, and whether its writes work.
+
+use std::time::Duration;
+
+use kestrel_shred::Set;
+
+use crate::io::action::Event;
+use crate::io::context::Context;
+use crate::io::storage::{Write, WriteFailed};
+use crate::time::{Time, ms};
+
+/// The block bytes that may wait for the disk. More are dropped, and fetched again later.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+/// How long after a failure the disk is left alone.
+const REST: Duration = ms(500);
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    queued_bytes: usize,
+    /// While there is a fault, when the latest write failed.
+    failed_at: Option<Time>,
+}
+
+impl Disk {
+    pub(crate) fn has_fault(&self) -> bool {
+        self.failed_at.is_some()
+    }
+
+    /// Whether it is worth fetching more for the store to keep.
+    pub(crate) fn has_room(&self, now: Time) -> bool {
+        self.queued_bytes < MAX_QUEUED_BYTES / 4 && self.failed_at.is_none_or(|at| now > at + REST)
+    }
+
+    /// Hands a set to the store, unless that is too far behind.
+    pub(crate) fn offer(&mut self, cx: &mut Context, set: Set) -> bool {
+        let taken = self.queued_bytes < MAX_QUEUED_BYTES;
+        if taken {
+            self.queued_bytes += set.data().len();
+            cx.write(Write::Set(set));
+        }
+        taken
+    }
+
+    pub(crate) fn written(
+        &mut self,
+        cx: &mut Context,
+        write: &Write,
+        result: Result<(), WriteFailed>,
+    ) {
+        if let Write::Set(set) = write {
+            self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len());
+        }
+        let took_space = !matches!(write, Write::Prune(_) | Write::Discard(_) | Write::Void(_));
+        if result.is_err() {
+            if self.failed_at.replace(cx.now).is_none() {
+                cx.emit(Event::DiskFault);
+            }
+        } else if self.failed_at.take_if(|at| took_space && cx.now > *at + REST).is_some() {
+            cx.emit(Event::DiskRecovered);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Hop authentication: each packet carries a MAC under a key that only its two ends know.
+//!
+//! The MAC has no nonce, so there is none to repeat after a restart. A replayed packet is
+//! therefore authentic, and every handler must be safe against seeing it again.
+
+use std::hash::Hasher;
+use std::sync::{Arc, Mutex};
+
+use kestrel_shred::{ClusterId, PublicKey, SecretKey};
+use rustc_hash::FxHashMap;
+use siphasher::sip::SipHasher24;
+
+use crate::cluster::Cluster;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::time::Time;
+use crate::wire::packet::{Body, KeyPrefix, Packet, WIRE_VERSION};
+
+/// How many of the members that share a prefix are tried for one packet, besides those that are
+/// known to hold their keys. Anyone can list many keys that start like another's, and then send
+/// junk.
+const NAMESAKES_TRIED: usize = 16;
+
+/// The key that two validators share.
+pub type PairKey = [u8; 16];
+
+/// The key that `own` shares with `peer`. If `peer` is not a usable key, nobody else knows it.
+pub fn pair_key(cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> PairKey {
+    let secret = own
+        .agree(peer)
+        .unwrap_or_else(|| blake3::derive_key("kestrel turbine v1 no peer", &own.seed()));
+    let (low, high) = (own.public().min(*peer), own.public().max(*peer));
+    let material = [cluster.0, low.0, high.0, secret];
+    blake3::derive_key("kestrel turbine v1 pair key", material.as_flattened()).as_chunks().0[0]
+}
+
+/// Seals the packets that one validator sends, and opens those that it receives.
+#[derive(Clone)]
+pub struct Authenticator {
+    prefix: KeyPrefix,
+    /// By validator index.
+    keys: Arc<[PairKey]>,
+    /// Of the members that share a prefix, those that have sealed a packet. Finding even three
+    /// secret keys with one prefix takes 2^43 tries, so each list stays short.
+    key_holders: Arc<Mutex<FxHashMap<KeyPrefix, Vec<ValidatorIndex>>>>,
+}
+
+impl Authenticator {
+    /// Agrees on a key with everyone in `cluster`, at about 40 µs each.
+    pub fn new(cluster: &Cluster, own: &SecretKey) -> Self {
+        let keys = cluster.keys().iter().map(|peer| pair_key(cluster.id(), own, peer));
+        Self::with_keys(&own.public(), keys.collect())
+    }
+
+    /// Uses pair keys that have been agreed already, given in order of validator index.
+    pub fn with_keys(own: &PublicKey, keys: Arc<[PairKey]>) -> Self {
+        Self { prefix: own.into(), keys, key_holders: Arc::default() }
+    }
+
+    /// Adds the pair keys of the validators that a new epoch has enrolled.
+    pub(crate) fn extend(&mut self, keys: &[PairKey]) {
+        self.keys = [&*self.keys, keys].concat().into();
+    }
+
+    /// The packet that carries `body` to `to`.
+    pub fn seal(&self, to: ValidatorIndex, body: Body) -> Packet {
+        Packet { sender: self.prefix, tag: tag(&self.keys[to.get()], self.prefix, &body), body }
+    }
+
+    /// Who sealed `packet` for this validator, if any other member of `cluster` did.
+    pub fn open(&self, cluster: &Cluster, now: Time, packet: &Packet) -> Option<ValidatorIndex> {
+        let from = match cluster.senders(packet.sender) {
+            _ if packet.sender == self.prefix => None,
+            [] => None,
+            &[only] => self.is_sealed_by(only, packet).then_some(only),
+            namesakes => self.find_sealer(namesakes, packet),
+        };
+        from.filter(|&from| cluster.hears(from, now))
+    }
+
+    fn is_sealed_by(&self, from: ValidatorIndex, packet: &Packet) -> bool {
+        let Some(key) = self.keys.get(from.get()) else { return false };
+        packet.tag == tag(key, packet.sender, &packet.body)
+    }
+
+    /// Tells members that share a prefix apart by the MAC. The one that joined first is always
+    /// tried. Among very many, the tag picks which others are, so the true one is found in the end.
+    fn find_sealer(&self, namesakes: &[ValidatorIndex], packet: &Packet) -> Option<ValidatorIndex> {
+        let sealed_it = |member: &ValidatorIndex| self.is_sealed_by(*member, packet);
+        let mut key_holders = self.key_holders.lock().expect("no holder panics");
+        let known = key_holders.entry(packet.sender).or_default();
+        known.iter().copied().find(sealed_it).or_else(|| {
+            let (before, after) =
+                namesakes.split_at((packet.tag % namesakes.len() as u64) as usize);
+            let drawn = after.iter().chain(before).take(NAMESAKES_TRIED);
+            let found = namesakes[..1].iter().chain(drawn).copied().find(sealed_it);
+            found.inspect(|&member| known.push(member))
+        })
+    }
+}
+
+/// Covering the sender fixes the direction, so a packet cannot be reflected back at it.
+fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
+    let mut mac = SipHasher24::new_with_key(key);
+    mac.write(&sender.0.to_le_bytes());
+    mac.write(match body {
+        Body::Shred(_, shred) => shred.digest(),
+        Body::Message(bytes) => bytes,
+    });
+    mac.write(&[WIRE_VERSION, body.kind()]);
+    mac.finish()
+}

@@ -1,0 +1,221 @@
+//! One validator set: who is in it, with what stake, and who leads each slot.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use kestrel_shred::{ClusterId, PublicKey, Slot};
+use serde::{Deserialize, Serialize};
+
+/// A validator's place in the validator file. Those who join later follow, in order of joining.
+///
+/// It is never sent or signed, so nodes need not agree on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ValidatorIndex(pub u32);
+
+impl ValidatorIndex {
+    /// The index, for looking up.
+    pub fn get(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// One entry of a validator set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    /// Its identity.
+    pub key: PublicKey,
+    /// Its stake. With none it is a follower: it gets every block, and never leads or relays.
+    pub stake: u64,
+    /// Where it receives UDP.
+    pub address: SocketAddr,
+    /// Its link's capacity each way, in Mbit/s; 0 if it is not to be limited.
+    #[serde(default)]
+    pub link_mbit: u32,
+}
+
+/// A validator set as consensus gives it. It holds from `first_slot` until the next one's, and
+/// never beyond its `last_slot`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EpochSpec {
+    /// The first slot that it governs.
+    pub first_slot: Slot,
+    /// The last slot that it may govern. A node accepts nothing for later slots until it is given
+    /// their epoch. Without one, the epoch runs on until the node is given the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_slot: Option<Slot>,
+    /// Its members. Their order matters only [if a key is repeated](BadEntry::RepeatedKey). A file
+    /// may list them as the validator file does.
+    #[serde(alias = "validator")]
+    pub validators: Vec<Validator>,
+    /// Who leads each slot from `first_slot` on, repeated; if empty, leaders are drawn by stake.
+    #[serde(default)]
+    pub leaders: Vec<PublicKey>,
+}
+
+/// Something wrong with one entry of a validator set, and what every node makes of it.
+///
+/// Validators write their own entries, so none of these is a reason to refuse an epoch. Only the
+/// validator file, which is checked before there is a ledger to halt, is refused for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadEntry {
+    /// Only the key's first entry with stake counts.
+    #[error("the key {0} is listed twice")]
+    RepeatedKey(PublicKey),
+    /// Whoever is not at that address counts as down.
+    #[error("the address {0} is listed twice")]
+    RepeatedAddress(SocketAddr),
+    /// The member counts as down.
+    #[error("{0} is not a usable Ed25519 public key")]
+    UnusableKey(PublicKey),
+}
+
+/// Names one epoch exactly, so that a node which has lost it knows it when it is given again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EpochDigest {
+    /// The epoch's first slot.
+    pub first_slot: Slot,
+    /// A hash of the rest of it.
+    pub hash: [u8; 16],
+}
+
+impl EpochSpec {
+    /// Its digest.
+    pub fn digest(&self) -> EpochDigest {
+        let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
+        hasher.update(&self.last_slot.map_or(u64::MAX, |slot| slot.0).to_le_bytes());
+        hasher.update(&(self.validators.len() as u64).to_le_bytes());
+        for Validator { key, stake, address, link_mbit } in &self.validators {
+            hasher.update(&key.0).update(&stake.to_le_bytes()).update(&link_mbit.to_le_bytes());
+            hasher.update(address.to_string().as_bytes()).update(&[0]);
+        }
+        self.leaders.iter().for_each(|key| _ = hasher.update(&key.0));
+        let hash = hasher.finalize().as_bytes().as_chunks().0[0];
+        EpochDigest { first_slot: self.first_slot, hash }
+    }
+
+    /// What is wrong with its entries, for warning an operator.
+    pub fn bad_entries(&self) -> Vec<BadEntry> {
+        let (mut keys, mut addresses, mut bad) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for &Validator { key, address, .. } in &self.validators {
+            if !keys.insert(key) {
+                bad.push(BadEntry::RepeatedKey(key));
+            } else if !key.is_usable() {
+                bad.push(BadEntry::UnusableKey(key));
+            } else if !addresses.insert(address) {
+                bad.push(BadEntry::RepeatedAddress(address));
+            }
+        }
+        bad
+    }
+
+    /// The entry that counts for each key: its first with stake, or else its first. Picking by the
+    /// size of the stake would let a large validator take the place of any smaller one.
+    fn entries(&self) -> impl Iterator<Item = &Validator> {
+        let mut entries = BTreeMap::new();
+        for validator in &self.validators {
+            let entry = entries.entry(validator.key).or_insert(validator);
+            if entry.stake == 0 && validator.stake > 0 {
+                *entry = validator;
+            }
+        }
+        entries.into_values()
+    }
+}
+
+/// A member of an epoch.
+#[derive(Clone, Copy, Debug)]
+pub struct Member {
+    /// Who it is.
+    pub index: ValidatorIndex,
+    /// Its stake in this epoch.
+    pub stake: u64,
+    /// Its link's capacity in Mbit/s; 0 if it is not limited.
+    pub link_mbit: u32,
+    /// Where it receives UDP in this epoch.
+    pub address: SocketAddr,
+}
+
+/// A checked validator set. A member's *rank* is its place by falling stake, then by rising key.
+#[derive(Debug)]
+pub struct Epoch {
+    spec: EpochSpec,
+    members: Vec<Member>,
+    /// By validator index.
+    ranks: Vec<Option<u32>>,
+    /// By rank: the stake of this member and all before it.
+    stake_so_far: Vec<u128>,
+    leaders: Vec<ValidatorIndex>,
+}
+
+impl Epoch {
+    /// `spec` must have been checked, and `index_of` must know all its keys.
+    pub(crate) fn new(spec: EpochSpec, index_of: impl Fn(&PublicKey) -> ValidatorIndex) -> Self {
+        let mut ranked = Vec::from_iter(spec.entries());
+        ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
+        let members: Vec<_> = (ranked.into_iter())
+            .map(|&Validator { key, stake, address, link_mbit }| Member {
+                index: index_of(&key),
+                stake,
+                link_mbit,
+                address,
+            })
+            .collect();
+        let mut ranks = vec![None; members.iter().map(|m| m.index.get() + 1).max().unwrap_or(0)];
+        for (rank, member) in members.iter().enumerate() {
+            ranks[member.index.get()] = Some(rank as u32);
+        }
+        let stake_so_far = members.iter().scan(0, |sum, member| {
+            *sum += u128::from(member.stake);
+            Some(*sum)
+        });
+        let stake_so_far = stake_so_far.collect();
+        let leaders = spec.leaders.iter().map(index_of).collect();
+        Self { spec, members, ranks, stake_so_far, leaders }
+    }
+
+    /// The set as it was given.
+    pub fn spec(&self) -> &EpochSpec {
+        &self.spec
+    }
+
+    /// The members, by rank.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// The members that have stake, by rank.
+    pub fn staked(&self) -> &[Member] {
+        &self.members[..self.members.partition_point(|member| member.stake > 0)]
+    }
+
+    /// The rank of `validator`, if it is a member.
+    pub fn rank(&self, validator: ValidatorIndex) -> Option<usize> {
+        self.ranks.get(validator.get())?.map(|rank| rank as usize)
+    }
+
+    /// The entry of `validator`, if it is a member.
+    pub fn member(&self, validator: ValidatorIndex) -> Option<&Member> {
+        Some(&self.members[self.rank(validator)?])
+    }
+
+    /// The member that a uniformly random `draw` picks, with a chance in proportion to its stake.
+    pub(crate) fn by_stake(&self, draw: u128) -> ValidatorIndex {
+        let point = draw % self.stake_so_far[self.members.len() - 1];
+        self.members[self.stake_so_far.partition_point(|&sum| sum <= point)].index
+    }
+
+    pub(crate) fn leader(&self, cluster: ClusterId, slot: Slot) -> ValidatorIndex {
+        match self.leaders.len() as u64 {
+            0 => self.by_stake(seed("kestrel turbine v1 leader", cluster, slot)),
+            len => self.leaders[((slot.0 - self.spec.first_slot.0) % len) as usize],
+        }
+    }
+}
+
+/// A number that every node computes alike, and that no leader can influence.
+pub(crate) fn seed(purpose: &str, cluster: ClusterId, slot: Slot) -> u128 {
+    let hash = blake3::derive_key(purpose, &[&cluster.0[..], &slot.0.to_le_bytes()].concat());
+    u128::from_le_bytes(hash.as_chunks().0[0])
+}

@@ -1,0 +1,333 @@
+//! What all nodes agree on: the validator file, and the epochs that have been added to it.
+
+pub(crate) mod auth;
+pub(crate) mod epoch;
+pub(crate) mod handover;
+pub(crate) mod settings;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use kestrel_shred::{ClusterId, PublicKey, Slot};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
+use crate::cluster::settings::{BadSettings, Settings};
+use crate::time::{SlotClock, Time, WallOffset, ms};
+use crate::wire::packet::KeyPrefix;
+
+/// The epochs that may wait for the disk. Each holds a copy of the cluster's keys.
+pub(crate) const MAX_WAITING_EPOCHS: usize = 64;
+
+/// The largest block that any cluster may allow.
+pub const MAX_BLOCK_BYTES: usize = 32 << 20;
+
+/// The most members of one epoch, followers included.
+pub const MAX_VALIDATORS: usize = 1 << 16;
+
+/// How long a validator that has left is still heard, so that its last blocks can be finished.
+const FAREWELL: std::time::Duration = ms(60_000);
+
+/// The file that defines a cluster. Every node must be given the same one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorFile {
+    /// Tells this cluster from all others.
+    pub cluster: ClusterId,
+    /// When slot 0 starts, in milliseconds since the Unix epoch.
+    pub genesis_unix_ms: u64,
+    /// The length of a slot.
+    #[serde(default = "ValidatorFile::default_slot_ms")]
+    pub slot_ms: u32,
+    /// The largest block, up to [`MAX_BLOCK_BYTES`].
+    #[serde(default = "ValidatorFile::default_max_block_bytes")]
+    pub max_block_bytes: usize,
+    /// The last slot of the first validator set, as [`EpochSpec::last_slot`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_slot: Option<Slot>,
+    /// Who leads each slot, repeated; if empty, leaders are drawn by stake.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaders: Vec<PublicKey>,
+    /// The fanout, the coding rule and the rest.
+    #[serde(default, deserialize_with = "Settings::deserialize_table")]
+    pub protocol: Settings,
+    /// The first validator set.
+    #[serde(rename = "validator")]
+    pub validators: Vec<Validator>,
+}
+
+impl ValidatorFile {
+    /// A file with the default slot length, block size and settings.
+    pub fn new(cluster: ClusterId, genesis_unix_ms: u64, validators: Vec<Validator>) -> Self {
+        Self {
+            cluster,
+            genesis_unix_ms,
+            slot_ms: Self::default_slot_ms(),
+            max_block_bytes: Self::default_max_block_bytes(),
+            last_slot: None,
+            leaders: Vec::new(),
+            protocol: Settings::default(),
+            validators,
+        }
+    }
+
+    fn default_slot_ms() -> u32 {
+        400
+    }
+
+    fn default_max_block_bytes() -> usize {
+        8_000_000
+    }
+}
+
+/// Why a validator file or an epoch cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum BadCluster {
+    #[error(transparent)]
+    Settings(#[from] BadSettings),
+    #[error("slot_ms is {0}, and must be at least 10")]
+    SlotLength(u32),
+    /// The start is so late that the slots' times would overflow.
+    #[error("genesis_unix_ms is {0}, which is centuries away; it must be in milliseconds")]
+    Genesis(u64),
+    #[error("max_block_bytes is {0}, and must be 1 to {MAX_BLOCK_BYTES}")]
+    BlockSize(usize),
+    #[error("no validator has any stake")]
+    NoStake,
+    #[error("there are {0} validators, and at most {MAX_VALIDATORS} are allowed")]
+    TooMany(usize),
+    #[error(transparent)]
+    Entry(#[from] BadEntry),
+    #[error("the leader {0} is not a validator with stake")]
+    UnknownLeader(PublicKey),
+    #[error("another epoch starts at slot {0}, and an epoch cannot be changed")]
+    EpochTaken(Slot),
+    #[error("the epoch changes who led slot {0}, which this node has already finalized")]
+    EpochTooLate(Slot),
+    #[error("the epoch's last slot, {0}, is before its first")]
+    EndsBeforeStart(Slot),
+    #[error("{MAX_WAITING_EPOCHS} epochs are already waiting for the disk")]
+    TooManyWaiting,
+}
+
+/// A checked validator file with its epochs. It never changes, so it can be shared.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    id: ClusterId,
+    clock: SlotClock,
+    max_block_bytes: usize,
+    settings: Settings,
+    /// In order; the first starts at slot 0.
+    epochs: Vec<Arc<Epoch>>,
+    /// The epochs that the node once had, and must be given again.
+    lost: Vec<EpochDigest>,
+    /// Of everyone who was ever a member, by validator index.
+    keys: Vec<PublicKey>,
+    indices: BTreeMap<PublicKey, ValidatorIndex>,
+    /// By validator index: the wall time until which each is heard.
+    heard_until: Vec<Time>,
+    /// The usable keys that start with each prefix, in order of joining. There is one, unless
+    /// somebody has listed a key that is made to look like another.
+    senders: FxHashMap<KeyPrefix, Vec<ValidatorIndex>>,
+}
+
+impl Cluster {
+    /// Checks a validator file.
+    pub fn new(file: ValidatorFile) -> Result<Self, BadCluster> {
+        file.protocol.check()?;
+        if file.slot_ms < 10 {
+            return Err(BadCluster::SlotLength(file.slot_ms));
+        }
+        if !(1..=MAX_BLOCK_BYTES).contains(&file.max_block_bytes) {
+            return Err(BadCluster::BlockSize(file.max_block_bytes));
+        }
+        let genesis = Time::from_unix_ms(file.genesis_unix_ms);
+        if genesis.0 > Time::NEVER.0 / 2 {
+            return Err(BadCluster::Genesis(file.genesis_unix_ms));
+        }
+        let empty = Self {
+            id: file.cluster,
+            clock: SlotClock { genesis, slot_len: ms(file.slot_ms.into()), wall: WallOffset(0) },
+            max_block_bytes: file.max_block_bytes,
+            settings: file.protocol,
+            epochs: Vec::new(),
+            lost: Vec::new(),
+            keys: Vec::new(),
+            indices: BTreeMap::new(),
+            heard_until: Vec::new(),
+            senders: FxHashMap::default(),
+        };
+        let ValidatorFile { last_slot, validators, leaders, .. } = file;
+        let first = EpochSpec { first_slot: Slot(0), last_slot, validators, leaders };
+        match first.bad_entries().first() {
+            Some(&entry) => Err(entry.into()),
+            None => empty.with_epoch(first),
+        }
+    }
+
+    /// This cluster with one more epoch, wherever it falls among the others. Giving a known epoch
+    /// again changes nothing. No one entry can have an epoch refused: see
+    /// [`EpochSpec::bad_entries`].
+    pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
+        let mut next = self.clone();
+        let place =
+            match self.epochs.binary_search_by_key(&spec.first_slot, |e| e.spec().first_slot) {
+                Ok(known) if *self.epochs[known].spec() == spec => return Ok(next),
+                Ok(_) => return Err(BadCluster::EpochTaken(spec.first_slot)),
+                Err(place) => place,
+            };
+        check(&spec)?;
+        let lost = next.lost.extract_if(.., |lost| lost.first_slot == spec.first_slot).next();
+        if lost.is_some_and(|lost| lost != spec.digest()) {
+            return Err(BadCluster::EpochTaken(spec.first_slot));
+        }
+        for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
+            let in_wall_time = SlotClock { wall: WallOffset(0), ..self.clock };
+            let farewell = in_wall_time.start(spec.first_slot) + FAREWELL;
+            next.heard_until.iter_mut().for_each(|until| *until = farewell.min(*until));
+            spec.validators.iter().for_each(|validator| next.enrol(validator.key));
+        }
+        let epoch = Epoch::new(spec, |key| next.indices[key]);
+        next.epochs.insert(place, Arc::new(epoch));
+        Ok(next)
+    }
+
+    /// This cluster, knowing that these epochs exist. Nobody leads their slots until they are
+    /// added.
+    pub(crate) fn with_lost_epochs(&self, lost: &[EpochDigest]) -> Self {
+        let is_held = |first| self.epoch(first).spec().first_slot == first;
+        let lost = lost.iter().copied().filter(|lost| !is_held(lost.first_slot)).collect();
+        Self { lost, ..self.clone() }
+    }
+
+    /// The first slots of the epochs that the node once had, and must be given again.
+    pub fn lost_epochs(&self) -> impl Iterator<Item = Slot> {
+        self.lost.iter().map(|lost| lost.first_slot)
+    }
+
+    /// The same validators under other settings, to see what those would do.
+    pub fn with_settings(&self, settings: Settings) -> Result<Self, BadSettings> {
+        settings.check()?;
+        Ok(Self { settings, ..self.clone() })
+    }
+
+    /// The same cluster, as a node sees it whose wall clock stands at `wall`.
+    pub fn with_wall_offset(self, wall: WallOffset) -> Self {
+        Self { clock: SlotClock { wall, ..self.clock }, ..self }
+    }
+
+    fn enrol(&mut self, key: PublicKey) {
+        let newcomer = ValidatorIndex(self.keys.len() as u32);
+        let index = *self.indices.entry(key).or_insert(newcomer);
+        if index != newcomer {
+            self.heard_until[index.get()] = Time::NEVER;
+            return;
+        }
+        self.keys.push(key);
+        self.heard_until.push(Time::NEVER);
+        if key.is_usable() {
+            self.senders.entry((&key).into()).or_default().push(index);
+        }
+    }
+
+    /// The cluster's id.
+    pub fn id(&self) -> ClusterId {
+        self.id
+    }
+
+    /// The slot clock.
+    pub fn clock(&self) -> &SlotClock {
+        &self.clock
+    }
+
+    /// The largest block.
+    pub fn max_block_bytes(&self) -> usize {
+        self.max_block_bytes
+    }
+
+    /// The protocol's settings.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Every epoch, in order.
+    pub fn epochs(&self) -> &[Arc<Epoch>] {
+        &self.epochs
+    }
+
+    /// The latest epoch that has begun by `slot`. It governs the slot, unless it has ended: then
+    /// its members are still the node's peers, but [`signer`](Self::signer) names nobody.
+    pub fn epoch(&self, slot: Slot) -> &Arc<Epoch> {
+        &self.epochs[self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot) - 1]
+    }
+
+    /// The epoch that governs the slot running at `now`.
+    pub fn epoch_at(&self, now: Time) -> &Arc<Epoch> {
+        self.epoch(self.clock.slot_at(now).unwrap_or_default())
+    }
+
+    /// The key that must have signed anything of `slot`; `None` if no known epoch governs the slot.
+    pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
+        let EpochSpec { first_slot, last_slot, .. } = *self.epoch(slot).spec();
+        let is_governed = last_slot.is_none_or(|last| slot <= last)
+            && !self.lost_epochs().any(|lost| (first_slot..=slot).contains(&lost));
+        is_governed.then(|| self.key(self.leader(slot)))
+    }
+
+    /// The leader of `slot`, if the slot has a [`signer`](Self::signer).
+    pub fn leader(&self, slot: Slot) -> ValidatorIndex {
+        self.epoch(slot).leader(self.id, slot)
+    }
+
+    /// The keys of everyone who is or was a member, or will be, by validator index.
+    pub fn keys(&self) -> &[PublicKey] {
+        &self.keys
+    }
+
+    /// The key of `validator`.
+    pub fn key(&self, validator: ValidatorIndex) -> &PublicKey {
+        &self.keys[validator.get()]
+    }
+
+    /// The index of the validator with `key`.
+    pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        self.indices.get(key).copied()
+    }
+
+    /// Where to reach `validator`: by the current epoch, or else by the latest that lists it.
+    pub fn address(&self, validator: ValidatorIndex, now: Time) -> SocketAddr {
+        let mut epochs = [self.epoch_at(now)].into_iter().chain(self.epochs.iter().rev());
+        epochs.find_map(|epoch| epoch.member(validator)).expect("an index has an epoch").address
+    }
+
+    /// Who may have sent a packet that bears `prefix`.
+    pub(crate) fn senders(&self, prefix: KeyPrefix) -> &[ValidatorIndex] {
+        self.senders.get(&prefix).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether `validator` is a member, will be one, or has only just left.
+    pub(crate) fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
+        self.clock.wall.to_wall(now) < self.heard_until[validator.get()]
+    }
+}
+
+fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
+    if spec.validators.len() > MAX_VALIDATORS {
+        return Err(BadCluster::TooMany(spec.validators.len()));
+    }
+    if let Some(last) = spec.last_slot.filter(|&last| last < spec.first_slot) {
+        return Err(BadCluster::EndsBeforeStart(last));
+    }
+    let staked = spec.validators.iter().filter(|validator| validator.stake > 0);
+    let staked = BTreeSet::from_iter(staked.map(|validator| validator.key));
+    if staked.is_empty() {
+        return Err(BadCluster::NoStake);
+    }
+    match spec.leaders.iter().find(|key| !staked.contains(key)) {
+        Some(&key) => Err(BadCluster::UnknownLeader(key)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,238 @@
+//! Proofs of equivocation: keeping one for each slot, and getting it to everyone.
+//!
+//! A node that learns of a proof pushes it to a few peers, who do the same. Those that the push
+//! misses, or that were away, get it when they next ask a peer for its status.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kestrel_shred::{EquivocationProof, Shred, Slot};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::action::Event;
+use crate::io::context::Context;
+use crate::io::counters::Counter;
+use crate::io::query;
+use crate::io::storage::{Write, WriteFailed};
+use crate::rate_limiter::Meter;
+use crate::time::{Time, ms};
+use crate::wire::message::PROOF_SLOTS_PER_MESSAGE;
+use crate::wire::packet::{Body, Route};
+
+/// With 15% loss and a tenth of the nodes down, this many pushes miss one node in a million.
+const PUSH_TO: usize = 24;
+
+/// Those who keep quiet may be most of the nodes, but cannot be most of the stake.
+const PUSH_BY_STAKE: usize = 12;
+
+/// A lone node with another version sends this many notes, and gets about as many.
+const COMPARE_WITH: usize = 4;
+
+/// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
+/// all its past slots at once, so old proofs are rationed. Slots pass too slowly for others to
+/// flood.
+const OLD_AFTER: Duration = ms(4000);
+
+/// A node adopts ten old proofs a second, from all its peers together, and 40 in a burst. Any that
+/// it drops are offered again in answer to its status requests.
+const OLD_PROOF_COST: Duration = ms(100);
+const OLD_PROOF_BURST: Duration = ms(4000);
+
+/// A second burst is kept for leaders against whom no old proof was adopted in this time, so that
+/// one leader's flood cannot hide another leader's equivocation.
+const LEADER_REST: Duration = ms(10_000);
+
+/// First halves that one peer may have waiting for their second, and for how long.
+const HALVES_PER_PEER: usize = 4;
+const HALF_LIFETIME: Duration = ms(2000);
+
+/// Proofs kept in memory while the disk is slow or failing.
+const MAX_UNSAVED: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Evidence {
+    /// Every slot that has a proof. The proofs themselves are on disk.
+    proven: BTreeSet<Slot>,
+    /// Those whose first write is under way.
+    untold: BTreeSet<Slot>,
+    /// Old proofs, and those to be tried again. They go to the store one at a time, because blocks
+    /// wait in the same queue, and each proof costs two syncs.
+    waiting: VecDeque<EquivocationProof>,
+    /// The slot of the proof from `waiting` that the store has now.
+    writing: Option<Slot>,
+    /// Proofs whose write failed. The next sweep moves them to `waiting`.
+    failed: Vec<EquivocationProof>,
+    halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
+    old_proofs: Meter,
+    /// When an old proof against each leader was last adopted; at most one entry for each
+    /// validator.
+    last_convicted: BTreeMap<ValidatorIndex, Time>,
+}
+
+impl Evidence {
+    pub(crate) fn new(proven: Vec<Slot>) -> Self {
+        Self { proven: proven.into_iter().collect(), ..Self::default() }
+    }
+
+    pub(crate) fn has(&self, slot: Slot) -> bool {
+        self.proven.contains(&slot)
+    }
+
+    /// The slots from `from` on that have a proof, as many as a status request holds.
+    pub(crate) fn page(&self, from: Slot) -> Vec<Slot> {
+        self.proven.range(from..).take(PROOF_SLOTS_PER_MESSAGE).copied().collect()
+    }
+
+    /// The slots, latest first, that have a proof here and are not on a peer's page.
+    pub(crate) fn absent_from(&self, from: Slot, page: &[Slot]) -> impl Iterator<Item = Slot> {
+        let end =
+            page.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(u64::MAX), |&end| end.max(from));
+        self.proven.range(from..=end).rev().copied().filter(|slot| !page.contains(slot))
+    }
+
+    /// Shows a few peers the end of a block that has just been completed. A leader can keep two
+    /// versions apart, by going round the trees or by shortcuts, and this is where they meet. The
+    /// slot's age does not matter, since the leader also chooses when its versions complete.
+    pub(crate) fn compare_notes(&self, cx: &mut Context, last: &Shred) {
+        let slot = last.signed_header().slot;
+        if !self.has(slot) {
+            for peer in some_peers(cx, COMPARE_WITH) {
+                cx.send(peer, Body::Shred(Route::Evidence, last.clone()));
+            }
+        }
+    }
+
+    /// Takes half of a proof. Signatures are checked only once two halves conflict.
+    pub(crate) fn take_half(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorIndex,
+        half: Shred,
+    ) -> Result<(), Counter> {
+        let slot = half.signed_header().slot;
+        if cx.now < cx.clock().live(slot).start {
+            return Err(Counter::PacketEarly);
+        }
+        if self.has(slot) {
+            return Ok(());
+        }
+        let waiting = self.halves.entry(from).or_default();
+        let paired =
+            |(other, _): &(Shred, Time)| EquivocationProof::new(other.clone(), half.clone());
+        if let Some(proof) = waiting.iter().find_map(paired) {
+            return self.consider(cx, from, proof);
+        }
+        if waiting.len() == HALVES_PER_PEER {
+            waiting.remove(0);
+        }
+        waiting.push((half, cx.now));
+        Ok(())
+    }
+
+    /// Adopts a proof that stems from `from`, if its signatures are good.
+    pub(crate) fn consider(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorIndex,
+        proof: EquivocationProof,
+    ) -> Result<(), Counter> {
+        if self.has(proof.slot()) {
+            return Ok(());
+        }
+        let is_old = cx.now >= cx.clock().live(proof.slot()).end + OLD_AFTER;
+        let leader = cx.cluster.leader(proof.slot());
+        if is_old && !self.has_room_for_old_proof(cx.now, leader) {
+            return Err(Counter::PacketOverBudget);
+        }
+        for shred in proof.shreds() {
+            cx.verify(from, shred.signed_header())?;
+        }
+        self.proven.insert(proof.slot());
+        self.untold.insert(proof.slot());
+        push(cx, &proof);
+        if is_old {
+            // Only now is the proof charged for, so that forgeries cannot use up the budget.
+            self.old_proofs.charge(cx.now, OLD_PROOF_COST);
+            self.last_convicted.insert(leader, cx.now);
+            self.waiting.push_back(proof);
+            self.write_next(cx);
+        } else {
+            cx.write(Write::Proof(proof));
+        }
+        Ok(())
+    }
+
+    fn has_room_for_old_proof(&self, now: Time, leader: ValidatorIndex) -> bool {
+        let is_rested = self.last_convicted.get(&leader).is_none_or(|&at| now >= at + LEADER_REST);
+        let bursts = if is_rested { 2 } else { 1 };
+        self.old_proofs.backlog(now) <= OLD_PROOF_BURST * bursts
+            && self.unsaved() < MAX_UNSAVED / 2 * bursts as usize
+    }
+
+    fn unsaved(&self) -> usize {
+        self.waiting.len() + self.failed.len()
+    }
+
+    fn write_next(&mut self, cx: &mut Context) {
+        if self.writing.is_none()
+            && let Some(proof) = self.waiting.pop_front()
+        {
+            self.writing = Some(proof.slot());
+            cx.write(Write::Proof(proof));
+        }
+    }
+
+    /// Tells the client, even if the write failed: a proof is true wherever it is kept.
+    pub(crate) fn written(
+        &mut self,
+        cx: &mut Context,
+        proof: EquivocationProof,
+        result: Result<(), WriteFailed>,
+    ) {
+        if self.untold.remove(&proof.slot()) {
+            cx.emit(Event::Equivocation(proof.clone()));
+        }
+        self.writing.take_if(|slot| *slot == proof.slot());
+        match result {
+            Ok(()) => {}
+            Err(_) if self.unsaved() < MAX_UNSAVED => self.failed.push(proof),
+            // Peers will offer it again.
+            Err(_) => drop(self.proven.remove(&proof.slot())),
+        }
+        self.write_next(cx);
+    }
+
+    /// Forgets the proofs of the slots that `voided` picks. Returns those that the client knows of.
+    pub(crate) fn void(&mut self, voided: impl Fn(Slot) -> bool) -> Vec<Slot> {
+        self.waiting.retain(|proof| !voided(proof.slot()));
+        self.failed.retain(|proof| !voided(proof.slot()));
+        // The result of a voided proof's write is ignored, so nothing may wait for it.
+        self.writing.take_if(|slot| voided(*slot));
+        let gone = self.proven.extract_if(.., |&slot| voided(slot));
+        gone.filter(|slot| !self.untold.remove(slot)).collect()
+    }
+
+    /// Tries the failed writes again, and drops the halves that nothing followed.
+    pub(crate) fn sweep(&mut self, cx: &mut Context) {
+        self.waiting.extend(self.failed.drain(..));
+        self.write_next(cx);
+        self.halves.retain(|_, waiting| {
+            waiting.retain(|(_, came)| cx.now < *came + HALF_LIFETIME);
+            !waiting.is_empty()
+        });
+    }
+}
+
+fn some_peers(cx: &mut Context, count: usize) -> Vec<ValidatorIndex> {
+    let members = cx.cluster.epoch_at(cx.now).members().iter().map(|member| member.index);
+    cx.rng.choose_multiple(members.filter(|&peer| Some(peer) != cx.me), count)
+}
+
+fn push(cx: &mut Context, proof: &EquivocationProof) {
+    // A small cluster has too few peers for one of them to be sure to hear, so they get repeats.
+    let mut peers = Vec::from_iter(some_peers(cx, PUSH_TO).into_iter().cycle().take(PUSH_TO));
+    peers.extend((0..PUSH_BY_STAKE).filter_map(|_| cx.peer_by_stake()));
+    for peer in peers {
+        query::halves(proof).into_iter().for_each(|half| cx.send(peer, half));
+    }
+}

@@ -1,0 +1,336 @@
+//! Turns verified shreds into sets, and sets into blocks.
+//!
+//! Everything is keyed by set id, so versions of a slot are never combined. A set's shreds are kept
+//! only until it is rebuilt; after that its bytes live in the store, and one shred stays here as a
+//! witness against any conflicting version. What may enter is decided, and bounded, by the caller.
+
+use std::collections::BTreeMap;
+
+use kestrel_shred::{
+    BlockRef, CodedSet, Header, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred,
+};
+
+use crate::ingest::partial_set::{Gathered, Gathering, Trusted};
+use crate::io::action::Event;
+use crate::io::context::Context;
+use crate::io::storage::{BlockInfo, Write};
+use crate::time::{Time, ms};
+
+/// How long an unfinished block that is being repaired is kept without a new shred.
+const PATIENCE: std::time::Duration = ms(10_000);
+
+/// How far a set has got.
+pub(crate) enum Stage {
+    Gathering(Gathering),
+    /// Rebuilt, and handed to the store.
+    Writing,
+    Stored,
+    /// Stored along with all the sets before it, and the client has been told.
+    Extended,
+    Invalid,
+}
+
+impl Stage {
+    fn empty() -> Self {
+        Self::Gathering(Gathering::default())
+    }
+
+    fn is_whole(&self) -> bool {
+        matches!(self, Self::Writing | Self::Stored | Self::Extended)
+    }
+}
+
+pub(crate) struct SetState {
+    pub(crate) header: VerifiedHeader,
+    pub(crate) stage: Stage,
+    pub(crate) witness: VerifiedShred,
+    repaired: bool,
+    /// Whether a block that has been handed to the store includes it.
+    claimed: bool,
+}
+
+#[derive(Default)]
+struct SlotState {
+    /// By set number, the versions of that set. There is one, unless the leader equivocated.
+    places: Vec<Vec<SetState>>,
+    /// When the last useful shred came.
+    touched: Time,
+    /// When the last useful shred came down a tree.
+    fed_by_tree: Time,
+}
+
+impl SlotState {
+    fn sets(&self) -> impl DoubleEndedIterator<Item = &SetState> {
+        self.places.iter().flatten()
+    }
+
+    fn get(&self, number: u16, id: SetId) -> Option<&SetState> {
+        self.places.get(usize::from(number))?.iter().find(|set| set.header.id() == id)
+    }
+
+    fn get_mut(&mut self, number: u16, id: SetId) -> Option<&mut SetState> {
+        self.places.get_mut(usize::from(number))?.iter_mut().find(|set| set.header.id() == id)
+    }
+
+    fn entry(&mut self, shred: &VerifiedShred) -> &mut SetState {
+        let (number, id) = (usize::from(shred.signed_header().number), shred.signed_header().id());
+        if self.places.len() <= number {
+            self.places.resize_with(number + 1, Vec::new);
+        }
+        let versions = &mut self.places[number];
+        let at = versions.iter().position(|set| set.header.id() == id).unwrap_or_else(|| {
+            versions.reserve_exact(1);
+            versions.push(SetState {
+                header: shred.header(),
+                stage: Stage::empty(),
+                witness: shred.clone(),
+                repaired: false,
+                claimed: false,
+            });
+            versions.len() - 1
+        });
+        &mut versions[at]
+    }
+
+    /// The set that `set` follows in its block, if it is known and may be followed by it.
+    fn before(&self, set: &SetState) -> Option<&SetState> {
+        let earlier = self.get(set.header.number.checked_sub(1)?, set.header.previous)?;
+        let sound = !earlier.header.last && earlier.header.parent_slot == set.header.parent_slot;
+        sound.then_some(earlier)
+    }
+
+    /// `last` and the sets before it, backwards, as far as they are known.
+    fn chain<'a>(&'a self, last: &'a SetState) -> impl Iterator<Item = &'a SetState> {
+        std::iter::successors(Some(last), |set| self.before(set))
+    }
+
+    /// The block that ends in `last`, if all its sets are whole.
+    fn block(&self, last: &SetState) -> Option<(BlockInfo, Vec<SetId>)> {
+        let chain = Vec::from_iter(self.chain(last).take_while(|set| set.stage.is_whole()));
+        let first = chain.last().filter(|set| set.header.number == 0)?;
+        let len = chain.iter().map(|set| set.header.len).sum();
+        let info = BlockInfo { block: last.header.block()?, parent: first.header.parent(), len };
+        Some((info, chain.iter().rev().map(|set| set.header.id()).collect()))
+    }
+}
+
+/// The slots that are live, and those that are being repaired.
+#[derive(Default)]
+pub(crate) struct Assembly {
+    slots: BTreeMap<Slot, SlotState>,
+}
+
+impl Assembly {
+    /// The checked header of the set that `shred` claims to be of, if that set is known.
+    pub(crate) fn header_of(&self, shred: &Shred) -> Option<&VerifiedHeader> {
+        let header = shred.signed_header();
+        Some(&self.slots.get(&header.slot)?.get(header.number, header.id())?.header)
+    }
+
+    /// The known set that `shred` claims to be of.
+    pub(crate) fn claimed_by(&self, shred: &Unhashed) -> Option<&SetState> {
+        let (slot, number, _) = shred.place();
+        self.place(slot, number).iter().find(|set| shred.claims(&set.header))
+    }
+
+    /// A known shred that conflicts with `header`.
+    pub(crate) fn conflict(&self, header: &Header) -> Option<&VerifiedShred> {
+        let mut sets = self.sets(header.slot);
+        sets.find(|set| set.header.conflict(header).is_some()).map(|set| &set.witness)
+    }
+
+    /// The known sets of `slot`, in order.
+    pub(crate) fn sets(&self, slot: Slot) -> impl DoubleEndedIterator<Item = &SetState> {
+        self.slots.get(&slot).into_iter().flat_map(SlotState::sets)
+    }
+
+    /// A known set. Giving its number makes the search quick.
+    pub(crate) fn find(&self, slot: Slot, number: Option<u16>, id: SetId) -> Option<&SetState> {
+        match number {
+            Some(number) => self.slots.get(&slot)?.get(number, id),
+            None => self.sets(slot).rfind(|set| set.header.id() == id),
+        }
+    }
+
+    /// The checked shreds of a set that is known and not yet rebuilt.
+    pub(crate) fn gathered(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
+        match &self.find(slot, None, id)?.stage {
+            Stage::Gathering(gathering) => Some(gathering.checked()),
+            _ => None,
+        }
+    }
+
+    /// Takes back out of a set whatever it has taken on trust.
+    pub(crate) fn distrust(&mut self, slot: Slot, id: SetId) -> Option<Trusted> {
+        let number = self.find(slot, None, id)?.header.number;
+        match &mut self.slots.get_mut(&slot)?.get_mut(number, id)?.stage {
+            Stage::Gathering(gathering) => Some(gathering.distrust()),
+            _ => None,
+        }
+    }
+
+    /// How many sets with this number are known in `slot`.
+    pub(crate) fn versions(&self, slot: Slot, number: u16) -> usize {
+        self.place(slot, number).len()
+    }
+
+    fn place(&self, slot: Slot, number: u16) -> &[SetState] {
+        let place = self.slots.get(&slot).and_then(|state| state.places.get(usize::from(number)));
+        place.map_or(&[], Vec::as_slice)
+    }
+
+    /// When a tree last brought a useful shred of `slot`.
+    pub(crate) fn fed_by_tree(&self, slot: Slot) -> Time {
+        self.slots.get(&slot).map_or(Time(0), |state| state.fed_by_tree)
+    }
+
+    /// Adds a shred to its set, and rebuilds the set if that was the last one needed.
+    pub(crate) fn gather(
+        &mut self,
+        cx: &mut Context,
+        shred: VerifiedShred,
+        repaired: bool,
+    ) -> Gathered {
+        let header = shred.header();
+        self.slots.entry(header.slot).or_default().entry(&shred);
+        self.feed(cx, &header, repaired, |cx, gathering| gathering.add(cx, &header, shred))
+    }
+
+    /// The same for a datagram that is [taken on trust](crate::ingest::partial_set), and is of a
+    /// known set.
+    pub(crate) fn trust(
+        &mut self,
+        cx: &mut Context,
+        header: &VerifiedHeader,
+        index: u8,
+        datagram: &[u8],
+    ) -> Gathered {
+        self.feed(cx, header, false, |cx, gathering| gathering.trust(cx, header, index, datagram))
+    }
+
+    fn feed(
+        &mut self,
+        cx: &mut Context,
+        header: &VerifiedHeader,
+        repaired: bool,
+        add: impl FnOnce(&mut Context, &mut Gathering) -> Gathered,
+    ) -> Gathered {
+        let state = self.slots.get_mut(&header.slot).expect("the set is known");
+        let set = state.get_mut(header.number, header.id()).expect("the set is known");
+        let Stage::Gathering(gathering) = &mut set.stage else { return Gathered::Spare };
+        let gathered = add(cx, gathering);
+        match gathered {
+            Gathered::Spare => return gathered,
+            Gathered::Rebuilt(_) => set.stage = Stage::Writing,
+            Gathered::Invalid => set.stage = Stage::Invalid,
+            Gathered::New | Gathered::Doubt(_) => {}
+        }
+        set.repaired |= repaired;
+        if repaired {
+            state.touched = cx.now;
+        } else {
+            // Or a trickle of shreds that nobody asked for would keep the slot here for hours.
+            state.touched = cx.now.min(cx.clock().live(header.slot).end).max(state.touched);
+            state.fed_by_tree = cx.now;
+        }
+        gathered
+    }
+
+    /// Takes in a set that this node made as leader.
+    pub(crate) fn adopt(&mut self, coded: &CodedSet) {
+        let state = self.slots.entry(coded.header().slot).or_default();
+        state.entry(&coded.shred(0)).stage = Stage::Writing;
+    }
+
+    /// Hands to the store each block of `slot` that has become whole, if it is `welcome`.
+    pub(crate) fn commit(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        welcome: impl Fn(BlockRef) -> bool,
+    ) {
+        let Some(state) = self.slots.get_mut(&slot) else { return };
+        let ends = state.sets().filter(|set| set.header.last && !set.claimed);
+        for (info, sets) in Vec::from_iter(ends.filter_map(|last| state.block(last))) {
+            if welcome(info.block) {
+                for (number, &id) in (0..).zip(&sets) {
+                    state.get_mut(number, id).expect("the block was made of these").claimed = true;
+                }
+                cx.write(Write::Block(info, sets));
+            }
+        }
+    }
+
+    /// Whether any shred that a block was built from had been asked for.
+    pub(crate) fn was_repaired(&self, block: BlockRef) -> bool {
+        let last = self.find(block.slot, None, block.id.into());
+        last.is_none_or(|last| self.slots[&block.slot].chain(last).any(|set| set.repaired))
+    }
+
+    /// Notes that the store has a set, and tells the client how far its version now reaches.
+    pub(crate) fn stored(&mut self, cx: &mut Context, header: &Header, id: SetId) {
+        let slot = header.slot;
+        let Some(state) = self.slots.get_mut(&slot) else { return };
+        if let Some(set) = state.get_mut(header.number, id).filter(|set| set.stage.is_whole()) {
+            set.stage = Stage::Stored;
+        }
+        for number in header.number..state.places.len() as u16 {
+            let follows_on = |set: &&SetState| {
+                let reached = |earlier: &SetState| matches!(earlier.stage, Stage::Extended);
+                matches!(set.stage, Stage::Stored)
+                    && (number == 0 || state.before(set).is_some_and(reached))
+            };
+            let versions = state.places[usize::from(number)].iter();
+            let ids = Vec::from_iter(versions.filter(follows_on).map(|set| set.header.id()));
+            if ids.is_empty() {
+                return;
+            }
+            for set in ids {
+                state.get_mut(number, set).expect("it was just found").stage = Stage::Extended;
+                cx.emit(Event::Extended { slot, number, set });
+            }
+        }
+    }
+
+    /// Starts a set afresh, since the store does not have it after all.
+    pub(crate) fn lose(&mut self, slot: Slot, number: u16, id: SetId) {
+        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.get_mut(number, id)) {
+            (set.stage, set.claimed) = (Stage::empty(), false);
+        }
+    }
+
+    /// Forgets the slots that `doomed` picks, and has the store drop what no block claimed.
+    pub(crate) fn forget(&mut self, cx: &mut Context, doomed: impl Fn(Slot) -> bool) {
+        for (slot, state) in self.slots.extract_if(.., |&slot, _| doomed(slot)) {
+            discard(cx, slot, &state);
+        }
+    }
+
+    /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
+    /// A slot stays while it is `mending`, and while the store is writing a block of it that the
+    /// node still `lacks`, because that block's sets are looked at when the write is confirmed.
+    pub(crate) fn sweep(
+        &mut self,
+        cx: &mut Context,
+        mending: impl Fn(Slot) -> bool,
+        lacks: impl Fn(BlockRef) -> bool,
+    ) {
+        let (now, clock) = (cx.now, cx.clock());
+        let over = |&slot: &Slot, state: &mut SlotState| {
+            let finished = || state.sets().all(|set| set.claimed) && now > state.touched + ms(1000);
+            let is_writing = |set: &SetState| set.claimed && set.header.block().is_some_and(&lacks);
+            let is_over =
+                now > clock.live(slot).end && !mending(slot) && !state.sets().any(is_writing);
+            is_over && (now > state.touched + PATIENCE || finished())
+        };
+        for (slot, state) in self.slots.extract_if(.., over) {
+            discard(cx, slot, &state);
+        }
+    }
+}
+
+fn discard(cx: &mut Context, slot: Slot, state: &SlotState) {
+    if state.sets().any(|set| !set.claimed) {
+        cx.write(Write::Discard(slot));
+    }
+}

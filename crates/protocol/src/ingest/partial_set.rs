@@ -1,0 +1,119 @@
+//! The shreds of one set, until there are enough to rebuild it.
+//!
+//! Checking a shred by itself costs more than all else that a leaf does with it, and rebuilding
+//! checks every payload against the signed Merkle root anyway. So a shred that is not to be sent
+//! on may be taken *on trust*: its datagram is kept as it came, and nothing is hashed. If the set
+//! then fails its check, those datagrams are handed back to be checked one by one. A false one
+//! thus costs one rebuilding, and never displaces a genuine one.
+
+use std::sync::Arc;
+
+use kestrel_shred::{CodedSet, VerifiedHeader, VerifiedShred};
+
+use crate::io::context::Context;
+use crate::io::counters::Counter;
+use crate::wire::shred_bitmap::Indices;
+
+/// What a shred did for its set.
+pub(crate) enum Gathered {
+    /// Nothing.
+    Spare,
+    /// It counts, and more are needed.
+    New,
+    /// It was the last one needed.
+    Rebuilt(Arc<CodedSet>),
+    /// It was the last one needed, and the set is badly coded.
+    Invalid,
+    /// It should have been the last one needed, but these may not all be genuine.
+    Doubt(Trusted),
+}
+
+/// Datagrams of one length that were taken on trust, end to end. Each ends in its payload.
+#[derive(Default)]
+pub(crate) struct Trusted {
+    bytes: Vec<u8>,
+    datagram_len: usize,
+    indices: Vec<u8>,
+}
+
+impl Trusted {
+    pub(crate) fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
+        self.bytes.chunks(self.datagram_len.max(1))
+    }
+}
+
+/// It holds at most as many shreds of each kind as the set needs.
+#[derive(Default)]
+pub(crate) struct Gathering {
+    /// The indices of both kinds.
+    pub(crate) held: Indices,
+    checked_indices: Indices,
+    checked: Vec<VerifiedShred>,
+    trusted: Trusted,
+}
+
+impl Gathering {
+    pub(crate) fn add(
+        &mut self,
+        cx: &mut Context,
+        header: &VerifiedHeader,
+        shred: VerifiedShred,
+    ) -> Gathered {
+        if !self.checked_indices.insert(shred.index()) {
+            return Gathered::Spare;
+        }
+        self.held.insert(shred.index());
+        self.checked.push(shred);
+        self.rebuild_if_enough(cx, header)
+    }
+
+    /// Adds the datagram of a shred that claims this set, at an index that is not held.
+    pub(crate) fn trust(
+        &mut self,
+        cx: &mut Context,
+        header: &VerifiedHeader,
+        index: u8,
+        datagram: &[u8],
+    ) -> Gathered {
+        let Trusted { bytes, datagram_len, indices } = &mut self.trusted;
+        if bytes.is_empty() {
+            *datagram_len = datagram.len();
+            bytes.reserve_exact((header.shape.data() - 1) * datagram.len());
+            indices.reserve_exact(header.shape.data());
+        }
+        bytes.extend_from_slice(datagram);
+        indices.push(index);
+        self.held.insert(index);
+        self.rebuild_if_enough(cx, header)
+    }
+
+    /// The shreds that may be passed on.
+    pub(crate) fn checked(&self) -> &[VerifiedShred] {
+        &self.checked
+    }
+
+    /// Takes the others out.
+    pub(crate) fn distrust(&mut self) -> Trusted {
+        self.held = self.checked_indices;
+        std::mem::take(&mut self.trusted)
+    }
+
+    fn rebuild_if_enough(&mut self, cx: &mut Context, header: &VerifiedHeader) -> Gathered {
+        if self.held.count() < header.shape.data() {
+            return Gathered::New;
+        }
+        let trusted = self.distrust();
+        if self.checked.len() == header.shape.data() {
+            cx.count(Counter::RebuiltSets);
+            let rebuilt = cx.compute.rebuild(header, &self.checked);
+            return rebuilt.map_or(Gathered::Invalid, Gathered::Rebuilt);
+        }
+        let payloads = trusted.datagrams().map(|bytes| bytes.last_chunk().expect("it is a shred"));
+        let unchecked = Vec::from_iter(trusted.indices.iter().copied().zip(payloads));
+        if let Ok(coded) = cx.compute.rebuild_on_trust(header, &self.checked, &unchecked) {
+            cx.count(Counter::RebuiltSets);
+            return Gathered::Rebuilt(coded);
+        }
+        Gathered::Doubt(trusted)
+    }
+}

@@ -1,0 +1,94 @@
+//! What the protocol asks of its driver, and what it tells its client.
+
+use kestrel_shred::{BlockRef, EquivocationProof, SetId, Slot};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::errors::{NotReady, PublishError};
+use crate::io::query::Query;
+use crate::io::storage::{BlockInfo, Write};
+use crate::wire::packet::Packet;
+
+/// A packet to send now. The protocol has already paced it.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    /// The receiver; [`Cluster::address`](crate::Cluster::address) says where it is.
+    pub to: ValidatorIndex,
+    /// The datagram.
+    pub packet: Packet,
+    /// It is one of many that fell due at once. If they have to queue, others should go first.
+    pub is_bulk: bool,
+}
+
+/// Anything else that the driver must do.
+#[derive(Debug)]
+pub enum Action {
+    /// Tell the client.
+    Event(Event),
+    /// Apply this to the store, off the packet path and after all earlier writes. Then hand it
+    /// back to [`Protocol::written`](crate::Protocol::written), in the same order.
+    Write(Write),
+    /// Run [`Query::answer`] against the store, off the packet path, and hand the answer to
+    /// [`Protocol::answered`](crate::Protocol::answered). Queries may be answered in any order, but
+    /// each must be.
+    Query(Query),
+}
+
+/// Something that the client may act on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// One more set of a version is verified and readable, as are all the sets before it.
+    /// The version may yet prove invalid, or never be finished.
+    Extended {
+        /// The slot.
+        slot: Slot,
+        /// The set's place in the block.
+        number: u16,
+        /// The set. It names the version, as far as it goes.
+        set: SetId,
+    },
+    /// The node holds exactly the bytes that the leader signed, synced to disk.
+    Complete {
+        /// The block.
+        info: BlockInfo,
+        /// Whether any shred that it was built from came in answer to a request.
+        repaired: bool,
+        /// Whether the leader's first wave of shreds was not enough here, so that the block was
+        /// built with a shred of a later wave. A later wave is not repair: nobody asked for it.
+        later_wave: bool,
+    },
+    /// The block and all its ancestors back to the root are held. Parents are told of first.
+    Connected(BlockRef),
+    /// No block of the slot was completed here in time, or before the root passed the slot.
+    /// `Complete` may still follow.
+    Missing(Slot),
+    /// A version of the slot is badly coded, and no node will ever complete that version.
+    Invalid(Slot),
+    /// The slot's leader signed two versions. Told once for each slot.
+    Equivocation(EquivocationProof),
+    /// The block is durably on the rooted chain. Told for each block, oldest first.
+    Rooted(BlockRef),
+    /// A root that was asked for, and had to be fetched first, is not on the rooted chain.
+    RootRefused(BlockRef),
+    /// The block lost to the root, and is gone from memory and disk.
+    Pruned(BlockRef),
+    /// This node, as leader, has sent every shred of its block once.
+    Sent(BlockRef),
+    /// This node's block, which had been accepted, will not be finished.
+    PublishFailed(Slot, PublishError),
+    /// The node has caught up with its peers, for the first time or again.
+    Ready,
+    /// The node is no longer ready, or is still not ready but for another reason.
+    NotReady(NotReady),
+    /// A late epoch shows that the slot's leader did not sign this block, and it is gone from
+    /// memory and disk. Its descendants stay, but are no longer connected.
+    Voided(BlockRef),
+    /// A late epoch shows that the proof for this slot is not against the slot's leader, and it is
+    /// gone from memory and disk.
+    ProofVoided(Slot),
+    /// The epoch that starts at this slot is on disk and in force.
+    EpochAdded(Slot),
+    /// Writes have begun to fail. The node goes on relaying, and claims nothing that it loses.
+    DiskFault,
+    /// Writes work again.
+    DiskRecovered,
+}

@@ -1,0 +1,72 @@
+//! The protocol's costly pure functions, behind a trait so that a simulator can remember them.
+
+use std::sync::Arc;
+
+use kestrel_shred::{
+    BadCode, BadSignature, ClusterId, CodedSet, Payload, PublicKey, SecretKey, Set, SignedHeader,
+    Slot, VerifiedHeader, VerifiedShred,
+};
+
+use crate::cluster::Cluster;
+use crate::cluster::auth::{self, PairKey};
+use crate::tree::Forest;
+use crate::wire::relay_map::View;
+
+/// Work whose result depends on its arguments alone. Every method has the real thing as its
+/// default; an implementation may cache it, share it between nodes, or measure it.
+pub trait Compute: Send + Sync {
+    /// Checks a leader's signature.
+    fn verify(
+        &self,
+        header: &SignedHeader,
+        cluster: ClusterId,
+        leader: &PublicKey,
+    ) -> Result<VerifiedHeader, BadSignature> {
+        header.verify(cluster, leader)
+    }
+
+    /// Rebuilds a set. The result depends on the header only, not on which shreds are given.
+    fn rebuild(
+        &self,
+        header: &VerifiedHeader,
+        shreds: &[VerifiedShred],
+    ) -> Result<Arc<CodedSet>, BadCode> {
+        CodedSet::rebuild(header, shreds).map(Arc::new)
+    }
+
+    /// The same with the help of payloads that nobody has checked, on which the result does depend.
+    fn rebuild_on_trust(
+        &self,
+        header: &VerifiedHeader,
+        checked: &[VerifiedShred],
+        unchecked: &[(u8, &Payload)],
+    ) -> Result<Arc<CodedSet>, BadCode> {
+        CodedSet::rebuild_on_trust(header, checked, unchecked).map(Arc::new)
+    }
+
+    /// Computes a stored set's parity again.
+    fn encode(&self, set: &Set) -> Result<Arc<CodedSet>, BadCode> {
+        CodedSet::encode(set).map(Arc::new)
+    }
+
+    /// Lays out a slot's relay trees under a view.
+    fn forest(&self, cluster: &Cluster, slot: Slot, view: &View) -> Arc<Forest> {
+        Arc::new(Forest::new(cluster, slot, view))
+    }
+
+    /// The key that `own` shares with each of `peers`.
+    fn pair_keys(
+        &self,
+        cluster: ClusterId,
+        own: &SecretKey,
+        peers: &[PublicKey],
+    ) -> Arc<[PairKey]> {
+        peers.iter().map(|peer| auth::pair_key(cluster, own, peer)).collect()
+    }
+}
+
+/// Does all the work, every time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Direct;
+
+impl Compute for Direct {}

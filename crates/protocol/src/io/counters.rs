@@ -1,0 +1,133 @@
+//! Every packet ends in one named outcome, and everything notable is counted.
+
+use std::ops::Index;
+
+use strum::{EnumCount, EnumIter, EnumMessage, IntoEnumIterator, IntoStaticStr};
+
+use crate::wire::packet::BadPacket;
+
+/// Something that is counted. Those that start with `Packet` are the outcomes of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, EnumMessage, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Counter {
+    /// A shred came down its tree, and was needed.
+    PacketShredNew,
+    /// A shred came in answer to a request, and was needed.
+    PacketShredRepaired,
+    /// A shred was already held, or its set already rebuilt.
+    PacketShredSpare,
+    /// A shred was of a slot that is over here.
+    PacketShredLate,
+    /// A shred or a view was of a slot that is too far ahead: look at the clocks.
+    PacketEarly,
+    /// Of a slot that no epoch stored here governs.
+    PacketNoEpoch,
+    /// A shred was of a further version of an equivocated slot.
+    PacketShredOtherVersion,
+    /// A shred's set broke the coding rule or the limit on block size.
+    PacketShredOutsideRule,
+    /// A shred came to be compared: half of a proof, or the end of a block that a peer completed.
+    PacketEvidence,
+    /// A message was handled.
+    PacketMessage,
+    /// A reply matched no open request, or a view was of no use.
+    PacketUnsolicited,
+    /// A request had been seen before, or was far from this node's clock.
+    PacketReplayed,
+    /// The sender had spent its budget.
+    PacketOverBudget,
+    /// A signature was not the leader's, or was for another cluster.
+    PacketBadSignature,
+    /// The sender is no validator, or the MAC was wrong.
+    PacketUnauthenticated,
+    /// A datagram was not in the format.
+    PacketMalformed,
+    /// A datagram was of an unknown wire version.
+    PacketUnknownVersion,
+
+    /// Datagrams sent, of every kind.
+    SentPackets,
+    /// Their UDP payload bytes.
+    SentBytes,
+    /// Shreds that were relayed as they arrived.
+    RelayedShreds,
+    /// Shreds that this node owed, never got, and relayed once it had rebuilt them.
+    RelayedRebuiltShreds,
+    /// Shreds that had to wait for their view before they could be relayed.
+    UnknownViewShreds,
+    /// Leaders' signatures checked.
+    SignatureChecks,
+    /// Sets rebuilt.
+    RebuiltSets,
+    /// Sets that failed their check with shreds taken on trust, which were then checked singly.
+    DoubtedSets,
+    /// Sets that were dropped, to be fetched again, since the disk was failing or far behind.
+    UnstoredSets,
+    /// Repair requests sent.
+    RepairRequests,
+    /// Repair requests that got no answer in time.
+    RepairTimeouts,
+    /// Repair requests served.
+    RepairsServed,
+    /// Sets that this node signed as leader.
+    SignedSets,
+    /// Sets that it sent again, since many relays had died.
+    ResentSets,
+    /// Sets that it sent again by a shortcut.
+    ShortcutSets,
+    /// Views that it announced.
+    Views,
+    /// The validators that those views marked as down, added up.
+    ViewedDown,
+}
+
+impl Counter {
+    /// The name in snake case.
+    pub fn name(self) -> &'static str {
+        self.into()
+    }
+
+    /// What is counted, as its comment above says.
+    pub fn meaning(self) -> &'static str {
+        self.get_documentation().unwrap_or_default()
+    }
+}
+
+impl From<BadPacket> for Counter {
+    fn from(why: BadPacket) -> Self {
+        match why {
+            BadPacket::UnknownVersion(_) => Self::PacketUnknownVersion,
+            BadPacket::Malformed => Self::PacketMalformed,
+        }
+    }
+}
+
+/// The value of every [`Counter`] since the node started.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Counters([u64; Counter::COUNT]);
+
+impl Counters {
+    /// Every counter with its value.
+    pub fn iter(&self) -> impl Iterator<Item = (Counter, u64)> {
+        Counter::iter().zip(self.0)
+    }
+
+    /// Counts something `amount` times.
+    pub fn add(&mut self, counter: Counter, amount: usize) {
+        self.0[counter as usize] += amount as u64;
+    }
+}
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self([0; Counter::COUNT])
+    }
+}
+
+impl Index<Counter> for Counters {
+    type Output = u64;
+
+    fn index(&self, counter: Counter) -> &u64 {
+        &self.0[counter as usize]
+    }
+}

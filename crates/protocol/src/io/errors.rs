@@ -1,0 +1,83 @@
+//! Why a client's call is refused.
+
+use kestrel_shred::{BlockRef, PublicKey, Slot};
+
+use crate::cluster::BadCluster;
+
+/// Why the protocol cannot start.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StartError {
+    /// The data folder and the validator file disagree.
+    #[error("a stored epoch does not fit the validator file: {0}")]
+    Epoch(#[from] BadCluster),
+}
+
+/// Why a block is not published.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum PublishError {
+    #[error("slot {slot} is led by {leader}, not by this node")]
+    NotLeader { slot: Slot, leader: PublicKey },
+    #[error("no epoch that this node has stored says who leads slot {0}")]
+    NoEpoch(Slot),
+    #[error("a late epoch has taken slot {0} from this node")]
+    Deposed(Slot),
+    #[error("this node is still catching up, and does not lead until it has")]
+    NotReady,
+    #[error("slot {0} is too far off; a block may be begun 1.5 s before its slot")]
+    TooEarly(Slot),
+    #[error("slot {0} is over")]
+    TooLate(Slot),
+    #[error("slot {0} has been published already, and signing it again would be equivocation")]
+    AlreadySigned(Slot),
+    #[error("slot {0} began before this process did, so an earlier one may have signed it")]
+    BeforeStart(Slot),
+    #[error("the parent must be of an earlier slot, and not below the root")]
+    BadParent,
+    #[error("the block is larger than the cluster's limit of {0} bytes")]
+    TooLarge(usize),
+    #[error("no block is open for slot {0}")]
+    NotOpen(Slot),
+    #[error("the slot could not be recorded on disk, so it is not safe to sign")]
+    DiskFault,
+}
+
+/// How far a new root has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RootStatus {
+    /// It is the root already.
+    Rooted,
+    /// It is being written, and [`Event::Rooted`](crate::Event::Rooted) follows. A write that
+    /// fails is tried again until it works.
+    Writing,
+    /// It, or an ancestor, is being fetched. Then it is rooted, or refused.
+    Fetching,
+}
+
+/// Why a root is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum RootError {
+    #[error("the root is {root}, and cannot go back to {asked}")]
+    Backwards { root: BlockRef, asked: BlockRef },
+    #[error("{0} does not descend from the root")]
+    OffChain(BlockRef),
+    #[error("slot {0} has not started")]
+    Future(Slot),
+}
+
+/// Why a node is not ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum NotReady {
+    #[error("the node has just started, and is asking its peers what it has missed")]
+    Starting,
+    #[error("the node was paused, and is asking its peers what it has missed")]
+    Paused,
+    #[error("the node is behind its peers, and is catching up")]
+    Behind,
+    #[error("the node hears too few peers to know what it has missed")]
+    Isolated,
+    #[error("the node's wall clock has stepped, and it is asking its peers what it has missed")]
+    ClockStepped,
+}

@@ -1,0 +1,167 @@
+//! Work that reads the store, and so is done off the packet path.
+
+use kestrel_shred::{BlockRef, EquivocationProof, Header, SetId, Shred, SignedHeader, Slot};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::compute::Compute;
+use crate::io::storage::Shelf;
+use crate::wire::message::{HEADERS_PER_MESSAGE, Message, Nonce};
+use crate::wire::packet::{Body, Route};
+use crate::wire::shred_bitmap::Indices;
+
+/// The most headers in the answer to one request: enough for the largest block.
+pub(crate) const HEADERS_PER_ANSWER: usize = 16 * HEADERS_PER_MESSAGE;
+
+/// A question for the store.
+#[derive(Debug)]
+pub struct Query {
+    pub(crate) peer: ValidatorIndex,
+    pub(crate) lookup: Lookup,
+}
+
+#[derive(Debug)]
+pub(crate) enum Lookup {
+    Shreds {
+        nonce: Nonce,
+        slot: Slot,
+        set: SetId,
+        held: Indices,
+        count: u8,
+    },
+    Headers {
+        nonce: Nonce,
+        slot: Slot,
+        set: SetId,
+        oldest: Slot,
+        /// The most slots to read headers from; at least 1.
+        slots: usize,
+    },
+    Tail {
+        nonce: Nonce,
+        slot: Slot,
+    },
+    Proof(Slot),
+    /// Does this shred, whose signature is unchecked, conflict with a stored block?
+    Conflict(Shred),
+    /// A shred of a stored block that is of this block's slot, and is not this block.
+    Rival(BlockRef),
+}
+
+impl Lookup {
+    /// The most slots that it reads from beyond the first. Each slot is a file of its own.
+    pub(crate) fn extra_reads(&self) -> usize {
+        match self {
+            Self::Headers { slots, .. } => slots - 1,
+            _ => 0,
+        }
+    }
+}
+
+/// What a [`Query`] found.
+#[derive(Debug)]
+pub struct Answer {
+    pub(crate) peer: ValidatorIndex,
+    pub(crate) found: Found,
+    /// The [`Lookup::extra_reads`] of its query.
+    pub(crate) extra_reads: usize,
+}
+
+#[derive(Debug)]
+pub(crate) enum Found {
+    Reply(Vec<Body>),
+    /// The signatures are unchecked.
+    Conflict(Option<EquivocationProof>),
+}
+
+impl Query {
+    /// Looks up the answer. It reads and codes at most one set, or reads the headers of at most 64
+    /// slots.
+    pub fn answer(self, shelf: &mut dyn Shelf, compute: &dyn Compute) -> Answer {
+        let mut reader = Reader { shelf, compute };
+        let reply = |nonce, bodies: Vec<Body>| {
+            let nothing = bodies.is_empty().then(|| Message::Nothing(nonce).encode());
+            Found::Reply(bodies.into_iter().chain(nothing).collect())
+        };
+        let repair = |shreds: Vec<Shred>| {
+            shreds.into_iter().map(|shred| Body::Shred(Route::Repair, shred)).collect()
+        };
+        let extra_reads = self.lookup.extra_reads();
+        let found = match self.lookup {
+            Lookup::Shreds { nonce, slot, set, held, count } => {
+                reply(nonce, repair(reader.shreds(slot, set, held, count)))
+            }
+            Lookup::Tail { nonce, slot } => {
+                let last = reader.shelf.blocks(slot).first().copied();
+                let shred = last.and_then(|id| reader.any_shred(slot, id.into()));
+                reply(nonce, repair(Vec::from_iter(shred)))
+            }
+            Lookup::Headers { nonce, slot, set, oldest, slots } => {
+                let chain = reader.chain(slot, set, oldest, slots).take(HEADERS_PER_ANSWER);
+                let headers: Vec<Header> = chain.map(|header| *header).collect();
+                let parts = headers.chunks(HEADERS_PER_MESSAGE);
+                reply(
+                    nonce,
+                    parts.map(|part| Message::Headers(nonce, part.into()).encode()).collect(),
+                )
+            }
+            Lookup::Proof(slot) => {
+                Found::Reply(reader.shelf.proof(slot).iter().flat_map(halves).collect())
+            }
+            Lookup::Conflict(shred) => Found::Conflict(reader.conflict(shred)),
+            Lookup::Rival(BlockRef { slot, id }) => {
+                let rival = reader.shelf.blocks(slot).into_iter().find(|&stored| stored != id);
+                let shred = rival.and_then(|rival| reader.any_shred(slot, rival.into()));
+                Found::Reply(Vec::from_iter(shred.map(|it| Body::Shred(Route::Evidence, it))))
+            }
+        };
+        Answer { peer: self.peer, found, extra_reads }
+    }
+}
+
+/// A proof as it travels: two shreds exceed one datagram.
+pub(crate) fn halves(proof: &EquivocationProof) -> [Body; 2] {
+    proof.shreds().clone().map(|shred| Body::Shred(Route::Evidence, shred))
+}
+
+struct Reader<'a> {
+    shelf: &'a mut dyn Shelf,
+    compute: &'a dyn Compute,
+}
+
+impl Reader<'_> {
+    fn shreds(&mut self, slot: Slot, set: SetId, held: Indices, count: u8) -> Vec<Shred> {
+        // Coding checks the data against the signed Merkle root, so damage is never served.
+        let coded = self.shelf.set(slot, set).and_then(|set| self.compute.encode(&set).ok());
+        let Some(coded) = coded else { return Vec::new() };
+        let lacking = coded.header().shape.indices().filter(|&index| !held.contains(index));
+        lacking.take(count.into()).map(|index| coded.shred(index).into()).collect()
+    }
+
+    fn any_shred(&mut self, slot: Slot, set: SetId) -> Option<Shred> {
+        self.shreds(slot, set, Indices::default(), 1).pop()
+    }
+
+    /// The stored headers from `set` backwards, out of at most `slots` slots.
+    fn chain(
+        &mut self,
+        slot: Slot,
+        set: SetId,
+        oldest: Slot,
+        mut slots: usize,
+    ) -> impl Iterator<Item = SignedHeader> {
+        std::iter::successors(self.shelf.header(slot, set), move |header| {
+            let (slot, set) = header.predecessor().filter(|&(slot, _)| slot >= oldest)?;
+            slots -= usize::from(slot != header.slot);
+            if slots == 0 { None } else { self.shelf.header(slot, set) }
+        })
+    }
+
+    fn conflict(&mut self, shred: Shred) -> Option<EquivocationProof> {
+        let slot = shred.signed_header().slot;
+        let stored = self.shelf.blocks(slot).into_iter().find_map(|block| {
+            let mut chain = self.chain(slot, block.into(), slot, 1);
+            chain.find(|header| header.conflict(shred.signed_header()).is_some())
+        })?;
+        EquivocationProof::new(self.any_shred(slot, stored.id())?, shred)
+    }
+}

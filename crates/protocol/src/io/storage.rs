@@ -1,0 +1,84 @@
+//! The contract between the protocol and whatever keeps its blocks.
+
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
+
+use crate::cluster::epoch::{EpochDigest, EpochSpec};
+use crate::cluster::handover::Handover;
+use crate::io::led_slots::LedSlots;
+
+/// A completed block, without its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockInfo {
+    /// The block.
+    pub block: BlockRef,
+    /// Its parent; `None` for genesis.
+    pub parent: Option<BlockRef>,
+    /// Its length in bytes.
+    pub len: u32,
+}
+
+/// One change to the store. All but `Set` and `Discard` must be durable before they are
+/// acknowledged. Any may be repeated, and a failed one must leave everything else as it was.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Write {
+    /// Keep a verified set, readable at once. It replaces a damaged copy. Until a block claims it,
+    /// a restart may drop it.
+    Set(Set),
+    /// Make a block of these sets, given in order. Fails if any of them is not held. For a block
+    /// that is already held, this mends it, and leaves it on the rooted chain if it was there.
+    Block(BlockInfo, Vec<SetId>),
+    /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
+    Root(Vec<BlockRef>),
+    /// Drop these blocks, none of which is on the rooted chain.
+    Prune(Vec<BlockRef>),
+    /// Drop the slot's sets that no block has claimed.
+    Discard(Slot),
+    /// Keep the proof for its slot, for ever unless it is voided.
+    Proof(EquivocationProof),
+    /// Remember that this node may have signed this slot.
+    Lead(Slot),
+    /// Drop the proof, and every set and block off the rooted chain, of each slot that changes
+    /// hands. If it fails, some of them may be gone.
+    Void(Handover),
+    /// Keep a validator set, for ever.
+    Epoch(EpochSpec),
+}
+
+/// A write did not take effect. The driver logs why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteFailed;
+
+/// What a store holds when it is opened. The default is an empty disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// The end of the rooted chain.
+    pub root: Option<BlockRef>,
+    /// The latest rooted slots, which must not be reported missing. It must have all those from
+    /// [`SlotClock::first_undue`](crate::SlotClock::first_undue) on.
+    pub recently_rooted: Vec<Slot>,
+    /// Every completed block that is not on the rooted chain, whatever its slot.
+    pub blocks: Vec<BlockInfo>,
+    /// The slots that have a proof.
+    pub proofs: Vec<Slot>,
+    /// The slots given to [`Write::Lead`].
+    pub led: LedSlots,
+    /// The validator sets given to [`Write::Epoch`], in order.
+    pub epochs: Vec<EpochSpec>,
+    /// Those that were given, and that the store no longer has.
+    pub lost_epochs: Vec<EpochDigest>,
+}
+
+/// The reads that answering peers needs. Whatever is damaged or unreadable counts as absent.
+pub trait Shelf {
+    /// A set, whether or not a block has claimed it.
+    fn set(&mut self, slot: Slot, id: SetId) -> Option<Set>;
+
+    /// A set's header. This is called for hundreds of sets in a row, so it must not read data.
+    fn header(&mut self, slot: Slot, id: SetId) -> Option<SignedHeader>;
+
+    /// The completed blocks of a slot.
+    fn blocks(&mut self, slot: Slot) -> Vec<BlockId>;
+
+    /// The proof for a slot.
+    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof>;
+}

@@ -1,0 +1,109 @@
+//! Scouting this node's own slots: from a second before each until a resend would come too late,
+//! the validators are probed, and the slot's [`Outlook`] is kept up to date.
+
+pub(crate) mod probes;
+mod shortcut;
+mod slot_routes;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use crate::io::context::Context;
+use crate::leader::liveness::probes::{Probes, SUSPECT_AFTER};
+use crate::leader::liveness::slot_routes::Outlook;
+use crate::time::{SlotClock, Time, ms};
+
+const PERIOD: Duration = ms(20);
+
+fn watch(clock: &SlotClock, slot: Slot) -> Range<Time> {
+    clock.start(slot) - ms(1000)..clock.end(slot) + ms(700)
+}
+
+pub(crate) struct Scout {
+    pub(crate) wake_at: Time,
+    /// The first slot whose leader has not been looked up.
+    next: Slot,
+    /// This node's slots that are being watched.
+    outlooks: BTreeMap<Slot, Outlook>,
+    pub(crate) probes: Probes,
+}
+
+impl Scout {
+    pub(crate) fn new(cx: &Context) -> Self {
+        Self {
+            wake_at: if cx.cluster.settings().views { cx.now } else { Time::NEVER },
+            next: Slot(0),
+            outlooks: BTreeMap::new(),
+            probes: Probes::default(),
+        }
+    }
+
+    /// What is known about `slot`, if it is being watched.
+    pub(crate) fn outlook(&self, slot: Slot) -> Option<&Outlook> {
+        self.outlooks.get(&slot)
+    }
+
+    /// Starts watching one of this node's slots, if it is not watched yet.
+    pub(crate) fn start(&mut self, cx: &mut Context, slot: Slot) {
+        if cx.cluster.settings().views && !self.outlooks.contains_key(&slot) {
+            let outlook = Outlook::new(cx, slot);
+            outlook.watch(cx, &mut self.probes);
+            self.outlooks.insert(slot, outlook);
+            self.wake_at = self.wake_at.min(cx.now);
+        }
+    }
+
+    /// Looks at the slots from `first` on again, since a new epoch governs them.
+    pub(crate) fn reschedule(&mut self, first: Slot) {
+        self.next = self.next.min(first);
+        self.outlooks.retain(|&slot, _| slot < first);
+    }
+
+    /// Goes on from the slot that is running, since the wall clock has stepped.
+    pub(crate) fn follow_clock(&mut self, cx: &Context) {
+        let (now, clock) = (cx.now, cx.clock());
+        self.next = self.next.min(clock.next_after(now));
+        self.outlooks.retain(|&slot, _| now >= clock.live(slot).start);
+        if self.outlooks.is_empty() {
+            self.probes.stop();
+        }
+        if cx.cluster.settings().views {
+            self.wake_at = self.wake_at.min(now);
+        }
+    }
+
+    /// Returns the slots whose recent sets must be sent again.
+    pub(crate) fn tick(&mut self, cx: &mut Context) -> Vec<Slot> {
+        let (now, clock) = (cx.now, cx.clock());
+        let watching = !self.outlooks.is_empty();
+        self.outlooks.retain(|&slot, _| now < watch(&clock, slot).end);
+        // After a pause, what was learnt before it says nothing.
+        if watching && (self.outlooks.is_empty() || now > self.wake_at + SUSPECT_AFTER) {
+            self.probes.stop();
+            for outlook in self.outlooks.values() {
+                outlook.watch(cx, &mut self.probes);
+            }
+        }
+        self.next = self.next.max(clock.slot_at(now).unwrap_or_default());
+        while now >= watch(&clock, self.next).start {
+            if !cx.is_idle() && cx.signer(self.next) == Ok(cx.key.public()) {
+                self.start(cx, self.next);
+            }
+            self.next = self.next.next();
+        }
+        if self.outlooks.is_empty() {
+            self.wake_at = watch(&clock, self.next).start;
+            return Vec::new();
+        }
+        self.wake_at = now + PERIOD;
+        self.probes.send_due(cx);
+        let alarmed = self.outlooks.iter_mut().filter_map(|(&slot, outlook)| {
+            outlook.review(cx, &mut self.probes);
+            outlook.announce(cx).then_some(slot)
+        });
+        alarmed.collect()
+    }
+}

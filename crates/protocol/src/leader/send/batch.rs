@@ -1,0 +1,101 @@
+//! The unit of a leader's sending: some sets, and the trees to send them down.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{CodedSet, Slot};
+
+use crate::io::context::Context;
+use crate::rate_limiter::Rate;
+use crate::relay::send_down;
+use crate::tree::Forest;
+use crate::tree::duty::{self, ONE};
+use crate::wire::relay_map::{View, ViewNumber};
+
+/// How many sets' shreds are mixed on the leader's link, when there are that many to send.
+pub(crate) const MIXED_SETS: usize = 8;
+
+/// A slot's trees under one view, and how fast they can carry shreds.
+#[derive(Clone)]
+pub(crate) struct Trees {
+    pub(crate) view: ViewNumber,
+    pub(crate) forest: Arc<Forest>,
+    pub(crate) pace: Rate,
+}
+
+impl Trees {
+    pub(crate) fn new(cx: &Context, slot: Slot, number: ViewNumber, view: &View) -> Self {
+        let forest = cx.compute.forest(&cx.cluster, slot, view);
+        let full_blocks = Rate(duty::stream_bits_per_slot(&cx.cluster))
+            .times(1.0 / cx.clock().slot_len.as_secs_f64());
+        let members = cx.cluster.epoch(slot).members().iter().enumerate();
+        let limits = members.filter(|(_, member)| member.link_mbit > 0).map(|(rank, member)| {
+            let copies = (forest.duty().load(rank) as f64 / ONE as f64).max(1.0);
+            Rate::mbit(member.link_mbit.into()).times(0.9 / copies)
+        });
+        // As fast as the tightest link allows, but one slow node must not hold up the chain.
+        let fastest = full_blocks.times(2.0).max(Rate::mbit(1000));
+        let pace = limits.fold(fastest, Rate::min).max(full_blocks.times(1.25));
+        Self { view: number, forest, pace }
+    }
+}
+
+/// Consecutive sets that are sent together.
+pub(crate) type Group = Vec<Arc<CodedSet>>;
+
+/// One sending of one group. It goes index by index, which spreads a run of losses over all the
+/// sets. If they share their trees, it also lets every relay hand them to the kernel at once.
+pub(crate) struct Pass {
+    pub(crate) group: Group,
+    pub(crate) trees: Trees,
+    /// The indices that have been sent.
+    sent: usize,
+}
+
+impl Pass {
+    pub(crate) fn new(group: Group, trees: &Trees) -> Self {
+        Self { group, trees: trees.clone(), sent: 0 }
+    }
+
+    pub(crate) fn restarted(&self) -> Self {
+        Self::new(self.group.clone(), &self.trees)
+    }
+
+    pub(crate) fn sets(&self) -> usize {
+        self.group.len()
+    }
+
+    pub(crate) fn packets(&self) -> usize {
+        self.group.iter().map(|coded| coded.header().shape.total()).sum()
+    }
+
+    /// The share that has been sent. A group's first set is its longest.
+    pub(crate) fn progress(&self) -> f64 {
+        self.sent as f64 / self.group[0].header().shape.total() as f64
+    }
+
+    /// The sets that have a shred at the next index.
+    pub(crate) fn unsent(&self) -> impl Iterator<Item = &Arc<CodedSet>> {
+        self.group.iter().filter(|coded| self.sent < coded.header().shape.total())
+    }
+
+    pub(crate) fn is_done(&self) -> bool {
+        self.unsent().next().is_none()
+    }
+
+    pub(crate) fn send_next(&mut self, cx: &mut Context) {
+        let (index, leader) = (self.sent as u8, self.trees.forest.leader());
+        for coded in self.unsent() {
+            let tree = self.trees.forest.tree(coded.header().number, index);
+            send_down(cx, &tree, leader, self.trees.view, &coded.shred(index));
+        }
+        self.sent += 1;
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Shortcut {
+    pub(crate) trees: Trees,
+    /// Sets sent longer than this before the block's end arrive soon enough without it.
+    pub(crate) gain: Duration,
+}

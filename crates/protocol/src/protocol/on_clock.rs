@@ -1,0 +1,32 @@
+//! The way of a step of the wall clock. It moves the slots, and leaves every timer as it was.
+//!
+//! Only the parts that keep a place in the slots, or sleep until a slot, need to hear of it.
+
+use crate::protocol::Protocol;
+use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, WallOffset};
+
+impl Protocol {
+    /// Says where the wall clock stands against monotonic time. Repeating the last value is cheap.
+    pub fn set_wall_offset(&mut self, now: Time, wall: WallOffset) {
+        let before = self.cx.clock().wall;
+        if wall == before {
+            return;
+        }
+        self.cx.now = now;
+        self.cx.set_wall_offset(wall);
+        self.leader.follow_clock(&mut self.cx);
+        self.deadlines.follow_clock(&self.cx);
+        self.repair.stir(now);
+        if wall.distance(before) > CLOCK_TOLERANCE {
+            // Under a wrong clock the node may have heard no blocks, and missed many.
+            self.cx.expect_blocks();
+            self.readiness.note_clock_step(&mut self.cx);
+        }
+    }
+
+    /// The slot clock by which slots are reported missing. After a step it differs from the
+    /// cluster's for a while, until the node has reason to believe the new wall clock.
+    pub fn reporting_clock(&self) -> SlotClock {
+        self.deadlines.clock()
+    }
+}

@@ -1,0 +1,102 @@
+//! The way of a new validator set: check it against the rooted chain, void whatever its leaders did
+//! not sign, store it, and enter it.
+//!
+//! A node that is given an epoch late has judged that epoch's slots by the schedule before it, so
+//! former leaders may have sent it anything. Only the rooted chain, which no peer can move, is a
+//! reason to refuse the epoch. Everything else gives way to it.
+
+use std::sync::Arc;
+
+use kestrel_shred::Slot;
+
+use crate::cluster::BadCluster;
+use crate::cluster::epoch::EpochSpec;
+use crate::cluster::handover::Handover;
+use crate::io::action::Event;
+use crate::protocol::Protocol;
+use crate::repair::wants::Reason;
+use crate::time::Time;
+
+/// Two schedules are compared over this many slots at most, since packets wait meanwhile.
+const COMPARED_SLOTS: usize = 1 << 16;
+
+impl Protocol {
+    /// Adds a validator set, unless it changes who led a rooted block. It is in force once
+    /// [`Event::EpochAdded`] says that it is on disk. Before that, [`Event::Voided`] and
+    /// [`Event::ProofVoided`] name whatever the node held that the epoch's leaders did not sign.
+    pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
+        self.cx.now = now;
+        if !self.cx.succession.holds(&spec) {
+            if self.cx.succession.is_full() {
+                return Err(BadCluster::TooManyWaiting);
+            }
+            let before = self.cx.succession.coming_cluster().unwrap_or(&self.cx.cluster).clone();
+            let after = Arc::new(before.with_epoch(spec.clone())?);
+            let handover = Handover::new(spec.first_slot, before, after);
+            if let Some(slot) = self.final_slots(spec.first_slot).find(|&s| handover.changes(s)) {
+                return Err(BadCluster::EpochTooLate(slot));
+            }
+            let voided = self.void(&handover);
+            self.cx.succession.push(spec, handover, voided);
+        }
+        self.write_next_epoch();
+        Ok(())
+    }
+
+    /// The slots that an epoch from `first` on must leave to their leaders: those of the rooted
+    /// chain, and of the blocks that consensus has finalized and the store is about to add to it.
+    fn final_slots(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        let root = self.forks.root().map(|root| root.slot);
+        let passed = (first.0..=u64::MAX).map(Slot).take_while(move |&slot| Some(slot) <= root);
+        let rooted = passed.take(COMPARED_SLOTS).filter(|&s| self.cx.succession.may_be_rooted(s));
+        let promised = self.finality.promised(&self.forks).map(|root| self.forks.path_to(root));
+        rooted.chain(promised.into_iter().flatten().map(|block| block.slot))
+    }
+
+    /// Forgets all that is held of the slots that change hands. Returns the events that say so.
+    fn void(&mut self, handover: &Handover) -> Vec<Event> {
+        let changes = |slot| handover.changes(slot);
+        self.leader.resign(&mut self.cx, changes);
+        self.assembly.forget(&mut self.cx, changes);
+        self.deadlines.unsettle(changes);
+        let blocks = self.forks.void(changes);
+        for &block in &blocks {
+            self.repair.wants.remove(block);
+        }
+        // As after a restart, a block that stays has its parent looked for.
+        for parent in self.forks.iter().filter_map(|(info, _)| info.parent) {
+            if changes(parent.slot) && self.forks.lacks(parent) {
+                self.repair.wants.add(parent, Reason::Ancestor);
+            }
+        }
+        let proofs = self.evidence.void(changes).into_iter().map(Event::ProofVoided);
+        blocks.into_iter().map(Event::Voided).chain(proofs).collect()
+    }
+
+    /// Hands the store the next step of the waiting epochs, or the one that failed last.
+    pub(super) fn write_next_epoch(&mut self) {
+        if let Some(write) = self.cx.succession.next_write() {
+            self.cx.write(write);
+        }
+    }
+
+    /// The store has dropped what the next epoch voids.
+    pub(super) fn tell_voided(&mut self) {
+        self.cx.succession.voided().into_iter().for_each(|event| self.cx.emit(event));
+        self.write_next_epoch();
+    }
+
+    /// The store has kept the epoch that starts at `first`.
+    pub(super) fn enter_epoch(&mut self, first: Slot) {
+        let known = self.cx.cluster.epochs().len();
+        if let Some(cluster) = self.cx.succession.stored().filter(|it| it.epochs().len() > known) {
+            self.cx.set_cluster(cluster);
+            // The trees of these slots have changed, even where their leaders have not.
+            self.relay.forget(&mut self.cx, |slot| slot >= first);
+            self.leader.reschedule(first);
+            self.repair.stir(self.cx.now);
+        }
+        self.cx.emit(Event::EpochAdded(first));
+        self.write_next_epoch();
+    }
+}

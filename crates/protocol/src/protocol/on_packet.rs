@@ -1,0 +1,309 @@
+//! The way of a packet: authenticate the hop, verify the shred, relay it, and add it to its set.
+
+use kestrel_shred::{BlockRef, EquivocationProof, SetId, Shred, SignedHeader, Slot, VerifiedShred};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::ingest::assembly::Stage;
+use crate::ingest::partial_set::{Gathered, Trusted};
+use crate::io::action::Event;
+use crate::io::counters::Counter;
+use crate::io::query::{Answer, Found};
+use crate::protocol::Protocol;
+use crate::readiness::survey;
+use crate::repair::wants::Reason;
+use crate::time::{Time, ms};
+use crate::wire::freshness;
+use crate::wire::message::{Ask, Message, Nonce};
+use crate::wire::packet::{Batch, Body, Draft, Packet, Route};
+
+/// How long a peer's tip is worth chasing.
+const HINT_LIFETIME: std::time::Duration = ms(5000);
+
+/// For how long nothing is taken on trust after trust was misplaced. So whoever alters shreds can
+/// make a node check each one, and costs it little more than that.
+const WARINESS: std::time::Duration = ms(10_000);
+
+impl Protocol {
+    /// Takes datagrams from the network. The more at once, the less each costs.
+    pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
+        self.cx.now = now;
+        let mut drafts = Batch::new();
+        for datagram in datagrams {
+            match Draft::parse(datagram) {
+                Ok(draft) if self.take_unhashed(&draft, datagram) => {}
+                Ok(draft) => drafts.push(draft),
+                Err(why) => self.cx.count(why.into()),
+            }
+            if drafts.is_full() {
+                Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
+                drafts.clear();
+            }
+        }
+        if !drafts.is_empty() {
+            Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
+        }
+    }
+
+    /// Deals with a packet without hashing or authenticating it, if that can do no harm: it brings
+    /// a shred of a known set, which this node owes to nobody. For most nodes, nearly all do.
+    /// Returns whether it has been dealt with.
+    fn take_unhashed(&mut self, draft: &Draft, datagram: &[u8]) -> bool {
+        let Some((Route::Tree(view), shred)) = draft.shred() else { return false };
+        let Some(set) = self.assembly.claimed_by(shred) else { return false };
+        let (cx, (slot, number, index)) = (&mut self.cx, shred.place());
+        let Stage::Gathering(gathering) = &set.stage else {
+            let is_spare = self.relay.is_done_with(cx, view, shred);
+            cx.counters.add(Counter::PacketShredSpare, is_spare.into());
+            return is_spare;
+        };
+        let trusted = cx.now >= self.wary_until
+            && !gathering.held.contains(index)
+            && self.relay.is_done_with(cx, view, shred)
+            && self.relay.views_in_use(slot, number).eq([view]);
+        if trusted {
+            cx.count(Counter::PacketShredNew);
+            let header = set.header;
+            let gathered = self.assembly.trust(cx, &header, index, datagram);
+            self.act_on(&header, gathered);
+        }
+        trusted
+    }
+
+    /// Takes one packet that has already been parsed and hashed.
+    pub fn receive(&mut self, now: Time, packet: Packet) {
+        self.cx.now = now;
+        let (Ok(outcome) | Err(outcome)) = self.take(packet);
+        self.cx.count(outcome);
+    }
+
+    fn take(&mut self, packet: Packet) -> Result<Counter, Counter> {
+        match (self.cx.auth.open(&self.cx.cluster, self.cx.now, &packet), packet.body) {
+            (None, _) => Err(Counter::PacketUnauthenticated),
+            (Some(from), Body::Message(bytes)) => {
+                self.take_message(from, &bytes).map(|()| Counter::PacketMessage)
+            }
+            (Some(from), Body::Shred(Route::Evidence, half)) => {
+                self.take_evidence(from, half).map(|()| Counter::PacketEvidence)
+            }
+            (Some(from), Body::Shred(route, shred)) => self.take_shred(from, route, shred),
+        }
+    }
+
+    fn take_shred(
+        &mut self,
+        from: ValidatorIndex,
+        route: Route,
+        shred: Shred,
+    ) -> Result<Counter, Counter> {
+        let repaired = route == Route::Repair;
+        if repaired && !self.repair.expects(shred.signed_header()) {
+            return Err(Counter::PacketShredSpare);
+        }
+        let shred = match self.assembly.header_of(&shred) {
+            Some(header) => header.admit(shred).expect("it was found by its id"),
+            None => self.admit_new_set(from, shred)?,
+        };
+        let header = *shred.signed_header();
+        if let Route::Tree(view) = route {
+            self.relay.pass_on(&mut self.cx, from, view, &shred);
+        }
+        // Only checked shreds have a say in the choice between views, so all must be checked first.
+        if self.relay.views_in_use(header.slot, header.number).count() > 1 {
+            self.stop_trusting(header.slot, header.id());
+        }
+        let gathered = self.assembly.gather(&mut self.cx, shred, repaired);
+        if matches!(gathered, Gathered::Spare) {
+            return Err(Counter::PacketShredSpare);
+        }
+        if repaired {
+            self.repair.got_shred(&self.cx, from, &header);
+        }
+        self.act_on(&header, gathered);
+        Ok(if repaired { Counter::PacketShredRepaired } else { Counter::PacketShredNew })
+    }
+
+    fn act_on(&mut self, header: &SignedHeader, gathered: Gathered) {
+        match gathered {
+            Gathered::Spare | Gathered::New => {}
+            Gathered::Rebuilt(coded) => {
+                if self.cx.cluster.settings().relay_rebuilt {
+                    self.relay.settle_debts(&mut self.cx, &coded);
+                }
+                self.repair.got_set(&self.cx, header);
+                self.keep(&coded);
+            }
+            Gathered::Invalid => {
+                self.repair.got_set(&self.cx, header);
+                if self.deadlines.settle(header.slot) {
+                    self.cx.emit(Event::Invalid(header.slot));
+                }
+            }
+            Gathered::Doubt(trusted) => {
+                self.cx.count(Counter::DoubtedSets);
+                self.wary_until = self.cx.now + WARINESS;
+                self.check_singly(&trusted);
+            }
+        }
+    }
+
+    /// Checks whatever a set holds on trust. That is too little to finish it.
+    fn stop_trusting(&mut self, slot: Slot, set: SetId) {
+        if let Some(trusted) = self.assembly.distrust(slot, set) {
+            self.check_singly(&trusted);
+        }
+    }
+
+    /// Takes datagrams again, the long way. Each has had its outcome counted.
+    fn check_singly(&mut self, trusted: &Trusted) {
+        let packets = Packet::parse_each(&Vec::from_iter(trusted.datagrams()));
+        packets.into_iter().flatten().for_each(|packet| _ = self.take(packet));
+    }
+
+    /// Decides on the first shred of a set. Unasked, a node takes only sets of live slots that fit
+    /// with those it has, which bounds both its memory and its signature checks.
+    fn admit_new_set(
+        &mut self,
+        from: ValidatorIndex,
+        shred: Shred,
+    ) -> Result<VerifiedShred, Counter> {
+        let header = *shred.signed_header();
+        let (slot, cluster) = (header.slot, &self.cx.cluster);
+        let live = cluster.clock().live(slot);
+        if self.cx.now < live.start {
+            return Err(Counter::PacketEarly);
+        }
+        // A set outside the rule can still convict its leader, so look for a conflict first.
+        let allowed = cluster.settings().coding.allows(&header, cluster.max_block_bytes());
+        let has_rival = self.look_for_conflict(from, &shred)?;
+        let under_way = !self.is_stored(slot) || self.assembly.sets(slot).next().is_some();
+        if !allowed {
+            return Err(Counter::PacketShredOutsideRule);
+        } else if self.repair.is_fetching(&header)
+            && self.repair.has_room_for(&header, &self.assembly)
+        {
+            // Its id was known beforehand.
+        } else if has_rival {
+            return Err(Counter::PacketShredOtherVersion);
+        } else if self.cx.now >= live.end || !under_way {
+            return Err(Counter::PacketShredLate);
+        }
+        let verified = self.cx.verify(from, &header)?;
+        self.cx.expect_blocks();
+        Ok(verified.admit(shred).expect("the header is the shred's own"))
+    }
+
+    /// Whether the store may hold a block of `slot`.
+    fn is_stored(&self, slot: Slot) -> bool {
+        self.forks.is_final(slot) || self.forks.versions(slot) > 0
+    }
+
+    /// Compares the shred of an unknown set with those in memory, or else has it compared with the
+    /// store. Returns whether it conflicts with one in memory.
+    fn look_for_conflict(&mut self, from: ValidatorIndex, shred: &Shred) -> Result<bool, Counter> {
+        let header = shred.signed_header();
+        let rival = self.assembly.conflict(header).cloned();
+        if let Some(proof) =
+            rival.and_then(|rival| EquivocationProof::new(rival.into(), shred.clone()))
+        {
+            return self.evidence.consider(&mut self.cx, from, proof).map(|()| true);
+        }
+        if self.is_stored(header.slot) && !self.evidence.has(header.slot) {
+            self.server.compare_with_store(&mut self.cx, from, shred);
+        }
+        Ok(false)
+    }
+
+    /// Takes half of a proof, or a peer's word on what it completed. Either may be enough alone.
+    fn take_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), Counter> {
+        if self.assembly.header_of(&shred).is_some() || self.look_for_conflict(from, &shred)? {
+            return Ok(());
+        }
+        self.evidence.take_half(&mut self.cx, from, shred)
+    }
+
+    fn take_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {
+        let cx = &mut self.cx;
+        let message = Message::parse(bytes).or(Err(Counter::PacketMalformed))?;
+        match freshness::from_wire(message, cx.clock().wall) {
+            Message::Probe(nonce) => {
+                self.server.admit_probe(cx, from, nonce)?;
+                cx.tell(from, &Message::Alive(nonce, self.gossip.remoteness_ms()));
+            }
+            Message::Alive(nonce, remoteness) => {
+                self.leader.probes().answered(cx.now, from, nonce, ms(remoteness.into()));
+            }
+            Message::View(view) => self.relay.learn_view(cx, from, view)?,
+            Message::Request(nonce, ask) => {
+                if let Ask::Shreds { slot, set, .. } = ask {
+                    self.stop_trusting(slot, set);
+                }
+                let held = (&self.assembly, &self.forks, &self.repair.wants, &self.evidence);
+                let is_ready = self.readiness(self.cx.now).is_ok();
+                self.server.take_request(&mut self.cx, held, is_ready, from, nonce, ask)?;
+            }
+            Message::Nothing(nonce) => self.repair.got_nothing(cx, from, nonce)?,
+            Message::Headers(nonce, headers) => {
+                self.repair.got_headers(cx, from, nonce, headers)?
+            }
+            Message::Tip(nonce, tip, is_ready) => self.take_tip(from, nonce, tip, is_ready)?,
+        }
+        Ok(())
+    }
+
+    fn take_tip(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        tip: Option<BlockRef>,
+        is_ready: bool,
+    ) -> Result<(), Counter> {
+        let (now, clock) = (self.cx.now, self.cx.clock());
+        let own = self.forks.tip();
+        let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
+        if self.gossip.answered(&self.cx, from, nonce) {
+            self.readiness.note_poll(now, tip_slot, own_slot);
+            self.repair.timed(from, now - nonce);
+        } else {
+            let answer = survey::Answer { tip: tip_slot, is_ready };
+            let is_first = self.readiness.note_answer(from, nonce, answer);
+            if !is_first.ok_or(Counter::PacketUnsolicited)? {
+                return Ok(());
+            }
+            // Surveys favour the large validators, so repair learns of peers from them only when
+            // it is in a hurry. Otherwise every node would come to ask the same few.
+            if self.readiness(now).is_err() {
+                self.repair.timed(from, now - nonce);
+            }
+            self.update_readiness();
+        }
+        if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
+            self.server.show_rival(&mut self.cx, from, tip);
+        }
+        let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
+        if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
+            self.repair.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
+            self.repair.stir(now);
+        }
+        Ok(())
+    }
+
+    /// Whether the store may hold another version of `block`'s slot, for which there is no proof.
+    fn may_hold_rival_of(&self, block: BlockRef) -> bool {
+        let is_held = self.forks.holds(block) || self.forks.root() == Some(block);
+        !is_held && self.is_stored(block.slot) && !self.evidence.has(block.slot)
+    }
+
+    /// Takes the answer to an [`Action::Query`](crate::Action::Query).
+    pub fn answered(&mut self, now: Time, answer: Answer) {
+        self.cx.now = now;
+        self.server.answered(&answer);
+        match answer.found {
+            Found::Reply(bodies) => bodies.into_iter().for_each(|b| self.cx.send(answer.peer, b)),
+            // The packet has had its outcome counted, and a forgery is charged to the peer.
+            Found::Conflict(Some(proof)) => {
+                _ = self.evidence.consider(&mut self.cx, answer.peer, proof)
+            }
+            Found::Conflict(None) => {}
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The way to the disk and back. Nothing is told to the client until the store has confirmed it.
+
+use kestrel_shred::{BlockRef, CodedSet};
+
+use crate::chain::forks::Trace;
+use crate::io::action::Event;
+use crate::io::counters::Counter;
+use crate::io::storage::{BlockInfo, Write, WriteFailed};
+use crate::protocol::Protocol;
+use crate::repair::wants::Reason;
+use crate::time::Time;
+
+impl Protocol {
+    /// Stores a whole set and, right behind it, any block that it finishes.
+    pub(super) fn keep(&mut self, coded: &CodedSet) {
+        let header = coded.header();
+        if !self.disk.offer(&mut self.cx, coded.set()) {
+            self.cx.count(Counter::UnstoredSets);
+            return self.assembly.lose(header.slot, header.number, header.id());
+        }
+        self.assembly.commit(&mut self.cx, header.slot, |block| {
+            let needed = self.forks.lacks(block) && !self.finality.is_closing(block.slot);
+            needed || self.repair.wants.reason(block) == Some(Reason::Damaged)
+        });
+    }
+
+    /// Takes the result of an [`Action::Write`](crate::Action::Write).
+    pub fn written(&mut self, now: Time, write: Write, result: Result<(), WriteFailed>) {
+        self.cx.now = now;
+        let cx = &mut self.cx;
+        // Versions that share sets share a parent. So when a prune takes the sets of an unfinished
+        // one, that is lost too, and the failure to make a block of it says nothing of the disk.
+        let is_lost =
+            |info: &BlockInfo| self.forks.lacks(info.block) && self.forks.is_dead_end(info.parent);
+        if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
+            self.disk.written(cx, &write, result);
+        }
+        match (write, result) {
+            // These were on their way when an epoch voided them, and the store drops them next.
+            (Write::Block(info, _), _) if cx.succession.is_changing_hands(info.block.slot) => {
+                cx.succession.void_too(info.block.slot, Event::Voided(info.block));
+            }
+            (Write::Proof(proof), _) if cx.succession.is_changing_hands(proof.slot()) => {}
+            (Write::Set(set), Ok(())) if self.repair.wants.is_mending(set.header().slot) => {}
+            (Write::Set(set), Ok(())) => self.assembly.stored(cx, set.header(), set.header().id()),
+            (Write::Set(set), Err(_)) => {
+                let header = set.header();
+                cx.count(Counter::UnstoredSets);
+                self.assembly.lose(header.slot, header.number, header.id());
+            }
+            (Write::Block(info, _), Ok(())) => self.completed(info),
+            (Write::Block(info, sets), Err(_)) => {
+                (0..).zip(sets).for_each(|(n, id)| self.assembly.lose(info.block.slot, n, id));
+                self.repair.wants.chain(&self.forks, info.block, Reason::Ancestor);
+            }
+            (Write::Root(path), Ok(())) => {
+                cx.succession.extend_chain(path.iter().map(|block| block.slot));
+                if let Some(root) = path.last() {
+                    self.deadlines.pass_root(cx, root.slot);
+                }
+                self.finality.rooted(cx, &mut self.forks, &path);
+            }
+            (Write::Root(_), Err(_)) => self.finality.root_failed(),
+            (Write::Prune(losers), _) => {
+                self.finality.pruning.written(cx, &losers, result);
+                for block in losers.into_iter().filter(|_| result.is_ok()) {
+                    self.repair.wants.remove(block);
+                    cx.emit(Event::Pruned(block));
+                }
+            }
+            (Write::Proof(proof), _) => {
+                self.evidence.written(cx, proof, result);
+                self.repair.stir(now);
+            }
+            (Write::Lead(slot), _) => self.leader.recorded(cx, slot, result),
+            (Write::Void(_), Ok(())) => self.tell_voided(),
+            (Write::Epoch(spec), Ok(())) => self.enter_epoch(spec.first_slot),
+            (Write::Void(_) | Write::Epoch(_), Err(_)) => cx.succession.write_failed(),
+            // What a failed discard leaves behind goes when the store is next opened.
+            (Write::Discard(_), _) => {}
+        }
+    }
+
+    fn completed(&mut self, info: BlockInfo) {
+        let (block, cx) = (info.block, &mut self.cx);
+        let reason = self.repair.wants.remove(block);
+        // A block can be written more than once, and may have been rooted between the writes.
+        if reason == Some(Reason::Damaged) || self.forks.keeps(block) {
+            return;
+        }
+        if !self.forks.lacks(block) {
+            // It was pruned while it was being mended.
+            return self.finality.pruning.add(cx, vec![block]);
+        }
+        self.deadlines.settle(block.slot);
+        if !self.assembly.was_repaired(block) && Some(cx.cluster.leader(block.slot)) != cx.me {
+            self.deadlines.note_broadcast(cx, &self.forks, block.slot);
+        }
+        if let Some(last) = self.assembly.find(block.slot, None, block.id.into()) {
+            self.evidence.compare_notes(cx, &last.witness);
+        }
+        let repaired = self.assembly.was_repaired(block);
+        if repaired {
+            self.readiness.note_repair(cx.now);
+        }
+        cx.emit(Event::Complete { info, repaired, later_wave: false });
+        self.forks.insert(info).into_iter().for_each(|block| cx.emit(Event::Connected(block)));
+
+        let inherited = reason.map_or(Reason::Ancestor, |reason| reason.max(Reason::Ancestor));
+        match self.repair.wants.chain(&self.forks, block, inherited) {
+            Trace::Connected => {
+                self.finality.write_next(cx, &self.forks);
+                self.update_readiness();
+            }
+            Trace::Lacks(_) => self.repair.stir(cx.now),
+            Trace::Lost => self.finality.refuse_lost(cx, &self.forks),
+        }
+    }
+
+    /// Fetches a held block again, since the store has found it damaged. The client is not told
+    /// of it a second time.
+    pub fn damaged(&mut self, now: Time, block: BlockRef) {
+        self.cx.now = now;
+        if self.forks.keeps(block) && self.repair.wants.add(block, Reason::Damaged) {
+            self.assembly.forget(&mut self.cx, |slot| slot == block.slot);
+            self.repair.stir(now);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The one rate limiter: for links, for pacing, and for each peer's budgets.
+
+use std::time::Duration;
+
+use crate::time::Time;
+
+/// Work is charged as the time that it takes at the allowed rate, and the backlog drains as time
+/// passes. Limiting the backlog limits the burst.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Meter {
+    idle_at: Time,
+}
+
+impl Meter {
+    pub(crate) fn backlog(&self, now: Time) -> Duration {
+        self.idle_at - now
+    }
+
+    pub(crate) fn charge(&mut self, now: Time, cost: Duration) {
+        self.idle_at = self.idle_at.max(now) + cost;
+    }
+
+    /// Charges `cost`, unless the backlog is over `burst`.
+    pub(crate) fn admit(&mut self, now: Time, cost: Duration, burst: Duration) -> bool {
+        let admitted = self.backlog(now) <= burst;
+        if admitted {
+            self.charge(now, cost);
+        }
+        admitted
+    }
+
+    /// When the backlog will have fallen to `level`.
+    pub(crate) fn drains_to(&self, level: Duration) -> Time {
+        self.idle_at - level
+    }
+}
+
+/// A speed, in bits a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rate(pub(crate) u64);
+
+impl Rate {
+    pub(crate) const fn mbit(mbit: u64) -> Self {
+        Self(mbit * 1_000_000)
+    }
+
+    pub(crate) fn times(self, factor: f64) -> Self {
+        Self((self.0 as f64 * factor) as u64)
+    }
+
+    pub(crate) fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_nanos(bytes as u64 * 8_000_000_000 / self.0.max(1))
+    }
+}

@@ -1,0 +1,273 @@
+//! Whether this node is *ready*: in touch with the cluster, and holding the chain that it holds.
+//!
+//! ```text
+//!   Starting ──────────────┐         ┌── did not run for 2 s ───────────────► Paused
+//!                          ▼         ├── the wall clock stepped ────────────► ClockStepped
+//!   any state ─ survey ─► Ready ─────┼── most stake stays ahead for 3 s, or
+//!                                    │   consensus finalized what it lacks ─► Behind
+//!                                    └── too few peers answer for 3 s ──────► Isolated
+//! ```
+//!
+//! The evidence is a [`Survey`], which asks a sample of the validators for their tips and weighs
+//! the answers by stake. A node that is not ready surveys continuously. A ready node surveys
+//! only when its ordinary status polls go unanswered, or name a tip that it does not reach.
+//! Requirements D4 to D6 of `docs/protocol.md` state the rules.
+
+pub(crate) mod survey;
+
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::action::Event;
+use crate::io::context::Context;
+use crate::io::errors::NotReady;
+use crate::readiness::survey::{Answer, Survey, Tally};
+use crate::time::{Time, ms};
+use crate::wire::message::Nonce;
+
+/// The protocol runs at least twice a second, so a gap this long means that it was suspended.
+const PAUSE_THRESHOLD: Duration = ms(2000);
+
+/// How long one survey lasts. It is the time that repair is promised to need, so a ready node that
+/// has not reached a reported tip by the end is really behind.
+const SURVEY_DURATION: Duration = ms(3000);
+
+/// How long slow peers are waited for, before a survey is judged by those that have answered.
+/// Otherwise the nearest peers could decide it.
+const SLOW_PEER_TIMEOUT: Duration = ms(1000);
+
+/// A ready node surveys when this many of its last eight status polls are unanswered.
+const SUSPICIOUS_SILENCES: usize = 4;
+
+/// A ready node surveys when it has not reached a polled peer's tip after this long.
+const LAG_TIMEOUT: Duration = ms(1000);
+
+/// A ready node leaves this much time between surveys for each peer in the sample. A liar or a
+/// lossy network can keep it suspicious, and this holds the cost to about 16 peers asked each
+/// second.
+const REST_PER_PEER: Duration = ms(60);
+
+/// When no ready peer can vouch for it, a node tries to fetch even a tip that only a small minority
+/// reports. It gives up when repair has completed no block for `STALL_TIMEOUT`, and in any case
+/// after `MINORITY_TIP_TIMEOUT`, because a dishonest leader can go on supplying old blocks.
+const STALL_TIMEOUT: Duration = ms(3000);
+const MINORITY_TIP_TIMEOUT: Duration = ms(60_000);
+
+/// What the rest of the protocol knows that bears on readiness.
+#[derive(Clone, Copy)]
+pub(crate) struct Observed {
+    /// The slot of this node's latest connected block.
+    pub(crate) tip: Option<Slot>,
+    /// The slot of the latest root that consensus has named, and that is not durable yet.
+    pub(crate) pending_root: Option<Slot>,
+    /// How many of the last eight status polls are unanswered.
+    pub(crate) silences: usize,
+}
+
+pub(crate) struct Readiness {
+    state: Result<(), NotReady>,
+    has_been_ready: bool,
+    /// When [`Self::update`] last ran.
+    updated_at: Time,
+    /// The latest survey. It is kept after it has ended, to recognize late answers.
+    survey: Option<Survey>,
+    /// When the last survey ended; `None` while one is running.
+    resting_since: Option<Time>,
+    /// A tip that a polled peer reported and that this node has not reached, and when.
+    unreached: Option<(Slot, Time)>,
+    /// Since when only a minority's tip has kept this node from being ready.
+    chasing_since: Option<Time>,
+    /// When repair last completed a block.
+    repaired_at: Time,
+}
+
+impl Readiness {
+    pub(crate) fn new(cx: &mut Context, holds_blocks: bool) -> Self {
+        let genesis = cx.clock().start(Slot(0));
+        let mut this = Self {
+            state: Err(NotReady::Starting),
+            has_been_ready: false,
+            updated_at: cx.now,
+            survey: None,
+            resting_since: None,
+            unreached: None,
+            chasing_since: None,
+            repaired_at: cx.now,
+        };
+        // Before genesis there is nothing to catch up with. But a stored block shows that genesis
+        // has passed, whatever the clock says.
+        if cx.now < genesis && !holds_blocks {
+            this.enter(cx, Ok(()));
+            this.resting_since = Some(genesis);
+        }
+        this
+    }
+
+    /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
+    pub(crate) fn note_clock_step(&mut self, cx: &mut Context) {
+        // A node that has never surveyed was ready only because its clock showed a time before
+        // genesis.
+        self.has_been_ready &= self.survey.is_some();
+        (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
+        self.enter(cx, Err(NotReady::ClockStepped));
+    }
+
+    /// The state at `now`. It allows for a pause that [`Self::update`] has yet to notice.
+    pub(crate) fn state(&self, now: Time) -> Result<(), NotReady> {
+        if self.state.is_ok() && self.was_paused(now) { Err(NotReady::Paused) } else { self.state }
+    }
+
+    /// Whether the node has been ready at any time since it started.
+    pub(crate) fn has_been_ready(&self) -> bool {
+        self.has_been_ready
+    }
+
+    /// When [`Self::update`] is next needed, besides the status poller's two ticks a second.
+    pub(crate) fn wake_at(&self) -> Time {
+        match (&self.survey, self.resting_since) {
+            (_, Some(_)) => Time::NEVER,
+            (Some(survey), None) => survey.ask_at,
+            (None, None) => self.updated_at,
+        }
+    }
+
+    /// Notes the answer to one of the status poller's requests.
+    pub(crate) fn note_poll(&mut self, now: Time, tip: Option<Slot>, own: Option<Slot>) {
+        if self.unreached.is_none() && tip > own {
+            self.unreached = tip.map(|tip| (tip, now));
+        }
+    }
+
+    /// Notes that repair has completed a block.
+    pub(crate) fn note_repair(&mut self, now: Time) {
+        self.repaired_at = now;
+    }
+
+    /// Takes an answer to the survey. Returns whether it is the peer's first, or `None` if the
+    /// survey did not ask for it.
+    pub(crate) fn note_answer(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        answer: Answer,
+    ) -> Option<bool> {
+        self.survey.as_mut()?.record(from, nonce, answer)
+    }
+
+    /// Makes every transition that is due, and sends the survey's requests.
+    pub(crate) fn update(&mut self, cx: &mut Context, own: Observed) {
+        let now = cx.now;
+        if self.was_paused(now) {
+            // Whatever peers said before the pause is out of date, even if it is read only now.
+            (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
+            self.enter(cx, self.state(now));
+        }
+        self.updated_at = now;
+        self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
+
+        let overdue = |root| Some(root) > own.tip && now >= cx.clock().missing_at(root);
+        let lacks_root = own.pending_root.is_some_and(overdue);
+        if lacks_root && self.state.is_ok() {
+            self.enter(cx, Err(NotReady::Behind));
+        }
+        if self.is_survey_due(cx, own) {
+            (self.survey, self.resting_since) = (Some(Survey::draw(cx)), None);
+        }
+        let (Some(survey), None) = (&self.survey, self.resting_since) else { return };
+        let (tally, age) = (survey.tally(own.tip), now - survey.started);
+        let verdict = match self.state {
+            Ok(()) => judge_ready_node(&tally, age),
+            Err(_) => self.judge_unready_node(now, &tally, age),
+        };
+        match verdict {
+            Some(Ok(())) if lacks_root => self.enter(cx, Err(NotReady::Behind)),
+            Some(state) => self.enter(cx, state),
+            None => {}
+        }
+        if verdict.is_some() && self.state.is_ok() {
+            (self.resting_since, self.unreached, self.chasing_since) = (Some(now), None, None);
+        } else if let Some(survey) = &mut self.survey {
+            if age >= SURVEY_DURATION {
+                *survey = Survey::draw(cx);
+            }
+            survey.ask(cx);
+        }
+    }
+
+    fn was_paused(&self, now: Time) -> bool {
+        now - self.updated_at >= PAUSE_THRESHOLD
+    }
+
+    fn is_survey_due(&self, cx: &Context, own: Observed) -> bool {
+        let Some(since) = self.resting_since else { return self.survey.is_none() };
+        let is_suspicious = own.silences >= SUSPICIOUS_SILENCES
+            || self.unreached.is_some_and(|(_, at)| cx.now - at >= LAG_TIMEOUT);
+        let has_rested = cx.now >= since + REST_PER_PEER * Survey::usual_size(cx);
+        self.state.is_err() || (is_suspicious && has_rested)
+    }
+
+    /// The state that a survey puts an unready node in; `None` if it is too early to say.
+    fn judge_unready_node(
+        &mut self,
+        now: Time,
+        tally: &Tally,
+        age: Duration,
+    ) -> Option<Result<(), NotReady>> {
+        if tally.vouching > tally.sampled / 2.0 {
+            return Some(Ok(()));
+        }
+        if !tally.is_complete && age < SLOW_PEER_TIMEOUT {
+            return None;
+        }
+        // Liars hold less than a third, so any greater share includes an honest peer.
+        let third = tally.answering / 3.0;
+        if tally.hears_majority() && tally.ahead > third {
+            self.chasing_since = None;
+            return Some(Err(NotReady::Behind));
+        }
+        if tally.hears_majority() && tally.vouching > third {
+            return Some(Ok(()));
+        }
+        // Nobody who can be believed is ready, as when the whole cluster has restarted. Then the
+        // node must hear nearly everyone, and fetch the best chain that any of them has.
+        if !tally.hears_two_thirds() {
+            return (age >= SURVEY_DURATION).then_some(Err(NotReady::Isolated));
+        }
+        if tally.ahead > 0.0 {
+            let since = *self.chasing_since.get_or_insert(now);
+            let is_stalled = now - self.repaired_at.max(since) >= STALL_TIMEOUT;
+            if !is_stalled && now - since < MINORITY_TIP_TIMEOUT {
+                return Some(Err(NotReady::Behind));
+            }
+        }
+        Some(Ok(()))
+    }
+
+    fn enter(&mut self, cx: &mut Context, state: Result<(), NotReady>) {
+        self.has_been_ready |= state.is_ok();
+        if std::mem::replace(&mut self.state, state) != state {
+            cx.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
+        }
+    }
+}
+
+/// The state that a survey puts a ready node in; `None` if it is too early to say. Staying ready
+/// takes less than becoming ready, so that a node near a threshold does not flap.
+fn judge_ready_node(tally: &Tally, age: Duration) -> Option<Result<(), NotReady>> {
+    let state = if !tally.hears_majority() {
+        Err(NotReady::Isolated)
+    } else if tally.ahead > tally.answering / 2.0 {
+        Err(NotReady::Behind)
+    } else {
+        Ok(())
+    };
+    let is_decided = tally.is_complete || tally.vouching > tally.sampled / 2.0;
+    let wait = match state {
+        Ok(()) if is_decided => Duration::ZERO,
+        Ok(()) => SLOW_PEER_TIMEOUT,
+        Err(_) => SURVEY_DURATION,
+    };
+    (age >= wait).then_some(state)
+}

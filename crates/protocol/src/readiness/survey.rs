@@ -1,0 +1,170 @@
+//! One round of asking a sample of the validators for their tips, and adding up the answers.
+//!
+//! Each staked peer is drawn with a chance that grows with its stake and has a floor. Large
+//! validators are therefore always asked, as is everyone in a cluster of up to 32, and small ones
+//! are still represented when all the large ones are down. A peer that was drawn with chance `p`
+//! stands for `1 / p` peers like it, so the sums estimate the whole cluster's stake and head count.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::context::Context;
+use crate::time::{Time, ms};
+use crate::wire::message::{Ask, Message, Nonce};
+
+/// How many peers are drawn for their stake, and how many regardless of it, on average.
+const DRAWN_BY_STAKE: u32 = 96;
+const DRAWN_BY_HEAD: u32 = 32;
+
+/// Silent peers are asked again after `RETRY_PER_PEER` for each of them, which bounds a survey to
+/// about 330 requests a second, and never sooner than `MIN_RETRY_PERIOD`.
+const RETRY_PER_PEER: Duration = ms(3);
+const MIN_RETRY_PERIOD: Duration = ms(100);
+
+/// What a peer says of itself.
+#[derive(Clone, Copy)]
+pub(crate) struct Answer {
+    pub(crate) tip: Option<Slot>,
+    pub(crate) is_ready: bool,
+}
+
+/// A peer in the sample, with the stake and the number of validators that it stands for.
+struct Sampled {
+    stake: f64,
+    heads: f64,
+    answer: Option<Answer>,
+}
+
+pub(crate) struct Survey {
+    pub(crate) started: Time,
+    /// When the silent peers are next asked.
+    pub(crate) ask_at: Time,
+    own_stake: f64,
+    /// About 128 peers at most.
+    peers: BTreeMap<ValidatorIndex, Sampled>,
+    /// The nonces of the first and the latest request. An answer to an earlier survey is ignored.
+    nonces: RangeInclusive<Nonce>,
+}
+
+/// A survey's answers so far, in estimated stake.
+pub(crate) struct Tally {
+    /// The whole sample, and this node.
+    pub(crate) sampled: f64,
+    /// The peers that have answered, and this node. Its own stake counts for at most a third of
+    /// the sum, or a very large validator with an empty disk would outweigh all who correct it.
+    pub(crate) answering: f64,
+    /// The peers whose tips are later than this node's, whether or not they are ready.
+    pub(crate) ahead: f64,
+    /// The peers that are ready, and whose tips this node has reached.
+    pub(crate) vouching: f64,
+    /// Whether every peer in the sample has answered.
+    pub(crate) is_complete: bool,
+    /// The share of the cluster that has answered, this node included: by stake or by head count,
+    /// whichever is greater. So neither a few large validators nor many small ones can stop the
+    /// rest by being down. It is 0 if no peer has answered.
+    heard_share: f64,
+}
+
+impl Tally {
+    pub(crate) fn hears_majority(&self) -> bool {
+        self.heard_share > 0.5
+    }
+
+    pub(crate) fn hears_two_thirds(&self) -> bool {
+        self.heard_share >= 2.0 / 3.0
+    }
+}
+
+impl Survey {
+    /// About how many peers a survey of the running epoch asks.
+    pub(crate) fn usual_size(cx: &Context) -> u32 {
+        (cx.cluster.epoch_at(cx.now).staked().len() as u32).min(DRAWN_BY_STAKE + DRAWN_BY_HEAD)
+    }
+
+    /// Draws a sample from the running epoch. Nobody is asked until [`Self::ask`].
+    pub(crate) fn draw(cx: &mut Context) -> Self {
+        let staked = cx.cluster.epoch_at(cx.now).staked();
+        let total: f64 = staked.iter().map(|member| member.stake as f64).sum();
+        let floor = f64::from(DRAWN_BY_HEAD) / staked.len() as f64;
+        let (mut own_stake, mut peers) = (0.0, BTreeMap::new());
+        for member in staked {
+            let stake = member.stake as f64;
+            let chance = (f64::from(DRAWN_BY_STAKE) * stake / total + floor).min(1.0);
+            if Some(member.index) == cx.me {
+                own_stake = stake;
+            } else if cx.rng.f64() < chance {
+                let peer = Sampled { stake: stake / chance, heads: 1.0 / chance, answer: None };
+                peers.insert(member.index, peer);
+            }
+        }
+        let first = cx.nonce();
+        Self { started: cx.now, ask_at: cx.now, own_stake, peers, nonces: first..=first }
+    }
+
+    /// Asks the peers that have not answered, if that is due.
+    pub(crate) fn ask(&mut self, cx: &mut Context) {
+        if cx.now < self.ask_at {
+            return;
+        }
+        let (nonce, mut silent) = (cx.nonce(), 0);
+        self.nonces = *self.nonces.start()..=nonce;
+        // A page of proofs that starts after every slot asks for none.
+        let request = Ask::Status { from: Slot(u64::MAX), proofs: Vec::new() };
+        let request = Message::Request(nonce, request);
+        for (&index, _) in self.peers.iter().filter(|(_, peer)| peer.answer.is_none()) {
+            cx.tell(index, &request);
+            silent += 1;
+        }
+        self.ask_at = cx.now + (RETRY_PER_PEER * silent).max(MIN_RETRY_PERIOD);
+    }
+
+    /// Keeps a peer's first answer. Returns whether this is its first, or `None` if it was not
+    /// asked for.
+    pub(crate) fn record(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        answer: Answer,
+    ) -> Option<bool> {
+        let peer = self.peers.get_mut(&from).filter(|_| self.nonces.contains(&nonce))?;
+        let is_first = peer.answer.is_none();
+        peer.answer.get_or_insert(answer);
+        Some(is_first)
+    }
+
+    /// Adds up the answers, for a node whose own tip is in the slot `own_tip`.
+    pub(crate) fn tally(&self, own_tip: Option<Slot>) -> Tally {
+        let own_heads = if self.own_stake > 0.0 { 1.0 } else { 0.0 };
+        let (mut sampled, mut sampled_heads) = (self.own_stake, own_heads);
+        let (mut heard, mut heard_heads, mut ahead, mut vouching) = (0.0, 0.0, 0.0, 0.0);
+        let mut is_complete = true;
+        for peer in self.peers.values() {
+            sampled += peer.stake;
+            sampled_heads += peer.heads;
+            let Some(answer) = peer.answer else {
+                is_complete = false;
+                continue;
+            };
+            heard += peer.stake;
+            heard_heads += peer.heads;
+            if answer.tip > own_tip {
+                ahead += peer.stake;
+            } else if answer.is_ready {
+                vouching += peer.stake;
+            }
+        }
+        let heard_share = if is_complete {
+            1.0
+        } else if heard > 0.0 {
+            ((heard + self.own_stake) / sampled).max((heard_heads + own_heads) / sampled_heads)
+        } else {
+            0.0
+        };
+        let answering = heard + self.own_stake.min(heard / 2.0);
+        Tally { sampled, answering, ahead, vouching, is_complete, heard_share }
+    }
+}

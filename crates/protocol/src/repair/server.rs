@@ -1,0 +1,307 @@
+//! Answering peers' requests, within budgets.
+//!
+//! Answers go only to the address that the validator file gives for the authenticated asker, so
+//! they cannot be aimed at a third party. Each peer has its own budget, and all together get a
+//! quarter of the link, so serving never starves relaying.
+
+use std::time::Duration;
+
+use kestrel_shred::{BlockRef, Header, Shred};
+use rustc_hash::FxHashMap;
+
+use crate::chain::forks::Forks;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::Evidence;
+use crate::ingest::assembly::Assembly;
+use crate::io::action::Action;
+use crate::io::context::Context;
+use crate::io::counters::Counter;
+use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
+use crate::rate_limiter::{Meter, Rate};
+use crate::repair::wants::Wants;
+use crate::time::{Time, ms};
+use crate::wire::freshness::{FRESHNESS, SeenNonces};
+use crate::wire::message::{Ask, Message, Nonce};
+use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
+
+const MAX_RATE: Rate = Rate::mbit(800);
+const BURST: Duration = ms(60);
+
+/// One peer's rate is such that all its peers together could give it this, or else the least.
+const CATCH_UP_RATE: Rate = Rate::mbit(1600);
+const LEAST_PEER_RATE: Rate = Rate::mbit(64);
+const PEER_BURST: Duration = ms(250);
+
+/// A light user is one that has had no more than this beyond an equal share of all that is served.
+const LIGHT_BYTES: usize = 512 << 10;
+
+/// What reading and coding a set is charged as, in bytes sent; and what any request is.
+const READ_COST: usize = 32 << 10;
+const REQUEST_COST: usize = 2 << 10;
+
+/// Comparisons may fill only half of these, and so cannot shut out requests.
+const MAX_OPEN_QUERIES: usize = 512;
+
+/// The store answers in order, so this bounds how long one peer's requests can delay another's,
+/// however slow the disk is.
+const MAX_OPEN_QUERIES_PER_PEER: usize = 64;
+
+/// An answer to `Ask::Headers` reads one file for each slot that it covers. It covers at most this
+/// many slots, and each after the first is charged as `HEADER_READ_COST` bytes sent.
+const SLOTS_PER_ANSWER: usize = 64;
+const HEADER_READ_COST: usize = 4 << 10;
+
+/// The reads that all open queries together may make beyond one each. When these are taken, an
+/// answer to `Ask::Headers` covers fewer slots, so the asker is slowed down and never shut out.
+const MAX_EXTRA_READS: usize = 128;
+
+const PROOFS_PER_STATUS: usize = 4;
+
+/// How far out of order a peer's requests may arrive, once they are over a second old.
+const NONCES_PER_PEER: usize = 64;
+
+/// Comparing a late shred with the store is allowed twenty times a second for each peer, and at
+/// once for every set of a block.
+const COMPARISON_COST: Duration = ms(50);
+const COMPARISON_BURST: Duration = ms(13_000);
+
+/// A leader probes a validator at most 25 times a second.
+const PROBE_COST: Duration = ms(10);
+const PROBE_BURST: Duration = ms(1000);
+
+/// Views are needed at once, so they are sent whatever else is being served, and have a budget of
+/// their own. An honest peer asks for at most 50 a second.
+const VIEW_COST: Duration = ms(10);
+const VIEW_BURST: Duration = ms(200);
+
+#[derive(Default)]
+struct Asker {
+    /// When it last sent a new nonce.
+    heard_at: Time,
+    probe_nonces: SeenNonces<0>,
+    probes: Meter,
+    views: Meter,
+    spent: Meter,
+    /// What it has had as a light user.
+    favoured: Meter,
+    nonces: SeenNonces<NONCES_PER_PEER>,
+    comparisons: Meter,
+    /// Its queries that the store has not answered yet.
+    open_queries: usize,
+    /// The last few sets of its that were compared, by the first bytes of their ids.
+    compared: [u64; 8],
+}
+
+#[derive(Default)]
+pub(crate) struct Server {
+    /// Those who have asked lately; at most one entry for each validator.
+    askers: FxHashMap<ValidatorIndex, Asker>,
+    spent: Meter,
+    open_queries: usize,
+    /// The sum of the open queries' [`Lookup::extra_reads`].
+    extra_reads: usize,
+}
+
+impl Server {
+    /// Decides whether to answer a probe. Old ones are not charged to the prober; otherwise anyone
+    /// could have this node taken for dead by replaying them.
+    pub(crate) fn admit_probe(
+        &mut self,
+        cx: &Context,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+    ) -> Result<(), Counter> {
+        let asker = self.askers.entry(peer).or_default();
+        if !asker.probe_nonces.admit(cx.wall_time(), nonce) {
+            return Err(Counter::PacketReplayed);
+        }
+        asker.heard_at = cx.now;
+        if !asker.probes.admit(cx.now, PROBE_COST, PROBE_BURST) {
+            return Err(Counter::PacketOverBudget);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn take_request(
+        &mut self,
+        cx: &mut Context,
+        (assembly, forks, wants, evidence): (&Assembly, &Forks, &Wants, &Evidence),
+        is_ready: bool,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+        ask: Ask,
+    ) -> Result<(), Counter> {
+        let asker = self.askers.entry(peer).or_default();
+        // What was made before this process started, an earlier one may have answered.
+        let started = cx.clock().wall.to_wall(cx.started);
+        if nonce < started || !asker.nonces.admit(cx.wall_time(), nonce) {
+            return Err(Counter::PacketReplayed);
+        }
+        asker.heard_at = cx.now;
+        // Even being told to go elsewhere has a limit.
+        if !asker.spent.admit(cx.now, peer_rate(cx).time_for(REQUEST_COST), 2 * PEER_BURST) {
+            return Err(Counter::PacketOverBudget);
+        }
+        let (lookup, bytes) = match ask {
+            Ask::Shreds { slot, set, held, count } => {
+                if let Some(own) = assembly.gathered(slot, set) {
+                    let lacking = own.iter().filter(|shred| !held.contains(shred.index()));
+                    let lacking = lacking.take(count.into()).map(|shred| shred.clone().into());
+                    return self.share(cx, peer, nonce, lacking.collect());
+                }
+                let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
+                (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
+            }
+            Ask::Headers { slot, set, oldest } => {
+                let allowed = (MAX_EXTRA_READS - self.extra_reads).min(SLOTS_PER_ANSWER - 1);
+                let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
+                let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
+                (Lookup::Headers { nonce, slot, set, oldest, slots: 1 + extra }, bytes)
+            }
+            Ask::Tail(slot) if forks.is_final(slot) || forks.versions(slot) > 0 => {
+                (Lookup::Tail { nonce, slot }, MAX_DATAGRAM_BYTES)
+            }
+            Ask::Tail(_) => {
+                cx.tell(peer, &Message::Nothing(nonce));
+                return Ok(());
+            }
+            Ask::View(slot, number) => {
+                if !asker.views.admit(cx.now, VIEW_COST, VIEW_BURST) {
+                    return Err(Counter::PacketOverBudget);
+                }
+                let view = cx.views.get(&(slot, number)).cloned();
+                cx.tell(peer, &view.map_or(Message::Nothing(nonce), Message::View));
+                return Ok(());
+            }
+            Ask::Status { from, proofs } => {
+                // A starting peer waits for this block, and there may be no other copy.
+                cx.tell(peer, &Message::Tip(nonce, forks.sound_tip(wants.damaged()), is_ready));
+                let mut absent = evidence.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
+                return absent.try_for_each(|slot| self.serve(cx, peer, Lookup::Proof(slot), 0));
+            }
+        };
+        self.serve(cx, peer, lookup, bytes).inspect_err(|_| cx.tell(peer, &Message::Nothing(nonce)))
+    }
+
+    /// Answers with shreds of a set that this node has not finished either. When the trees leave
+    /// everyone a little short, the nodes have enough between them, and only the leader has it all.
+    fn share(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+        shreds: Vec<Shred>,
+    ) -> Result<(), Counter> {
+        let charged = self.charge(cx, peer, shreds.len() * MAX_DATAGRAM_BYTES);
+        if charged.is_err() || shreds.is_empty() {
+            cx.tell(peer, &Message::Nothing(nonce));
+        } else {
+            shreds.into_iter().for_each(|shred| cx.send(peer, Body::Shred(Route::Repair, shred)));
+        }
+        charged
+    }
+
+    /// Answers from the store.
+    fn serve(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        lookup: Lookup,
+        bytes: usize,
+    ) -> Result<(), Counter> {
+        let peers_queries = self.askers.get(&peer).map_or(0, |asker| asker.open_queries);
+        if self.open_queries >= MAX_OPEN_QUERIES || peers_queries >= MAX_OPEN_QUERIES_PER_PEER {
+            return Err(Counter::PacketOverBudget);
+        }
+        self.charge(cx, peer, bytes.max(READ_COST)).map(|()| self.query(cx, peer, lookup))
+    }
+
+    fn charge(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        bytes: usize,
+    ) -> Result<(), Counter> {
+        let asker = self.askers.entry(peer).or_default();
+        let rate = cx.link_rate.times(0.25).min(MAX_RATE);
+        let share = Rate(rate.0 / peers(cx));
+        // The second half of the common burst is kept for light users, so heavy ones cannot shut
+        // them out. The lighter may go further into it: a heavy user turns just light again each
+        // time that its share comes round, and a few of those would otherwise fill it.
+        let used = asker.favoured.backlog(cx.now).div_duration_f64(share.time_for(LIGHT_BYTES));
+        let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
+        if asker.spent.backlog(cx.now) > PEER_BURST || self.spent.backlog(cx.now) > burst {
+            return Err(Counter::PacketOverBudget);
+        }
+        if is_light {
+            asker.favoured.charge(cx.now, share.time_for(bytes));
+        }
+        asker.spent.charge(cx.now, peer_rate(cx).time_for(bytes));
+        self.spent.charge(cx.now, rate.time_for(bytes));
+        cx.count(Counter::RepairsServed);
+        Ok(())
+    }
+
+    /// Has the store look for a completed block that conflicts with a shred from `peer`.
+    pub(crate) fn compare_with_store(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorIndex,
+        shred: &Shred,
+    ) {
+        let asker = self.askers.entry(peer).or_default();
+        let header = shred.signed_header();
+        let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
+        let last = &mut asker.compared[usize::from(header.number) % 8];
+        if *last != mark
+            && self.open_queries < MAX_OPEN_QUERIES / 2
+            && asker.comparisons.admit(cx.now, COMPARISON_COST, COMPARISON_BURST)
+        {
+            *last = mark;
+            self.query(cx, peer, Lookup::Conflict(shred.clone()));
+        }
+    }
+
+    /// Sends `peer`, whose tip is `tip`, a shred of any other version of that slot in the store.
+    /// The peer can then make a proof.
+    pub(crate) fn show_rival(&mut self, cx: &mut Context, peer: ValidatorIndex, tip: BlockRef) {
+        // Each call follows a status request of this node's own, which bounds their rate.
+        if self.open_queries < MAX_OPEN_QUERIES {
+            self.query(cx, peer, Lookup::Rival(tip));
+        }
+    }
+
+    fn query(&mut self, cx: &mut Context, peer: ValidatorIndex, lookup: Lookup) {
+        self.open_queries += 1;
+        self.extra_reads += lookup.extra_reads();
+        self.askers.entry(peer).or_default().open_queries += 1;
+        cx.actions.push_back(Action::Query(Query { peer, lookup }));
+    }
+
+    pub(crate) fn answered(&mut self, answer: &Answer) {
+        self.open_queries = self.open_queries.saturating_sub(1);
+        self.extra_reads = self.extra_reads.saturating_sub(answer.extra_reads);
+        if let Some(asker) = self.askers.get_mut(&answer.peer) {
+            asker.open_queries = asker.open_queries.saturating_sub(1);
+        }
+    }
+
+    /// Forgets the peers whose budgets are full, and whose requests could no longer be replayed.
+    pub(crate) fn sweep(&mut self, cx: &Context) {
+        self.askers.retain(|_, asker| {
+            let meters = [asker.spent, asker.favoured, asker.comparisons];
+            // A nonce may come early by as much as it may come late.
+            cx.now <= asker.heard_at + 2 * FRESHNESS
+                || asker.open_queries > 0
+                || meters.iter().any(|meter| !meter.backlog(cx.now).is_zero())
+        });
+    }
+}
+
+fn peers(cx: &Context) -> u64 {
+    cx.cluster.epoch_at(cx.now).members().len().max(2) as u64 - 1
+}
+
+fn peer_rate(cx: &Context) -> Rate {
+    Rate(CATCH_UP_RATE.0 / peers(cx)).max(LEAST_PEER_RATE)
+}

@@ -1,0 +1,86 @@
+//! Keeping in step with peers: twice a second, ask one for its tip and for proofs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::Evidence;
+use crate::io::context::Context;
+use crate::time::{Time, ms};
+use crate::wire::message::{Ask, Message, Nonce, PROOF_SLOTS_PER_MESSAGE};
+
+const PERIOD: Duration = ms(500);
+
+/// The period while the first few round trips are being measured.
+const HURRIED_PERIOD: Duration = ms(100);
+
+/// Requests that may still be answered.
+const MAX_OPEN: usize = 64;
+
+/// The round trips from which a node tells how remote it is. It is in a hurry for the first few.
+const ROUND_TRIPS: usize = 31;
+const FIRST_ROUND_TRIPS: usize = 9;
+
+pub(crate) struct Gossip {
+    pub(crate) wake_at: Time,
+    open: VecDeque<(ValidatorIndex, Nonce)>,
+    round_trips: VecDeque<Duration>,
+    /// Where the next request's page of proofs starts.
+    page_from: Slot,
+}
+
+impl Gossip {
+    pub(crate) fn new(cx: &mut Context) -> Self {
+        // Nodes that all start before genesis would otherwise poll in step.
+        let delay = if cx.now < cx.clock().start(Slot(0)) {
+            PERIOD.mul_f64(cx.rng.f64())
+        } else {
+            Duration::ZERO
+        };
+        let (open, round_trips) = Default::default();
+        Self { wake_at: cx.now + delay, open, round_trips, page_from: Slot(0) }
+    }
+
+    /// How many of the last eight polls are unanswered, not counting one that has just been sent.
+    pub(crate) fn silences(&self, now: Time) -> usize {
+        let ages = PERIOD..9 * PERIOD;
+        self.open.iter().filter(|&&(_, sent)| ages.contains(&(now - sent))).count()
+    }
+
+    /// The median round trip to other validators; 0 until a few have answered.
+    pub(crate) fn remoteness_ms(&self) -> u16 {
+        let mut all = Vec::from_iter(self.round_trips.iter().map(|trip| trip.as_millis() as u16));
+        all.sort_unstable();
+        if all.len() < 3 { 0 } else { all[(all.len() - 1) / 2] }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context, evidence: &Evidence) {
+        let hurried = (1..FIRST_ROUND_TRIPS).contains(&self.round_trips.len());
+        self.wake_at = cx.now + if hurried { HURRIED_PERIOD } else { PERIOD };
+
+        let (from, proofs) = (self.page_from, evidence.page(self.page_from));
+        self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
+        // Half go by stake, so that a crowd of silent small validators cannot cut this node off.
+        let peer = if cx.rng.bool() { cx.any_peer() } else { cx.peer_by_stake() };
+        let Some(peer) = peer else { return };
+        let nonce = cx.nonce();
+        cx.tell(peer, &Message::Request(nonce, Ask::Status { from, proofs }));
+        if self.open.len() == MAX_OPEN {
+            self.open.pop_front();
+        }
+        self.open.push_back((peer, nonce));
+    }
+
+    /// Notes that a peer has sent its tip, and returns whether a poll had asked for it.
+    pub(crate) fn answered(&mut self, cx: &Context, from: ValidatorIndex, nonce: Nonce) -> bool {
+        let Some(at) = self.open.iter().position(|&open| open == (from, nonce)) else {
+            return false;
+        };
+        self.open.remove(at);
+        self.round_trips.truncate(ROUND_TRIPS - 1);
+        self.round_trips.push_front(cx.now - nonce);
+        true
+    }
+}

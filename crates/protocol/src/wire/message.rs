@@ -1,0 +1,224 @@
+//! Everything that travels besides shreds. Each message fits one datagram.
+
+use bytes::{Buf, BufMut};
+use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
+
+use crate::time::Time;
+use crate::wire::packet::Body;
+use crate::wire::relay_map::{SignedView, View, ViewNumber};
+use crate::wire::shred_bitmap::Indices;
+
+/// Names a request: the time at which it was made, made unique. Replies repeat it. On the wire it
+/// is the asker's wall time, and inside the asker it is monotonic time.
+pub type Nonce = Time;
+
+/// The most headers in one [`Message::Headers`].
+pub(crate) const HEADERS_PER_MESSAGE: usize = 16;
+
+/// The most slots in one [`Ask::Status`].
+pub(crate) const PROOF_SLOTS_PER_MESSAGE: usize = 128;
+
+/// A message between two validators.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// Are you there?
+    Probe(Nonce),
+    /// Yes, and this is my median round trip to other validators, in ms; 0 if I do not know it.
+    Alive(Nonce, u16),
+    /// A leader's view for one of its slots.
+    View(SignedView),
+    /// A request.
+    Request(Nonce, Ask),
+    /// I do not have that, or am too busy. Ask someone else.
+    Nothing(Nonce),
+    /// Part of the answer to [`Ask::Headers`]. They need no signatures: their hashes are known.
+    Headers(Nonce, Vec<Header>),
+    /// The answer to [`Ask::Status`]: my latest connected block, and whether I am ready.
+    Tip(Nonce, Option<BlockRef>, bool),
+}
+
+/// What a request asks for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ask {
+    /// Some shreds of one set.
+    Shreds {
+        /// The set's slot.
+        slot: Slot,
+        /// The set.
+        set: SetId,
+        /// The shreds that the asker has.
+        held: Indices,
+        /// How many others it wants.
+        count: u8,
+    },
+    /// A set's header and those before it, on into earlier blocks.
+    Headers {
+        /// The set's slot.
+        slot: Slot,
+        /// The set.
+        set: SetId,
+        /// The oldest slot of interest.
+        oldest: Slot,
+    },
+    /// One shred from the last set of a completed block of this slot, which gives the block's id.
+    Tail(Slot),
+    /// The peer's tip, and proofs of equivocation that the asker lacks.
+    Status {
+        /// Where `proofs` starts.
+        from: Slot,
+        /// The slots for which the asker has a proof, in order. A full list stops short.
+        proofs: Vec<Slot>,
+    },
+    /// A view that a shred has named.
+    View(Slot, ViewNumber),
+}
+
+const PROBE: u8 = 1;
+const ALIVE: u8 = 2;
+const VIEW: u8 = 3;
+const ASK_SHREDS: u8 = 4;
+const ASK_HEADERS: u8 = 5;
+const ASK_TAIL: u8 = 6;
+const ASK_STATUS: u8 = 7;
+const NOTHING: u8 = 8;
+const HEADERS: u8 = 9;
+const TIP: u8 = 10;
+const ASK_VIEW: u8 = 11;
+
+/// Every message starts with its type and one 64-bit word.
+fn start(kind: u8, word: u64) -> Vec<u8> {
+    [[kind].as_slice(), &word.to_le_bytes()].concat()
+}
+
+impl Message {
+    /// The message as the body of a packet.
+    pub fn encode(&self) -> Body {
+        let bytes = match self {
+            Self::Probe(nonce) => start(PROBE, nonce.0),
+            Self::Alive(nonce, remoteness) => {
+                [start(ALIVE, nonce.0), remoteness.to_le_bytes().into()].concat()
+            }
+            Self::Nothing(nonce) => start(NOTHING, nonce.0),
+            Self::Request(nonce, ask) => ask.encode(*nonce),
+            Self::View(SignedView { slot, number, view, signature }) => {
+                let number = [number.get() as u8];
+                [start(VIEW, slot.0).as_slice(), &number, signature, &view.to_bytes()].concat()
+            }
+            Self::Headers(nonce, headers) => {
+                let headers = headers.iter().flat_map(Header::to_bytes);
+                start(HEADERS, nonce.0).into_iter().chain(headers).collect()
+            }
+            Self::Tip(nonce, tip, is_ready) => {
+                let mut out = start(TIP, nonce.0);
+                out.put_u8((*is_ready).into());
+                if let Some(tip) = tip {
+                    out.put_u64_le(tip.slot.0);
+                    out.put_slice(&tip.id.0);
+                }
+                out
+            }
+        };
+        Body::Message(bytes.into())
+    }
+
+    /// Reads a message, which must take up all of `bytes`.
+    pub fn parse(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::read(&mut bytes).filter(|_| bytes.is_empty()).ok_or(Malformed)
+    }
+
+    fn read(rest: &mut &[u8]) -> Option<Self> {
+        let (kind, word) = (rest.try_get_u8().ok()?, rest.try_get_u64_le().ok()?);
+        let nonce = Time(word);
+        Some(match kind {
+            PROBE => Self::Probe(nonce),
+            ALIVE => Self::Alive(nonce, rest.try_get_u16_le().ok()?),
+            NOTHING => Self::Nothing(nonce),
+            VIEW => Self::View(SignedView {
+                slot: Slot(word),
+                number: ViewNumber::new(rest.try_get_u8().ok()?)?,
+                signature: array(rest)?,
+                view: View::from_bytes(std::mem::take(rest))?,
+            }),
+            HEADERS => {
+                let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
+                Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)
+            }
+            TIP => {
+                let is_ready = rest.try_get_u8().ok().filter(|&flag| flag <= 1)? == 1;
+                let tip = match rest {
+                    [] => None,
+                    _ => Some(BlockRef { slot: slot(rest)?, id: BlockId(array(rest)?) }),
+                };
+                Self::Tip(nonce, tip, is_ready)
+            }
+            _ => Self::Request(nonce, Ask::read(kind, rest)?),
+        })
+    }
+}
+
+impl Ask {
+    fn encode(&self, nonce: Nonce) -> Vec<u8> {
+        let (kind, slot) = match *self {
+            Self::Shreds { slot, .. } => (ASK_SHREDS, slot),
+            Self::Headers { slot, .. } => (ASK_HEADERS, slot),
+            Self::Tail(slot) => (ASK_TAIL, slot),
+            Self::Status { from, .. } => (ASK_STATUS, from),
+            Self::View(slot, _) => (ASK_VIEW, slot),
+        };
+        let mut out = start(kind, nonce.0);
+        out.put_u64_le(slot.0);
+        match self {
+            Self::Shreds { set, held, count, .. } => {
+                out.put_slice(&set.0);
+                out.put_slice(&held.0);
+                out.put_u8(*count);
+            }
+            Self::Headers { set, oldest, .. } => {
+                out.put_slice(&set.0);
+                out.put_u64_le(oldest.0);
+            }
+            Self::Tail(_) => {}
+            Self::View(_, number) => out.put_u8(number.get() as u8),
+            Self::Status { proofs, .. } => proofs.iter().for_each(|slot| out.put_u64_le(slot.0)),
+        }
+        out
+    }
+
+    fn read(kind: u8, rest: &mut &[u8]) -> Option<Self> {
+        let first = slot(rest)?;
+        Some(match kind {
+            ASK_SHREDS => Self::Shreds {
+                slot: first,
+                set: SetId(array(rest)?),
+                held: Indices(array(rest)?),
+                count: rest.try_get_u8().ok()?,
+            },
+            ASK_HEADERS => {
+                Self::Headers { slot: first, set: SetId(array(rest)?), oldest: slot(rest)? }
+            }
+            ASK_TAIL => Self::Tail(first),
+            ASK_VIEW => Self::View(first, ViewNumber::new(rest.try_get_u8().ok()?)?),
+            ASK_STATUS => {
+                let slots = list(rest, PROOF_SLOTS_PER_MESSAGE)?.iter();
+                let proofs = slots.map(|&slot| Slot(u64::from_le_bytes(slot))).collect();
+                Self::Status { from: first, proofs }
+            }
+            _ => return None,
+        })
+    }
+}
+
+fn array<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+    rest.split_off(..N)?.try_into().ok()
+}
+
+fn slot(rest: &mut &[u8]) -> Option<Slot> {
+    array(rest).map(u64::from_le_bytes).map(Slot)
+}
+
+/// As many whole items as there are, unless that is more than `most`.
+fn list<'a, const N: usize>(rest: &mut &'a [u8], most: usize) -> Option<&'a [[u8; N]]> {
+    let items;
+    (items, *rest) = rest.as_chunks();
+    (items.len() <= most).then_some(items)
+}

@@ -1,0 +1,7 @@
+//! The formats of what travels between validators, and nothing about what a node does with it.
+
+pub(crate) mod freshness;
+pub(crate) mod message;
+pub(crate) mod packet;
+pub(crate) mod relay_map;
+pub(crate) mod shred_bitmap;
