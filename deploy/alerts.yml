@@ -57,7 +57,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Over 1% of blocks need repair: the trees lose more than parity covers." }
       - alert: KestrelRelaysDown
-        expr: rate(kestrel_viewed_down_total[30m]) / rate(kestrel_views_total[30m]) > 0.1 * kestrel_validators
+        expr: rate(kestrel_validators_marked_down_total[30m]) / rate(kestrel_relay_maps_total[30m]) > 0.1 * kestrel_validators
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Over a tenth of the validators do not answer this node's probes." }

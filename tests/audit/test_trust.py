@@ -149,7 +149,7 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
 
     cluster.wait_complete(block)
     assert not node.told("complete")[0].repaired
-    assert node.counter("doubted_sets") or len(views) > 1, "nothing false was taken on trust"
+    assert node.counter("sets_rechecked") or len(views) > 1, "nothing false was taken on trust"
     genuine = set(itertools.chain(*sets))
     assert {heard.body for heard in rogue.shreds_heard([wire.ANSWER])} <= genuine
     owed = {(wire.TREE, shred) for shred in genuine if onward.parent(shred) == node.index}
@@ -185,7 +185,7 @@ def test_altered_shreds_neither_mend_nor_hide_a_bad_code(make_cluster, forge):
         rogue.raw(node.index, forge(hops.link(shred), shred, false))
     rogue.send(node.index, first[1:K])
     wait_for(lambda: node.told("invalid", 0), "the block to be found invalid")
-    assert node.counter("doubted_sets"), "nothing false was taken on trust"
+    assert node.counter("sets_rechecked"), "nothing false was taken on trust"
     for other in others:
         other.start()
         rogue.send(other.index, first)
@@ -233,7 +233,7 @@ def test_blocks_arrive_through_altered_shreds_loss_restarts_and_a_flood(make_clu
     with Flood(cluster, flooded, 60_000 if CORES >= 8 else 1000):
         # A node that has restarted trusts again.
         for restarting in rest:
-            doubted += restarting.counter("doubted_sets")
+            doubted += restarting.counter("sets_rechecked")
             block = wait_for(lambda: attack_and_publish(restarting), "the leader to publish")
             cluster.finalize(block)
-    assert doubted + flooded.counter("doubted_sets"), "nothing false was taken on trust"
+    assert doubted + flooded.counter("sets_rechecked"), "nothing false was taken on trust"

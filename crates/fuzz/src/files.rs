@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kestrel_api::{Address, Token};
 use kestrel_lab::scenario::Scenario;
 use kestrel_protocol::{
-    Cluster, Direct, EpochSpec, Forest, Identity, Protocol, Recovered, ValidatorFile, View,
+    Cluster, EpochSpec, Identity, Protocol, Recovered, RelayMap, SlotTrees, Uncached, ValidatorFile,
 };
 use kestrel_shred::Slot;
 
@@ -27,13 +27,13 @@ pub fn config(input: &[u8]) {
 fn run(cluster: Cluster) {
     let epoch = cluster.epochs().last().unwrap();
     let slot = epoch.spec().first_slot;
-    for view in [View::default(), View::new([0, 2], [1])] {
-        check_tree(&cluster, slot, &view);
+    for map in [RelayMap::default(), RelayMap::new([0, 2], [1])] {
+        check_tree(&cluster, slot, &map);
     }
     let mut now = cluster.clock().live(slot).start;
     let identity = Identity { key: KEYS[0].clone(), seed: 0 };
     let mut node =
-        Protocol::new(cluster.into(), identity, Recovered::default(), Arc::new(Direct), now)
+        Protocol::new(cluster.into(), identity, Recovered::default(), Arc::new(Uncached), now)
             .unwrap();
     for _ in 0..50 {
         node.tick(now);
@@ -41,11 +41,11 @@ fn run(cluster: Cluster) {
     }
 }
 
-fn check_tree(cluster: &Cluster, slot: Slot, view: &View) {
-    let forest = Forest::new(cluster, slot, view);
-    let tree = forest.tree(0, 0);
+fn check_tree(cluster: &Cluster, slot: Slot, map: &RelayMap) {
+    let slot_trees = SlotTrees::new(cluster, slot, map);
+    let tree = slot_trees.tree(0, 0);
     let members = cluster.epoch(slot).members();
-    let mut reached = vec![forest.leader()];
+    let mut reached = vec![slot_trees.leader()];
     for parent in members.iter().map(|member| member.index) {
         for child in tree.children(parent) {
             assert_eq!(tree.parent(child), Some(parent));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, Direct, EpochSpec, Identity, Protocol, RootStatus};
+use kestrel_protocol::{Cluster, EpochSpec, Identity, Protocol, RootStatus, Uncached};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use kestrel_store::{OsDisk, Store};
 use tokio::sync::watch;
@@ -77,7 +77,7 @@ impl Node {
             recovered.recently_rooted.extend(rooted.iter().map(|info| info.block.slot));
         }
         let identity = Identity { key: config.key, seed: u64::from_le_bytes(files::random()) };
-        let compute = Arc::new(Direct);
+        let compute = Arc::new(Uncached);
         let protocol = Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
 
         let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
@@ -167,13 +167,14 @@ impl Node {
         Publisher::begin(self.mailer(), slot, parent).await
     }
 
-    /// Follows the node's events, all but [`Event::Extended`](crate::Event::Extended).
+    /// Follows the node's events, all but [`Event::SetAvailable`](crate::Event::SetAvailable).
     ///
     /// Given a slot, it first replays the events of that slot and all later ones, with no gap. The
     /// latest 2,048 events come exactly as they were. Before those, the replay tells what the store
     /// shows, slot by slot: each held block as complete, connected and rooted as far as it is, each
     /// proof, and each decided slot without a block as missing. The proofs for earlier slots are
-    /// replayed too, since a proof can come at any time. A proof or a missing slot may be told twice.
+    /// replayed too, since a proof can come at any time. A proof or a missing slot may be told
+    /// twice.
     ///
     /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
@@ -233,8 +234,9 @@ impl Node {
     /// Adds a validator set, and returns once it is on disk. Adding one again changes nothing.
     ///
     /// Give it to every node some seconds before its first slot. A late one voids the blocks and
-    /// proofs that its leaders did not sign, with an event for each, and is refused only if it changes
-    /// who led a rooted block. After [`Error::DiskFault`] the node goes on trying to store it.
+    /// proofs that its leaders did not sign, with an event for each, and is refused only if it
+    /// changes who led a rooted block. After [`Error::DiskFault`] the node goes on trying to store
+    /// it.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
         self.mailer().call(|reply| Command::AddEpoch(spec, reply)).await

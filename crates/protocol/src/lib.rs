@@ -47,19 +47,19 @@ pub use cluster::handover::Handover;
 pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
 pub use io::action::{Action, Event, Transmit};
-pub use io::compute::{Compute, Direct};
+pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};
 pub use io::errors::{NotReady, PublishError, RootError, RootStatus, StartError};
 pub use io::led_slots::LedSlots;
 pub use io::query::{Answer, Query};
-pub use io::storage::{BlockInfo, Recovered, Shelf, Write, WriteFailed};
+pub use io::storage::{BlockInfo, Recovered, StoreReader, Write, WriteFailed};
 pub use protocol::{Identity, Protocol};
 pub use time::{SlotClock, Time, WallOffset};
 pub use tree::duty;
-pub use tree::{Forest, Tree};
-pub use wire::message::{Ask, Message, Nonce};
+pub use tree::{SlotTrees, Tree};
+pub use wire::message::{Message, Nonce, Request};
 pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,
 };
-pub use wire::relay_map::{SignedView, View, ViewNumber};
-pub use wire::shred_bitmap::Indices;
+pub use wire::relay_map::{RelayMap, RelayMapId, SignedRelayMap};
+pub use wire::shred_bitmap::ShredBitmap;

@@ -7,11 +7,11 @@ use crate::time::Time;
 /// Work is charged as the time that it takes at the allowed rate, and the backlog drains as time
 /// passes. Limiting the backlog limits the burst.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Meter {
+pub(crate) struct RateLimiter {
     idle_at: Time,
 }
 
-impl Meter {
+impl RateLimiter {
     pub(crate) fn backlog(&self, now: Time) -> Duration {
         self.idle_at - now
     }

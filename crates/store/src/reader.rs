@@ -7,7 +7,7 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, EpochSpec, Shelf};
+use kestrel_protocol::{BlockInfo, EpochSpec, StoreReader};
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Set, SetId, SignedHeader, Slot,
 };
@@ -139,8 +139,8 @@ impl Reader {
         }
     }
 
-    /// The blocks that any reader has found damaged since the last call, for `Protocol::damaged`.
-    /// This never waits for the disk.
+    /// The blocks that any reader has found damaged since the last call, for
+    /// `Protocol::handle_damage`. This never waits for the disk.
     pub fn take_damaged(&self) -> Vec<BlockRef> {
         self.index.take_damaged()
     }
@@ -168,7 +168,7 @@ impl Reader {
     }
 }
 
-impl Shelf for Reader {
+impl StoreReader for Reader {
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
         self.read_set(slot, id)
     }

@@ -10,7 +10,7 @@ use crate::proto::{self, Nothing};
 /// `None` for the one event that has a stream of its own.
 pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
     let kind = match timed.event {
-        Event::Extended { .. } => return None,
+        Event::SetAvailable { .. } => return None,
         Event::Complete { info, repaired, later_wave } => {
             Kind::Complete(Complete { info: Some(info.into()), repaired, later_wave })
         }

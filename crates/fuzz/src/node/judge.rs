@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    BlockInfo, Body, Event, MAX_DATAGRAM_BYTES, Recovered, Route, Time, Transmit, ValidatorIndex,
-    ViewNumber, Write,
+    BlockInfo, Body, Event, MAX_DATAGRAM_BYTES, Recovered, RelayMapId, Route, Time, Transmit,
+    ValidatorIndex, Write,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SetId, SignedHeader, Slot};
 use kestrel_store::Reader;
@@ -31,7 +31,7 @@ pub struct Judge {
 /// What one process has done.
 #[derive(Default)]
 struct Life {
-    relayed: BTreeSet<(Slot, u16, u8, ViewNumber, ValidatorIndex)>,
+    relayed: BTreeSet<(Slot, u16, u8, RelayMapId, ValidatorIndex)>,
     completed: BTreeMap<BlockRef, BlockInfo>,
     root: Option<BlockRef>,
 }
@@ -100,8 +100,8 @@ impl Judge {
             Route::Tree(_) if leads(header.slot) => {
                 assert!(now >= CLUSTER.clock().start(header.slot), "L1: signed early");
             }
-            Route::Tree(view) => {
-                let hop = (header.slot, header.number, shred.index(), view, *to);
+            Route::Tree(map) => {
+                let hop = (header.slot, header.number, shred.index(), map, *to);
                 assert!(is_within_rule(header), "I2: relayed a set outside the rule");
                 assert!(self.life.relayed.insert(hop), "R2: relayed twice: {hop:?}");
             }

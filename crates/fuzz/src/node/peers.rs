@@ -3,8 +3,8 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Ask, Body, Forest, Indices, Message, Nonce, Route, SignedView, Time, ValidatorIndex, View,
-    ViewNumber,
+    Body, Message, Nonce, RelayMap, RelayMapId, Request, Route, ShredBitmap, SignedRelayMap,
+    SlotTrees, Time, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -34,14 +34,14 @@ pub enum Deed {
         which: u8,
         route: u8,
     },
-    View {
+    RelayMap {
         slot: i8,
         number: u8,
         down: u8,
         far: u8,
         shortcut: bool,
     },
-    Ask {
+    Request {
         age: i16,
         set: u8,
         ask: Question,
@@ -75,7 +75,7 @@ pub enum Question {
     Headers { oldest: u8 },
     Tail,
     Status { from: u8, proofs: Vec<u8> },
-    View(u8),
+    RelayMap(u8),
 }
 
 #[derive(Arbitrary, Debug)]
@@ -108,10 +108,10 @@ impl Alteration {
     fn apply(self, rig: &mut Rig) {
         let Some(set) = pick(&rig.judge.sets, self.set) else { return };
         let (header, node) = (set.header(), ValidatorIndex(0));
-        let forest = Forest::new(rig.node.cluster(), header.slot, &View::default());
+        let slot_trees = SlotTrees::new(rig.node.cluster(), header.slot, &RelayMap::default());
         let datagram = |index: u8| {
-            let parent = forest.tree(header.number, index).parent(node)?;
-            let body = Body::Shred(Route::Tree(view_number(0)), set.shred(index).into());
+            let parent = slot_trees.tree(header.number, index).parent(node)?;
+            let body = Body::Shred(Route::Tree(relay_map_id(0)), set.shred(index).into());
             let mut bytes = AUTHENTICATORS[parent.get()].seal(node, body).to_bytes();
             if bits(self.which).any(|bit| bit == usize::from(index)) {
                 let at = self.at % bytes.len();
@@ -144,8 +144,8 @@ fn signer(slot: Slot) -> (&'static SecretKey, bool) {
     (&KEYS[leader.max(1)], leader != 0)
 }
 
-fn view_number(number: u8) -> ViewNumber {
-    ViewNumber::new(number % ViewNumber::COUNT as u8).unwrap()
+fn relay_map_id(number: u8) -> RelayMapId {
+    RelayMapId::new(number % RelayMapId::COUNT as u8).unwrap()
 }
 
 fn bits(byte: u8) -> impl Iterator<Item = usize> {
@@ -165,19 +165,20 @@ impl Peers {
                 let route = match route % 7 {
                     5 => Route::Repair,
                     6 => Route::Evidence,
-                    view => Route::Tree(view_number(view)),
+                    map => Route::Tree(relay_map_id(map)),
                 };
                 let Some(set) = pick(&rig.judge.sets, set) else { return };
                 let indices = bits(which).filter(|&index| index < set.header().shape.total());
                 indices.map(|index| Body::Shred(route, set.shred(index as u8).into())).collect()
             }
-            Deed::View { slot, number, down, far, shortcut } => {
-                let make = if shortcut { View::shortcut } else { View::new };
-                let (slot, view) = (slot_near(rig.now, slot), make(bits(down), bits(far)));
-                let signed = SignedView::new(ID, signer(slot).0, slot, view_number(number), view);
-                vec![Message::View(signed).encode()]
+            Deed::RelayMap { slot, number, down, far, shortcut } => {
+                let make = if shortcut { RelayMap::shortcut } else { RelayMap::new };
+                let (slot, map) = (slot_near(rig.now, slot), make(bits(down), bits(far)));
+                let signed =
+                    SignedRelayMap::new(ID, signer(slot).0, slot, relay_map_id(number), map);
+                vec![Message::RelayMap(signed).encode()]
             }
-            Deed::Ask { age, set, ask } => {
+            Deed::Request { age, set, ask } => {
                 let Some(set) = pick(&rig.judge.sets, set) else { return };
                 let nonce = rig.now + ms(32_768) - ms((i64::from(age) + 32_768) as u64);
                 vec![ask.about(set, nonce).encode()]
@@ -221,7 +222,7 @@ fn sign(rig: &mut Rig, slot: i8, parent: u8, block: &[u8]) -> Vec<Body> {
     let (key, is_leader) = signer(slot);
     let sets = cast::shred(key, slot, parent, block);
     let shreds = sets.iter().flat_map(CodedSet::shreds);
-    let bodies = shreds.map(|shred| Body::Shred(Route::Tree(view_number(0)), shred.into()));
+    let bodies = shreds.map(|shred| Body::Shred(Route::Tree(relay_map_id(0)), shred.into()));
     let bodies = bodies.collect();
     sets.into_iter().for_each(|set| rig.judge.signed(set, is_leader));
     bodies
@@ -258,14 +259,14 @@ impl Question {
         let ask = match self {
             Self::Probe => return Message::Probe(nonce),
             Self::Shreds { held, count } => {
-                Ask::Shreds { slot, set, held: Indices([held; 32]), count }
+                Request::Shreds { slot, set, held: ShredBitmap([held; 32]), count }
             }
-            Self::Headers { oldest } => Ask::Headers { slot, set, oldest: low(oldest) },
-            Self::Tail => Ask::Tail(slot),
+            Self::Headers { oldest } => Request::Headers { slot, set, oldest: low(oldest) },
+            Self::Tail => Request::Tail(slot),
             Self::Status { from, proofs } => {
-                Ask::Status { from: low(from), proofs: proofs.into_iter().map(low).collect() }
+                Request::Status { from: low(from), proofs: proofs.into_iter().map(low).collect() }
             }
-            Self::View(number) => Ask::View(slot, view_number(number)),
+            Self::RelayMap(number) => Request::RelayMap(slot, relay_map_id(number)),
         };
         Message::Request(nonce, ask)
     }
@@ -287,17 +288,17 @@ impl Reply {
         };
         let repair = |shred| Body::Shred(Route::Repair, shred);
         let message = match (self, ask) {
-            (Self::Honest, Ask::Shreds { set, .. }) => {
+            (Self::Honest, Request::Shreds { set, .. }) => {
                 let shreds = judge.chain(*set).take(1).flat_map(|set| set.shreds());
                 return shreds.map(|shred| repair(shred.into())).collect();
             }
-            (Self::Honest, Ask::Tail(slot)) => {
+            (Self::Honest, Request::Tail(slot)) => {
                 let mut sets = judge.sets.iter();
                 let last = sets.find(|set| set.header().last && set.header().slot == *slot);
                 return Vec::from_iter(last.map(|set| repair(set.shred(0).into())));
             }
-            (Self::Honest, Ask::Headers { set, .. }) => headers(*set),
-            (Self::Honest, Ask::Status { .. }) => Message::Tip(nonce, rig.node.tip(), true),
+            (Self::Honest, Request::Headers { set, .. }) => headers(*set),
+            (Self::Honest, Request::Status { .. }) => Message::Tip(nonce, rig.node.tip(), true),
             (Self::Honest | Self::Nothing | Self::Alive(_), _) => Message::Nothing(nonce),
             (Self::Headers(set), _) => {
                 headers(pick(&judge.sets, set).map(|set| set.header().id()).unwrap_or_default())

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use kestrel_protocol::{
-    Action, Body, Compute, Direct, Identity, Message, PairKey, Protocol, Query, Time,
+    Action, Body, Compute, Identity, Message, PairKey, Protocol, Query, Time, Uncached,
     ValidatorIndex, Write, WriteFailed,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, SecretKey};
@@ -27,7 +27,7 @@ struct Agreed;
 impl Compute for Agreed {
     fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
         static ALL: LazyLock<Arc<[PairKey]>> =
-            LazyLock::new(|| Direct.pair_keys(cast::ID, &KEYS[0], CLUSTER.keys()));
+            LazyLock::new(|| Uncached.pair_keys(cast::ID, &KEYS[0], CLUSTER.keys()));
         ALL[ALL.len() - peers.len()..].into()
     }
 }
@@ -107,7 +107,7 @@ impl Rig {
         let results = self.store.apply(&writes);
         for (write, result) in writes.into_iter().zip(results) {
             self.judge.written(&write, result.is_ok());
-            self.node.written(self.now, write, result.or(Err(WriteFailed)));
+            self.node.handle_write_result(self.now, write, result.or(Err(WriteFailed)));
         }
     }
 
@@ -116,7 +116,7 @@ impl Rig {
         let mut outputs = 0;
         loop {
             for block in self.store.reader().take_damaged() {
-                self.node.damaged(self.now, block);
+                self.node.handle_damage(self.now, block);
             }
             outputs += self.take_actions() + self.take_transmits();
             assert!(outputs <= MAX_OUTPUTS, "one input led to {outputs} outputs");
@@ -125,7 +125,8 @@ impl Rig {
             }
             self.write(usize::MAX);
             for query in self.queries.drain(..) {
-                self.node.answered(self.now, query.answer(&mut self.store.reader(), &Direct));
+                self.node
+                    .handle_answer(self.now, query.answer(&mut self.store.reader(), &Uncached));
             }
         }
     }

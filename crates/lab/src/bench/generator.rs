@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use kestrel_node::net::{BATCH, GsoBatch, Socket};
 use kestrel_protocol::{
-    Ask, Body, Forest, Indices, Message, Route, SignedView, Time, ValidatorIndex, ViewNumber,
+    Body, Message, RelayMapId, Request, Route, ShredBitmap, SignedRelayMap, SlotTrees, Time,
+    ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, MAX_SHREDS, SetId, Shred, Shredder, Slot};
 
@@ -124,34 +125,36 @@ impl Cue {
     }
 }
 
-/// The messages of one slot: its leader's probe and view, and any requests for repair.
+/// The messages of one slot: its leader's probe and relay map, and any requests for repair.
 fn messages(stage: &Stage, slot: Slot, block: &Block) -> Vec<Cue> {
     let Stage { cluster, cast, node, .. } = stage;
     let (start, leader) = (cluster.clock().start(slot), cluster.leader(slot));
     let key = &cast.keys[leader.get()];
-    let view = SignedView::new(cluster.id(), key, slot, announced(), cast.view(*node));
-    let opening = [Message::Probe(start), Message::View(view)].map(|first| (start, leader, first));
+    let map = SignedRelayMap::new(cluster.id(), key, slot, announced(), cast.map(*node));
+    let opening =
+        [Message::Probe(start), Message::RelayMap(map)].map(|first| (start, leader, first));
 
     let (mut rng, peers) = (dice::rng(0, "bench askers", slot.0), cast.keys.len() as u32);
     let requests = (0..REQUESTS).zip(&block.wanted).map(|(nth, &(slot, set))| {
         let due = start + cluster.clock().slot_len * nth / REQUESTS;
-        let ask = Ask::Shreds { slot, set, held: Indices::default(), count: REQUESTED_SHREDS };
+        let ask =
+            Request::Shreds { slot, set, held: ShredBitmap::default(), count: REQUESTED_SHREDS };
         (due, ValidatorIndex((node.0 + rng.u32(1..peers)) % peers), Message::Request(due, ask))
     });
     let all = opening.into_iter().chain(requests);
     all.map(|(due, from, message)| Cue::new(stage, due, from, message.encode())).collect()
 }
 
-/// The view that every shred travels under.
-fn announced() -> ViewNumber {
-    ViewNumber::new(1).expect("a slot may have an announced view")
+/// The relay map that every shred travels under.
+fn announced() -> RelayMapId {
+    RelayMapId::new(1).expect("a slot may have an announced view")
 }
 
 /// What the node is sent in one slot, in order, and what it owes in return.
 fn script(stage: &Stage, slot: Slot, block: &Block) -> (Vec<Cue>, Vec<Duty>) {
     let Stage { cluster, cast, node, .. } = stage;
     let (start, slot_len) = (cluster.clock().start(slot), cluster.clock().slot_len);
-    let forest = Forest::new(cluster, slot, &cast.view(*node));
+    let slot_trees = SlotTrees::new(cluster, slot, &cast.map(*node));
     let (mut cues, mut duties) = (messages(stage, slot, block), Vec::new());
     let mut rng = dice::rng(0, "bench links", slot.0);
     // Sets that share their trees leave together, and their shreds of one index stay together.
@@ -161,7 +164,7 @@ fn script(stage: &Stage, slot: Slot, block: &Block) -> (Vec<Cue>, Vec<Duty>) {
         let dues = [(); MAX_SHREDS].map(|()| left + Duration::from_micros(rng.u64(JOURNEY_US)));
         for shred in group.iter().flat_map(CodedSet::shreds).map(Shred::from) {
             let (number, index) = (shred.signed_header().number, shred.index());
-            let tree = forest.tree(number, index);
+            let tree = slot_trees.tree(number, index);
             let children = Vec::from_iter(tree.children(*node));
             let duty = (!children.is_empty()).then_some(duties.len());
             duties.extend(duty.map(|_| Duty { shred: fingerprint(&shred), children, sent: None }));

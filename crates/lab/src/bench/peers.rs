@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use kestrel_protocol::{Ask, Body, Message, Packet, Route, Time, ValidatorIndex};
+use kestrel_protocol::{Body, Message, Packet, Request, Route, Time, ValidatorIndex};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 
@@ -107,7 +107,7 @@ impl Peers {
     fn answer(&self, stage: &Stage, peer: ValidatorIndex, message: &[u8]) {
         let answer = match Message::parse(message) {
             Ok(Message::Probe(nonce)) => Message::Alive(nonce, 0),
-            Ok(Message::Request(nonce, Ask::Status { .. })) => Message::Tip(nonce, None, true),
+            Ok(Message::Request(nonce, Request::Status { .. })) => Message::Tip(nonce, None, true),
             Ok(Message::Request(nonce, _)) => Message::Nothing(nonce),
             _ => return,
         };

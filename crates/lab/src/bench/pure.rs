@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use kestrel_protocol::{Cluster, Forest, Settings, ValidatorIndex, View};
+use kestrel_protocol::{Cluster, RelayMap, Settings, SlotTrees, ValidatorIndex};
 use kestrel_shred::{ClusterId, CodedSet, SecretKey, Shredder, Slot};
 
 use super::stage::Cast;
@@ -24,19 +24,20 @@ pub(super) fn leader_ms(settings: &Settings, blocks: u64) -> f64 {
 }
 
 /// The CPU ms that the median of `count` validators spends on a block's trees: laying them out
-/// under the empty view and under the leader's, and for every shred its role, and any parent and children.
+/// under the empty relay map and under the leader's, and for every shred its role, and any parent
+/// and children.
 pub(super) fn tree_ms(settings: &Settings, count: usize, blocks: u64) -> io::Result<f64> {
     let nowhere = |i| SocketAddr::from((Ipv4Addr::from_bits(i as u32), 1));
     let cast = Cast::new(&Vec::from_iter((0..count).map(nowhere)))?;
     let node = ValidatorIndex(count as u32 / 2);
     let cluster = Cluster::new(cast.file(node, settings)).map_err(io::Error::other)?;
-    let (view, rule) = (cast.view(node), settings.coding);
+    let (map, rule) = (cast.map(node), settings.coding);
     let children = |slot| {
-        black_box(Forest::new(&cluster, slot, &View::default()));
-        let forest = Forest::new(&cluster, slot, &view);
+        black_box(SlotTrees::new(&cluster, slot, &RelayMap::default()));
+        let slot_trees = SlotTrees::new(&cluster, slot, &map);
         let sets = 0..rule.sets(BLOCK_BYTES) as u16;
         let shreds = sets.flat_map(|set| rule.full().indices().map(move |index| (set, index)));
-        let trees = shreds.map(|(set, index)| forest.tree(set, index));
+        let trees = shreds.map(|(set, index)| slot_trees.tree(set, index));
         let owed = trees.filter(|tree| tree.has_duty(node));
         owed.map(|tree| tree.children(node).chain(tree.parent(node)).map(black_box).count())
             .sum::<usize>()

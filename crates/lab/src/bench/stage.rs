@@ -5,8 +5,8 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Packet, Settings, Time, Validator, ValidatorFile, ValidatorIndex,
-    View,
+    Authenticator, Body, Cluster, Packet, RelayMap, Settings, Time, Validator, ValidatorFile,
+    ValidatorIndex,
 };
 use kestrel_shred::{ClusterId, SecretKey};
 use rayon::prelude::*;
@@ -58,9 +58,9 @@ impl Cast {
         file
     }
 
-    /// The view of every leader: a tenth of the validators are down, though not `node`.
-    pub fn view(&self, node: ValidatorIndex) -> View {
-        View::new((9..self.keys.len()).step_by(10).filter(|&rank| rank != node.get()), [])
+    /// The relay map of every leader: a tenth of the validators are down, though not `node`.
+    pub fn map(&self, node: ValidatorIndex) -> RelayMap {
+        RelayMap::new((9..self.keys.len()).step_by(10).filter(|&rank| rank != node.get()), [])
     }
 }
 

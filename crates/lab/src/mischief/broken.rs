@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_protocol::{Body, Cluster, Forest, Route, View, ViewNumber};
+use kestrel_protocol::{Body, Cluster, RelayMap, RelayMapId, Route, SlotTrees};
 use kestrel_shred::{CodedSet, Header, PAYLOAD_BYTES, Shred};
 
 use super::Outbox;
@@ -37,7 +37,7 @@ impl BrokenBlock {
         }
         let mut unsent = self.unsent.take().unwrap_or_else(|| self.schedule());
         while let Some((_, head, shred)) = unsent.pop_front_if(|next| next.0 <= now) {
-            out.seal(head, Body::Shred(Route::Tree(ViewNumber::default()), shred));
+            out.seal(head, Body::Shred(Route::Tree(RelayMapId::default()), shred));
         }
         let done = unsent.is_empty();
         out.cheated.extend(done.then_some(self.planned.slot));
@@ -62,10 +62,10 @@ impl BrokenBlock {
             Some(Cheat::Truncate) => sets.truncate(half),
             _ => self.spoil(&mut sets[half..]),
         }
-        let forest = Forest::new(&self.cluster, self.planned.slot, &View::default());
+        let slot_trees = SlotTrees::new(&self.cluster, self.planned.slot, &RelayMap::default());
         let (start, slot_len) = (self.plan.publish_at(&self.planned), self.plan.time_of(1.0));
         let timed = |(sent, shred): (Micros, Shred)| {
-            let head = forest.tree(shred.signed_header().number, shred.index()).head();
+            let head = slot_trees.tree(shred.signed_header().number, shred.index()).head();
             (start + slot_len * sent / whole as Micros, head.get(), shred)
         };
         (0..).zip(sets.iter().flat_map(CodedSet::shreds).map(Shred::from)).map(timed).collect()

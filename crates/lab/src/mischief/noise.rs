@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Ask, Body, Indices, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Packet, Route, Time,
-    ValidatorIndex, ViewNumber, WIRE_VERSION,
+    Body, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Packet, RelayMapId, Request, Route, ShredBitmap,
+    Time, ValidatorIndex, WIRE_VERSION,
 };
 use kestrel_shred::{SecretKey, Shred, Shredder, Slot, Unhashed};
 
@@ -129,7 +129,7 @@ impl Flood {
         let body = match rng.u8(..3) {
             0 => return out.sends.push_back((to, junk(rng))),
             // Each names a different set, so no cache spares the receiver a signature check.
-            1 => Body::Shred(Route::Tree(ViewNumber::default()), self.forge(plan, slot, rng)),
+            1 => Body::Shred(Route::Tree(RelayMapId::default()), self.forge(plan, slot, rng)),
             _ => {
                 let nonce = Time(self.genesis.0 + now as u64 * 1_000 + rng.u64(..1_000_000));
                 Message::Request(nonce, costly_ask(plan, slot, rng)).encode()
@@ -179,13 +179,13 @@ fn junk(rng: &mut Rng) -> Datagram {
 }
 
 /// A request for as much as one may ask, of a real block where there is one.
-fn costly_ask(plan: &Plan, running: Slot, rng: &mut Rng) -> Ask {
+fn costly_ask(plan: &Plan, running: Slot, rng: &mut Rng) -> Request {
     let planned = &plan.slots[rng.usize(..plan.slots.len().min(running.0 as usize + 1))];
     let (slot, set) = (planned.slot, planned.block().id.into());
     match rng.u8(..4) {
-        0 => Ask::Shreds { slot, set, held: Indices::default(), count: u8::MAX },
-        1 => Ask::Headers { slot, set, oldest: Slot(0) },
-        2 => Ask::Tail(slot),
-        _ => Ask::Status { from: Slot(0), proofs: Vec::new() },
+        0 => Request::Shreds { slot, set, held: ShredBitmap::default(), count: u8::MAX },
+        1 => Request::Headers { slot, set, oldest: Slot(0) },
+        2 => Request::Tail(slot),
+        _ => Request::Status { from: Slot(0), proofs: Vec::new() },
     }
 }

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use kestrel_protocol::{Direct, Time, ViewNumber};
+use kestrel_protocol::{RelayMapId, Time, Uncached};
 use kestrel_shred::{CodedSet, EquivocationProof, SetId};
 
 use super::*;
@@ -31,7 +31,7 @@ impl Bench {
         let plan = Arc::new(Plan::new(Scenario::parse(&text).unwrap(), 1).unwrap());
         let cluster = Arc::new(plan.offline_cluster(1_000_000).unwrap());
         let node = node(&plan);
-        let mischief = Mischief::new(&plan, &cluster, node, &Direct, -SECOND).unwrap();
+        let mischief = Mischief::new(&plan, &cluster, node, &Uncached, -SECOND).unwrap();
         Self { plan, cluster, node, mischief }
     }
 
@@ -58,7 +58,7 @@ impl Bench {
 
     fn pass_block(&mut self) {
         for shred in self.sets(self.plan.slots[0].finalized).iter().flat_map(CodedSet::shreds) {
-            self.pass(Body::Shred(Route::Tree(ViewNumber::default()), shred.into()));
+            self.pass(Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
         }
     }
 
@@ -94,7 +94,7 @@ fn ids(shreds: &[Shred]) -> BTreeSet<SetId> {
 #[test]
 fn an_honest_node_gets_no_wrapper() {
     let Bench { plan, cluster, node, .. } = Bench::bystander("withhold");
-    assert!(Mischief::new(&plan, &cluster, (node + 1) % 5, &Direct, 0).is_none());
+    assert!(Mischief::new(&plan, &cluster, (node + 1) % 5, &Uncached, 0).is_none());
 }
 
 #[test]

@@ -1,10 +1,11 @@
-//! Who carries what in one slot: the protocol's own [`Duty`], under the view of a likely leader.
+//! Who carries what in one slot: the protocol's own [`Duty`], under the relay map of a likely
+//! leader.
 //!
 //! A validator file does not say where its validators stand, so those that are far are drawn at
 //! random. The draws are fixed: one question always gets one answer.
 
 use kestrel_protocol::duty::{Duty, ONE};
-use kestrel_protocol::{Cluster, Epoch, Member, View};
+use kestrel_protocol::{Cluster, Epoch, Member, RelayMap};
 
 use crate::dice;
 
@@ -33,7 +34,7 @@ pub(super) struct Slot<'a> {
     pub cluster: &'a Cluster,
     pub members: &'a [Member],
     pub leader: usize,
-    /// A view spares the next slot's leader.
+    /// A relay map spares the next slot's leader.
     pub next_leader: usize,
     pub down: Vec<bool>,
 }
@@ -84,10 +85,13 @@ impl<'a> Slot<'a> {
     /// The duty when the leader knows who is down, and takes these to be far.
     pub fn layout(&self, far: Vec<usize>) -> Layout {
         let down = (0..self.members.len()).filter(|&it| self.down[it] || it == self.next_leader);
-        let view =
-            if self.cluster.settings().views { View::new(down, far) } else { View::default() };
+        let map = if self.cluster.settings().views {
+            RelayMap::new(down, far)
+        } else {
+            RelayMap::default()
+        };
         let leader = self.members[self.leader].index;
-        Layout(Duty::new(self.cluster, epoch(self.cluster), leader, &view))
+        Layout(Duty::new(self.cluster, epoch(self.cluster), leader, &map))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The bandwidth that each validator needs, while full blocks flow.
 //!
-//! Rates count shreds with their IPv4 and UDP headers. Probes, views, shortcuts and repair come on
-//! top.
+//! Rates count shreds with their IPv4 and UDP headers. Probes, relay maps, shortcuts and repair
+//! come on top.
 
 use kestrel_protocol::{Cluster, ENVELOPE_BYTES, Member};
 use kestrel_shred::{PublicKey, Shape, Shred};

@@ -27,11 +27,11 @@ const NODES_DRAWN: usize = 400_000;
 /// The chance that a block misses the promise, for each way in which the nodes may be down.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct MissChance {
-    /// Random nodes are down, and have been for long enough to be in the leader's view.
+    /// Random nodes are down, and have been for long enough to be in the leader's relay map.
     pub random: f64,
-    /// Random nodes fail all at once, after the view was made.
+    /// Random nodes fail all at once, after the relay map was made.
     pub sudden: f64,
-    /// The nodes with most stake are down, and in the view.
+    /// The nodes with most stake are down, and in the relay map.
     pub heaviest: f64,
 }
 
@@ -86,7 +86,7 @@ impl<'a> Outage<'a> {
             stream: Stream::new(cluster, conditions.block_bytes),
             at_random: OnceCell::new(),
         };
-        // Past the alarm, the leader sends again under a new view, which is the first case.
+        // Past the alarm, the leader sends again under a new relay map, which is the first case.
         let sudden = || outage(calm.clone(), (down, if views { ALARM } else { 1.0 }));
         let placed = |order| outage(Slot::new(cluster, down, order), (0, 0.0));
         let random = if views { placed(shuffled(nodes, "down")) } else { sudden() };

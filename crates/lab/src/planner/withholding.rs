@@ -1,8 +1,9 @@
 //! How much stake can look alive and relay nothing, before blocks miss more often than they should.
 //!
 //! Stake that is placed at random has its own share of the duty. An adversary gets more in two
-//! ways: the caps pass duty on from large stakes to small ones, and a view passes it on from far
-//! nodes to near ones. It may also prefer the large stakes, since they are the first to rebuild.
+//! ways: the caps pass duty on from large stakes to small ones, and a relay map passes it on from
+//! far nodes to near ones. It may also prefer the large stakes, since they are the first to
+//! rebuild.
 
 use kestrel_protocol::Cluster;
 use serde::Serialize;
@@ -23,7 +24,7 @@ pub struct Withholding {
 }
 
 impl Withholding {
-    /// What `cluster` survives on top of the loss, with random nodes down and in the view.
+    /// What `cluster` survives on top of the loss, with random nodes down and in the relay map.
     pub fn new(cluster: &Cluster, conditions: &Conditions) -> Self {
         let [outage, ..] = Outage::all(cluster, conditions);
         let random = most_stake(|stake| outage.miss(stake) <= conditions.target);

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Protocol, Shelf, Time};
+use kestrel_protocol::{Event, Protocol, StoreReader, Time};
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
 
 use super::Stage;
@@ -116,7 +116,7 @@ impl Client {
             }
             Event::Equivocation(proof) => return self.notes.push((at, Note::Equivocation(proof))),
             Event::PublishFailed(slot, error) => return self.give_up(at, slot, error.to_string()),
-            Event::Extended { .. } | Event::EpochAdded(_) | Event::DiskRecovered => return,
+            Event::SetAvailable { .. } | Event::EpochAdded(_) | Event::DiskRecovered => return,
             Event::NotReady(_) | Event::Voided(_) | Event::ProofVoided(_) => return,
             Event::Connected(block) => What::Connected { block },
             Event::Missing(slot) => What::Missing { slot },

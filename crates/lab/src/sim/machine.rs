@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use kestrel_protocol::{Shelf, WallOffset};
+use kestrel_protocol::{StoreReader, WallOffset};
 
 use super::client::Client;
 use super::disk::Drive;

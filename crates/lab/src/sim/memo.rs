@@ -1,14 +1,14 @@
 //! Pure work that is done once for all nodes, and charged to each that asks for it.
 //!
 //! No answer depends on who asked first, so sharing changes the simulator's speed and nothing else.
-//! The tables keep one entry for each set, view and block that a leader signed during the run.
+//! The tables keep one entry for each set, relay map and block that a leader signed during the run.
 
 use std::hash::Hash;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, RwLock};
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, Compute, Direct, Forest, PairKey, View};
+use kestrel_protocol::{Cluster, Compute, PairKey, RelayMap, SlotTrees, Uncached};
 use kestrel_shred::{
     BadCode, BadSignature, ClusterId, CodedSet, MAX_SHREDS, Payload, PublicKey, SecretKey, Set,
     SetId, Signature, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
@@ -58,7 +58,7 @@ pub(super) struct Memo {
     verified: Table<(SetId, Signature, PublicKey), VerifiedHeader>,
     rebuilt: Table<(SetId, Signature), Coded>,
     encoded: Table<(SetId, Address), (Bytes, Coded)>,
-    forests: Table<(Slot, View), Arc<Forest>>,
+    slot_trees: Table<(Slot, RelayMap), Arc<SlotTrees>>,
     pair_keys: Table<usize, Arc<[PairKey]>>,
     digests: Table<Vec<Address>, (Arc<[Bytes]>, Digest)>,
 }
@@ -108,7 +108,7 @@ impl Compute for Meter {
         if let Some(verified) = self.memo.verified.known(&key) {
             return Ok(verified);
         }
-        let verified = Direct.verify(header, cluster, leader)?;
+        let verified = Uncached.verify(header, cluster, leader)?;
         Ok(self.memo.verified.get(key, || verified))
     }
 
@@ -125,7 +125,9 @@ impl Compute for Meter {
             let repeated = std::mem::replace(&mut held[usize::from(shred.index())], true);
             assert!(!repeated, "a set is rebuilt from distinct shreds");
         }
-        self.memo.rebuilt.get((header.id(), *header.signature()), || Direct.rebuild(header, shreds))
+        self.memo
+            .rebuilt
+            .get((header.id(), *header.signature()), || Uncached.rebuild(header, shreds))
     }
 
     fn rebuild_on_trust(
@@ -135,18 +137,18 @@ impl Compute for Meter {
         unchecked: &[(u8, &Payload)],
     ) -> Result<Arc<CodedSet>, BadCode> {
         self.charge(rates::REBUILD, header.shape.total());
-        Direct.rebuild_on_trust(header, checked, unchecked)
+        Uncached.rebuild_on_trust(header, checked, unchecked)
     }
 
     fn encode(&self, set: &Set) -> Result<Arc<CodedSet>, BadCode> {
         self.charge(rates::ENCODE, set.header().shape.total());
         let key = (set.header().id(), address(set.data()));
-        self.memo.encoded.get(key, || (set.data().clone(), Direct.encode(set))).1
+        self.memo.encoded.get(key, || (set.data().clone(), Uncached.encode(set))).1
     }
 
-    fn forest(&self, cluster: &Cluster, slot: Slot, view: &View) -> Arc<Forest> {
+    fn slot_trees(&self, cluster: &Cluster, slot: Slot, map: &RelayMap) -> Arc<SlotTrees> {
         self.charge(rates::FOREST, cluster.keys().len());
-        self.memo.forests.get((slot, view.clone()), || Direct.forest(cluster, slot, view))
+        self.memo.slot_trees.get((slot, map.clone()), || Uncached.slot_trees(cluster, slot, map))
     }
 
     /// One stand-in key for every pair, which no simulated node takes advantage of. Every MAC is

@@ -127,13 +127,13 @@ impl Process {
         self.protocol.set_wall_offset(clock, self.wall);
         self.drain_socket(step, clock);
         while let Some((write, result)) = with.drive.poll_written(self.thread) {
-            self.protocol.written(clock, write, result);
+            self.protocol.handle_write_result(clock, write, result);
         }
         while let Some(answer) = with.drive.poll_answer(self.thread) {
-            self.protocol.answered(clock, answer);
+            self.protocol.handle_answer(clock, answer);
         }
         for block in with.drive.store.take_damaged() {
-            self.protocol.damaged(clock, block);
+            self.protocol.handle_damage(clock, block);
         }
         let handed = with.client.call(now, clock, &mut self.protocol);
         self.charge_for_shredding(handed);

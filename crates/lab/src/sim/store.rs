@@ -1,4 +1,4 @@
-//! A simulated node's store: the contract of [`Write`] and [`Shelf`], kept in memory.
+//! A simulated node's store: the contract of [`Write`] and [`StoreReader`], kept in memory.
 //!
 //! It holds shared buffers, not copies. A write that breaks the contract, such as pruning a rooted
 //! block, is carried out as far as it can be, so that the checker sees the harm.
@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, EpochSpec, LedSlots, Recovered, Shelf, Write, WriteFailed};
+use kestrel_protocol::{
+    BlockInfo, EpochSpec, LedSlots, Recovered, StoreReader, Write, WriteFailed,
+};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
@@ -185,7 +187,7 @@ impl Store {
     }
 }
 
-impl Shelf for Store {
+impl StoreReader for Store {
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
         let slot = self.slots.get(&slot)?;
         let set = slot.sets.get(&id)?;

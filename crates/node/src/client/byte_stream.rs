@@ -79,7 +79,7 @@ impl ByteStream {
     }
 
     fn read(&self, TimedEvent { at, event, .. }: TimedEvent) -> Option<Reply<Option<Piece>>> {
-        let Event::Extended { slot, number, set } = event else { return None };
+        let Event::SetAvailable { slot, number, set } = event else { return None };
         let offset = u32::from(number) * self.set_bytes as u32;
         Some(self.reads.start(move |reader| {
             Ok(reader.read_set(slot, set).map(|stored| {

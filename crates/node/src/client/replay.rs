@@ -68,7 +68,7 @@ fn facts(event: &Event) -> Vec<Fact> {
 /// The slot that an event is about, unless every subscriber is to hear of it.
 fn slot_of(event: &Event) -> Option<Slot> {
     match *event {
-        Event::Extended { slot, .. }
+        Event::SetAvailable { slot, .. }
         | Event::Missing(slot)
         | Event::Invalid(slot)
         | Event::PublishFailed(slot, _) => Some(slot),

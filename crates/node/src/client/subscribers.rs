@@ -79,7 +79,7 @@ pub(crate) struct Subscribers {
 
 impl Subscribers {
     pub(crate) fn tell(&mut self, timed: TimedEvent) {
-        if let Event::Extended { .. } = timed.event {
+        if let Event::SetAvailable { .. } = timed.event {
             return self.byte_streams.tell(&timed);
         }
         self.events.tell(&timed);

@@ -5,7 +5,7 @@ use kestrel_protocol::Event;
 /// Only what is rare is logged above `debug`: a log that blocks would hold up the packet thread.
 pub(super) fn event(event: &Event) {
     match event {
-        Event::Extended { .. } => {}
+        Event::SetAvailable { .. } => {}
         Event::Equivocation(proof) => {
             tracing::warn!(slot = proof.slot().0, conflict = %proof.conflict(), "equivocation");
         }

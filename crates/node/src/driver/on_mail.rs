@@ -140,11 +140,11 @@ impl Driver {
             DiskResult::Written { writes, results, took } => {
                 self.handle_writes(writes, results, took)
             }
-            DiskResult::Answered(answer) => self.protocol.answered(self.now, answer),
+            DiskResult::Answered(answer) => self.protocol.handle_answer(self.now, answer),
             DiskResult::Scrubbed { bytes } => self.stats.disk.scrubbed_bytes += bytes,
             DiskResult::Damaged(block) => {
                 self.stats.disk.damaged_blocks += 1;
-                self.protocol.damaged(self.now, block);
+                self.protocol.handle_damage(self.now, block);
             }
             DiskResult::ThreadEnded => self.running = false,
         }
@@ -166,7 +166,7 @@ impl Driver {
                     tracing::error!(%error, "a write to the store failed");
                 }
             }
-            self.protocol.written(self.now, write, result.or(Err(WriteFailed)));
+            self.protocol.handle_write_result(self.now, write, result.or(Err(WriteFailed)));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
-use kestrel_node::protocol::{Body, Counter, Route, Transmit, ValidatorIndex, ViewNumber};
+use kestrel_node::protocol::{Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex};
 use kestrel_node::shred::Shredder;
 use kestrel_node::store::{Access, Disk, DiskFile, OsDisk, Reader};
 use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
@@ -128,7 +128,7 @@ impl Hook for TwoFaced {
         let cluster = wire.protocol().cluster();
         let rule = cluster.settings().coding;
         let other = Shredder::new(cluster.id(), self.0.clone(), rule, slot, None).next_set(b"no");
-        let route = Route::Tree(ViewNumber::new(0).unwrap());
+        let route = Route::Tree(RelayMapId::new(0).unwrap());
         let (to, body) = (ValidatorIndex(1), Body::Shred(route, other.shred(0).into()));
         let packet = wire.protocol().authenticator().seal(to, body);
         wire.send(Transmit { to, packet, is_bulk: false });

@@ -57,16 +57,19 @@ impl Forks {
     }
 
     /// The latest connected block that is not `damaged`, and has no such ancestor above the root.
-    pub(crate) fn sound_tip(&self, damaged: impl Iterator<Item = BlockRef>) -> Option<BlockRef> {
-        let mut spoilt = BTreeSet::from_iter(damaged.filter(|&block| self.holds(block)));
-        if spoilt.is_empty() {
+    pub(crate) fn undamaged_tip(
+        &self,
+        damaged: impl Iterator<Item = BlockRef>,
+    ) -> Option<BlockRef> {
+        let mut unusable = BTreeSet::from_iter(damaged.filter(|&block| self.holds(block)));
+        if unusable.is_empty() {
             return self.tip();
         }
         let mut tip = self.root;
         for (BlockInfo { block, parent, .. }, connected) in self.iter() {
-            if parent.is_some_and(|parent| spoilt.contains(&parent)) {
-                spoilt.insert(block);
-            } else if connected && !spoilt.contains(&block) {
+            if parent.is_some_and(|parent| unusable.contains(&parent)) {
+                unusable.insert(block);
+            } else if connected && !unusable.contains(&block) {
                 tip = Some(block);
             }
         }

@@ -47,7 +47,7 @@ impl Pruning {
     }
 
     /// Takes the store's answer. A batch that failed is tried again.
-    pub(crate) fn written(
+    pub(crate) fn handle_write_result(
         &mut self,
         cx: &mut Context,
         batch: &[BlockRef],

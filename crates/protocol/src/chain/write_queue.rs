@@ -16,13 +16,13 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const REST: Duration = ms(500);
 
 #[derive(Default)]
-pub(crate) struct Disk {
+pub(crate) struct WriteQueue {
     queued_bytes: usize,
     /// While there is a fault, when the latest write failed.
     failed_at: Option<Time>,
 }
 
-impl Disk {
+impl WriteQueue {
     pub(crate) fn has_fault(&self) -> bool {
         self.failed_at.is_some()
     }
@@ -42,7 +42,7 @@ impl Disk {
         taken
     }
 
-    pub(crate) fn written(
+    pub(crate) fn handle_write_result(
         &mut self,
         cx: &mut Context,
         write: &Write,

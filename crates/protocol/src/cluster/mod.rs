@@ -28,7 +28,7 @@ pub const MAX_BLOCK_BYTES: usize = 32 << 20;
 pub const MAX_VALIDATORS: usize = 1 << 16;
 
 /// How long a validator that has left is still heard, so that its last blocks can be finished.
-const FAREWELL: std::time::Duration = ms(60_000);
+const REMOVED_VALIDATOR_GRACE: std::time::Duration = ms(60_000);
 
 /// The file that defines a cluster. Every node must be given the same one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -186,8 +186,8 @@ impl Cluster {
         }
         for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
             let in_wall_time = SlotClock { wall: WallOffset(0), ..self.clock };
-            let farewell = in_wall_time.start(spec.first_slot) + FAREWELL;
-            next.heard_until.iter_mut().for_each(|until| *until = farewell.min(*until));
+            let grace_ends = in_wall_time.start(spec.first_slot) + REMOVED_VALIDATOR_GRACE;
+            next.heard_until.iter_mut().for_each(|until| *until = grace_ends.min(*until));
             spec.validators.iter().for_each(|validator| next.enrol(validator.key));
         }
         let epoch = Epoch::new(spec, |key| next.indices[key]);

@@ -18,8 +18,8 @@ pub struct Settings {
     pub second_copy: bool,
     /// Whether a leader probes the validators, and takes relay duty from those that are down.
     pub views: bool,
-    /// The share of the stake, in percent, that a leader's view marks as far: those by way of whom
-    /// its shreds would take longest. They relay only what the others cannot. Needs `views`.
+    /// The share of the stake, in percent, that a leader's relay map marks as far: those by way of
+    /// whom its shreds would take longest. They relay only what the others cannot. Needs `views`.
     pub far_percent: u8,
     /// Whether a leader that is far from most validators sends its last sets once more, by a short
     /// way, to those that the ordinary trees reach last. Needs `views`.

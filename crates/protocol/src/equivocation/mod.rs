@@ -14,7 +14,7 @@ use crate::io::context::Context;
 use crate::io::counters::Counter;
 use crate::io::query;
 use crate::io::storage::{Write, WriteFailed};
-use crate::rate_limiter::Meter;
+use crate::rate_limiter::RateLimiter;
 use crate::time::{Time, ms};
 use crate::wire::message::PROOF_SLOTS_PER_MESSAGE;
 use crate::wire::packet::{Body, Route};
@@ -50,7 +50,7 @@ const HALF_LIFETIME: Duration = ms(2000);
 const MAX_UNSAVED: usize = 256;
 
 #[derive(Default)]
-pub(crate) struct Evidence {
+pub(crate) struct Equivocations {
     /// Every slot that has a proof. The proofs themselves are on disk.
     proven: BTreeSet<Slot>,
     /// Those whose first write is under way.
@@ -63,13 +63,13 @@ pub(crate) struct Evidence {
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
     halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
-    old_proofs: Meter,
+    old_proofs: RateLimiter,
     /// When an old proof against each leader was last adopted; at most one entry for each
     /// validator.
     last_convicted: BTreeMap<ValidatorIndex, Time>,
 }
 
-impl Evidence {
+impl Equivocations {
     pub(crate) fn new(proven: Vec<Slot>) -> Self {
         Self { proven: proven.into_iter().collect(), ..Self::default() }
     }
@@ -103,7 +103,7 @@ impl Evidence {
     }
 
     /// Takes half of a proof. Signatures are checked only once two halves conflict.
-    pub(crate) fn take_half(
+    pub(crate) fn handle_half(
         &mut self,
         cx: &mut Context,
         from: ValidatorIndex,
@@ -183,7 +183,7 @@ impl Evidence {
     }
 
     /// Tells the client, even if the write failed: a proof is true wherever it is kept.
-    pub(crate) fn written(
+    pub(crate) fn handle_write_result(
         &mut self,
         cx: &mut Context,
         proof: EquivocationProof,

@@ -10,33 +10,33 @@ use kestrel_shred::{
     BlockRef, CodedSet, Header, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred,
 };
 
-use crate::ingest::partial_set::{Gathered, Gathering, Trusted};
+use crate::ingest::partial_set::{InsertOutcome, PartialSet, Unverified};
 use crate::io::action::Event;
 use crate::io::context::Context;
 use crate::io::storage::{BlockInfo, Write};
 use crate::time::{Time, ms};
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
-const PATIENCE: std::time::Duration = ms(10_000);
+const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
 
 /// How far a set has got.
 pub(crate) enum Stage {
-    Gathering(Gathering),
+    PartialSet(PartialSet),
     /// Rebuilt, and handed to the store.
     Writing,
     Stored,
     /// Stored along with all the sets before it, and the client has been told.
-    Extended,
+    Available,
     Invalid,
 }
 
 impl Stage {
     fn empty() -> Self {
-        Self::Gathering(Gathering::default())
+        Self::PartialSet(PartialSet::default())
     }
 
     fn is_whole(&self) -> bool {
-        matches!(self, Self::Writing | Self::Stored | Self::Extended)
+        matches!(self, Self::Writing | Self::Stored | Self::Available)
     }
 }
 
@@ -153,18 +153,18 @@ impl Assembly {
     }
 
     /// The checked shreds of a set that is known and not yet rebuilt.
-    pub(crate) fn gathered(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
+    pub(crate) fn verified_shreds(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
         match &self.find(slot, None, id)?.stage {
-            Stage::Gathering(gathering) => Some(gathering.checked()),
+            Stage::PartialSet(partial_set) => Some(partial_set.checked()),
             _ => None,
         }
     }
 
     /// Takes back out of a set whatever it has taken on trust.
-    pub(crate) fn distrust(&mut self, slot: Slot, id: SetId) -> Option<Trusted> {
+    pub(crate) fn take_unverified(&mut self, slot: Slot, id: SetId) -> Option<Unverified> {
         let number = self.find(slot, None, id)?.header.number;
         match &mut self.slots.get_mut(&slot)?.get_mut(number, id)?.stage {
-            Stage::Gathering(gathering) => Some(gathering.distrust()),
+            Stage::PartialSet(partial_set) => Some(partial_set.take_unverified()),
             _ => None,
         }
     }
@@ -185,27 +185,29 @@ impl Assembly {
     }
 
     /// Adds a shred to its set, and rebuilds the set if that was the last one needed.
-    pub(crate) fn gather(
+    pub(crate) fn insert(
         &mut self,
         cx: &mut Context,
         shred: VerifiedShred,
         repaired: bool,
-    ) -> Gathered {
+    ) -> InsertOutcome {
         let header = shred.header();
         self.slots.entry(header.slot).or_default().entry(&shred);
-        self.feed(cx, &header, repaired, |cx, gathering| gathering.add(cx, &header, shred))
+        self.feed(cx, &header, repaired, |cx, partial_set| partial_set.add(cx, &header, shred))
     }
 
     /// The same for a datagram that is [taken on trust](crate::ingest::partial_set), and is of a
     /// known set.
-    pub(crate) fn trust(
+    pub(crate) fn insert_unverified(
         &mut self,
         cx: &mut Context,
         header: &VerifiedHeader,
         index: u8,
         datagram: &[u8],
-    ) -> Gathered {
-        self.feed(cx, header, false, |cx, gathering| gathering.trust(cx, header, index, datagram))
+    ) -> InsertOutcome {
+        self.feed(cx, header, false, |cx, partial_set| {
+            partial_set.insert_unverified(cx, header, index, datagram)
+        })
     }
 
     fn feed(
@@ -213,17 +215,17 @@ impl Assembly {
         cx: &mut Context,
         header: &VerifiedHeader,
         repaired: bool,
-        add: impl FnOnce(&mut Context, &mut Gathering) -> Gathered,
-    ) -> Gathered {
+        add: impl FnOnce(&mut Context, &mut PartialSet) -> InsertOutcome,
+    ) -> InsertOutcome {
         let state = self.slots.get_mut(&header.slot).expect("the set is known");
         let set = state.get_mut(header.number, header.id()).expect("the set is known");
-        let Stage::Gathering(gathering) = &mut set.stage else { return Gathered::Spare };
-        let gathered = add(cx, gathering);
-        match gathered {
-            Gathered::Spare => return gathered,
-            Gathered::Rebuilt(_) => set.stage = Stage::Writing,
-            Gathered::Invalid => set.stage = Stage::Invalid,
-            Gathered::New | Gathered::Doubt(_) => {}
+        let Stage::PartialSet(partial_set) = &mut set.stage else { return InsertOutcome::Spare };
+        let outcome = add(cx, partial_set);
+        match outcome {
+            InsertOutcome::Spare => return outcome,
+            InsertOutcome::Rebuilt(_) => set.stage = Stage::Writing,
+            InsertOutcome::Invalid => set.stage = Stage::Invalid,
+            InsertOutcome::New | InsertOutcome::Recheck(_) => {}
         }
         set.repaired |= repaired;
         if repaired {
@@ -233,7 +235,7 @@ impl Assembly {
             state.touched = cx.now.min(cx.clock().live(header.slot).end).max(state.touched);
             state.fed_by_tree = cx.now;
         }
-        gathered
+        outcome
     }
 
     /// Takes in a set that this node made as leader.
@@ -276,7 +278,7 @@ impl Assembly {
         }
         for number in header.number..state.places.len() as u16 {
             let follows_on = |set: &&SetState| {
-                let reached = |earlier: &SetState| matches!(earlier.stage, Stage::Extended);
+                let reached = |earlier: &SetState| matches!(earlier.stage, Stage::Available);
                 matches!(set.stage, Stage::Stored)
                     && (number == 0 || state.before(set).is_some_and(reached))
             };
@@ -286,14 +288,14 @@ impl Assembly {
                 return;
             }
             for set in ids {
-                state.get_mut(number, set).expect("it was just found").stage = Stage::Extended;
-                cx.emit(Event::Extended { slot, number, set });
+                state.get_mut(number, set).expect("it was just found").stage = Stage::Available;
+                cx.emit(Event::SetAvailable { slot, number, set });
             }
         }
     }
 
     /// Starts a set afresh, since the store does not have it after all.
-    pub(crate) fn lose(&mut self, slot: Slot, number: u16, id: SetId) {
+    pub(crate) fn reset_set(&mut self, slot: Slot, number: u16, id: SetId) {
         if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.get_mut(number, id)) {
             (set.stage, set.claimed) = (Stage::empty(), false);
         }
@@ -307,12 +309,12 @@ impl Assembly {
     }
 
     /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
-    /// A slot stays while it is `mending`, and while the store is writing a block of it that the
+    /// A slot stays while it is `refetching`, and while the store is writing a block of it that the
     /// node still `lacks`, because that block's sets are looked at when the write is confirmed.
     pub(crate) fn sweep(
         &mut self,
         cx: &mut Context,
-        mending: impl Fn(Slot) -> bool,
+        refetching: impl Fn(Slot) -> bool,
         lacks: impl Fn(BlockRef) -> bool,
     ) {
         let (now, clock) = (cx.now, cx.clock());
@@ -320,8 +322,8 @@ impl Assembly {
             let finished = || state.sets().all(|set| set.claimed) && now > state.touched + ms(1000);
             let is_writing = |set: &SetState| set.claimed && set.header.block().is_some_and(&lacks);
             let is_over =
-                now > clock.live(slot).end && !mending(slot) && !state.sets().any(is_writing);
-            is_over && (now > state.touched + PATIENCE || finished())
+                now > clock.live(slot).end && !refetching(slot) && !state.sets().any(is_writing);
+            is_over && (now > state.touched + UNFINISHED_BLOCK_TIMEOUT || finished())
         };
         for (slot, state) in self.slots.extract_if(.., over) {
             discard(cx, slot, &state);

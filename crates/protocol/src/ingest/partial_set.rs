@@ -12,10 +12,10 @@ use kestrel_shred::{CodedSet, VerifiedHeader, VerifiedShred};
 
 use crate::io::context::Context;
 use crate::io::counters::Counter;
-use crate::wire::shred_bitmap::Indices;
+use crate::wire::shred_bitmap::ShredBitmap;
 
 /// What a shred did for its set.
-pub(crate) enum Gathered {
+pub(crate) enum InsertOutcome {
     /// Nothing.
     Spare,
     /// It counts, and more are needed.
@@ -25,18 +25,18 @@ pub(crate) enum Gathered {
     /// It was the last one needed, and the set is badly coded.
     Invalid,
     /// It should have been the last one needed, but these may not all be genuine.
-    Doubt(Trusted),
+    Recheck(Unverified),
 }
 
 /// Datagrams of one length that were taken on trust, end to end. Each ends in its payload.
 #[derive(Default)]
-pub(crate) struct Trusted {
+pub(crate) struct Unverified {
     bytes: Vec<u8>,
     datagram_len: usize,
     indices: Vec<u8>,
 }
 
-impl Trusted {
+impl Unverified {
     pub(crate) fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
         self.bytes.chunks(self.datagram_len.max(1))
     }
@@ -44,23 +44,23 @@ impl Trusted {
 
 /// It holds at most as many shreds of each kind as the set needs.
 #[derive(Default)]
-pub(crate) struct Gathering {
+pub(crate) struct PartialSet {
     /// The indices of both kinds.
-    pub(crate) held: Indices,
-    checked_indices: Indices,
+    pub(crate) held: ShredBitmap,
+    checked_indices: ShredBitmap,
     checked: Vec<VerifiedShred>,
-    trusted: Trusted,
+    unverified: Unverified,
 }
 
-impl Gathering {
+impl PartialSet {
     pub(crate) fn add(
         &mut self,
         cx: &mut Context,
         header: &VerifiedHeader,
         shred: VerifiedShred,
-    ) -> Gathered {
+    ) -> InsertOutcome {
         if !self.checked_indices.insert(shred.index()) {
-            return Gathered::Spare;
+            return InsertOutcome::Spare;
         }
         self.held.insert(shred.index());
         self.checked.push(shred);
@@ -68,14 +68,14 @@ impl Gathering {
     }
 
     /// Adds the datagram of a shred that claims this set, at an index that is not held.
-    pub(crate) fn trust(
+    pub(crate) fn insert_unverified(
         &mut self,
         cx: &mut Context,
         header: &VerifiedHeader,
         index: u8,
         datagram: &[u8],
-    ) -> Gathered {
-        let Trusted { bytes, datagram_len, indices } = &mut self.trusted;
+    ) -> InsertOutcome {
+        let Unverified { bytes, datagram_len, indices } = &mut self.unverified;
         if bytes.is_empty() {
             *datagram_len = datagram.len();
             bytes.reserve_exact((header.shape.data() - 1) * datagram.len());
@@ -93,27 +93,28 @@ impl Gathering {
     }
 
     /// Takes the others out.
-    pub(crate) fn distrust(&mut self) -> Trusted {
+    pub(crate) fn take_unverified(&mut self) -> Unverified {
         self.held = self.checked_indices;
-        std::mem::take(&mut self.trusted)
+        std::mem::take(&mut self.unverified)
     }
 
-    fn rebuild_if_enough(&mut self, cx: &mut Context, header: &VerifiedHeader) -> Gathered {
+    fn rebuild_if_enough(&mut self, cx: &mut Context, header: &VerifiedHeader) -> InsertOutcome {
         if self.held.count() < header.shape.data() {
-            return Gathered::New;
+            return InsertOutcome::New;
         }
-        let trusted = self.distrust();
+        let unverified = self.take_unverified();
         if self.checked.len() == header.shape.data() {
             cx.count(Counter::RebuiltSets);
             let rebuilt = cx.compute.rebuild(header, &self.checked);
-            return rebuilt.map_or(Gathered::Invalid, Gathered::Rebuilt);
+            return rebuilt.map_or(InsertOutcome::Invalid, InsertOutcome::Rebuilt);
         }
-        let payloads = trusted.datagrams().map(|bytes| bytes.last_chunk().expect("it is a shred"));
-        let unchecked = Vec::from_iter(trusted.indices.iter().copied().zip(payloads));
+        let payloads =
+            unverified.datagrams().map(|bytes| bytes.last_chunk().expect("it is a shred"));
+        let unchecked = Vec::from_iter(unverified.indices.iter().copied().zip(payloads));
         if let Ok(coded) = cx.compute.rebuild_on_trust(header, &self.checked, &unchecked) {
             cx.count(Counter::RebuiltSets);
-            return Gathered::Rebuilt(coded);
+            return InsertOutcome::Rebuilt(coded);
         }
-        Gathered::Doubt(trusted)
+        InsertOutcome::Recheck(unverified)
     }
 }

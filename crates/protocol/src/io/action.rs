@@ -25,11 +25,12 @@ pub enum Action {
     /// Tell the client.
     Event(Event),
     /// Apply this to the store, off the packet path and after all earlier writes. Then hand it
-    /// back to [`Protocol::written`](crate::Protocol::written), in the same order.
+    /// back to [`Protocol::handle_write_result`](crate::Protocol::handle_write_result), in the same
+    /// order.
     Write(Write),
     /// Run [`Query::answer`] against the store, off the packet path, and hand the answer to
-    /// [`Protocol::answered`](crate::Protocol::answered). Queries may be answered in any order, but
-    /// each must be.
+    /// [`Protocol::handle_answer`](crate::Protocol::handle_answer). Queries may be answered in any
+    /// order, but each must be.
     Query(Query),
 }
 
@@ -38,7 +39,7 @@ pub enum Action {
 pub enum Event {
     /// One more set of a version is verified and readable, as are all the sets before it.
     /// The version may yet prove invalid, or never be finished.
-    Extended {
+    SetAvailable {
         /// The slot.
         slot: Slot,
         /// The set's place in the block.

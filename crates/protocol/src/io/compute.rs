@@ -9,8 +9,8 @@ use kestrel_shred::{
 
 use crate::cluster::Cluster;
 use crate::cluster::auth::{self, PairKey};
-use crate::tree::Forest;
-use crate::wire::relay_map::View;
+use crate::tree::SlotTrees;
+use crate::wire::relay_map::RelayMap;
 
 /// Work whose result depends on its arguments alone. Every method has the real thing as its
 /// default; an implementation may cache it, share it between nodes, or measure it.
@@ -49,9 +49,9 @@ pub trait Compute: Send + Sync {
         CodedSet::encode(set).map(Arc::new)
     }
 
-    /// Lays out a slot's relay trees under a view.
-    fn forest(&self, cluster: &Cluster, slot: Slot, view: &View) -> Arc<Forest> {
-        Arc::new(Forest::new(cluster, slot, view))
+    /// Lays out a slot's relay trees under a relay map.
+    fn slot_trees(&self, cluster: &Cluster, slot: Slot, map: &RelayMap) -> Arc<SlotTrees> {
+        Arc::new(SlotTrees::new(cluster, slot, map))
     }
 
     /// The key that `own` shares with each of `peers`.
@@ -67,6 +67,6 @@ pub trait Compute: Send + Sync {
 
 /// Does all the work, every time.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Direct;
+pub struct Uncached;
 
-impl Compute for Direct {}
+impl Compute for Uncached {}

@@ -15,12 +15,12 @@ use crate::io::compute::Compute;
 use crate::io::counters::{Counter, Counters};
 use crate::io::storage::Write;
 use crate::io::succession::Succession;
-use crate::rate_limiter::{Meter, Rate};
+use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::freshness;
 use crate::wire::message::{Message, Nonce};
 use crate::wire::packet::Body;
-use crate::wire::relay_map::{SignedView, ViewNumber};
+use crate::wire::relay_map::{RelayMapId, SignedRelayMap};
 
 /// What IPv4 and UDP add to each datagram.
 pub(crate) const IP_UDP_BYTES: usize = 28;
@@ -50,16 +50,16 @@ pub(crate) struct Context {
     pub(crate) auth: Authenticator,
     pub(crate) rng: fastrand::Rng,
     pub(crate) counters: Counters,
-    /// The views of the live slots, this node's own too.
-    pub(crate) views: BTreeMap<(Slot, ViewNumber), SignedView>,
+    /// The relay maps of the live slots, this node's own too.
+    pub(crate) relay_maps: BTreeMap<(Slot, RelayMapId), SignedRelayMap>,
     /// The driver drains these two after each batch of inputs, which bounds them.
     pub(crate) transmits: VecDeque<Transmit>,
     pub(crate) actions: VecDeque<Action>,
     /// This node's link, as everything sent so far has filled it.
-    pub(crate) link: Meter,
+    pub(crate) link: RateLimiter,
     pub(crate) link_rate: Rate,
     idle_at: Time,
-    forgeries: FxHashMap<ValidatorIndex, Meter>,
+    forgeries: FxHashMap<ValidatorIndex, RateLimiter>,
     last_nonce: Nonce,
 }
 
@@ -86,10 +86,10 @@ impl Context {
             compute,
             rng: fastrand::Rng::with_seed(seed),
             counters: Counters::default(),
-            views: BTreeMap::new(),
+            relay_maps: BTreeMap::new(),
             transmits: VecDeque::new(),
             actions: VecDeque::new(),
-            link: Meter::default(),
+            link: RateLimiter::default(),
             link_rate: FAST_LINK,
             forgeries: FxHashMap::default(),
             last_nonce: now,

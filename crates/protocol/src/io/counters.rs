@@ -18,7 +18,7 @@ pub enum Counter {
     PacketShredSpare,
     /// A shred was of a slot that is over here.
     PacketShredLate,
-    /// A shred or a view was of a slot that is too far ahead: look at the clocks.
+    /// A shred or a relay map was of a slot that is too far ahead: look at the clocks.
     PacketEarly,
     /// Of a slot that no epoch stored here governs.
     PacketNoEpoch,
@@ -30,7 +30,7 @@ pub enum Counter {
     PacketEvidence,
     /// A message was handled.
     PacketMessage,
-    /// A reply matched no open request, or a view was of no use.
+    /// A reply matched no open request, or a relay map was of no use.
     PacketUnsolicited,
     /// A request had been seen before, or was far from this node's clock.
     PacketReplayed,
@@ -53,14 +53,14 @@ pub enum Counter {
     RelayedShreds,
     /// Shreds that this node owed, never got, and relayed once it had rebuilt them.
     RelayedRebuiltShreds,
-    /// Shreds that had to wait for their view before they could be relayed.
-    UnknownViewShreds,
+    /// Shreds that had to wait for their relay map before they could be relayed.
+    UnknownRelayMapShreds,
     /// Leaders' signatures checked.
     SignatureChecks,
     /// Sets rebuilt.
     RebuiltSets,
     /// Sets that failed their check with shreds taken on trust, which were then checked singly.
-    DoubtedSets,
+    SetsRechecked,
     /// Sets that were dropped, to be fetched again, since the disk was failing or far behind.
     UnstoredSets,
     /// Repair requests sent.
@@ -75,10 +75,10 @@ pub enum Counter {
     ResentSets,
     /// Sets that it sent again by a shortcut.
     ShortcutSets,
-    /// Views that it announced.
-    Views,
-    /// The validators that those views marked as down, added up.
-    ViewedDown,
+    /// Relay maps that it announced.
+    RelayMaps,
+    /// The validators that those relay maps marked as down, added up.
+    ValidatorsMarkedDown,
 }
 
 impl Counter {

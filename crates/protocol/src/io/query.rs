@@ -4,10 +4,10 @@ use kestrel_shred::{BlockRef, EquivocationProof, Header, SetId, Shred, SignedHea
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::compute::Compute;
-use crate::io::storage::Shelf;
+use crate::io::storage::StoreReader;
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message, Nonce};
 use crate::wire::packet::{Body, Route};
-use crate::wire::shred_bitmap::Indices;
+use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The most headers in the answer to one request: enough for the largest block.
 pub(crate) const HEADERS_PER_ANSWER: usize = 16 * HEADERS_PER_MESSAGE;
@@ -25,7 +25,7 @@ pub(crate) enum Lookup {
         nonce: Nonce,
         slot: Slot,
         set: SetId,
-        held: Indices,
+        held: ShredBitmap,
         count: u8,
     },
     Headers {
@@ -76,8 +76,8 @@ pub(crate) enum Found {
 impl Query {
     /// Looks up the answer. It reads and codes at most one set, or reads the headers of at most 64
     /// slots.
-    pub fn answer(self, shelf: &mut dyn Shelf, compute: &dyn Compute) -> Answer {
-        let mut reader = Reader { shelf, compute };
+    pub fn answer(self, store: &mut dyn StoreReader, compute: &dyn Compute) -> Answer {
+        let mut reader = Reader { store, compute };
         let reply = |nonce, bodies: Vec<Body>| {
             let nothing = bodies.is_empty().then(|| Message::Nothing(nonce).encode());
             Found::Reply(bodies.into_iter().chain(nothing).collect())
@@ -91,7 +91,7 @@ impl Query {
                 reply(nonce, repair(reader.shreds(slot, set, held, count)))
             }
             Lookup::Tail { nonce, slot } => {
-                let last = reader.shelf.blocks(slot).first().copied();
+                let last = reader.store.blocks(slot).first().copied();
                 let shred = last.and_then(|id| reader.any_shred(slot, id.into()));
                 reply(nonce, repair(Vec::from_iter(shred)))
             }
@@ -105,11 +105,11 @@ impl Query {
                 )
             }
             Lookup::Proof(slot) => {
-                Found::Reply(reader.shelf.proof(slot).iter().flat_map(halves).collect())
+                Found::Reply(reader.store.proof(slot).iter().flat_map(halves).collect())
             }
             Lookup::Conflict(shred) => Found::Conflict(reader.conflict(shred)),
             Lookup::Rival(BlockRef { slot, id }) => {
-                let rival = reader.shelf.blocks(slot).into_iter().find(|&stored| stored != id);
+                let rival = reader.store.blocks(slot).into_iter().find(|&stored| stored != id);
                 let shred = rival.and_then(|rival| reader.any_shred(slot, rival.into()));
                 Found::Reply(Vec::from_iter(shred.map(|it| Body::Shred(Route::Evidence, it))))
             }
@@ -124,21 +124,21 @@ pub(crate) fn halves(proof: &EquivocationProof) -> [Body; 2] {
 }
 
 struct Reader<'a> {
-    shelf: &'a mut dyn Shelf,
+    store: &'a mut dyn StoreReader,
     compute: &'a dyn Compute,
 }
 
 impl Reader<'_> {
-    fn shreds(&mut self, slot: Slot, set: SetId, held: Indices, count: u8) -> Vec<Shred> {
+    fn shreds(&mut self, slot: Slot, set: SetId, held: ShredBitmap, count: u8) -> Vec<Shred> {
         // Coding checks the data against the signed Merkle root, so damage is never served.
-        let coded = self.shelf.set(slot, set).and_then(|set| self.compute.encode(&set).ok());
+        let coded = self.store.set(slot, set).and_then(|set| self.compute.encode(&set).ok());
         let Some(coded) = coded else { return Vec::new() };
         let lacking = coded.header().shape.indices().filter(|&index| !held.contains(index));
         lacking.take(count.into()).map(|index| coded.shred(index).into()).collect()
     }
 
     fn any_shred(&mut self, slot: Slot, set: SetId) -> Option<Shred> {
-        self.shreds(slot, set, Indices::default(), 1).pop()
+        self.shreds(slot, set, ShredBitmap::default(), 1).pop()
     }
 
     /// The stored headers from `set` backwards, out of at most `slots` slots.
@@ -149,16 +149,16 @@ impl Reader<'_> {
         oldest: Slot,
         mut slots: usize,
     ) -> impl Iterator<Item = SignedHeader> {
-        std::iter::successors(self.shelf.header(slot, set), move |header| {
+        std::iter::successors(self.store.header(slot, set), move |header| {
             let (slot, set) = header.predecessor().filter(|&(slot, _)| slot >= oldest)?;
             slots -= usize::from(slot != header.slot);
-            if slots == 0 { None } else { self.shelf.header(slot, set) }
+            if slots == 0 { None } else { self.store.header(slot, set) }
         })
     }
 
     fn conflict(&mut self, shred: Shred) -> Option<EquivocationProof> {
         let slot = shred.signed_header().slot;
-        let stored = self.shelf.blocks(slot).into_iter().find_map(|block| {
+        let stored = self.store.blocks(slot).into_iter().find_map(|block| {
             let mut chain = self.chain(slot, block.into(), slot, 1);
             chain.find(|header| header.conflict(shred.signed_header()).is_some())
         })?;

@@ -69,7 +69,7 @@ pub struct Recovered {
 }
 
 /// The reads that answering peers needs. Whatever is damaged or unreadable counts as absent.
-pub trait Shelf {
+pub trait StoreReader {
     /// A set, whether or not a block has claimed it.
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set>;
 

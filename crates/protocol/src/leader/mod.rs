@@ -19,13 +19,13 @@ use crate::io::context::Context;
 use crate::io::counters::Counter;
 use crate::io::errors::PublishError;
 use crate::io::storage::{Write, WriteFailed};
-use crate::leader::liveness::Scout;
+use crate::leader::liveness::LivenessMonitor;
 use crate::leader::liveness::probes::Probes;
 use crate::leader::send::batch::{Group, MIXED_SETS, Shortcut, Trees};
-use crate::leader::send::queue::Outflow;
-use crate::rate_limiter::Meter;
+use crate::leader::send::queue::SendQueue;
+use crate::rate_limiter::RateLimiter;
 use crate::time::{Time, ms};
-use crate::wire::relay_map::{View, ViewNumber};
+use crate::wire::relay_map::{RelayMap, RelayMapId};
 
 /// How long after its slot a block may still be begun, and by when it must have been sent.
 const BEGIN_BY: Duration = ms(1000);
@@ -52,7 +52,7 @@ struct Publication {
     recorded: bool,
     trees: Trees,
     shortcut: Option<Shortcut>,
-    outflow: Outflow,
+    send_queue: SendQueue,
 }
 
 impl Publication {
@@ -88,35 +88,38 @@ impl Publication {
     fn pump(
         &mut self,
         cx: &mut Context,
-        pace: &mut Meter,
+        pace: &mut RateLimiter,
         signed: &mut Vec<Arc<CodedSet>>,
     ) -> Option<Time> {
-        let mut blocked = self.outflow.send_first(cx, pace);
-        while self.outflow.is_drained()
+        let mut blocked = self.send_queue.send_first(cx, pace);
+        while self.send_queue.is_drained()
             && let Some(group) = self.sign_next(cx)
         {
-            self.outflow.start(group.clone(), &self.trees);
+            self.send_queue.start(group.clone(), &self.trees);
             signed.extend(group);
-            blocked = self.outflow.send_first(cx, pace);
+            blocked = self.send_queue.send_first(cx, pace);
         }
         if let Feed::Signed(block) = self.feed
-            && self.outflow.is_drained()
+            && self.send_queue.is_drained()
         {
             self.feed = Feed::Over;
             cx.emit(Event::Sent(block));
             if let Some(shortcut) = &self.shortcut {
-                self.outflow.take_shortcut(cx, shortcut);
+                self.send_queue.take_shortcut(cx, shortcut);
             }
         }
-        blocked.into_iter().chain(self.outflow.send_rest(cx, pace, self.feed == Feed::Over)).min()
+        blocked
+            .into_iter()
+            .chain(self.send_queue.send_rest(cx, pace, self.feed == Feed::Over))
+            .min()
     }
 }
 
 pub(crate) struct Leader {
     /// A slot stays here until it is too late to begin it again.
     publications: BTreeMap<Slot, Publication>,
-    pace: Meter,
-    scout: Scout,
+    pace: RateLimiter,
+    liveness: LivenessMonitor,
     send_at: Time,
 }
 
@@ -124,14 +127,14 @@ impl Leader {
     pub(crate) fn new(cx: &Context) -> Self {
         Self {
             publications: BTreeMap::new(),
-            pace: Meter::default(),
-            scout: Scout::new(cx),
+            pace: RateLimiter::default(),
+            liveness: LivenessMonitor::new(cx),
             send_at: Time::NEVER,
         }
     }
 
     pub(crate) fn wake_at(&self) -> Time {
-        self.send_at.min(self.scout.wake_at)
+        self.send_at.min(self.liveness.wake_at)
     }
 
     pub(crate) fn begin(
@@ -151,18 +154,21 @@ impl Leader {
             return Err(PublishError::BeforeStart(slot));
         }
         cx.expect_blocks();
-        self.scout.start(cx, slot);
+        self.liveness.start(cx, slot);
         let rule = cx.cluster.settings().coding;
-        let unviewed = || Trees::new(cx, slot, ViewNumber::default(), &View::default());
+        let without_map = || Trees::new(cx, slot, RelayMapId::default(), &RelayMap::default());
         let publication = Publication {
             shredder: Shredder::new(cx.cluster.id(), cx.key.clone(), rule, slot, parent),
             feed: Feed::Open,
             unsigned: BytesMut::new(),
             len: 0,
             recorded: false,
-            trees: self.scout.outlook(slot).map_or_else(unviewed, |outlook| outlook.trees.clone()),
+            trees: self
+                .liveness
+                .routes(slot)
+                .map_or_else(without_map, |routes| routes.trees.clone()),
             shortcut: None,
-            outflow: Outflow::default(),
+            send_queue: SendQueue::default(),
         };
         self.publications.insert(slot, publication);
         cx.write(Write::Lead(slot));
@@ -224,7 +230,7 @@ impl Leader {
     }
 
     pub(crate) fn probes(&mut self) -> &mut Probes {
-        &mut self.scout.probes
+        &mut self.liveness.probes
     }
 
     /// Signs no more for the slots that `lost` picks, since an epoch takes them from this node.
@@ -239,7 +245,7 @@ impl Leader {
 
     /// A new epoch governs the slots from `first` on.
     pub(crate) fn reschedule(&mut self, first: Slot) {
-        self.scout.reschedule(first);
+        self.liveness.reschedule(first);
     }
 
     /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
@@ -253,13 +259,14 @@ impl Leader {
             }
         }
         self.send_at = now;
-        self.scout.follow_clock(cx);
+        self.liveness.follow_clock(cx);
     }
 
     /// Probes, signs and sends whatever is due. Returns the sets that it signed.
     pub(crate) fn tick(&mut self, cx: &mut Context) -> Vec<Arc<CodedSet>> {
         let (now, clock) = (cx.now, cx.clock());
-        let alarmed = if now >= self.scout.wake_at { self.scout.tick(cx) } else { Vec::new() };
+        let alarmed =
+            if now >= self.liveness.wake_at { self.liveness.tick(cx) } else { Vec::new() };
         let expired = |&slot: &Slot, _: &mut _| now >= clock.end(slot) + SEND_BY;
         for (slot, publication) in self.publications.extract_if(.., expired) {
             if publication.feed != Feed::Over {
@@ -269,12 +276,12 @@ impl Leader {
         let mut signed = Vec::new();
         self.send_at = Time::NEVER;
         for (&slot, publication) in &mut self.publications {
-            if let Some(outlook) = self.scout.outlook(slot) {
-                publication.trees = outlook.trees.clone();
-                publication.shortcut = outlook.shortcut.clone();
+            if let Some(routes) = self.liveness.routes(slot) {
+                publication.trees = routes.trees.clone();
+                publication.shortcut = routes.shortcut.clone();
             }
             if alarmed.contains(&slot) {
-                publication.outflow.resend(cx, &publication.trees);
+                publication.send_queue.resend(cx, &publication.trees);
             }
             let go_on = match publication.recorded {
                 false => None,

@@ -16,11 +16,11 @@ use kestrel_shred::{BlockId, BlockRef, SecretKey, Slot};
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
 use crate::chain::forks::{Forks, Trace};
-use crate::chain::write_queue::Disk;
+use crate::chain::write_queue::WriteQueue;
 use crate::cluster::Cluster;
 use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::Evidence;
+use crate::equivocation::Equivocations;
 use crate::ingest::assembly::Assembly;
 use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
@@ -33,7 +33,7 @@ use crate::leader::Leader;
 use crate::readiness::{Observed, Readiness};
 use crate::relay::Relay;
 use crate::repair::server::Server;
-use crate::repair::status::Gossip;
+use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
 use crate::repair::{Holdings, Repair};
 use crate::time::{Time, ms};
@@ -64,18 +64,18 @@ pub struct Protocol {
     led: LedSlots,
     relay: Relay,
     assembly: Assembly,
-    disk: Disk,
+    write_queue: WriteQueue,
     deadlines: Deadlines,
     forks: Forks,
     finality: Finality,
-    evidence: Evidence,
+    equivocations: Equivocations,
     repair: Repair,
     server: Server,
-    gossip: Gossip,
+    status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
     /// Until when every shred that is kept is first checked by itself.
-    wary_until: Time,
+    verify_eagerly_until: Time,
 }
 
 impl Protocol {
@@ -102,17 +102,17 @@ impl Protocol {
             led: recovered.led.clone(),
             relay: Relay::default(),
             assembly: Assembly::default(),
-            disk: Disk::default(),
+            write_queue: WriteQueue::default(),
             deadlines: Deadlines::new(&cx, &recovered),
             forks: Forks::new(recovered.root, &recovered.blocks),
             finality: Finality::default(),
-            evidence: Evidence::new(recovered.proofs),
+            equivocations: Equivocations::new(recovered.proofs),
             repair: Repair::default(),
             server: Server::default(),
-            gossip: Gossip::new(&mut cx),
+            status_poller: StatusPoller::new(&mut cx),
             readiness: Readiness::new(&mut cx, holds_blocks),
             sweep_at: now,
-            wary_until: now,
+            verify_eagerly_until: now,
             cx,
         };
         // A crash may have come between moving the root and dropping the losers.
@@ -132,17 +132,17 @@ impl Protocol {
             for coded in self.leader.tick(&mut self.cx) {
                 self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
                 self.assembly.adopt(&coded);
-                self.keep(&coded);
+                self.store_set(&coded);
             }
         }
-        if now >= self.relay.stranded.wake_at() {
-            self.relay.stranded.tick(&mut self.cx);
+        if now >= self.relay.awaiting_map.wake_at() {
+            self.relay.awaiting_map.tick(&mut self.cx);
         }
         if now >= self.deadlines.wake_at() {
             self.deadlines.tick(&mut self.cx, &self.forks);
         }
-        if now >= self.gossip.wake_at {
-            self.gossip.tick(&mut self.cx, &self.evidence);
+        if now >= self.status_poller.wake_at {
+            self.status_poller.tick(&mut self.cx, &self.equivocations);
             self.update_readiness();
         }
         if now >= self.readiness.wake_at() {
@@ -160,16 +160,16 @@ impl Protocol {
     fn update_readiness(&mut self) {
         let [tip, pending_root] =
             [self.forks.tip(), self.finality.latest_pending()].map(|it| it.map(|block| block.slot));
-        let silences = self.gossip.silences(self.cx.now);
+        let silences = self.status_poller.silences(self.cx.now);
         self.readiness.update(&mut self.cx, Observed { tip, pending_root, silences });
     }
 
     fn repair_round(&mut self) {
-        if self.cx.cluster.settings().repair && self.disk.has_room(self.cx.now) {
-            let Self { assembly, forks, deadlines, evidence, .. } = self;
-            self.repair.tick(&mut self.cx, Holdings { assembly, forks, deadlines, evidence });
+        if self.cx.cluster.settings().repair && self.write_queue.has_room(self.cx.now) {
+            let Self { assembly, forks, deadlines, equivocations, .. } = self;
+            self.repair.tick(&mut self.cx, Holdings { assembly, forks, deadlines, equivocations });
         } else {
-            self.repair.rest(self.cx.now, &self.forks);
+            self.repair.skip_round(self.cx.now, &self.forks);
         }
     }
 
@@ -180,10 +180,10 @@ impl Protocol {
         self.relay.forget(&mut self.cx, |slot| now >= clock.live(slot).end);
         self.assembly.sweep(
             &mut self.cx,
-            |slot| self.repair.wants.is_mending(slot),
+            |slot| self.repair.wants.is_refetching(slot),
             |block| self.forks.lacks(block),
         );
-        self.evidence.sweep(&mut self.cx);
+        self.equivocations.sweep(&mut self.cx);
         self.server.sweep(&self.cx);
         // In case the last try failed.
         self.finality.write_next(&mut self.cx, &self.forks);
@@ -193,8 +193,11 @@ impl Protocol {
     /// When [`tick`](Self::tick) is next needed.
     pub fn next_deadline(&self) -> Time {
         let missing_at = self.deadlines.wake_at();
-        let peers_at =
-            self.gossip.wake_at.min(self.repair.wake_at).min(self.relay.stranded.wake_at());
+        let peers_at = self
+            .status_poller
+            .wake_at
+            .min(self.repair.wake_at)
+            .min(self.relay.awaiting_map.wake_at());
         self.leader
             .wake_at()
             .min(missing_at)
@@ -277,7 +280,7 @@ impl Protocol {
     /// Gets this version and its ancestors, however many other versions of their slots are held.
     pub fn fetch(&mut self, now: Time, block: BlockRef) {
         self.repair.wants.chain(&self.forks, block, Reason::Asked);
-        self.repair.stir(now);
+        self.repair.schedule_round(now);
     }
 
     /// The validator file, with every epoch that has been added.
@@ -323,7 +326,7 @@ impl Protocol {
 
     /// Whether writes are failing.
     pub fn has_disk_fault(&self) -> bool {
-        self.disk.has_fault()
+        self.write_queue.has_fault()
     }
 
     /// The durable root.

@@ -16,7 +16,7 @@ impl Protocol {
         self.cx.set_wall_offset(wall);
         self.leader.follow_clock(&mut self.cx);
         self.deadlines.follow_clock(&self.cx);
-        self.repair.stir(now);
+        self.repair.schedule_round(now);
         if wall.distance(before) > CLOCK_TOLERANCE {
             // Under a wrong clock the node may have heard no blocks, and missed many.
             self.cx.expect_blocks();

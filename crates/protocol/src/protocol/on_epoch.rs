@@ -69,7 +69,7 @@ impl Protocol {
                 self.repair.wants.add(parent, Reason::Ancestor);
             }
         }
-        let proofs = self.evidence.void(changes).into_iter().map(Event::ProofVoided);
+        let proofs = self.equivocations.void(changes).into_iter().map(Event::ProofVoided);
         blocks.into_iter().map(Event::Voided).chain(proofs).collect()
     }
 
@@ -94,7 +94,7 @@ impl Protocol {
             // The trees of these slots have changed, even where their leaders have not.
             self.relay.forget(&mut self.cx, |slot| slot >= first);
             self.leader.reschedule(first);
-            self.repair.stir(self.cx.now);
+            self.repair.schedule_round(self.cx.now);
         }
         self.cx.emit(Event::EpochAdded(first));
         self.write_next_epoch();

@@ -4,7 +4,7 @@ use kestrel_shred::{BlockRef, EquivocationProof, SetId, Shred, SignedHeader, Slo
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::ingest::assembly::Stage;
-use crate::ingest::partial_set::{Gathered, Trusted};
+use crate::ingest::partial_set::{InsertOutcome, Unverified};
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::query::{Answer, Found};
@@ -13,83 +13,83 @@ use crate::readiness::survey;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
 use crate::wire::freshness;
-use crate::wire::message::{Ask, Message, Nonce};
-use crate::wire::packet::{Batch, Body, Draft, Packet, Route};
+use crate::wire::message::{Message, Nonce, Request};
+use crate::wire::packet::{Batch, Body, Packet, Route, UnhashedPacket};
 
 /// How long a peer's tip is worth chasing.
 const HINT_LIFETIME: std::time::Duration = ms(5000);
 
 /// For how long nothing is taken on trust after trust was misplaced. So whoever alters shreds can
 /// make a node check each one, and costs it little more than that.
-const WARINESS: std::time::Duration = ms(10_000);
+const EAGER_VERIFY_PERIOD: std::time::Duration = ms(10_000);
 
 impl Protocol {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
         self.cx.now = now;
-        let mut drafts = Batch::new();
+        let mut batch = Batch::new();
         for datagram in datagrams {
-            match Draft::parse(datagram) {
-                Ok(draft) if self.take_unhashed(&draft, datagram) => {}
-                Ok(draft) => drafts.push(draft),
+            match UnhashedPacket::parse(datagram) {
+                Ok(unhashed) if self.handle_unhashed(&unhashed, datagram) => {}
+                Ok(unhashed) => batch.push(unhashed),
                 Err(why) => self.cx.count(why.into()),
             }
-            if drafts.is_full() {
-                Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
-                drafts.clear();
+            if batch.is_full() {
+                UnhashedPacket::finish_each(&batch).for_each(|packet| self.receive(now, packet));
+                batch.clear();
             }
         }
-        if !drafts.is_empty() {
-            Draft::finish_each(&drafts).for_each(|packet| self.receive(now, packet));
+        if !batch.is_empty() {
+            UnhashedPacket::finish_each(&batch).for_each(|packet| self.receive(now, packet));
         }
     }
 
     /// Deals with a packet without hashing or authenticating it, if that can do no harm: it brings
     /// a shred of a known set, which this node owes to nobody. For most nodes, nearly all do.
     /// Returns whether it has been dealt with.
-    fn take_unhashed(&mut self, draft: &Draft, datagram: &[u8]) -> bool {
-        let Some((Route::Tree(view), shred)) = draft.shred() else { return false };
+    fn handle_unhashed(&mut self, unhashed: &UnhashedPacket, datagram: &[u8]) -> bool {
+        let Some((Route::Tree(map_id), shred)) = unhashed.shred() else { return false };
         let Some(set) = self.assembly.claimed_by(shred) else { return false };
         let (cx, (slot, number, index)) = (&mut self.cx, shred.place());
-        let Stage::Gathering(gathering) = &set.stage else {
-            let is_spare = self.relay.is_done_with(cx, view, shred);
+        let Stage::PartialSet(partial_set) = &set.stage else {
+            let is_spare = self.relay.needs_no_relay(cx, map_id, shred);
             cx.counters.add(Counter::PacketShredSpare, is_spare.into());
             return is_spare;
         };
-        let trusted = cx.now >= self.wary_until
-            && !gathering.held.contains(index)
-            && self.relay.is_done_with(cx, view, shred)
-            && self.relay.views_in_use(slot, number).eq([view]);
-        if trusted {
+        let unverified = cx.now >= self.verify_eagerly_until
+            && !partial_set.held.contains(index)
+            && self.relay.needs_no_relay(cx, map_id, shred)
+            && self.relay.maps_in_use(slot, number).eq([map_id]);
+        if unverified {
             cx.count(Counter::PacketShredNew);
             let header = set.header;
-            let gathered = self.assembly.trust(cx, &header, index, datagram);
-            self.act_on(&header, gathered);
+            let outcome = self.assembly.insert_unverified(cx, &header, index, datagram);
+            self.act_on(&header, outcome);
         }
-        trusted
+        unverified
     }
 
     /// Takes one packet that has already been parsed and hashed.
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.cx.now = now;
-        let (Ok(outcome) | Err(outcome)) = self.take(packet);
+        let (Ok(outcome) | Err(outcome)) = self.handle_packet(packet);
         self.cx.count(outcome);
     }
 
-    fn take(&mut self, packet: Packet) -> Result<Counter, Counter> {
+    fn handle_packet(&mut self, packet: Packet) -> Result<Counter, Counter> {
         match (self.cx.auth.open(&self.cx.cluster, self.cx.now, &packet), packet.body) {
             (None, _) => Err(Counter::PacketUnauthenticated),
             (Some(from), Body::Message(bytes)) => {
-                self.take_message(from, &bytes).map(|()| Counter::PacketMessage)
+                self.handle_message(from, &bytes).map(|()| Counter::PacketMessage)
             }
             (Some(from), Body::Shred(Route::Evidence, half)) => {
-                self.take_evidence(from, half).map(|()| Counter::PacketEvidence)
+                self.handle_evidence(from, half).map(|()| Counter::PacketEvidence)
             }
-            (Some(from), Body::Shred(route, shred)) => self.take_shred(from, route, shred),
+            (Some(from), Body::Shred(route, shred)) => self.handle_shred(from, route, shred),
         }
     }
 
-    fn take_shred(
+    fn handle_shred(
         &mut self,
         from: ValidatorIndex,
         route: Route,
@@ -104,59 +104,60 @@ impl Protocol {
             None => self.admit_new_set(from, shred)?,
         };
         let header = *shred.signed_header();
-        if let Route::Tree(view) = route {
-            self.relay.pass_on(&mut self.cx, from, view, &shred);
+        if let Route::Tree(map_id) = route {
+            self.relay.relay(&mut self.cx, from, map_id, &shred);
         }
-        // Only checked shreds have a say in the choice between views, so all must be checked first.
-        if self.relay.views_in_use(header.slot, header.number).count() > 1 {
-            self.stop_trusting(header.slot, header.id());
+        // Only checked shreds have a say in the choice between relay maps, so all must be checked
+        // first.
+        if self.relay.maps_in_use(header.slot, header.number).count() > 1 {
+            self.verify_deferred(header.slot, header.id());
         }
-        let gathered = self.assembly.gather(&mut self.cx, shred, repaired);
-        if matches!(gathered, Gathered::Spare) {
+        let outcome = self.assembly.insert(&mut self.cx, shred, repaired);
+        if matches!(outcome, InsertOutcome::Spare) {
             return Err(Counter::PacketShredSpare);
         }
         if repaired {
             self.repair.got_shred(&self.cx, from, &header);
         }
-        self.act_on(&header, gathered);
+        self.act_on(&header, outcome);
         Ok(if repaired { Counter::PacketShredRepaired } else { Counter::PacketShredNew })
     }
 
-    fn act_on(&mut self, header: &SignedHeader, gathered: Gathered) {
-        match gathered {
-            Gathered::Spare | Gathered::New => {}
-            Gathered::Rebuilt(coded) => {
+    fn act_on(&mut self, header: &SignedHeader, outcome: InsertOutcome) {
+        match outcome {
+            InsertOutcome::Spare | InsertOutcome::New => {}
+            InsertOutcome::Rebuilt(coded) => {
                 if self.cx.cluster.settings().relay_rebuilt {
-                    self.relay.settle_debts(&mut self.cx, &coded);
+                    self.relay.relay_rebuilt(&mut self.cx, &coded);
                 }
                 self.repair.got_set(&self.cx, header);
-                self.keep(&coded);
+                self.store_set(&coded);
             }
-            Gathered::Invalid => {
+            InsertOutcome::Invalid => {
                 self.repair.got_set(&self.cx, header);
                 if self.deadlines.settle(header.slot) {
                     self.cx.emit(Event::Invalid(header.slot));
                 }
             }
-            Gathered::Doubt(trusted) => {
-                self.cx.count(Counter::DoubtedSets);
-                self.wary_until = self.cx.now + WARINESS;
-                self.check_singly(&trusted);
+            InsertOutcome::Recheck(unverified) => {
+                self.cx.count(Counter::SetsRechecked);
+                self.verify_eagerly_until = self.cx.now + EAGER_VERIFY_PERIOD;
+                self.check_singly(&unverified);
             }
         }
     }
 
     /// Checks whatever a set holds on trust. That is too little to finish it.
-    fn stop_trusting(&mut self, slot: Slot, set: SetId) {
-        if let Some(trusted) = self.assembly.distrust(slot, set) {
-            self.check_singly(&trusted);
+    fn verify_deferred(&mut self, slot: Slot, set: SetId) {
+        if let Some(unverified) = self.assembly.take_unverified(slot, set) {
+            self.check_singly(&unverified);
         }
     }
 
     /// Takes datagrams again, the long way. Each has had its outcome counted.
-    fn check_singly(&mut self, trusted: &Trusted) {
-        let packets = Packet::parse_each(&Vec::from_iter(trusted.datagrams()));
-        packets.into_iter().flatten().for_each(|packet| _ = self.take(packet));
+    fn check_singly(&mut self, unverified: &Unverified) {
+        let packets = Packet::parse_each(&Vec::from_iter(unverified.datagrams()));
+        packets.into_iter().flatten().for_each(|packet| _ = self.handle_packet(packet));
     }
 
     /// Decides on the first shred of a set. Unasked, a node takes only sets of live slots that fit
@@ -205,52 +206,52 @@ impl Protocol {
         if let Some(proof) =
             rival.and_then(|rival| EquivocationProof::new(rival.into(), shred.clone()))
         {
-            return self.evidence.consider(&mut self.cx, from, proof).map(|()| true);
+            return self.equivocations.consider(&mut self.cx, from, proof).map(|()| true);
         }
-        if self.is_stored(header.slot) && !self.evidence.has(header.slot) {
+        if self.is_stored(header.slot) && !self.equivocations.has(header.slot) {
             self.server.compare_with_store(&mut self.cx, from, shred);
         }
         Ok(false)
     }
 
     /// Takes half of a proof, or a peer's word on what it completed. Either may be enough alone.
-    fn take_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), Counter> {
+    fn handle_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), Counter> {
         if self.assembly.header_of(&shred).is_some() || self.look_for_conflict(from, &shred)? {
             return Ok(());
         }
-        self.evidence.take_half(&mut self.cx, from, shred)
+        self.equivocations.handle_half(&mut self.cx, from, shred)
     }
 
-    fn take_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {
+    fn handle_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {
         let cx = &mut self.cx;
         let message = Message::parse(bytes).or(Err(Counter::PacketMalformed))?;
         match freshness::from_wire(message, cx.clock().wall) {
             Message::Probe(nonce) => {
                 self.server.admit_probe(cx, from, nonce)?;
-                cx.tell(from, &Message::Alive(nonce, self.gossip.remoteness_ms()));
+                cx.tell(from, &Message::Alive(nonce, self.status_poller.remoteness_ms()));
             }
             Message::Alive(nonce, remoteness) => {
                 self.leader.probes().answered(cx.now, from, nonce, ms(remoteness.into()));
             }
-            Message::View(view) => self.relay.learn_view(cx, from, view)?,
-            Message::Request(nonce, ask) => {
-                if let Ask::Shreds { slot, set, .. } = ask {
-                    self.stop_trusting(slot, set);
+            Message::RelayMap(map) => self.relay.learn_map(cx, from, map)?,
+            Message::Request(nonce, request) => {
+                if let Request::Shreds { slot, set, .. } = request {
+                    self.verify_deferred(slot, set);
                 }
-                let held = (&self.assembly, &self.forks, &self.repair.wants, &self.evidence);
+                let held = (&self.assembly, &self.forks, &self.repair.wants, &self.equivocations);
                 let is_ready = self.readiness(self.cx.now).is_ok();
-                self.server.take_request(&mut self.cx, held, is_ready, from, nonce, ask)?;
+                self.server.handle_request(&mut self.cx, held, is_ready, from, nonce, request)?;
             }
             Message::Nothing(nonce) => self.repair.got_nothing(cx, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(cx, from, nonce, headers)?
             }
-            Message::Tip(nonce, tip, is_ready) => self.take_tip(from, nonce, tip, is_ready)?,
+            Message::Tip(nonce, tip, is_ready) => self.handle_tip(from, nonce, tip, is_ready)?,
         }
         Ok(())
     }
 
-    fn take_tip(
+    fn handle_tip(
         &mut self,
         from: ValidatorIndex,
         nonce: Nonce,
@@ -260,7 +261,7 @@ impl Protocol {
         let (now, clock) = (self.cx.now, self.cx.clock());
         let own = self.forks.tip();
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
-        if self.gossip.answered(&self.cx, from, nonce) {
+        if self.status_poller.answered(&self.cx, from, nonce) {
             self.readiness.note_poll(now, tip_slot, own_slot);
             self.repair.timed(from, now - nonce);
         } else {
@@ -282,7 +283,7 @@ impl Protocol {
         let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
         if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
             self.repair.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
-            self.repair.stir(now);
+            self.repair.schedule_round(now);
         }
         Ok(())
     }
@@ -290,18 +291,18 @@ impl Protocol {
     /// Whether the store may hold another version of `block`'s slot, for which there is no proof.
     fn may_hold_rival_of(&self, block: BlockRef) -> bool {
         let is_held = self.forks.holds(block) || self.forks.root() == Some(block);
-        !is_held && self.is_stored(block.slot) && !self.evidence.has(block.slot)
+        !is_held && self.is_stored(block.slot) && !self.equivocations.has(block.slot)
     }
 
     /// Takes the answer to an [`Action::Query`](crate::Action::Query).
-    pub fn answered(&mut self, now: Time, answer: Answer) {
+    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
         self.cx.now = now;
-        self.server.answered(&answer);
+        self.server.handle_answer(&answer);
         match answer.found {
             Found::Reply(bodies) => bodies.into_iter().for_each(|b| self.cx.send(answer.peer, b)),
             // The packet has had its outcome counted, and a forgery is charged to the peer.
             Found::Conflict(Some(proof)) => {
-                _ = self.evidence.consider(&mut self.cx, answer.peer, proof)
+                _ = self.equivocations.consider(&mut self.cx, answer.peer, proof)
             }
             Found::Conflict(None) => {}
         }

@@ -12,11 +12,11 @@ use crate::time::Time;
 
 impl Protocol {
     /// Stores a whole set and, right behind it, any block that it finishes.
-    pub(super) fn keep(&mut self, coded: &CodedSet) {
+    pub(super) fn store_set(&mut self, coded: &CodedSet) {
         let header = coded.header();
-        if !self.disk.offer(&mut self.cx, coded.set()) {
+        if !self.write_queue.offer(&mut self.cx, coded.set()) {
             self.cx.count(Counter::UnstoredSets);
-            return self.assembly.lose(header.slot, header.number, header.id());
+            return self.assembly.reset_set(header.slot, header.number, header.id());
         }
         self.assembly.commit(&mut self.cx, header.slot, |block| {
             let needed = self.forks.lacks(block) && !self.finality.is_closing(block.slot);
@@ -25,7 +25,12 @@ impl Protocol {
     }
 
     /// Takes the result of an [`Action::Write`](crate::Action::Write).
-    pub fn written(&mut self, now: Time, write: Write, result: Result<(), WriteFailed>) {
+    pub fn handle_write_result(
+        &mut self,
+        now: Time,
+        write: Write,
+        result: Result<(), WriteFailed>,
+    ) {
         self.cx.now = now;
         let cx = &mut self.cx;
         // Versions that share sets share a parent. So when a prune takes the sets of an unfinished
@@ -33,7 +38,7 @@ impl Protocol {
         let is_lost =
             |info: &BlockInfo| self.forks.lacks(info.block) && self.forks.is_dead_end(info.parent);
         if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
-            self.disk.written(cx, &write, result);
+            self.write_queue.handle_write_result(cx, &write, result);
         }
         match (write, result) {
             // These were on their way when an epoch voided them, and the store drops them next.
@@ -41,16 +46,16 @@ impl Protocol {
                 cx.succession.void_too(info.block.slot, Event::Voided(info.block));
             }
             (Write::Proof(proof), _) if cx.succession.is_changing_hands(proof.slot()) => {}
-            (Write::Set(set), Ok(())) if self.repair.wants.is_mending(set.header().slot) => {}
+            (Write::Set(set), Ok(())) if self.repair.wants.is_refetching(set.header().slot) => {}
             (Write::Set(set), Ok(())) => self.assembly.stored(cx, set.header(), set.header().id()),
             (Write::Set(set), Err(_)) => {
                 let header = set.header();
                 cx.count(Counter::UnstoredSets);
-                self.assembly.lose(header.slot, header.number, header.id());
+                self.assembly.reset_set(header.slot, header.number, header.id());
             }
             (Write::Block(info, _), Ok(())) => self.completed(info),
             (Write::Block(info, sets), Err(_)) => {
-                (0..).zip(sets).for_each(|(n, id)| self.assembly.lose(info.block.slot, n, id));
+                (0..).zip(sets).for_each(|(n, id)| self.assembly.reset_set(info.block.slot, n, id));
                 self.repair.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => {
@@ -62,15 +67,15 @@ impl Protocol {
             }
             (Write::Root(_), Err(_)) => self.finality.root_failed(),
             (Write::Prune(losers), _) => {
-                self.finality.pruning.written(cx, &losers, result);
+                self.finality.pruning.handle_write_result(cx, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
                     self.repair.wants.remove(block);
                     cx.emit(Event::Pruned(block));
                 }
             }
             (Write::Proof(proof), _) => {
-                self.evidence.written(cx, proof, result);
-                self.repair.stir(now);
+                self.equivocations.handle_write_result(cx, proof, result);
+                self.repair.schedule_round(now);
             }
             (Write::Lead(slot), _) => self.leader.recorded(cx, slot, result),
             (Write::Void(_), Ok(())) => self.tell_voided(),
@@ -97,7 +102,7 @@ impl Protocol {
             self.deadlines.note_broadcast(cx, &self.forks, block.slot);
         }
         if let Some(last) = self.assembly.find(block.slot, None, block.id.into()) {
-            self.evidence.compare_notes(cx, &last.witness);
+            self.equivocations.compare_notes(cx, &last.witness);
         }
         let repaired = self.assembly.was_repaired(block);
         if repaired {
@@ -112,18 +117,18 @@ impl Protocol {
                 self.finality.write_next(cx, &self.forks);
                 self.update_readiness();
             }
-            Trace::Lacks(_) => self.repair.stir(cx.now),
+            Trace::Lacks(_) => self.repair.schedule_round(cx.now),
             Trace::Lost => self.finality.refuse_lost(cx, &self.forks),
         }
     }
 
     /// Fetches a held block again, since the store has found it damaged. The client is not told
     /// of it a second time.
-    pub fn damaged(&mut self, now: Time, block: BlockRef) {
+    pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
         self.cx.now = now;
         if self.forks.keeps(block) && self.repair.wants.add(block, Reason::Damaged) {
             self.assembly.forget(&mut self.cx, |slot| slot == block.slot);
-            self.repair.stir(now);
+            self.repair.schedule_round(now);
         }
     }
 }

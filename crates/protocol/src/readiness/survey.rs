@@ -14,7 +14,7 @@ use kestrel_shred::Slot;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::context::Context;
 use crate::time::{Time, ms};
-use crate::wire::message::{Ask, Message, Nonce};
+use crate::wire::message::{Message, Nonce, Request};
 
 /// How many peers are drawn for their stake, and how many regardless of it, on average.
 const DRAWN_BY_STAKE: u32 = 96;
@@ -113,7 +113,7 @@ impl Survey {
         let (nonce, mut silent) = (cx.nonce(), 0);
         self.nonces = *self.nonces.start()..=nonce;
         // A page of proofs that starts after every slot asks for none.
-        let request = Ask::Status { from: Slot(u64::MAX), proofs: Vec::new() };
+        let request = Request::Status { from: Slot(u64::MAX), proofs: Vec::new() };
         let request = Message::Request(nonce, request);
         for (&index, _) in self.peers.iter().filter(|(_, peer)| peer.answer.is_none()) {
             cx.tell(index, &request);

@@ -1,8 +1,8 @@
 //! Sending shreds on down their trees.
 //!
-//! A shred is relayed at most once under each view, whichever version of the slot it is of, and
-//! only when it comes from its parent in the tree or is rebuilt here. So nobody can make this node
-//! send more than its duty, or send in a loop.
+//! A shred is relayed at most once under each relay map, whichever version of the slot it is of,
+//! and only when it comes from its parent in the tree or is rebuilt here. So nobody can make this
+//! node send more than its duty, or send in a loop.
 
 mod pending;
 
@@ -14,49 +14,50 @@ use kestrel_shred::{CodedSet, Shred, Slot, Unhashed, VerifiedShred};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::context::Context;
 use crate::io::counters::Counter;
-use crate::relay::pending::Stranded;
-use crate::tree::{Forest, Tree};
+use crate::relay::pending::AwaitingRelayMap;
+use crate::tree::{SlotTrees, Tree};
 use crate::wire::packet::{Body, Route};
-use crate::wire::relay_map::{SignedView, View, ViewNumber};
-use crate::wire::shred_bitmap::Indices;
+use crate::wire::relay_map::{RelayMap, RelayMapId, SignedRelayMap};
+use crate::wire::shred_bitmap::ShredBitmap;
 
-/// One set number under one view.
+/// One set number under one relay map.
 #[derive(Clone, Copy, Default)]
-struct Passage {
-    relayed: Indices,
-    /// Those that came from their parents, since anyone can put any view's number on a shred.
-    arrived: Indices,
-    /// Those that came before the view did.
-    stranded: Indices,
+struct SetRelayState {
+    relayed: ShredBitmap,
+    /// Those that came from their parents, since anyone can put any relay map's number on a shred.
+    arrived: ShredBitmap,
+    /// Those that came before the relay map did.
+    awaiting_map: ShredBitmap,
 }
 
 #[derive(Default)]
 struct SlotRelay {
-    /// By view. Its trees are laid out when a shred first names it.
-    forests: [Option<Arc<Forest>>; ViewNumber::COUNT],
+    /// By relay map. Its trees are laid out when a shred first names it.
+    slot_trees: [Option<Arc<SlotTrees>>; RelayMapId::COUNT],
     /// By set number. The coding rule bounds it.
-    passages: Vec<[Passage; ViewNumber::COUNT]>,
+    states: Vec<[SetRelayState; RelayMapId::COUNT]>,
 }
 
 impl SlotRelay {
-    /// The trees of a view, if it is known, and what has passed down them in one set.
+    /// The trees of a relay map, if it is known, and what has passed down them in one set.
     fn under(
         &mut self,
         cx: &Context,
         slot: Slot,
         number: u16,
-        view: ViewNumber,
-    ) -> (Option<&Forest>, &mut Passage) {
-        if self.passages.len() <= number.into() {
-            self.passages.resize_with(usize::from(number) + 1, Default::default);
+        map_id: RelayMapId,
+    ) -> (Option<&SlotTrees>, &mut SetRelayState) {
+        if self.states.len() <= number.into() {
+            self.states.resize_with(usize::from(number) + 1, Default::default);
         }
-        let forest = &mut self.forests[view.get()];
-        if forest.is_none() {
-            let empty = (view == ViewNumber::default()).then(View::default);
-            let known = empty.as_ref().or(cx.views.get(&(slot, view)).map(|signed| &signed.view));
-            *forest = known.map(|view| cx.compute.forest(&cx.cluster, slot, view));
+        let slot_trees = &mut self.slot_trees[map_id.get()];
+        if slot_trees.is_none() {
+            let empty = (map_id == RelayMapId::default()).then(RelayMap::default);
+            let known =
+                empty.as_ref().or(cx.relay_maps.get(&(slot, map_id)).map(|signed| &signed.map));
+            *slot_trees = known.map(|map| cx.compute.slot_trees(&cx.cluster, slot, map));
         }
-        (forest.as_deref(), &mut self.passages[usize::from(number)][view.get()])
+        (slot_trees.as_deref(), &mut self.states[usize::from(number)][map_id.get()])
     }
 }
 
@@ -64,42 +65,42 @@ impl SlotRelay {
 #[derive(Default)]
 pub(crate) struct Relay {
     slots: BTreeMap<Slot, SlotRelay>,
-    pub(crate) stranded: Stranded,
+    pub(crate) awaiting_map: AwaitingRelayMap,
 }
 
 impl Relay {
-    /// Takes a view that its leader signed, from anyone. The first under each number stands.
-    pub(crate) fn learn_view(
+    /// Takes a relay map that its leader signed, from anyone. The first under each number stands.
+    pub(crate) fn learn_map(
         &mut self,
         cx: &mut Context,
         from: ValidatorIndex,
-        signed: SignedView,
+        signed: SignedRelayMap,
     ) -> Result<(), Counter> {
         let live = cx.clock().live(signed.slot);
         if cx.now < live.start {
             return Err(Counter::PacketEarly);
         }
-        if cx.now >= live.end || signed.number == ViewNumber::default() {
+        if cx.now >= live.end || signed.number == RelayMapId::default() {
             return Err(Counter::PacketUnsolicited);
         }
         let name @ (slot, number) = (signed.slot, signed.number);
-        if !cx.views.contains_key(&name) {
+        if !cx.relay_maps.contains_key(&name) {
             let leader = cx.signer(slot)?;
             cx.check_signature(from, |cx| signed.verify(cx.cluster.id(), &leader))?;
-            cx.views.insert(name, signed);
-            for waiting in self.stranded.release(name) {
-                self.pass_on(cx, waiting.from, number, &waiting.shred);
+            cx.relay_maps.insert(name, signed);
+            for waiting in self.awaiting_map.release(name) {
+                self.relay(cx, waiting.from, number, &waiting.shred);
             }
         }
         Ok(())
     }
 
     /// Sends on a shred that has just come from `from`, if this node owes it to anyone.
-    pub(crate) fn pass_on(
+    pub(crate) fn relay(
         &mut self,
         cx: &mut Context,
         from: ValidatorIndex,
-        view: ViewNumber,
+        map_id: RelayMapId,
         shred: &VerifiedShred,
     ) {
         let (header, index) = (shred.signed_header(), shred.index());
@@ -107,70 +108,79 @@ impl Relay {
             return;
         };
         let relay = self.slots.entry(header.slot).or_default();
-        let (forest, passage) = relay.under(cx, header.slot, header.number, view);
-        let Some(forest) = forest else {
-            if passage.stranded.insert(index) {
-                cx.count(Counter::UnknownViewShreds);
-                self.stranded.keep(cx.now, from, view, shred.clone());
+        let (slot_trees, state) = relay.under(cx, header.slot, header.number, map_id);
+        let Some(slot_trees) = slot_trees else {
+            if state.awaiting_map.insert(index) {
+                cx.count(Counter::UnknownRelayMapShreds);
+                self.awaiting_map.keep(cx.now, from, map_id, shred.clone());
             }
             return;
         };
-        let tree = forest.tree(header.number, index);
+        let tree = slot_trees.tree(header.number, index);
         if tree.parent(me) != Some(from) {
             return;
         }
-        passage.arrived.insert(index);
-        if tree.has_duty(me) && passage.relayed.insert(index) {
+        state.arrived.insert(index);
+        if tree.has_duty(me) && state.relayed.insert(index) {
             cx.count(Counter::RelayedShreds);
-            send_down(cx, &tree, me, view, shred);
+            send_down(cx, &tree, me, map_id, shred);
         }
     }
 
-    /// Whether it is certain that this node need not send `shred` on under `view`.
-    pub(crate) fn is_done_with(&self, cx: &Context, view: ViewNumber, shred: &Unhashed) -> bool {
+    /// Whether it is certain that this node need not send `shred` on under `map_id`.
+    pub(crate) fn needs_no_relay(
+        &self,
+        cx: &Context,
+        map_id: RelayMapId,
+        shred: &Unhashed,
+    ) -> bool {
         let (slot, number, index) = shred.place();
         let (Some(me), Some(relay)) = (cx.me, self.slots.get(&slot)) else { return false };
-        let passage = relay.passages.get(usize::from(number)).map(|views| &views[view.get()]);
-        relay.forests[view.get()].as_ref().is_some_and(|forest| {
-            !forest.tree(number, index).has_duty(me)
-                || passage.is_some_and(|passage| passage.relayed.contains(index))
+        let state =
+            relay.states.get(usize::from(number)).map(|relay_maps| &relay_maps[map_id.get()]);
+        relay.slot_trees[map_id.get()].as_ref().is_some_and(|slot_trees| {
+            !slot_trees.tree(number, index).has_duty(me)
+                || state.is_some_and(|state| state.relayed.contains(index))
         })
     }
 
-    /// The views under which shreds of a set have come from their parents. If there are several,
-    /// [`Self::settle_debts`] must choose, and then it matters who sent each shred.
-    pub(crate) fn views_in_use(&self, slot: Slot, number: u16) -> impl Iterator<Item = ViewNumber> {
-        let passages =
-            self.slots.get(&slot).and_then(|relay| relay.passages.get(usize::from(number)));
-        ViewNumber::all().filter(move |view| {
-            passages.is_some_and(|passages| passages[view.get()].arrived != Indices::default())
+    /// The relay maps under which shreds of a set have come from their parents. If there are
+    /// several, [`Self::relay_rebuilt`] must choose, and then it matters who sent each shred.
+    pub(crate) fn maps_in_use(&self, slot: Slot, number: u16) -> impl Iterator<Item = RelayMapId> {
+        let states = self.slots.get(&slot).and_then(|relay| relay.states.get(usize::from(number)));
+        RelayMapId::all().filter(move |map_id| {
+            states.is_some_and(|states| states[map_id.get()].arrived != ShredBitmap::default())
         })
     }
 
     /// Sends the shreds of a rebuilt set that this node owed and never got. This is what stops
     /// loss from compounding with depth.
-    pub(crate) fn settle_debts(&mut self, cx: &mut Context, coded: &CodedSet) {
+    pub(crate) fn relay_rebuilt(&mut self, cx: &mut Context, coded: &CodedSet) {
         let header = coded.header();
         let (Some(me), Some(relay)) = (cx.me, self.slots.get_mut(&header.slot)) else { return };
-        let Some(passages) = relay.passages.get(usize::from(header.number)) else { return };
-        // Only the view that most shreds named: a few mislabelled ones must not double the traffic.
-        let arrivals = |view: &ViewNumber| passages[view.get()].arrived.count();
-        let is_shortcut = |view: &ViewNumber| {
-            relay.forests[view.get()].as_ref().is_some_and(|forest| forest.is_shortcut())
+        let Some(states) = relay.states.get(usize::from(header.number)) else { return };
+        // Only the relay map that most shreds named: a few mislabelled ones must not double the
+        // traffic.
+        let arrivals = |map_id: &RelayMapId| states[map_id.get()].arrived.count();
+        let is_shortcut = |map_id: &RelayMapId| {
+            relay.slot_trees[map_id.get()]
+                .as_ref()
+                .is_some_and(|slot_trees| slot_trees.is_shortcut())
         };
-        let views = ViewNumber::all().filter(|view| arrivals(view) > 0 && !is_shortcut(view));
-        let busiest = views.max_by_key(arrivals);
-        let Some(view) = busiest else { return };
-        let (Some(forest), passage) = relay.under(cx, header.slot, header.number, view) else {
+        let relay_maps =
+            RelayMapId::all().filter(|map_id| arrivals(map_id) > 0 && !is_shortcut(map_id));
+        let busiest = relay_maps.max_by_key(arrivals);
+        let Some(map_id) = busiest else { return };
+        let (Some(slot_trees), state) = relay.under(cx, header.slot, header.number, map_id) else {
             return;
         };
         let earlier = cx.transmits.len();
         for index in header.shape.indices() {
-            let tree = forest.tree(header.number, index);
-            let owes = tree.has_duty(me) && passage.relayed.insert(index);
+            let tree = slot_trees.tree(header.number, index);
+            let owes = tree.has_duty(me) && state.relayed.insert(index);
             if owes && tree.children(me).next().is_some() {
                 cx.count(Counter::RelayedRebuiltShreds);
-                send_down(cx, &tree, me, view, &coded.shred(index));
+                send_down(cx, &tree, me, map_id, &coded.shred(index));
             }
         }
         cx.transmits.range_mut(earlier..).for_each(|transmit| transmit.is_bulk = true);
@@ -178,7 +188,7 @@ impl Relay {
 
     /// Forgets the slots that `doomed` picks.
     pub(crate) fn forget(&mut self, cx: &mut Context, doomed: impl Fn(Slot) -> bool) {
-        cx.views.retain(|&(slot, _), _| !doomed(slot));
+        cx.relay_maps.retain(|&(slot, _), _| !doomed(slot));
         self.slots.retain(|&slot, _| !doomed(slot));
     }
 }
@@ -188,10 +198,10 @@ pub(crate) fn send_down(
     cx: &mut Context,
     tree: &Tree,
     me: ValidatorIndex,
-    view: ViewNumber,
+    map_id: RelayMapId,
     shred: &Shred,
 ) {
     for child in tree.children(me) {
-        cx.send(child, Body::Shred(Route::Tree(view), shred.clone()));
+        cx.send(child, Body::Shred(Route::Tree(map_id), shred.clone()));
     }
 }

@@ -1,9 +1,10 @@
-//! Shreds that came down the trees of a view that this node has not heard of.
+//! Shreds that came down the trees of a relay map that this node has not heard of.
 //!
-//! A leader announces a view once, so a node that was away at that moment misses it, and if the
-//! leader was away, everyone does. Whoever sent such a shred knows its view. So the node asks them
-//! for it, and keeps the shreds for a moment, to relay those that turn out to be its duty.
-//! Anyone can name a view that does not exist, so the room and the asking are shared by sender.
+//! A leader announces a relay map once, so a node that was away at that moment misses it, and if
+//! the leader was away, everyone does. Whoever sent such a shred knows its relay map. So the node
+//! asks them for it, and keeps the shreds for a moment, to relay those that turn out to be its
+//! duty. Anyone can name a relay map that does not exist, so the room and the asking are shared by
+//! sender.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,12 +14,12 @@ use kestrel_shred::{Slot, VerifiedShred};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::context::Context;
 use crate::time::{Time, ms};
-use crate::wire::message::{Ask, Message};
-use crate::wire::relay_map::ViewNumber;
+use crate::wire::message::{Message, Request};
+use crate::wire::relay_map::RelayMapId;
 
 /// The most shreds that wait, and for how long. A whole 8 MB block can come within a round trip.
 const MAX_WAITING: usize = 16_384;
-const PATIENCE: Duration = ms(1000);
+const RELAY_MAP_TIMEOUT: Duration = ms(1000);
 
 /// This many senders are asked at a time, this often.
 const ASKED: usize = 2;
@@ -27,29 +28,29 @@ const RETRY: Duration = ms(40);
 pub(crate) struct Waiting {
     pub(crate) from: ValidatorIndex,
     pub(crate) shred: VerifiedShred,
-    view: (Slot, ViewNumber),
+    map_id: (Slot, RelayMapId),
     since: Time,
 }
 
 #[derive(Default)]
-pub(crate) struct Stranded {
+pub(crate) struct AwaitingRelayMap {
     /// By sender, oldest first. No queue is empty.
     waiting: BTreeMap<ValidatorIndex, VecDeque<Waiting>>,
     count: usize,
     ask_at: Time,
 }
 
-impl Stranded {
+impl AwaitingRelayMap {
     pub(crate) fn keep(
         &mut self,
         now: Time,
         from: ValidatorIndex,
-        view: ViewNumber,
+        map_id: RelayMapId,
         shred: VerifiedShred,
     ) {
-        let (view, senders) = ((shred.signed_header().slot, view), self.waiting.len().max(1));
+        let (map_id, senders) = ((shred.signed_header().slot, map_id), self.waiting.len().max(1));
         let own = self.waiting.entry(from).or_default();
-        own.push_back(Waiting { from, shred, view, since: now });
+        own.push_back(Waiting { from, shred, map_id, since: now });
         if self.count < MAX_WAITING {
             self.count += 1;
         } else if own.len() > MAX_WAITING.div_ceil(senders) {
@@ -60,12 +61,12 @@ impl Stranded {
         }
     }
 
-    /// Takes the shreds that have waited for this view.
-    pub(crate) fn release(&mut self, view: (Slot, ViewNumber)) -> Vec<Waiting> {
+    /// Takes the shreds that have waited for this relay map.
+    pub(crate) fn release(&mut self, map_id: (Slot, RelayMapId)) -> Vec<Waiting> {
         let mut released = Vec::new();
         for queue in self.waiting.values_mut() {
             let ready;
-            (ready, *queue) = queue.drain(..).partition(|it| it.view == view);
+            (ready, *queue) = queue.drain(..).partition(|it| it.map_id == map_id);
             released.extend(ready);
         }
         self.tidy();
@@ -83,7 +84,9 @@ impl Stranded {
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         for queue in self.waiting.values_mut() {
-            while queue.pop_front_if(|oldest| cx.now >= oldest.since + PATIENCE).is_some() {}
+            while queue.pop_front_if(|oldest| cx.now >= oldest.since + RELAY_MAP_TIMEOUT).is_some()
+            {
+            }
         }
         self.tidy();
         self.ask_at = cx.now + RETRY;
@@ -91,7 +94,8 @@ impl Stranded {
         for _ in 0..ASKED.min(self.count) {
             let queue = queues[cx.rng.usize(..queues.len())];
             let drawn = &queue[cx.rng.usize(..queue.len())];
-            let request = Message::Request(cx.nonce(), Ask::View(drawn.view.0, drawn.view.1));
+            let request =
+                Message::Request(cx.nonce(), Request::RelayMap(drawn.map_id.0, drawn.map_id.1));
             cx.tell(drawn.from, &request);
         }
     }

@@ -23,15 +23,15 @@ use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
 use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::Evidence;
+use crate::equivocation::Equivocations;
 use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::context::Context;
 use crate::io::counters::Counter;
-use crate::repair::requests::{Need, Requests};
+use crate::repair::requests::{RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
-use crate::wire::message::{Ask, Nonce};
-use crate::wire::shred_bitmap::Indices;
+use crate::wire::message::{Nonce, Request};
+use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The sets that may be on their way at once: enough to fill a link across the world.
 const WINDOW: usize = 192;
@@ -61,7 +61,7 @@ pub(crate) struct Holdings<'a> {
     pub(crate) assembly: &'a Assembly,
     pub(crate) forks: &'a Forks,
     pub(crate) deadlines: &'a Deadlines,
-    pub(crate) evidence: &'a Evidence,
+    pub(crate) equivocations: &'a Equivocations,
 }
 
 #[derive(Default)]
@@ -79,13 +79,13 @@ pub(crate) struct Repair {
 
 impl Repair {
     /// Has a round start shortly, since something has changed.
-    pub(crate) fn stir(&mut self, now: Time) {
+    pub(crate) fn schedule_round(&mut self, now: Time) {
         self.wake_at = self.wake_at.min(now + SOON);
     }
 
     /// Whether this very set is being asked for.
     pub(crate) fn is_fetching(&self, header: &SignedHeader) -> bool {
-        self.requests.is_open(Need::Shreds(header.slot, header.id()))
+        self.requests.is_open(RequestKey::Shreds(header.slot, header.id()))
     }
 
     /// Whether a set that is being fetched may be begun. Requests for several versions can be under
@@ -97,16 +97,17 @@ impl Repair {
 
     /// Whether a shred with this header could be the answer to an open request.
     pub(crate) fn expects(&self, header: &SignedHeader) -> bool {
-        self.is_fetching(header) || (header.last && self.requests.is_open(Need::Tail(header.slot)))
+        self.is_fetching(header)
+            || (header.last && self.requests.is_open(RequestKey::Tail(header.slot)))
     }
 
     /// Notes a useful shred that `from` sent in answer.
     pub(crate) fn got_shred(&mut self, cx: &Context, from: ValidatorIndex, header: &SignedHeader) {
-        match self.requests.got(cx, from, Need::Shreds(header.slot, header.id())) {
+        match self.requests.got(cx, from, RequestKey::Shreds(header.slot, header.id())) {
             Some(due) => self.wake_at = self.wake_at.min(due),
             None => {
-                self.requests.got(cx, from, Need::Tail(header.slot));
-                self.stir(cx.now);
+                self.requests.got(cx, from, RequestKey::Tail(header.slot));
+                self.schedule_round(cx.now);
             }
         }
     }
@@ -114,8 +115,8 @@ impl Repair {
     /// Notes that a set needs no more shreds.
     pub(crate) fn got_set(&mut self, cx: &Context, header: &SignedHeader) {
         if self.is_fetching(header) {
-            self.requests.met(Need::Shreds(header.slot, header.id()));
-            self.stir(cx.now);
+            self.requests.met(RequestKey::Shreds(header.slot, header.id()));
+            self.schedule_round(cx.now);
         }
     }
 
@@ -126,10 +127,10 @@ impl Repair {
         nonce: Nonce,
         headers: Vec<Header>,
     ) -> Result<(), Counter> {
-        let need =
-            self.requests.asked(from, nonce).filter(|need| matches!(need, Need::Headers(..)));
-        match need {
-            Some(need) => _ = self.requests.got(cx, from, need),
+        let key =
+            self.requests.asked(from, nonce).filter(|key| matches!(key, RequestKey::Headers(..)));
+        match key {
+            Some(key) => _ = self.requests.got(cx, from, key),
             None if self.is_lacking(headers.first()) => {}
             None => return Err(Counter::PacketUnsolicited),
         }
@@ -143,7 +144,7 @@ impl Repair {
         for id in self.catalogue_order.drain(..excess) {
             self.catalogue.remove(&id);
         }
-        self.stir(cx.now);
+        self.schedule_round(cx.now);
         Ok(())
     }
 
@@ -152,7 +153,7 @@ impl Repair {
     fn is_lacking(&self, first: Option<&Header>) -> bool {
         first.is_some_and(|header| {
             let id = header.id();
-            self.requests.is_open(Need::Headers(header.slot, id))
+            self.requests.is_open(RequestKey::Headers(header.slot, id))
                 && !self.catalogue.contains_key(&id)
         })
     }
@@ -163,8 +164,8 @@ impl Repair {
         from: ValidatorIndex,
         nonce: Nonce,
     ) -> Result<(), Counter> {
-        let need = self.requests.asked(from, nonce);
-        let due = need.and_then(|need| self.requests.refused(cx, from, need));
+        let key = self.requests.asked(from, nonce);
+        let due = key.and_then(|key| self.requests.refused(cx, from, key));
         self.wake_at = self.wake_at.min(due.ok_or(Counter::PacketUnsolicited)?.max(cx.now + SOON));
         Ok(())
     }
@@ -175,7 +176,7 @@ impl Repair {
     }
 
     /// Skips a round, since repair is off or the disk could not take what it would bring.
-    pub(crate) fn rest(&mut self, now: Time, forks: &Forks) {
+    pub(crate) fn skip_round(&mut self, now: Time, forks: &Forks) {
         self.wants.sweep(now, forks);
         self.wake_at = now + ms(100);
     }
@@ -198,17 +199,17 @@ impl Repair {
             exempt: &mut self.exempt,
             window: WINDOW,
             steps: STEPS_PER_ROUND,
-            pass: Pass::Asked,
+            priority: Priority::Asked,
             held_back: false,
             wake_at: clock.end(running) + delay,
         };
         for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason >= Reason::Asked) {
             round.block(block, reason);
         }
-        round.unasked(Pass::Wary, running);
+        round.unasked(Priority::Normal, running);
         if round.held_back {
             round.window = round.window.min(LEFTOVER_WINDOW);
-            round.unasked(Pass::Leftover, running);
+            round.unasked(Priority::Leftover, running);
         }
         self.wake_at = round.wake_at.max(now + SOON);
     }
@@ -219,11 +220,11 @@ type Step = (Slot, Option<u16>, SetId);
 
 /// The parts of a round, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Pass {
+enum Priority {
     /// What consensus or the store vouches for.
     Asked,
     /// Everything else. Each walk stops at its first hopeless set.
-    Wary,
+    Normal,
     /// The same, without stopping.
     Leftover,
 }
@@ -238,7 +239,7 @@ struct Round<'a> {
     exempt: &'a mut BTreeSet<SetId>,
     window: usize,
     steps: usize,
-    pass: Pass,
+    priority: Priority,
     /// Whether a wary walk has stopped short.
     held_back: bool,
     wake_at: Time,
@@ -247,8 +248,8 @@ struct Round<'a> {
 impl Round<'_> {
     /// Repairs the live slots before `running`, and then the blocks that peers or blocks have
     /// named.
-    fn unasked(&mut self, pass: Pass, running: Slot) {
-        self.pass = pass;
+    fn unasked(&mut self, priority: Priority, running: Slot) {
+        self.priority = priority;
         let (now, clock) = (self.cx.now, self.cx.clock());
         let ended = (0..running.0).rev().map(Slot);
         ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| self.slot(slot));
@@ -265,7 +266,7 @@ impl Round<'_> {
         let due = self.cx.clock().end(slot) + self.delay;
         let quiet = (self.held.assembly.fed_by_tree(slot) + ms(150)).clamp(due, due + ms(400));
         let before_start = self.cx.clock().start(slot) < self.cx.started;
-        let done = self.cx.now >= quiet || before_start || self.held.evidence.has(slot);
+        let done = self.cx.now >= quiet || before_start || self.held.equivocations.has(slot);
         if !done {
             self.wake_at = self.wake_at.min(quiet);
         }
@@ -275,15 +276,16 @@ impl Round<'_> {
     /// Repairs a recent slot from what is known of it. Of an equivocated one, only the versions
     /// that the chain needs are worth fetching.
     fn slot(&mut self, slot: Slot) {
-        let Holdings { assembly, forks, deadlines, evidence } = self.held;
-        let pointless = deadlines.is_settled(slot) || forks.is_final(slot) || evidence.has(slot);
+        let Holdings { assembly, forks, deadlines, equivocations } = self.held;
+        let pointless =
+            deadlines.is_settled(slot) || forks.is_final(slot) || equivocations.has(slot);
         if pointless || !self.trees_are_done(slot) {
             return;
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);
-        let refused = self.requests.refusals(Need::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
+        let refused = self.requests.refusals(RequestKey::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
         if latest.map_or(!refused && !self.cx.is_idle(), |header| !header.last) {
-            self.pursue(Need::Tail(slot), Ask::Tail(slot));
+            self.pursue(RequestKey::Tail(slot), Request::Tail(slot));
         }
         let mut unvisited = u16::MAX;
         for header in assembly.sets(slot).rev().map(|set| set.header) {
@@ -322,7 +324,9 @@ impl Round<'_> {
         for _ in 0..STEPS_PER_WALK.min(self.steps) {
             self.steps -= 1;
             let Some(header) = self.visit(step, oldest) else { break };
-            if self.pass == Pass::Wary && self.requests.is_hopeless(Need::Shreds(step.0, step.2)) {
+            if self.priority == Priority::Normal
+                && self.requests.is_hopeless(RequestKey::Shreds(step.0, step.2))
+            {
                 self.held_back = true;
                 return None;
             }
@@ -343,7 +347,7 @@ impl Round<'_> {
         let known = self.held.assembly.find(slot, number, set);
         let Some(header) = known.map(|known| **known.header).or(self.catalogue.get(&set).copied())
         else {
-            self.pursue(Need::Headers(slot, set), Ask::Headers { slot, set, oldest });
+            self.pursue(RequestKey::Headers(slot, set), Request::Headers { slot, set, oldest });
             return None;
         };
         let cluster = &self.cx.cluster;
@@ -351,38 +355,38 @@ impl Round<'_> {
         if !in_place || !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
             return None;
         }
-        if self.pass == Pass::Asked && known.is_none() {
+        if self.priority == Priority::Asked && known.is_none() {
             self.exempt.insert(set);
         }
         // Versions that are never finished take room too.
-        let crowded = self.pass != Pass::Asked
+        let crowded = self.priority != Priority::Asked
             && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
         match known.map(|known| &known.stage) {
             None if crowded => return None,
-            None => self.fetch(&header, set, Indices::default()),
-            Some(Stage::Gathering(gathering)) => self.fetch(&header, set, gathering.held),
+            None => self.fetch(&header, set, ShredBitmap::default()),
+            Some(Stage::PartialSet(partial_set)) => self.fetch(&header, set, partial_set.held),
             Some(Stage::Invalid) => return None,
             Some(_) => {}
         }
         Some(header)
     }
 
-    fn fetch(&mut self, header: &Header, set: SetId, held: Indices) {
+    fn fetch(&mut self, header: &Header, set: SetId, held: ShredBitmap) {
         if self.window == 0 {
             return;
         }
         let (slot, have) = (header.slot, held.count());
         let enough = self.requests.allow_for_loss(header.shape.data() - have);
         let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
-        let need = Need::Shreds(slot, set);
-        self.pursue(need, Ask::Shreds { slot, set, held, count });
+        let key = RequestKey::Shreds(slot, set);
+        self.pursue(key, Request::Shreds { slot, set, held, count });
         // A set that nobody seems to have takes no room, or it could block those behind it.
-        if have > 0 || self.requests.is_awaited(need) {
+        if have > 0 || self.requests.is_awaited(key) {
             self.window -= 1;
         }
     }
 
-    fn pursue(&mut self, need: Need, ask: Ask) {
-        self.wake_at = self.wake_at.min(self.requests.pursue(self.cx, need, ask));
+    fn pursue(&mut self, key: RequestKey, request: Request) {
+        self.wake_at = self.wake_at.min(self.requests.pursue(self.cx, key, request));
     }
 }

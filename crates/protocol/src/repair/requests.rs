@@ -8,10 +8,10 @@ use kestrel_shred::{SetId, Slot};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::context::Context;
 use crate::io::counters::Counter;
-use crate::rate_limiter::{Meter, Rate};
+use crate::rate_limiter::{Rate, RateLimiter};
 use crate::repair::peers::{self, Peers};
 use crate::time::{Time, ms};
-use crate::wire::message::{Ask, Message, Nonce};
+use crate::wire::message::{Message, Nonce, Request};
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
 /// Answers are asked for at this rate at most, and at half the link, so that they neither overflow
@@ -23,30 +23,30 @@ const BURST: Duration = ms(15);
 const HEDGE: usize = 3;
 
 /// After this many refusals, few have what is needed, and everyone is asked in turn.
-const RARE: u32 = 6;
+const REFUSALS_BEFORE_FULL_SEARCH: u32 = 6;
 
 /// A set of which nothing has come after this many setbacks may not exist, so only a sample is
 /// asked for: every shred asked for is charged to the pace, and by the peer, whether it is sent or
 /// not.
-const DOUBTFUL: u32 = 2;
-const SAMPLE: u8 = 16;
+const SETBACKS_BEFORE_SAMPLING: u32 = 2;
+const SAMPLE_SHREDS: u8 = 16;
 
 /// A peer also refuses when it is only busy, so a holder is kept to for this long after it last
 /// gave.
-const LOYALTY: Duration = ms(1000);
+const PEER_AFFINITY: Duration = ms(1000);
 
 /// An answer's packets come together, so after one of them the rest are not long.
-const STRAGGLERS: Duration = ms(25);
+const STRAGGLER_TIMEOUT: Duration = ms(25);
 
 /// The setbacks after which it seems that nobody will give a set.
-const HOPELESS: u32 = 10;
+const MAX_SETBACKS: u32 = 10;
 
 /// Loss does not bring an answer below this share of what was asked for; a peer that drips does.
 const LEAST_ANSWER: f64 = 0.2;
 
 /// Something that is lacking.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Need {
+pub(super) enum RequestKey {
     Shreds(Slot, SetId),
     Headers(Slot, SetId),
     Tail(Slot),
@@ -87,9 +87,9 @@ struct Holder {
 
 pub(super) struct Requests {
     /// One for each need of the last two seconds; the walk that finds needs is bounded.
-    attempts: BTreeMap<Need, Attempt>,
+    attempts: BTreeMap<RequestKey, Attempt>,
     pub(super) peers: Peers,
-    pace: Meter,
+    pace: RateLimiter,
     holder: Option<Holder>,
     /// The share of the packets asked for that arrive, when any do.
     delivery: f64,
@@ -103,31 +103,31 @@ impl Default for Requests {
 }
 
 impl Requests {
-    pub(super) fn is_open(&self, need: Need) -> bool {
-        self.attempts.contains_key(&need)
+    pub(super) fn is_open(&self, key: RequestKey) -> bool {
+        self.attempts.contains_key(&key)
     }
 
     /// Whether an answer may be on its way.
-    pub(super) fn is_awaited(&self, need: Need) -> bool {
-        self.attempts.get(&need).is_some_and(|attempt| !attempt.awaited.is_empty())
+    pub(super) fn is_awaited(&self, key: RequestKey) -> bool {
+        self.attempts.get(&key).is_some_and(|attempt| !attempt.awaited.is_empty())
     }
 
     /// Whether the last try has brought no word at all.
-    fn timed_out(&self, need: Need) -> bool {
-        self.attempts.get(&need).is_some_and(|attempt| attempt.awaited == attempt.asked)
+    fn timed_out(&self, key: RequestKey) -> bool {
+        self.attempts.get(&key).is_some_and(|attempt| attempt.awaited == attempt.asked)
     }
 
-    pub(super) fn refusals(&self, need: Need) -> u32 {
-        self.attempts.get(&need).map_or(0, |attempt| attempt.refusals)
+    pub(super) fn refusals(&self, key: RequestKey) -> u32 {
+        self.attempts.get(&key).map_or(0, |attempt| attempt.refusals)
     }
 
     /// Failed tries and refusals, added up.
-    fn setbacks(&self, need: Need) -> u32 {
-        self.attempts.get(&need).map_or(0, |attempt| attempt.failures + attempt.refusals)
+    fn setbacks(&self, key: RequestKey) -> u32 {
+        self.attempts.get(&key).map_or(0, |attempt| attempt.failures + attempt.refusals)
     }
 
-    pub(super) fn is_hopeless(&self, need: Need) -> bool {
-        self.setbacks(need) >= HOPELESS
+    pub(super) fn is_hopeless(&self, key: RequestKey) -> bool {
+        self.setbacks(key) >= MAX_SETBACKS
     }
 
     /// How many shreds to ask for so that `lacking` arrive.
@@ -135,33 +135,37 @@ impl Requests {
         (lacking as f64 / self.delivery).ceil() as usize
     }
 
-    /// Asks for `need` if it is time to, and returns when to call again.
-    pub(super) fn pursue(&mut self, cx: &mut Context, need: Need, mut ask: Ask) -> Time {
-        if let Some(attempt) = self.attempts.get(&need).filter(|attempt| cx.now < attempt.retry_at)
-        {
+    /// Asks for `key` if it is time to, and returns when to call again.
+    pub(super) fn pursue(
+        &mut self,
+        cx: &mut Context,
+        key: RequestKey,
+        mut request: Request,
+    ) -> Time {
+        if let Some(attempt) = self.attempts.get(&key).filter(|attempt| cx.now < attempt.retry_at) {
             return attempt.retry_at;
         }
-        if let Ask::Shreds { count, held, .. } = &mut ask
+        if let Request::Shreds { count, held, .. } = &mut request
             && held.count() == 0
-            && self.setbacks(need) >= DOUBTFUL
+            && self.setbacks(key) >= SETBACKS_BEFORE_SAMPLING
         {
-            *count = SAMPLE.min(*count);
+            *count = SAMPLE_SHREDS.min(*count);
         }
-        let (slot, packets, hedge) = match ask {
-            Ask::Shreds { slot, count, .. } => {
-                (slot, count.into(), if count < 4 || self.timed_out(need) { 2 } else { 1 })
+        let (slot, packets, hedge) = match request {
+            Request::Shreds { slot, count, .. } => {
+                (slot, count.into(), if count < 4 || self.timed_out(key) { 2 } else { 1 })
             }
-            Ask::Headers { slot, .. } => (slot, 16, HEDGE),
-            Ask::Tail(slot) | Ask::View(slot, _) | Ask::Status { from: slot, .. } => {
-                (slot, 1, HEDGE)
-            }
+            Request::Headers { slot, .. } => (slot, 16, HEDGE),
+            Request::Tail(slot)
+            | Request::RelayMap(slot, _)
+            | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
         let rate = cx.link_rate.times(0.5).min(MAX_RATE);
         if !self.pace.admit(cx.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
             return self.pace.drains_to(BURST / 2);
         }
-        let mut attempt = self.attempts.remove(&need).unwrap_or_default();
-        self.close(cx, need, &mut attempt);
+        let mut attempt = self.attempts.remove(&key).unwrap_or_default();
+        self.close(cx, key, &mut attempt);
 
         let mut asked = Vec::from_iter(self.favourite(cx, slot, hedge, &attempt));
         asked.extend((asked.len()..hedge).filter_map(|_| self.search(cx, &mut attempt)));
@@ -169,25 +173,25 @@ impl Requests {
         asked.dedup();
         let wait = asked.iter().map(|&peer| self.peers.timeout(peer)).min().unwrap_or(ms(1000));
         let (nonce, retry_at) = (cx.nonce(), cx.now + wait + attempt.backoff());
-        let request = Message::Request(nonce, ask).encode();
+        let request = Message::Request(nonce, request).encode();
         asked.iter().for_each(|&peer| cx.send(peer, request.clone()));
         cx.counters.add(Counter::RepairRequests, asked.len());
         let awaited = asked.clone();
         let (packets_asked, packets_got) = (packets, 0);
         let next =
             Attempt { nonce, awaited, asked, retry_at, packets_asked, packets_got, ..attempt };
-        self.attempts.insert(need, next);
+        self.attempts.insert(key, next);
         retry_at
     }
 
     /// Learns what there is to learn from a try that did not meet its need.
-    fn close(&mut self, cx: &mut Context, need: Need, attempt: &mut Attempt) {
+    fn close(&mut self, cx: &mut Context, key: RequestKey, attempt: &mut Attempt) {
         for &peer in &attempt.awaited {
             cx.count(Counter::RepairTimeouts);
             self.peers.missed(peer);
         }
         let share = attempt.packets_got as f64 / attempt.packets_asked.max(1) as f64;
-        if matches!(need, Need::Shreds(..)) && share >= LEAST_ANSWER {
+        if matches!(key, RequestKey::Shreds(..)) && share >= LEAST_ANSWER {
             self.delivery = (0.8 * self.delivery + 0.2 * share).clamp(0.5, 1.0);
             (attempt.failures, attempt.refusals) = (0, 0);
         } else if !attempt.asked.is_empty() {
@@ -219,35 +223,42 @@ impl Requests {
     fn search(&self, cx: &mut Context, attempt: &mut Attempt) -> Option<ValidatorIndex> {
         match attempt.refusals {
             0 => self.peers.choose(cx, 8),
-            1..RARE => self.peers.choose(cx, 2),
+            1..REFUSALS_BEFORE_FULL_SEARCH => self.peers.choose(cx, 2),
             _ => peers::next_in_turn(cx, &mut attempt.turn),
         }
     }
 
     /// Notes one packet of an answer. Returns when the need is next due, if it is open.
-    pub(super) fn got(&mut self, cx: &Context, from: ValidatorIndex, need: Need) -> Option<Time> {
-        let attempt = self.attempts.get_mut(&need)?;
+    pub(super) fn got(
+        &mut self,
+        cx: &Context,
+        from: ValidatorIndex,
+        key: RequestKey,
+    ) -> Option<Time> {
+        let attempt = self.attempts.get_mut(&key)?;
         if let Some(at) = attempt.awaited.iter().position(|&peer| peer == from) {
             attempt.awaited.swap_remove(at);
             self.peers.answered(from, cx.now - attempt.nonce);
         }
         if attempt.asked.contains(&from) {
             attempt.packets_got += 1;
-            let (Need::Shreds(slot, _) | Need::Headers(slot, _) | Need::Tail(slot)) = need;
+            let (RequestKey::Shreds(slot, _)
+            | RequestKey::Headers(slot, _)
+            | RequestKey::Tail(slot)) = key;
             if attempt.refusals > 0 || self.holder.is_some_and(|holder| holder.slot == slot) {
                 self.holder = Some(Holder { slot, peer: from, gave_at: cx.now });
             }
             // A peer that drips out an answer must not hold up the next try for long.
-            attempt.retry_at = (cx.now + STRAGGLERS).min(attempt.nonce + ms(1000));
+            attempt.retry_at = (cx.now + STRAGGLER_TIMEOUT).min(attempt.nonce + ms(1000));
         }
         Some(attempt.retry_at)
     }
 
     /// The need that `from` was asked about under `nonce`, unless its answer is over-long.
-    pub(super) fn asked(&self, from: ValidatorIndex, nonce: Nonce) -> Option<Need> {
-        let (&need, attempt) = self.attempts.iter().find(|(_, attempt)| attempt.nonce == nonce)?;
+    pub(super) fn asked(&self, from: ValidatorIndex, nonce: Nonce) -> Option<RequestKey> {
+        let (&key, attempt) = self.attempts.iter().find(|(_, attempt)| attempt.nonce == nonce)?;
         let within = attempt.packets_got < attempt.asked.len() * attempt.packets_asked;
-        (within && attempt.asked.contains(&from)).then_some(need)
+        (within && attempt.asked.contains(&from)).then_some(key)
     }
 
     /// Notes that `from` has nothing. Returns when the need is next due.
@@ -255,9 +266,9 @@ impl Requests {
         &mut self,
         cx: &Context,
         from: ValidatorIndex,
-        need: Need,
+        key: RequestKey,
     ) -> Option<Time> {
-        let attempt = self.attempts.get_mut(&need)?;
+        let attempt = self.attempts.get_mut(&key)?;
         let at = attempt.awaited.iter().position(|&peer| peer == from)?;
         attempt.awaited.swap_remove(at);
         attempt.refusals += 1;
@@ -269,8 +280,8 @@ impl Requests {
     }
 
     /// A set is whole. If it had a shred to spare, fewer extras will do.
-    pub(super) fn met(&mut self, need: Need) {
-        if self.attempts.remove(&need).is_some_and(|a| a.packets_got < a.packets_asked) {
+    pub(super) fn met(&mut self, key: RequestKey) {
+        if self.attempts.remove(&key).is_some_and(|a| a.packets_got < a.packets_asked) {
             self.delivery = (self.delivery + 0.005).min(1.0);
         }
     }
@@ -278,6 +289,6 @@ impl Requests {
     /// Forgets what has not been pursued lately.
     pub(super) fn sweep(&mut self, now: Time) {
         self.attempts.retain(|_, attempt| now < attempt.retry_at + ms(2000));
-        self.holder.take_if(|holder| now > holder.gave_at + LOYALTY);
+        self.holder.take_if(|holder| now > holder.gave_at + PEER_AFFINITY);
     }
 }

@@ -11,17 +11,17 @@ use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::Evidence;
+use crate::equivocation::Equivocations;
 use crate::ingest::assembly::Assembly;
 use crate::io::action::Action;
 use crate::io::context::Context;
 use crate::io::counters::Counter;
 use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
-use crate::rate_limiter::{Meter, Rate};
+use crate::rate_limiter::{Rate, RateLimiter};
 use crate::repair::wants::Wants;
 use crate::time::{Time, ms};
 use crate::wire::freshness::{FRESHNESS, SeenNonces};
-use crate::wire::message::{Ask, Message, Nonce};
+use crate::wire::message::{Message, Nonce, Request};
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 
 const MAX_RATE: Rate = Rate::mbit(800);
@@ -46,13 +46,13 @@ const MAX_OPEN_QUERIES: usize = 512;
 /// however slow the disk is.
 const MAX_OPEN_QUERIES_PER_PEER: usize = 64;
 
-/// An answer to `Ask::Headers` reads one file for each slot that it covers. It covers at most this
-/// many slots, and each after the first is charged as `HEADER_READ_COST` bytes sent.
+/// An answer to `Request::Headers` reads one file for each slot that it covers. It covers at most
+/// this many slots, and each after the first is charged as `HEADER_READ_COST` bytes sent.
 const SLOTS_PER_ANSWER: usize = 64;
 const HEADER_READ_COST: usize = 4 << 10;
 
 /// The reads that all open queries together may make beyond one each. When these are taken, an
-/// answer to `Ask::Headers` covers fewer slots, so the asker is slowed down and never shut out.
+/// answer to `Request::Headers` covers fewer slots, so the asker is slowed down and never shut out.
 const MAX_EXTRA_READS: usize = 128;
 
 const PROOFS_PER_STATUS: usize = 4;
@@ -69,23 +69,23 @@ const COMPARISON_BURST: Duration = ms(13_000);
 const PROBE_COST: Duration = ms(10);
 const PROBE_BURST: Duration = ms(1000);
 
-/// Views are needed at once, so they are sent whatever else is being served, and have a budget of
-/// their own. An honest peer asks for at most 50 a second.
-const VIEW_COST: Duration = ms(10);
-const VIEW_BURST: Duration = ms(200);
+/// Relay maps are needed at once, so they are sent whatever else is being served, and have a budget
+/// of their own. An honest peer asks for at most 50 a second.
+const RELAY_MAP_COST: Duration = ms(10);
+const RELAY_MAP_BURST: Duration = ms(200);
 
 #[derive(Default)]
 struct Asker {
     /// When it last sent a new nonce.
     heard_at: Time,
     probe_nonces: SeenNonces<0>,
-    probes: Meter,
-    views: Meter,
-    spent: Meter,
+    probes: RateLimiter,
+    relay_maps: RateLimiter,
+    spent: RateLimiter,
     /// What it has had as a light user.
-    favoured: Meter,
+    favoured: RateLimiter,
     nonces: SeenNonces<NONCES_PER_PEER>,
-    comparisons: Meter,
+    comparisons: RateLimiter,
     /// Its queries that the store has not answered yet.
     open_queries: usize,
     /// The last few sets of its that were compared, by the first bytes of their ids.
@@ -96,7 +96,7 @@ struct Asker {
 pub(crate) struct Server {
     /// Those who have asked lately; at most one entry for each validator.
     askers: FxHashMap<ValidatorIndex, Asker>,
-    spent: Meter,
+    spent: RateLimiter,
     open_queries: usize,
     /// The sum of the open queries' [`Lookup::extra_reads`].
     extra_reads: usize,
@@ -122,14 +122,14 @@ impl Server {
         Ok(())
     }
 
-    pub(crate) fn take_request(
+    pub(crate) fn handle_request(
         &mut self,
         cx: &mut Context,
-        (assembly, forks, wants, evidence): (&Assembly, &Forks, &Wants, &Evidence),
+        (assembly, forks, wants, equivocations): (&Assembly, &Forks, &Wants, &Equivocations),
         is_ready: bool,
         peer: ValidatorIndex,
         nonce: Nonce,
-        ask: Ask,
+        request: Request,
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
         // What was made before this process started, an earlier one may have answered.
@@ -142,9 +142,9 @@ impl Server {
         if !asker.spent.admit(cx.now, peer_rate(cx).time_for(REQUEST_COST), 2 * PEER_BURST) {
             return Err(Counter::PacketOverBudget);
         }
-        let (lookup, bytes) = match ask {
-            Ask::Shreds { slot, set, held, count } => {
-                if let Some(own) = assembly.gathered(slot, set) {
+        let (lookup, bytes) = match request {
+            Request::Shreds { slot, set, held, count } => {
+                if let Some(own) = assembly.verified_shreds(slot, set) {
                     let lacking = own.iter().filter(|shred| !held.contains(shred.index()));
                     let lacking = lacking.take(count.into()).map(|shred| shred.clone().into());
                     return self.share(cx, peer, nonce, lacking.collect());
@@ -152,31 +152,31 @@ impl Server {
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
             }
-            Ask::Headers { slot, set, oldest } => {
+            Request::Headers { slot, set, oldest } => {
                 let allowed = (MAX_EXTRA_READS - self.extra_reads).min(SLOTS_PER_ANSWER - 1);
                 let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
                 (Lookup::Headers { nonce, slot, set, oldest, slots: 1 + extra }, bytes)
             }
-            Ask::Tail(slot) if forks.is_final(slot) || forks.versions(slot) > 0 => {
+            Request::Tail(slot) if forks.is_final(slot) || forks.versions(slot) > 0 => {
                 (Lookup::Tail { nonce, slot }, MAX_DATAGRAM_BYTES)
             }
-            Ask::Tail(_) => {
+            Request::Tail(_) => {
                 cx.tell(peer, &Message::Nothing(nonce));
                 return Ok(());
             }
-            Ask::View(slot, number) => {
-                if !asker.views.admit(cx.now, VIEW_COST, VIEW_BURST) {
+            Request::RelayMap(slot, number) => {
+                if !asker.relay_maps.admit(cx.now, RELAY_MAP_COST, RELAY_MAP_BURST) {
                     return Err(Counter::PacketOverBudget);
                 }
-                let view = cx.views.get(&(slot, number)).cloned();
-                cx.tell(peer, &view.map_or(Message::Nothing(nonce), Message::View));
+                let map = cx.relay_maps.get(&(slot, number)).cloned();
+                cx.tell(peer, &map.map_or(Message::Nothing(nonce), Message::RelayMap));
                 return Ok(());
             }
-            Ask::Status { from, proofs } => {
+            Request::Status { from, proofs } => {
                 // A starting peer waits for this block, and there may be no other copy.
-                cx.tell(peer, &Message::Tip(nonce, forks.sound_tip(wants.damaged()), is_ready));
-                let mut absent = evidence.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
+                cx.tell(peer, &Message::Tip(nonce, forks.undamaged_tip(wants.damaged()), is_ready));
+                let mut absent = equivocations.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
                 return absent.try_for_each(|slot| self.serve(cx, peer, Lookup::Proof(slot), 0));
             }
         };
@@ -278,7 +278,7 @@ impl Server {
         cx.actions.push_back(Action::Query(Query { peer, lookup }));
     }
 
-    pub(crate) fn answered(&mut self, answer: &Answer) {
+    pub(crate) fn handle_answer(&mut self, answer: &Answer) {
         self.open_queries = self.open_queries.saturating_sub(1);
         self.extra_reads = self.extra_reads.saturating_sub(answer.extra_reads);
         if let Some(asker) = self.askers.get_mut(&answer.peer) {

@@ -6,10 +6,10 @@ use std::time::Duration;
 use kestrel_shred::Slot;
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::Evidence;
+use crate::equivocation::Equivocations;
 use crate::io::context::Context;
 use crate::time::{Time, ms};
-use crate::wire::message::{Ask, Message, Nonce, PROOF_SLOTS_PER_MESSAGE};
+use crate::wire::message::{Message, Nonce, PROOF_SLOTS_PER_MESSAGE, Request};
 
 const PERIOD: Duration = ms(500);
 
@@ -23,7 +23,7 @@ const MAX_OPEN: usize = 64;
 const ROUND_TRIPS: usize = 31;
 const FIRST_ROUND_TRIPS: usize = 9;
 
-pub(crate) struct Gossip {
+pub(crate) struct StatusPoller {
     pub(crate) wake_at: Time,
     open: VecDeque<(ValidatorIndex, Nonce)>,
     round_trips: VecDeque<Duration>,
@@ -31,7 +31,7 @@ pub(crate) struct Gossip {
     page_from: Slot,
 }
 
-impl Gossip {
+impl StatusPoller {
     pub(crate) fn new(cx: &mut Context) -> Self {
         // Nodes that all start before genesis would otherwise poll in step.
         let delay = if cx.now < cx.clock().start(Slot(0)) {
@@ -56,17 +56,17 @@ impl Gossip {
         if all.len() < 3 { 0 } else { all[(all.len() - 1) / 2] }
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context, evidence: &Evidence) {
+    pub(crate) fn tick(&mut self, cx: &mut Context, equivocations: &Equivocations) {
         let hurried = (1..FIRST_ROUND_TRIPS).contains(&self.round_trips.len());
         self.wake_at = cx.now + if hurried { HURRIED_PERIOD } else { PERIOD };
 
-        let (from, proofs) = (self.page_from, evidence.page(self.page_from));
+        let (from, proofs) = (self.page_from, equivocations.page(self.page_from));
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         // Half go by stake, so that a crowd of silent small validators cannot cut this node off.
         let peer = if cx.rng.bool() { cx.any_peer() } else { cx.peer_by_stake() };
         let Some(peer) = peer else { return };
         let nonce = cx.nonce();
-        cx.tell(peer, &Message::Request(nonce, Ask::Status { from, proofs }));
+        cx.tell(peer, &Message::Request(nonce, Request::Status { from, proofs }));
         if self.open.len() == MAX_OPEN {
             self.open.pop_front();
         }

@@ -68,7 +68,7 @@ impl Wants {
     }
 
     /// Whether a damaged block of `slot` is being fetched again.
-    pub(crate) fn is_mending(&self, slot: Slot) -> bool {
+    pub(crate) fn is_refetching(&self, slot: Slot) -> bool {
         let mut of_slot = self.0.range(first_of(slot)..first_of(slot.next()));
         of_slot.any(|(_, reason)| *reason == Reason::Damaged)
     }

@@ -1,18 +1,19 @@
 //! How much each validator relays in one slot: in proportion to stake, up to two caps.
 //!
 //! One cap is the validator's declared link. The other is what the promise can bear to lose with
-//! one node. A view moves duty from those that are down to those that are up, but only as far as
-//! the caps allow, so no leader can use a view to overload anyone. All arithmetic is on integers.
+//! one node. A relay map moves duty from those that are down to those that are up, but only as far
+//! as the caps allow, so no leader can use a relay map to overload anyone. All arithmetic is on
+//! integers.
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, Member, ValidatorIndex};
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
-use crate::wire::relay_map::View;
+use crate::wire::relay_map::RelayMap;
 
 /// Certainty, as a chance; or one copy of every shred, as a load.
 pub const ONE: u64 = 1 << 32;
 
-/// The share of the duty whose loss makes a leader send again under a new view.
+/// The share of the duty whose loss makes a leader send again under a new relay map.
 pub const ALARM: f64 = 0.12;
 
 /// Each member's duty, by rank. The leader and followers have none. If nobody has any, the leader
@@ -36,7 +37,7 @@ pub fn stream_bits_per_slot(cluster: &Cluster) -> u64 {
     (shreds * MAX_DATAGRAM_BYTES * 8) as u64
 }
 
-/// What bounds each member's duty. It does not depend on the view.
+/// What bounds each member's duty. It does not depend on the relay map.
 struct Caps {
     /// The share of a tree that reaches everyone, out of [`ONE`].
     share: u64,
@@ -46,12 +47,12 @@ struct Caps {
 
 impl Duty {
     /// Shares out the duty for a slot of `epoch` that `leader` leads.
-    pub fn new(cluster: &Cluster, epoch: &Epoch, leader: ValidatorIndex, view: &View) -> Self {
+    pub fn new(cluster: &Cluster, epoch: &Epoch, leader: ValidatorIndex, map: &RelayMap) -> Self {
         let (members, settings) = (epoch.members(), cluster.settings());
         let leader = epoch.rank(leader);
         let others = |count: usize| (0..count).filter(move |&rank| Some(rank) != leader);
         let everyone = others(members.len()).count();
-        let reached = others(members.len()).filter(|&rank| view.reaches(rank)).count();
+        let reached = others(members.len()).filter(|&rank| map.reaches(rank)).count();
         let mut able = Vec::with_capacity(members.len());
         able.extend(others(epoch.staked().len()));
         let set_share = (settings.duty_cap_percent / 100.0 * ONE as f64) as u64;
@@ -59,8 +60,8 @@ impl Duty {
             share: set_share.max(ONE * 3 / 2 / able.len().max(1) as u64),
             budgets: link_budgets(cluster, members, &able),
         };
-        able.retain(|&rank| view.reaches(rank));
-        let fanout = if view.is_shortcut() { 0 } else { settings.fanout.into() };
+        able.retain(|&rank| map.reaches(rank));
+        let fanout = if map.is_shortcut() { 0 } else { settings.fanout.into() };
         let relays = ceil_sqrt(reached as u64).max(fanout).min(able.len() as u64);
         let unshared = |relays| Self {
             relays,
@@ -74,8 +75,8 @@ impl Duty {
         // A smaller tree is less work, so the same load is a larger share of it.
         caps.share = ONE.min(caps.share * everyone as u64 / reached as u64);
         let mut duty = unshared(relays);
-        while !duty.share_out(members, &able, view, &caps) {
-            if view.is_shortcut() {
+        while !duty.share_out(members, &able, map, &caps) {
+            if map.is_shortcut() {
                 return unshared(0);
             }
             // Links that are too slow, or too uneven, to carry the duty are all overloaded alike.
@@ -94,10 +95,16 @@ impl Duty {
     }
 
     /// Returns whether the caps had room for all the duty.
-    fn share_out(&mut self, members: &[Member], able: &[usize], view: &View, caps: &Caps) -> bool {
+    fn share_out(
+        &mut self,
+        members: &[Member],
+        able: &[usize],
+        map: &RelayMap,
+        caps: &Caps,
+    ) -> bool {
         let mut tiers = [Vec::with_capacity(able.len()), Vec::new(), Vec::new()];
         for &rank in able {
-            tiers[if view.is_down(rank) { 2 } else { view.is_far(rank).into() }].push(rank);
+            tiers[if map.is_down(rank) { 2 } else { map.is_far(rank).into() }].push(rank);
         }
         let relays = self.relays;
         // Relaying leaves room on each link for being the head, which must not go to a later tier.

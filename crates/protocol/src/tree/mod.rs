@@ -12,15 +12,15 @@ use kestrel_shred::Slot;
 use crate::cluster::Cluster;
 use crate::cluster::epoch::{self, ValidatorIndex};
 use crate::tree::duty::{Duty, ONE};
-use crate::wire::relay_map::View;
+use crate::wire::relay_map::RelayMap;
 
 /// Steps, from one index to the next, of the head's point, the relays' offset and the leaves'
 /// rotation. They spread a set's trees evenly, so no node gets a run of them by chance.
 const STEPS: [u64; 3] = [0x9e37_79b9_7f4a_7c15, 0x6a09_e667_f3bc_c909, 0xbb67_ae85_84ca_a73b];
 
-/// Every tree of one slot under one view.
+/// Every tree of one slot under one relay map.
 #[derive(Debug)]
-pub struct Forest {
+pub struct SlotTrees {
     leader: ValidatorIndex,
     duty: Duty,
     is_shortcut: bool,
@@ -53,17 +53,17 @@ fn under(marks: &[u64], point: u64) -> usize {
     marks.partition_point(|&mark| mark <= point) - 1
 }
 
-impl Forest {
+impl SlotTrees {
     /// Lays out the trees of `slot`, in time linear in the number of validators.
-    pub fn new(cluster: &Cluster, slot: Slot, view: &View) -> Self {
+    pub fn new(cluster: &Cluster, slot: Slot, map: &RelayMap) -> Self {
         let (epoch, leader) = (cluster.epoch(slot), cluster.leader(slot));
         let members = epoch.members();
-        let duty = Duty::new(cluster, epoch, leader, view);
+        let duty = Duty::new(cluster, epoch, leader, map);
         let seed = epoch::seed("kestrel turbine v1 trees", cluster.id(), slot);
 
         let leaders_rank = epoch.rank(leader);
         let mut ranks = Vec::from_iter(0..members.len());
-        ranks.retain(|&rank| Some(rank) != leaders_rank && view.reaches(rank));
+        ranks.retain(|&rank| Some(rank) != leaders_rank && map.reaches(rank));
         for place in 1..ranks.len() {
             ranks.swap(place, scale(split_mix(seed as u64, place as u64), place + 1));
         }
@@ -83,7 +83,7 @@ impl Forest {
         };
         Self {
             leader,
-            is_shortcut: view.is_shortcut(),
+            is_shortcut: map.is_shortcut(),
             seed: (seed >> 64) as u64,
             sets_per_tree: cluster.settings().sets_per_tree,
             order,
@@ -124,7 +124,7 @@ impl Forest {
         let relays = self.relays().max(1);
         let shift = scale(draw(2), self.order.len() * relays);
         Tree {
-            forest: self,
+            slot_trees: self,
             head_point: draw(0) >> 32,
             offset: draw(1) >> 32,
             rotation: shift / relays,
@@ -144,7 +144,7 @@ impl Forest {
 /// One shred's tree. It reaches each receiver exactly once.
 #[derive(Clone, Copy, Debug)]
 pub struct Tree<'a> {
-    forest: &'a Forest,
+    slot_trees: &'a SlotTrees,
     head_point: u64,
     offset: u64,
     /// The places take turns from this one on, and each relay serves an equal run of turns.
@@ -156,39 +156,39 @@ pub struct Tree<'a> {
 impl Tree<'_> {
     /// The node that the leader sends to. If no one else has stake, it is the leader itself.
     pub fn head(&self) -> ValidatorIndex {
-        let forest = self.forest;
-        let head = forest.order.get(under(&forest.head_marks, self.head_point));
-        head.copied().unwrap_or(forest.leader)
+        let slot_trees = self.slot_trees;
+        let head = slot_trees.order.get(under(&slot_trees.head_marks, self.head_point));
+        head.copied().unwrap_or(slot_trees.leader)
     }
 
     /// Whether `validator` is the head, or a relay in a tree with leaves. This is all that most
     /// shreds need.
     pub fn has_duty(&self, validator: ValidatorIndex) -> bool {
-        let relays = |place| self.forest.duty.leaves > 0 && self.relay_number(place).is_some();
-        self.forest.place(validator).is_some_and(|place| self.is_head(place) || relays(place))
+        let relays = |place| self.slot_trees.duty.leaves > 0 && self.relay_number(place).is_some();
+        self.slot_trees.place(validator).is_some_and(|place| self.is_head(place) || relays(place))
     }
 
     /// Who sends the shred to `validator`; `None` for the leader and for strangers.
     pub fn parent(&self, validator: ValidatorIndex) -> Option<ValidatorIndex> {
-        let (forest, place) = (self.forest, self.forest.place(validator)?);
-        Some(if self.is_head(place) || forest.relays() == 0 {
-            forest.leader
+        let (slot_trees, place) = (self.slot_trees, self.slot_trees.place(validator)?);
+        Some(if self.is_head(place) || slot_trees.relays() == 0 {
+            slot_trees.leader
         } else if self.relay_number(place).is_some() {
             self.head()
         } else {
-            let places = forest.order.len();
+            let places = slot_trees.order.len();
             let turn = (place + places - self.rotation) % places;
-            forest.order[self.relay_place((turn * forest.relays() + self.phase) / places)]
+            slot_trees.order[self.relay_place((turn * slot_trees.relays() + self.phase) / places)]
         })
     }
 
     /// Those to whom `validator` sends the shred.
     pub fn children(&self, validator: ValidatorIndex) -> impl Iterator<Item = ValidatorIndex> {
-        let forest = self.forest;
-        let (places, relays) = (forest.order.len(), forest.relays());
-        let (leads, place) = (validator == forest.leader, forest.place(validator));
+        let slot_trees = self.slot_trees;
+        let (places, relays) = (slot_trees.order.len(), slot_trees.relays());
+        let (leads, place) = (validator == slot_trees.leader, slot_trees.place(validator));
 
-        let head = (leads && relays > 0).then(|| under(&forest.head_marks, self.head_point));
+        let head = (leads && relays > 0).then(|| under(&slot_trees.head_marks, self.head_point));
         let relay_numbers = 0..place.filter(|&place| self.is_head(place)).map_or(0, |_| relays);
         let other_relays =
             relay_numbers.map(|number| self.relay_place(number)).filter(move |&p| Some(p) != place);
@@ -200,11 +200,11 @@ impl Tree<'_> {
         };
         let leaves = turns.map(move |turn| (turn + self.rotation) % places);
         let leaves = leaves.filter(|&place| self.is_leaf(place));
-        head.into_iter().chain(other_relays).chain(leaves).map(|place| forest.order[place])
+        head.into_iter().chain(other_relays).chain(leaves).map(|place| slot_trees.order[place])
     }
 
     fn is_head(&self, place: usize) -> bool {
-        let marks = &self.forest.head_marks;
+        let marks = &self.slot_trees.head_marks;
         (marks[place]..marks[place + 1]).contains(&self.head_point)
     }
 
@@ -214,12 +214,12 @@ impl Tree<'_> {
 
     /// Which of the relays this place is, if any.
     fn relay_number(&self, place: usize) -> Option<usize> {
-        let marks = &self.forest.relay_marks;
+        let marks = &self.slot_trees.relay_marks;
         let number = marks[place].saturating_sub(self.offset).div_ceil(ONE);
         (self.offset + number * ONE < marks[place + 1]).then_some(number as usize)
     }
 
     fn relay_place(&self, number: usize) -> usize {
-        under(&self.forest.relay_marks, self.offset + number as u64 * ONE)
+        under(&self.slot_trees.relay_marks, self.offset + number as u64 * ONE)
     }
 }

@@ -27,7 +27,9 @@ pub(crate) fn to_wire(body: Body, wall: WallOffset) -> Body {
     match &body {
         Body::Message(bytes) if wall != WallOffset(0) => match Message::parse(bytes) {
             Ok(Message::Probe(nonce)) => Message::Probe(to_wall(nonce)).encode(),
-            Ok(Message::Request(nonce, ask)) => Message::Request(to_wall(nonce), ask).encode(),
+            Ok(Message::Request(nonce, request)) => {
+                Message::Request(to_wall(nonce), request).encode()
+            }
             _ => body,
         },
         _ => body,
@@ -42,7 +44,7 @@ pub(crate) fn from_wire(mut message: Message, wall: WallOffset) -> Message {
         | Message::Nothing(nonce)
         | Message::Headers(nonce, ..)
         | Message::Tip(nonce, ..) => *nonce = dithered(wall).to_monotonic(*nonce),
-        Message::Probe(_) | Message::Request(..) | Message::View(_) => {}
+        Message::Probe(_) | Message::Request(..) | Message::RelayMap(_) => {}
     }
     message
 }

@@ -5,8 +5,8 @@ use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
 use crate::time::Time;
 use crate::wire::packet::Body;
-use crate::wire::relay_map::{SignedView, View, ViewNumber};
-use crate::wire::shred_bitmap::Indices;
+use crate::wire::relay_map::{RelayMap, RelayMapId, SignedRelayMap};
+use crate::wire::shred_bitmap::ShredBitmap;
 
 /// Names a request: the time at which it was made, made unique. Replies repeat it. On the wire it
 /// is the asker's wall time, and inside the asker it is monotonic time.
@@ -15,7 +15,7 @@ pub type Nonce = Time;
 /// The most headers in one [`Message::Headers`].
 pub(crate) const HEADERS_PER_MESSAGE: usize = 16;
 
-/// The most slots in one [`Ask::Status`].
+/// The most slots in one [`Request::Status`].
 pub(crate) const PROOF_SLOTS_PER_MESSAGE: usize = 128;
 
 /// A message between two validators.
@@ -25,21 +25,21 @@ pub enum Message {
     Probe(Nonce),
     /// Yes, and this is my median round trip to other validators, in ms; 0 if I do not know it.
     Alive(Nonce, u16),
-    /// A leader's view for one of its slots.
-    View(SignedView),
+    /// A leader's relay map for one of its slots.
+    RelayMap(SignedRelayMap),
     /// A request.
-    Request(Nonce, Ask),
+    Request(Nonce, Request),
     /// I do not have that, or am too busy. Ask someone else.
     Nothing(Nonce),
-    /// Part of the answer to [`Ask::Headers`]. They need no signatures: their hashes are known.
+    /// Part of the answer to [`Request::Headers`]. They need no signatures: their hashes are known.
     Headers(Nonce, Vec<Header>),
-    /// The answer to [`Ask::Status`]: my latest connected block, and whether I am ready.
+    /// The answer to [`Request::Status`]: my latest connected block, and whether I am ready.
     Tip(Nonce, Option<BlockRef>, bool),
 }
 
 /// What a request asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Ask {
+pub enum Request {
     /// Some shreds of one set.
     Shreds {
         /// The set's slot.
@@ -47,7 +47,7 @@ pub enum Ask {
         /// The set.
         set: SetId,
         /// The shreds that the asker has.
-        held: Indices,
+        held: ShredBitmap,
         /// How many others it wants.
         count: u8,
     },
@@ -69,13 +69,13 @@ pub enum Ask {
         /// The slots for which the asker has a proof, in order. A full list stops short.
         proofs: Vec<Slot>,
     },
-    /// A view that a shred has named.
-    View(Slot, ViewNumber),
+    /// A relay map that a shred has named.
+    RelayMap(Slot, RelayMapId),
 }
 
 const PROBE: u8 = 1;
 const ALIVE: u8 = 2;
-const VIEW: u8 = 3;
+const RELAY_MAP: u8 = 3;
 const ASK_SHREDS: u8 = 4;
 const ASK_HEADERS: u8 = 5;
 const ASK_TAIL: u8 = 6;
@@ -83,7 +83,7 @@ const ASK_STATUS: u8 = 7;
 const NOTHING: u8 = 8;
 const HEADERS: u8 = 9;
 const TIP: u8 = 10;
-const ASK_VIEW: u8 = 11;
+const ASK_RELAY_MAP: u8 = 11;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -99,10 +99,10 @@ impl Message {
                 [start(ALIVE, nonce.0), remoteness.to_le_bytes().into()].concat()
             }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
-            Self::Request(nonce, ask) => ask.encode(*nonce),
-            Self::View(SignedView { slot, number, view, signature }) => {
+            Self::Request(nonce, request) => request.encode(*nonce),
+            Self::RelayMap(SignedRelayMap { slot, number, map, signature }) => {
                 let number = [number.get() as u8];
-                [start(VIEW, slot.0).as_slice(), &number, signature, &view.to_bytes()].concat()
+                [start(RELAY_MAP, slot.0).as_slice(), &number, signature, &map.to_bytes()].concat()
             }
             Self::Headers(nonce, headers) => {
                 let headers = headers.iter().flat_map(Header::to_bytes);
@@ -133,11 +133,11 @@ impl Message {
             PROBE => Self::Probe(nonce),
             ALIVE => Self::Alive(nonce, rest.try_get_u16_le().ok()?),
             NOTHING => Self::Nothing(nonce),
-            VIEW => Self::View(SignedView {
+            RELAY_MAP => Self::RelayMap(SignedRelayMap {
                 slot: Slot(word),
-                number: ViewNumber::new(rest.try_get_u8().ok()?)?,
+                number: RelayMapId::new(rest.try_get_u8().ok()?)?,
                 signature: array(rest)?,
-                view: View::from_bytes(std::mem::take(rest))?,
+                map: RelayMap::from_bytes(std::mem::take(rest))?,
             }),
             HEADERS => {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
@@ -151,19 +151,19 @@ impl Message {
                 };
                 Self::Tip(nonce, tip, is_ready)
             }
-            _ => Self::Request(nonce, Ask::read(kind, rest)?),
+            _ => Self::Request(nonce, Request::read(kind, rest)?),
         })
     }
 }
 
-impl Ask {
+impl Request {
     fn encode(&self, nonce: Nonce) -> Vec<u8> {
         let (kind, slot) = match *self {
             Self::Shreds { slot, .. } => (ASK_SHREDS, slot),
             Self::Headers { slot, .. } => (ASK_HEADERS, slot),
             Self::Tail(slot) => (ASK_TAIL, slot),
             Self::Status { from, .. } => (ASK_STATUS, from),
-            Self::View(slot, _) => (ASK_VIEW, slot),
+            Self::RelayMap(slot, _) => (ASK_RELAY_MAP, slot),
         };
         let mut out = start(kind, nonce.0);
         out.put_u64_le(slot.0);
@@ -178,7 +178,7 @@ impl Ask {
                 out.put_u64_le(oldest.0);
             }
             Self::Tail(_) => {}
-            Self::View(_, number) => out.put_u8(number.get() as u8),
+            Self::RelayMap(_, number) => out.put_u8(number.get() as u8),
             Self::Status { proofs, .. } => proofs.iter().for_each(|slot| out.put_u64_le(slot.0)),
         }
         out
@@ -190,14 +190,14 @@ impl Ask {
             ASK_SHREDS => Self::Shreds {
                 slot: first,
                 set: SetId(array(rest)?),
-                held: Indices(array(rest)?),
+                held: ShredBitmap(array(rest)?),
                 count: rest.try_get_u8().ok()?,
             },
             ASK_HEADERS => {
                 Self::Headers { slot: first, set: SetId(array(rest)?), oldest: slot(rest)? }
             }
             ASK_TAIL => Self::Tail(first),
-            ASK_VIEW => Self::View(first, ViewNumber::new(rest.try_get_u8().ok()?)?),
+            ASK_RELAY_MAP => Self::RelayMap(first, RelayMapId::new(rest.try_get_u8().ok()?)?),
             ASK_STATUS => {
                 let slots = list(rest, PROOF_SLOTS_PER_MESSAGE)?.iter();
                 let proofs = slots.map(|&slot| Slot(u64::from_le_bytes(slot))).collect();

@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use bytes::Bytes;
 use kestrel_shred::{PublicKey, Shred, Unhashed};
 
-use crate::wire::relay_map::ViewNumber;
+use crate::wire::relay_map::RelayMapId;
 
 /// No datagram is longer, so none is fragmented on a 1,500-byte path, over IPv4 or IPv6.
 pub const MAX_DATAGRAM_BYTES: usize = 1452;
@@ -17,7 +17,7 @@ pub const WIRE_VERSION: u8 = 1;
 
 const _: () = assert!(ENVELOPE_BYTES + Shred::MAX_BYTES <= MAX_DATAGRAM_BYTES);
 
-// The kinds below these are tree shreds, and give the number of their view.
+// The kinds below these are tree shreds, and give the number of their relay map.
 const REPAIR: u8 = 0x10;
 const EVIDENCE: u8 = 0x11;
 const MESSAGE: u8 = 0x20;
@@ -35,8 +35,8 @@ impl From<&PublicKey> for KeyPrefix {
 /// Why a shred was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
-    /// It is on its way down its tree under this view.
-    Tree(ViewNumber),
+    /// It is on its way down its tree under this relay map.
+    Tree(RelayMapId),
     /// It answers a request.
     Repair,
     /// It is for comparing: half of a proof, or the end of a block that the sender completed.
@@ -63,7 +63,7 @@ impl Body {
 
     pub(crate) fn kind(&self) -> u8 {
         match self {
-            Self::Shred(Route::Tree(view), _) => view.get() as u8,
+            Self::Shred(Route::Tree(map_id), _) => map_id.get() as u8,
             Self::Shred(Route::Repair, _) => REPAIR,
             Self::Shred(Route::Evidence, _) => EVIDENCE,
             Self::Message(_) => MESSAGE,
@@ -97,31 +97,31 @@ pub struct Packet {
 pub(crate) type Batch<T> = ArrayVec<T, { Shred::BATCH }>;
 
 /// A well-formed datagram on which no hashing has been spent yet.
-pub(crate) struct Draft<'a> {
+pub(crate) struct UnhashedPacket<'a> {
     sender: KeyPrefix,
     tag: u64,
-    body: DraftBody<'a>,
+    body: UnhashedBody<'a>,
 }
 
-enum DraftBody<'a> {
+enum UnhashedBody<'a> {
     Shred(Route, Unhashed<'a>),
     Message(&'a [u8]),
 }
 
-impl<'a> Draft<'a> {
+impl<'a> UnhashedPacket<'a> {
     pub(crate) fn parse(datagram: &'a [u8]) -> Result<Self, BadPacket> {
         let (&[version, kind, ref words @ ..], body) =
             datagram.split_first_chunk::<ENVELOPE_BYTES>().ok_or(BadPacket::Malformed)?;
         if version != WIRE_VERSION {
             return Err(BadPacket::UnknownVersion(version));
         }
-        let shred = |route| Some(DraftBody::Shred(route, Unhashed::parse(body).ok()?));
+        let shred = |route| Some(UnhashedBody::Shred(route, Unhashed::parse(body).ok()?));
         let body = match kind {
             _ if datagram.len() > MAX_DATAGRAM_BYTES => None,
-            MESSAGE => Some(DraftBody::Message(body)),
+            MESSAGE => Some(UnhashedBody::Message(body)),
             REPAIR => shred(Route::Repair),
             EVIDENCE => shred(Route::Evidence),
-            view => ViewNumber::new(view).map(Route::Tree).and_then(shred),
+            map_id => RelayMapId::new(map_id).map(Route::Tree).and_then(shred),
         };
         let word = |at: usize| u64::from_le_bytes(words.as_chunks().0[at]);
         let body = body.ok_or(BadPacket::Malformed)?;
@@ -130,21 +130,24 @@ impl<'a> Draft<'a> {
 
     pub(crate) fn shred(&self) -> Option<(Route, &Unhashed<'a>)> {
         match &self.body {
-            DraftBody::Shred(route, shred) => Some((*route, shred)),
-            DraftBody::Message(_) => None,
+            UnhashedBody::Shred(route, shred) => Some((*route, shred)),
+            UnhashedBody::Message(_) => None,
         }
     }
 
     /// Makes packets of them.
-    pub(crate) fn finish_each(drafts: &Batch<Self>) -> impl Iterator<Item = Packet> {
-        let unhashed = Batch::from_iter(drafts.iter().filter_map(|draft| Some(*draft.shred()?.1)));
+    pub(crate) fn finish_each(batch: &Batch<Self>) -> impl Iterator<Item = Packet> {
+        let unhashed =
+            Batch::from_iter(batch.iter().filter_map(|unhashed| Some(*unhashed.shred()?.1)));
         let mut shreds = Batch::new();
         Unhashed::hash_each(&unhashed, |shred| shreds.push(shred));
         let mut shreds = shreds.into_iter();
-        drafts.iter().map(move |&Self { sender, tag, ref body }| {
+        batch.iter().map(move |&Self { sender, tag, ref body }| {
             let body = match *body {
-                DraftBody::Shred(route, _) => Body::Shred(route, shreds.next().expect("one each")),
-                DraftBody::Message(bytes) => Body::Message(Bytes::copy_from_slice(bytes)),
+                UnhashedBody::Shred(route, _) => {
+                    Body::Shred(route, shreds.next().expect("one each"))
+                }
+                UnhashedBody::Message(bytes) => Body::Message(Bytes::copy_from_slice(bytes)),
             };
             Packet { sender, tag, body }
         })
@@ -161,10 +164,11 @@ impl Packet {
     pub fn parse_each(datagrams: &[&[u8]]) -> Vec<Result<Self, BadPacket>> {
         let mut parsed = Vec::with_capacity(datagrams.len());
         for some in datagrams.chunks(Shred::BATCH) {
-            let mut drafts = Batch::new();
-            let draft = |datagram| Draft::parse(datagram).map(|draft| drafts.push(draft));
-            let outcomes = Batch::from_iter(some.iter().copied().map(draft));
-            let mut packets = Draft::finish_each(&drafts);
+            let mut batch = Batch::new();
+            let unhashed =
+                |datagram| UnhashedPacket::parse(datagram).map(|unhashed| batch.push(unhashed));
+            let outcomes = Batch::from_iter(some.iter().copied().map(unhashed));
+            let mut packets = UnhashedPacket::finish_each(&batch);
             let mut finish = |()| packets.next().expect("one for each draft");
             parsed.extend(outcomes.into_iter().map(|outcome| outcome.map(&mut finish)));
         }

@@ -2,9 +2,9 @@
 
 /// A set of shred indices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Indices(pub [u8; 32]);
+pub struct ShredBitmap(pub [u8; 32]);
 
-impl Indices {
+impl ShredBitmap {
     /// Whether `index` is in the set.
     pub fn contains(&self, index: u8) -> bool {
         self.0[usize::from(index / 8)] & (1 << (index % 8)) != 0

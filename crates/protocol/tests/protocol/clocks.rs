@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Ask, Cluster, Counter, Event, LedSlots, Message, PublishError, Time, WallOffset,
+    Cluster, Counter, Event, LedSlots, Message, PublishError, Request, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -229,17 +229,18 @@ fn a_leader_probes_ahead_of_its_slots_again_after_a_step() {
         net.run(2000);
         net.set_clock(0, 0);
         net.run_to_slot(18);
-        let [views, down] = [Counter::Views, Counter::ViewedDown].map(|it| net.nodes[0].count(it));
+        let [views, down] =
+            [Counter::RelayMaps, Counter::ValidatorsMarkedDown].map(|it| net.nodes[0].count(it));
         net.run(2000);
-        assert!(net.nodes[0].count(Counter::Views) >= views + 5, "step {step}");
-        assert_eq!(net.nodes[0].count(Counter::ViewedDown), down, "step {step}");
+        assert!(net.nodes[0].count(Counter::RelayMaps) >= views + 5, "step {step}");
+        assert_eq!(net.nodes[0].count(Counter::ValidatorsMarkedDown), down, "step {step}");
     }
 }
 
 #[test]
 fn nonces_from_the_future_neither_shut_their_sender_out_nor_can_be_replayed() {
     let kinds: [fn(Time) -> Message; 2] =
-        [Message::Probe, |nonce| Message::Request(nonce, Ask::Tail(Slot(0)))];
+        [Message::Probe, |nonce| Message::Request(nonce, Request::Tail(Slot(0)))];
     for message in kinds {
         let mut net = Net::of(2);
         net.nodes[1].linked = false;

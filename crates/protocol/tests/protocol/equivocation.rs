@@ -1,4 +1,4 @@
-use kestrel_protocol::{Body, Event, Route, ValidatorFile, ViewNumber};
+use kestrel_protocol::{Body, Event, RelayMapId, Route, ValidatorFile};
 use kestrel_shred::{BlockId, BlockRef, CodedSet, Shredder, Slot};
 
 use crate::net::{Disk, Net, Node, bytes, file, id_of, key};
@@ -13,7 +13,7 @@ fn reported(node: &Node, slot: u64) -> bool {
 }
 
 fn whisper(net: &mut Net, to: usize, set: &CodedSet) {
-    net.inject(0, to, Body::Shred(Route::Tree(ViewNumber::default()), set.shred(0).into()));
+    net.inject(0, to, Body::Shred(Route::Tree(RelayMapId::default()), set.shred(0).into()));
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_node_that_completed_one_version_fetches_the_other_when_it_is_rooted() {
     let rooted = net.publish(0, None, &data);
     let other = net.shred(0, None, &bytes(200_000, 2));
     for shred in other.iter().flat_map(|set| set.shreds()) {
-        net.inject(0, 1, Body::Shred(Route::Tree(ViewNumber::default()), shred.into()));
+        net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
     }
     net.run(10_000);
     assert!(net.nodes[1].completed(id_of(&other)).is_some());
@@ -194,8 +194,8 @@ fn split_between_nodes(
     net.run_to_slot(slot);
     net.nodes[0].linked = false;
     let versions = [1, 2].map(|seed| net.shred(slot, parent, &bytes(2000, seed)));
-    // The view does not exist, so nobody relays the shreds.
-    let route = Route::Tree(ViewNumber::new(3).unwrap());
+    // The relay map does not exist, so nobody relays the shreds.
+    let route = Route::Tree(RelayMapId::new(3).unwrap());
     for (index, wait) in [(0, wait), (1, 0)] {
         for node in 1..net.nodes.len() {
             net.inject(0, node, Body::Shred(route, versions[node % 2][0].shred(index).into()));

@@ -1,4 +1,4 @@
-use kestrel_protocol::{Body, Counter, Event, RootError, RootStatus, Route, ViewNumber};
+use kestrel_protocol::{Body, Counter, Event, RelayMapId, RootError, RootStatus, Route};
 use kestrel_shred::{BlockRef, Slot, VerifiedShred};
 
 use crate::net::{Net, bytes, id_of};
@@ -44,7 +44,7 @@ fn a_store_that_is_slow_to_drop_one_loser_is_left_alone_before_the_next() {
     net.nodes[1].stalled = Some(Vec::new());
     set_root(&mut net, even[0]).unwrap();
     let root = net.nodes[1].stalled.as_mut().unwrap().remove(0);
-    net.with(1, |protocol, now| protocol.written(now, root, Ok(())));
+    net.with(1, |protocol, now| protocol.handle_write_result(now, root, Ok(())));
     net.run(50);
     net.unstall(1);
     let pruned = |net: &Net| odd.map(|block| net.nodes[1].saw(&Event::Pruned(block)));
@@ -109,7 +109,7 @@ fn a_block_that_the_root_passes_before_it_arrives_is_reported_missing_and_not_ke
     net.run(300);
     let mut shreds = slow.iter().flat_map(|set| set.shreds());
     let arrive = |net: &mut Net, shred: VerifiedShred| {
-        net.inject(0, 1, Body::Shred(Route::Tree(ViewNumber::default()), shred.into()));
+        net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
     };
     shreds.by_ref().take(300).for_each(|shred| arrive(&mut net, shred));
     net.set_root(1, root);
@@ -154,7 +154,7 @@ fn damage_that_is_reported_just_after_its_block_was_pruned_is_ignored() {
     (0..3).for_each(|node| net.set_root(node, even[1]));
     net.run(30_000);
     let asked = net.nodes[1].count(Counter::RepairRequests);
-    net.with(1, |protocol, now| protocol.damaged(now, odd[0]));
+    net.with(1, |protocol, now| protocol.handle_damage(now, odd[0]));
     net.run(1000);
     assert_eq!(net.nodes[1].count(Counter::RepairRequests), asked);
 }
@@ -191,10 +191,10 @@ fn a_rooted_block_that_is_fetched_again_twice_is_not_pruned() {
     assert_eq!(net.nodes[1].protocol.forks().count(), 2);
 
     net.nodes[1].stalled = Some(Vec::new());
-    net.with(1, |protocol, now| protocol.damaged(now, rooted));
+    net.with(1, |protocol, now| protocol.handle_damage(now, rooted));
     net.run(300);
     net.set_root(1, rooted);
-    net.with(1, |protocol, now| protocol.damaged(now, id_of(&other)));
+    net.with(1, |protocol, now| protocol.handle_damage(now, id_of(&other)));
     net.run(300);
     net.unstall(1);
     net.run(1000);
@@ -226,7 +226,7 @@ fn a_root_that_was_signed_early_does_not_make_a_running_slot_missing() {
         net.inject(
             0,
             1,
-            Body::Shred(Route::Tree(ViewNumber::default()), sets[0].shred(index).into()),
+            Body::Shred(Route::Tree(RelayMapId::default()), sets[0].shred(index).into()),
         );
     }
     net.set_root(1, id_of(&sets));

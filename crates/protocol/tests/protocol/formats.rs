@@ -1,6 +1,7 @@
 use kestrel_protocol::{
-    Ask, Authenticator, Body, Cluster, Forest, Indices, MAX_DATAGRAM_BYTES, Message, Packet, Route,
-    Settings, SignedView, Time, ValidatorFile, ValidatorIndex, View, ViewNumber, pair_key,
+    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Message, Packet, RelayMap, RelayMapId,
+    Request, Route, Settings, ShredBitmap, SignedRelayMap, SlotTrees, Time, ValidatorFile,
+    ValidatorIndex, pair_key,
 };
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Shredder, Slot};
 use proptest::prelude::*;
@@ -14,20 +15,23 @@ fn messages() -> Vec<Message> {
     let (net, nonce) = (Net::of(1), Time(0x0102_0304_0506_0708));
     let (slot, set) = (PARENT.slot, PARENT.id.into());
     let header = **net.shred(5, Some(PARENT), b"x")[0].header();
-    let (number, view) = (ViewNumber::new(1).unwrap(), View::new([2, 9], [1]));
+    let (number, map) = (RelayMapId::new(1).unwrap(), RelayMap::new([2, 9], [1]));
     vec![
         Message::Probe(nonce),
         Message::Alive(nonce, 300),
-        Message::View(SignedView::new(net.cluster.id(), &key(0), slot, number, view)),
-        Message::Request(nonce, Ask::Shreds { slot, set, held: Indices([5; 32]), count: 7 }),
-        Message::Request(nonce, Ask::Headers { slot, set, oldest: Slot(1) }),
-        Message::Request(nonce, Ask::Tail(slot)),
-        Message::Request(nonce, Ask::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] }),
+        Message::RelayMap(SignedRelayMap::new(net.cluster.id(), &key(0), slot, number, map)),
+        Message::Request(
+            nonce,
+            Request::Shreds { slot, set, held: ShredBitmap([5; 32]), count: 7 },
+        ),
+        Message::Request(nonce, Request::Headers { slot, set, oldest: Slot(1) }),
+        Message::Request(nonce, Request::Tail(slot)),
+        Message::Request(nonce, Request::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] }),
         Message::Nothing(nonce),
         Message::Headers(nonce, vec![header]),
         Message::Tip(nonce, Some(PARENT), true),
         Message::Tip(nonce, None, false),
-        Message::Request(nonce, Ask::View(slot, number)),
+        Message::Request(nonce, Request::RelayMap(slot, number)),
     ]
 }
 
@@ -47,31 +51,31 @@ fn vectors() -> Value {
     let auth = Authenticator::new(&cluster, &leader_key);
     let datagram = |body| hex::encode(auth.seal(to, body).to_bytes());
     let shred = |set: usize, index| {
-        Body::Shred(Route::Tree(ViewNumber::default()), sets[set].shred(index).into())
+        Body::Shred(Route::Tree(RelayMapId::default()), sets[set].shred(index).into())
     };
     let proof =
         EquivocationProof::new(sets[0].shred(0).into(), shredder().next_set(b"").shred(0).into());
-    let tree = |view: View, set, index| {
-        let ranks = |marked: fn(&View, usize) -> bool| {
-            Vec::from_iter((0..12).filter(|&rank| marked(&view, rank)))
+    let tree = |map: RelayMap, set, index| {
+        let ranks = |marked: fn(&RelayMap, usize) -> bool| {
+            Vec::from_iter((0..12).filter(|&rank| marked(&map, rank)))
         };
-        let forest = Forest::new(&cluster, slot, &view);
+        let slot_trees = SlotTrees::new(&cluster, slot, &map);
         let parents =
-            (0..12).map(|n| forest.tree(set, index).parent(ValidatorIndex(n)).map(|p| p.0));
-        json!({"down": ranks(View::is_down), "far": ranks(View::is_far), "reached": ranks(View::reaches),
+            (0..12).map(|n| slot_trees.tree(set, index).parent(ValidatorIndex(n)).map(|p| p.0));
+        json!({"down": ranks(RelayMap::is_down), "far": ranks(RelayMap::is_far), "reached": ranks(RelayMap::reaches),
             "set": set, "index": index, "parents": Vec::from_iter(parents),
-            "relay_chance": forest.duty().relay_chance, "head_chance": forest.duty().head_chance})
+            "relay_chance": slot_trees.duty().relay_chance, "head_chance": slot_trees.duty().head_chance})
     };
     json!({
         "validator_file": file,
         "test_only_key_seeds": Vec::from_iter((0..12).map(|n| hex::encode(key(n).seed()))),
         "leaders_of_slots_0_to_15": Vec::from_iter((0..16).map(|slot| cluster.leader(Slot(slot)).0)),
         "trees_of_slot_5": [
-            tree(View::default(), 0, 0),
-            tree(View::default(), 1, 200),
-            tree(View::new([1, 3], [2, 5]), 0, 7),
-            tree(View::shortcut(3..12, [4, 5]), 1, 3),
-            tree(View::shortcut([1, 2, 3, 5, 7, 9, 10], [2, 10]), 0, 9),
+            tree(RelayMap::default(), 0, 0),
+            tree(RelayMap::default(), 1, 200),
+            tree(RelayMap::new([1, 3], [2, 5]), 0, 7),
+            tree(RelayMap::shortcut(3..12, [4, 5]), 1, 3),
+            tree(RelayMap::shortcut([1, 2, 3, 5, 7, 9, 10], [2, 10]), 0, 9),
         ],
         "block": {"slot": slot, "parent": PARENT, "len": block.len(), "byte_i": "i mod 251"},
         "headers": Vec::from_iter(sets.iter().map(|set| hex::encode(set.header().to_bytes()))),
@@ -102,10 +106,10 @@ fn the_formats_match_the_golden_vectors() {
 #[test]
 fn every_message_survives_the_wire() {
     let net = Net::of(2);
-    let largest = View::new(0..70_000, 0..70_000);
+    let largest = RelayMap::new(0..70_000, 0..70_000);
     let largest =
-        SignedView::new(net.cluster.id(), &key(0), Slot(0), ViewNumber::default(), largest);
-    for message in messages().into_iter().chain([Message::View(largest)]) {
+        SignedRelayMap::new(net.cluster.id(), &key(0), Slot(0), RelayMapId::default(), largest);
+    for message in messages().into_iter().chain([Message::RelayMap(largest)]) {
         let sent = net.authenticator(0).seal(ValidatorIndex(1), message.encode());
         assert!(sent.wire_len() <= MAX_DATAGRAM_BYTES);
         let received = Packet::parse(&sent.to_bytes()).unwrap();

@@ -1,13 +1,13 @@
 use kestrel_protocol::{
-    Ask, Authenticator, Body, Cluster, Counter, Event, Forest, Indices, Message, Route, SignedView,
-    ValidatorIndex, View, ViewNumber,
+    Authenticator, Body, Cluster, Counter, Event, Message, RelayMap, RelayMapId, Request, Route,
+    ShredBitmap, SignedRelayMap, SlotTrees, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, ClusterId, CodedSet, CodingRule, SecretKey, Shredder, Slot};
 
 use crate::net::{Net, bytes, file, key, ms};
 
 fn by_tree(set: &CodedSet, index: u8) -> Body {
-    Body::Shred(Route::Tree(ViewNumber::default()), set.shred(index).into())
+    Body::Shred(Route::Tree(RelayMapId::default()), set.shred(index).into())
 }
 
 fn signed_by(signer: SecretKey, cluster: ClusterId, rule: CodingRule, data: &[u8]) -> CodedSet {
@@ -20,8 +20,13 @@ fn started(count: usize) -> Net {
     net
 }
 
-fn ask_for(block: BlockRef) -> Ask {
-    Ask::Shreds { slot: block.slot, set: block.id.into(), held: Indices::default(), count: 100 }
+fn ask_for(block: BlockRef) -> Request {
+    Request::Shreds {
+        slot: block.slot,
+        set: block.id.into(),
+        held: ShredBitmap::default(),
+        count: 100,
+    }
 }
 
 #[test]
@@ -101,7 +106,7 @@ fn endless_versions_of_a_slot_cost_nothing_after_the_proof() {
 fn only_its_parent_can_make_a_node_relay_a_shred() {
     let mut net = started(5);
     let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
-    let head = Forest::new(&net.cluster, Slot(0), &View::default()).tree(0, 0).head().get();
+    let head = SlotTrees::new(&net.cluster, Slot(0), &RelayMap::default()).tree(0, 0).head().get();
     for (from, relayed) in [(head % 4 + 1, 0), (0, 1), (0, 1)] {
         net.inject(from, head, by_tree(&set, 0));
         assert_eq!(net.nodes[head].count(Counter::RelayedShreds), relayed);
@@ -109,15 +114,17 @@ fn only_its_parent_can_make_a_node_relay_a_shred() {
 }
 
 #[test]
-fn a_view_counts_only_if_its_slots_leader_signed_it() {
+fn a_relay_map_counts_only_if_its_slots_leader_signed_it() {
     let mut net = started(3);
-    let (cluster, number) = (net.cluster.id(), ViewNumber::new(3).unwrap());
-    let view = |signer| SignedView::new(cluster, &key(signer), Slot(0), number, View::new([1], []));
-    net.inject(2, 1, Message::View(view(2)).encode());
-    net.inject(0, 1, Message::View(view(2)).encode());
+    let (cluster, number) = (net.cluster.id(), RelayMapId::new(3).unwrap());
+    let map = |signer| {
+        SignedRelayMap::new(cluster, &key(signer), Slot(0), number, RelayMap::new([1], []))
+    };
+    net.inject(2, 1, Message::RelayMap(map(2)).encode());
+    net.inject(0, 1, Message::RelayMap(map(2)).encode());
     let shred = net.shred(0, None, b"x")[0].shred(0);
     net.inject(0, 1, Body::Shred(Route::Tree(number), shred.into()));
-    assert_eq!(net.nodes[1].count(Counter::UnknownViewShreds), 1);
+    assert_eq!(net.nodes[1].count(Counter::UnknownRelayMapShreds), 1);
 }
 
 #[test]
@@ -186,13 +193,13 @@ fn replayed_probes_do_not_get_a_node_taken_for_dead() {
 }
 
 #[test]
-fn shreds_under_a_made_up_view_do_not_cancel_a_relays_debts() {
+fn shreds_under_a_made_up_relay_map_do_not_cancel_a_relays_debts() {
     let mut net = started(5);
     let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
-    let forest = Forest::new(&net.cluster, Slot(0), &View::default());
-    let made_up = Route::Tree(ViewNumber::new(3).unwrap());
+    let slot_trees = SlotTrees::new(&net.cluster, Slot(0), &RelayMap::default());
+    let made_up = Route::Tree(RelayMapId::new(3).unwrap());
     for index in 0..98 {
-        match forest.tree(0, index).parent(ValidatorIndex(1)).unwrap() {
+        match slot_trees.tree(0, index).parent(ValidatorIndex(1)).unwrap() {
             parent if index < 30 => net.inject(parent.get(), 1, by_tree(&set, index)),
             _ => net.inject(2, 1, Body::Shred(made_up, set.shred(index).into())),
         }
@@ -201,18 +208,18 @@ fn shreds_under_a_made_up_view_do_not_cancel_a_relays_debts() {
 }
 
 #[test]
-fn shreds_under_a_made_up_view_do_not_push_out_those_that_wait_for_a_true_one() {
+fn shreds_under_a_made_up_relay_map_do_not_push_out_those_that_wait_for_a_true_one() {
     let mut net = started(5);
     let sets = net.shred(0, None, &bytes(4_400_000, 1));
-    let [made_up @ .., number] = [2, 3, 4].map(|number| ViewNumber::new(number).unwrap());
-    let head = Forest::new(&net.cluster, Slot(0), &View::default()).tree(0, 0).head().get();
+    let [made_up @ .., number] = [2, 3, 4].map(|number| RelayMapId::new(number).unwrap());
+    let head = SlotTrees::new(&net.cluster, Slot(0), &RelayMap::default()).tree(0, 0).head().get();
     net.inject(0, head, Body::Shred(Route::Tree(number), sets[0].shred(0).into()));
     for shred in sets.iter().flat_map(CodedSet::shreds) {
-        for view in made_up {
-            net.inject(head % 4 + 1, head, Body::Shred(Route::Tree(view), shred.clone().into()));
+        for map in made_up {
+            net.inject(head % 4 + 1, head, Body::Shred(Route::Tree(map), shred.clone().into()));
         }
     }
-    let view = SignedView::new(net.cluster.id(), &key(0), Slot(0), number, View::default());
-    net.inject(0, head, Message::View(view).encode());
+    let map = SignedRelayMap::new(net.cluster.id(), &key(0), Slot(0), number, RelayMap::default());
+    net.inject(0, head, Message::RelayMap(map).encode());
     assert_eq!(net.nodes[head].count(Counter::RelayedShreds), 1);
 }

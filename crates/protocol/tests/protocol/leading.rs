@@ -145,7 +145,7 @@ fn while_nobody_publishes_nodes_only_keep_in_touch() {
 }
 
 #[test]
-fn a_leader_that_restarts_after_announcing_a_view_does_not_reuse_its_number() {
+fn a_leader_that_restarts_after_announcing_a_relay_map_does_not_reuse_its_number() {
     let mut net = Net::of(12);
     net.nodes[5].linked = false;
     net.run_to_slot(4);
@@ -160,17 +160,17 @@ fn a_leader_that_restarts_after_announcing_a_view_does_not_reuse_its_number() {
 }
 
 #[test]
-fn however_a_leader_restarts_before_its_slot_no_two_views_share_a_number() {
+fn however_a_leader_restarts_before_its_slot_no_two_relay_maps_share_a_number() {
     // When it restarts, and whether its client had begun the block as early as it may.
     for (restart_ms, begun) in [(1990, false), (1300, true)] {
         let mut net = Net::of(12);
         net.distance = |_, _| 1;
         let views = Rc::new(RefCell::new(BTreeMap::new()));
         net.meddler = Box::new(move |_, _, body| {
-            if let Ok(Message::View(view)) = Message::parse(body.as_bytes()) {
+            if let Ok(Message::RelayMap(map)) = Message::parse(body.as_bytes()) {
                 let mut views = views.borrow_mut();
-                let first = views.entry((view.slot, view.number)).or_insert(view.clone());
-                assert!(view.slot != Slot(5) || *first == view, "{:?} twice", view.number);
+                let first = views.entry((map.slot, map.number)).or_insert(map.clone());
+                assert!(map.slot != Slot(5) || *first == map, "{:?} twice", map.number);
             }
             Some(body)
         });

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Action, Authenticator, BlockInfo, Body, Cluster, Counter, Direct, Event, Identity,
-    MAX_DATAGRAM_BYTES, Packet, Protocol, Query, Recovered, Shelf, Time, Transmit, Validator,
+    Action, Authenticator, BlockInfo, Body, Cluster, Counter, Event, Identity, MAX_DATAGRAM_BYTES,
+    Packet, Protocol, Query, Recovered, StoreReader, Time, Transmit, Uncached, Validator,
     ValidatorFile, ValidatorIndex, Write, WriteFailed,
 };
 use kestrel_shred::{
@@ -112,7 +112,7 @@ impl Disk {
     }
 }
 
-impl Shelf for Disk {
+impl StoreReader for Disk {
     fn set(&mut self, _: Slot, id: SetId) -> Option<Set> {
         self.sets.get(&id).cloned()
     }
@@ -210,7 +210,7 @@ impl Net {
     fn boot(&self, node: usize, disk: Disk) -> Node {
         let identity = Identity { key: key(node), seed: node as u64 ^ self.now.0 ^ (seed() << 32) };
         let (cluster, recovered) = (self.cluster.clone(), disk.recovered());
-        let protocol = Protocol::new(cluster, identity, recovered, Arc::new(Direct), self.now);
+        let protocol = Protocol::new(cluster, identity, recovered, Arc::new(Uncached), self.now);
         Node {
             protocol: protocol.unwrap(),
             disk,
@@ -236,11 +236,11 @@ impl Net {
                 (Action::Event(event), _) => events.push((now, event)),
                 (Action::Query(query), _) => match unanswered {
                     Some(unanswered) => unanswered.push_back(query),
-                    None => protocol.answered(now, query.answer(disk, &Direct)),
+                    None => protocol.handle_answer(now, query.answer(disk, &Uncached)),
                 },
                 (Action::Write(write), Some(stalled)) => stalled.push(write),
                 (Action::Write(write), None) => {
-                    protocol.written(now, write.clone(), disk.apply(write))
+                    protocol.handle_write_result(now, write.clone(), disk.apply(write))
                 }
             }
         }
@@ -253,7 +253,7 @@ impl Net {
     pub fn unstall(&mut self, node: usize) {
         for write in self.nodes[node].stalled.take().unwrap() {
             let result = self.nodes[node].disk.apply(write.clone());
-            self.with(node, |protocol, now| protocol.written(now, write, result));
+            self.with(node, |protocol, now| protocol.handle_write_result(now, write, result));
         }
     }
 
@@ -263,7 +263,7 @@ impl Net {
         if let Some(stalled) = stalled.as_mut().filter(|stalled| !stalled.is_empty()) {
             let write = stalled.remove(0);
             let result = disk.apply(write.clone());
-            self.with(node, |protocol, now| protocol.written(now, write, result));
+            self.with(node, |protocol, now| protocol.handle_write_result(now, write, result));
         }
     }
 

@@ -2,7 +2,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use kestrel_protocol::{Body, Counter, Event, Message, Route, ViewNumber};
+use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route};
 use kestrel_shred::{Shred, Slot};
 
 use crate::net::{Net, bytes, file, id_of, ms};
@@ -101,7 +101,7 @@ fn late_and_duplicate_shreds_change_nothing() {
         net.run(wait);
         let told = net.nodes[1].events.len();
         for shred in net.shred(0, None, &data).iter().flat_map(|set| set.shreds()) {
-            net.inject(2, 1, Body::Shred(Route::Tree(ViewNumber::default()), shred.into()));
+            net.inject(2, 1, Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
         }
         assert_eq!(net.nodes[1].events.len(), told);
         assert_eq!(net.nodes[1].disk.read(block).unwrap(), data);
@@ -115,7 +115,7 @@ fn the_client_is_told_of_sets_in_order() {
     net.publish(0, None, &bytes(1_000_000, 1));
     net.run(1000);
     let numbers = net.nodes[1].events.iter().filter_map(|(_, event)| match event {
-        Event::Extended { number, .. } => Some(*number),
+        Event::SetAvailable { number, .. } => Some(*number),
         _ => None,
     });
     assert!(numbers.eq(0..8));
@@ -136,7 +136,7 @@ fn a_node_that_hears_nothing_reports_every_slot_missing_within_three_seconds() {
 }
 
 #[test]
-fn a_block_whose_relays_die_under_it_is_sent_again_under_a_new_view() {
+fn a_block_whose_relays_die_under_it_is_sent_again_under_a_new_relay_map() {
     let mut file = file((0..100).map(|n| if (1..11).contains(&n) { 1000 } else { 1 }));
     (file.protocol.fanout, file.protocol.repair) = (10, false);
     file.protocol.duty_cap_percent = 10.0;
@@ -178,17 +178,17 @@ fn followers_get_every_block_and_relay_nothing() {
 }
 
 #[test]
-fn nodes_that_missed_a_view_ask_for_it_and_relay_all_the_same() {
+fn nodes_that_missed_a_relay_map_ask_for_it_and_relay_all_the_same() {
     let mut net = unaided([1; 20], true);
     net.meddler = Box::new(|_, _, body| {
-        let is_view = matches!(Message::parse(body.as_bytes()), Ok(Message::View(_)));
+        let is_view = matches!(Message::parse(body.as_bytes()), Ok(Message::RelayMap(_)));
         (!is_view).then_some(body)
     });
     net.run_to_slot(0);
     net.meddler = Box::new(|_, _, body| Some(body));
     let block = net.publish(0, None, &bytes(200_000, 1));
     net.run(390);
-    assert!(net.nodes[1..].iter().all(|node| node.count(Counter::UnknownViewShreds) > 0));
+    assert!(net.nodes[1..].iter().all(|node| node.count(Counter::UnknownRelayMapShreds) > 0));
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
 }
 
@@ -275,10 +275,10 @@ fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
 }
 
 #[test]
-fn a_large_block_that_comes_before_its_view_is_still_relayed_whole() {
+fn a_large_block_that_comes_before_its_relay_map_is_still_relayed_whole() {
     let mut net = unaided([1; 3], true);
     net.meddler = Box::new(|_, _, body| {
-        let is_view = matches!(Message::parse(body.as_bytes()), Ok(Message::View(_)));
+        let is_view = matches!(Message::parse(body.as_bytes()), Ok(Message::RelayMap(_)));
         (!is_view).then_some(body)
     });
     let block = net.publish(0, None, &bytes(6_000_000, 1));

@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kestrel_protocol::{Body, Counter, Event, Message, PublishError, Route, ViewNumber};
+use kestrel_protocol::{Body, Counter, Event, Message, PublishError, RelayMapId, Route};
 use kestrel_shred::{Shred, Slot};
 
 use crate::net::{Disk, Net, bytes, id_of, ms};
@@ -125,7 +125,7 @@ fn a_damaged_block_is_fetched_again_without_a_word_to_the_client() {
     let told = net.nodes[1].events.len();
     net.nodes[1].disk.sets.clear();
     for &block in &chain {
-        net.with(1, |protocol, now| protocol.damaged(now, block));
+        net.with(1, |protocol, now| protocol.handle_damage(now, block));
     }
     net.run(1000);
     assert!(chain.iter().all(|&b| net.nodes[1].disk.read(b) == net.nodes[2].disk.read(b)));
@@ -139,7 +139,7 @@ fn a_starting_node_does_not_wait_for_a_tip_whose_only_copy_is_damaged() {
     net.run(300);
     net.nodes[1].disk.sets.retain(|_, set| set.header().slot != Slot(1));
     net.restart(0, Disk::default());
-    net.with(1, |protocol, now| protocol.damaged(now, chain[1]));
+    net.with(1, |protocol, now| protocol.handle_damage(now, chain[1]));
     net.run(2000);
     assert!(net.nodes[0].saw(&Event::Ready));
     assert_eq!(net.nodes[0].protocol.tip(), Some(chain[0]));
@@ -196,7 +196,7 @@ fn a_rooted_block_that_is_mended_on_a_stalled_disk_is_not_pruned() {
     net.run(6000);
     net.set_root(1, block);
     net.nodes[1].stalled = Some(Vec::new());
-    net.with(1, |protocol, now| protocol.damaged(now, block));
+    net.with(1, |protocol, now| protocol.handle_damage(now, block));
     net.run(5000);
     net.unstall(1);
     net.run(2000);
@@ -213,7 +213,7 @@ fn nodes_that_are_all_a_little_short_finish_a_set_between_them() {
     for node in 1..6 {
         for index in (0..140).filter(|index| usize::from(*index) % 5 != node - 1) {
             let shred = sets[0].shred(index).into();
-            net.inject(0, node, Body::Shred(Route::Tree(ViewNumber::default()), shred));
+            net.inject(0, node, Body::Shred(Route::Tree(RelayMapId::default()), shred));
         }
     }
     net.meddler = Box::new(|_, _, body| Some(body));

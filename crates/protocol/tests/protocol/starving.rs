@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    Ask, Body, Counter, Direct, Event, Indices, Message, Nonce, Route, Shelf, ValidatorFile,
-    ValidatorIndex, ViewNumber,
+    Body, Counter, Event, Message, Nonce, RelayMapId, Request, Route, ShredBitmap, StoreReader,
+    Uncached, ValidatorFile, ValidatorIndex,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, Header, Set, SetId, SignedHeader, Slot,
@@ -19,7 +19,7 @@ const VICTIM: usize = 1;
 /// Takes over one node's answers to the victim's requests.
 struct Puppet {
     node: usize,
-    asked: Rc<RefCell<Vec<(Nonce, Ask)>>>,
+    asked: Rc<RefCell<Vec<(Nonce, Request)>>>,
 }
 
 impl Puppet {
@@ -37,7 +37,7 @@ impl Puppet {
     }
 
     /// Runs the cluster. The puppet answers sooner than any honest peer can.
-    fn run(&self, net: &mut Net, millis: u64, mut answer: impl FnMut(Nonce, Ask) -> Vec<Body>) {
+    fn run(&self, net: &mut Net, millis: u64, mut answer: impl FnMut(Nonce, Request) -> Vec<Body>) {
         for _ in 0..millis / 5 {
             net.run(5);
             for body in self.asked.take().into_iter().flat_map(|(nonce, ask)| answer(nonce, ask)) {
@@ -52,7 +52,7 @@ fn shred(route: Route, set: &CodedSet, index: u8) -> Body {
 }
 
 fn by_tree(set: &CodedSet, index: u8) -> Body {
-    shred(Route::Tree(ViewNumber::default()), set, index)
+    shred(Route::Tree(RelayMapId::default()), set, index)
 }
 
 /// `chain` is latest first.
@@ -118,9 +118,9 @@ fn unfinished_versions_offered_as_tips_do_not_pile_up() {
     let chain = Vec::from_iter(all.map(|set| **set.header()));
     let mut tips = versions.iter().map(|sets| id_of(sets));
     Puppet::new(&mut net, 0).run(&mut net, 8000, |nonce, ask| match ask {
-        Ask::Status { .. } => vec![Message::Tip(nonce, tips.next(), true).encode()],
-        Ask::Headers { set, .. } => headers(nonce, &chain, set),
-        Ask::Shreds { set, .. } => {
+        Request::Status { .. } => vec![Message::Tip(nonce, tips.next(), true).encode()],
+        Request::Headers { set, .. } => headers(nonce, &chain, set),
+        Request::Shreds { set, .. } => {
             let set = versions.iter().flatten().find(|it| it.header().id() == set).unwrap();
             let count = if set.header().last { 1 } else { 128 };
             (0..count).map(|index| shred(Route::Repair, set, index)).collect()
@@ -136,8 +136,10 @@ fn imaginary_tips_do_not_hold_up_catching_up() {
     let chains = Vec::from_iter((0..20).map(|seed| imaginary_chain(&net, 20..28, seed)));
     let mut tips = chains.iter().cycle().map(|chain| chain[0].block());
     Puppet::new(&mut net, 5).run(&mut net, 3000, |nonce, ask| match ask {
-        Ask::Status { .. } => vec![Message::Tip(nonce, tips.next().unwrap(), true).encode()],
-        Ask::Headers { set, .. } => chains.iter().flat_map(|it| headers(nonce, it, set)).collect(),
+        Request::Status { .. } => vec![Message::Tip(nonce, tips.next().unwrap(), true).encode()],
+        Request::Headers { set, .. } => {
+            chains.iter().flat_map(|it| headers(nonce, it, set)).collect()
+        }
         _ => Vec::new(),
     });
     assert_eq!(net.nodes[VICTIM].protocol.tip(), Some(tip));
@@ -149,7 +151,7 @@ fn an_orphan_with_imaginary_ancestors_does_not_hold_up_catching_up() {
     let chain = imaginary_chain(&net, 20..28, 0);
     net.inject(0, VICTIM, by_tree(&net.shred(39, chain[0].block(), b"orphan")[0], 0));
     Puppet::new(&mut net, 0).run(&mut net, 5000, |nonce, ask| match ask {
-        Ask::Headers { set, .. } => headers(nonce, &chain, set),
+        Request::Headers { set, .. } => headers(nonce, &chain, set),
         _ => Vec::new(),
     });
     assert_eq!(net.nodes[VICTIM].protocol.tip(), Some(tip));
@@ -166,7 +168,7 @@ fn blocks_that_are_begun_and_then_dripped_do_not_hold_up_catching_up() {
             sets.push(set);
         }
         puppet.run(&mut net, 2400, |_, ask| {
-            let Ask::Shreds { set, held, .. } = ask else { return Vec::new() };
+            let Request::Shreds { set, held, .. } = ask else { return Vec::new() };
             let set = sets.iter().find(|it| it.header().id() == set);
             let next = (0..=255).find(|&index| !held.contains(index)).unwrap();
             Vec::from_iter(set.map(|set| shred(Route::Repair, set, next)))
@@ -198,7 +200,7 @@ fn askers_that_never_burst_cannot_take_all_that_is_served() {
     let block = net.publish(0, None, &bytes(100_000, 1));
     net.run(300);
     let (slot, set) = (block.slot, block.id.into());
-    let ask = Ask::Shreds { slot, set, held: Indices::default(), count: 100 };
+    let ask = Request::Shreds { slot, set, held: ShredBitmap::default(), count: 100 };
     let is_served = |net: &mut Net, asker| {
         let before = net.nodes[VICTIM].count(Counter::RepairsServed);
         net.inject(asker, VICTIM, Message::Request(net.now, ask.clone()).encode());
@@ -228,7 +230,7 @@ fn late_shreds_to_compare_leave_room_for_requests() {
     let victim = ValidatorIndex(VICTIM as u32);
     let seal = |from, body| net.authenticator(from).seal(victim, body);
     let late = (0..900).map(|n| seal(2 + n % 3, by_tree(&sets[n % 2], 0)));
-    let request = seal(5, Message::Request(net.now, Ask::Tail(block.slot)).encode());
+    let request = seal(5, Message::Request(net.now, Request::Tail(block.slot)).encode());
     let packets = Vec::from_iter(late.chain([request]));
     let served = net.with(VICTIM, |protocol, now| {
         packets.into_iter().for_each(|packet| protocol.receive(now, packet));
@@ -238,11 +240,11 @@ fn late_shreds_to_compare_leave_room_for_requests() {
 }
 
 #[test]
-fn asking_for_a_view_again_and_again_gets_few_answers() {
+fn asking_for_a_relay_map_again_and_again_gets_few_answers() {
     let mut net = Net::of(3);
     net.run_to_slot(0);
     let sent = net.nodes[VICTIM].count(Counter::SentPackets);
-    let ask = Ask::View(Slot(0), ViewNumber::new(1).unwrap());
+    let ask = Request::RelayMap(Slot(0), RelayMapId::new(1).unwrap());
     for _ in 0..1000 {
         net.run(1);
         net.inject(2, VICTIM, Message::Request(net.now + ms(1), ask.clone()).encode());
@@ -253,7 +255,7 @@ fn asking_for_a_view_again_and_again_gets_few_answers() {
 /// Notes the slots that a query reads from, each of which is a file of its own in the real store.
 struct CountingDisk<'a>(&'a mut Disk, BTreeSet<Slot>);
 
-impl Shelf for CountingDisk<'_> {
+impl StoreReader for CountingDisk<'_> {
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
         self.1.insert(slot);
         self.0.set(slot, id)
@@ -276,8 +278,9 @@ impl Shelf for CountingDisk<'_> {
 }
 
 /// How many of ten honest requests the victim answers within 300 ms each, while a follower sends it
-/// `attack` twice every `period` ms. The victim's store answers in order, and takes 1 ms for each slot.
-fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Ask) -> usize {
+/// `attack` twice every `period` ms. The victim's store answers in order, and takes 1 ms for each
+/// slot.
+fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Request) -> usize {
     let (honest, follower) = (2, 3);
     let mut net = Net::new(file([1, 1, 1, 0]));
     let tip = *net.chain(0..300, 5).last().unwrap();
@@ -305,18 +308,18 @@ fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Ask) -> usize 
                 }
             }
             if millis == 0 && round >= 4 {
-                let ask = Ask::Shreds { slot, set, held: Indices::default(), count: 1 };
+                let ask = Request::Shreds { slot, set, held: ShredBitmap::default(), count: 1 };
                 net.inject(honest, VICTIM, Message::Request(net.now, ask).encode());
             }
             if let Some((_, answer)) = reading.take_if(|(done_at, _)| *done_at <= net.now) {
-                net.with(VICTIM, |protocol, now| protocol.answered(now, answer));
+                net.with(VICTIM, |protocol, now| protocol.handle_answer(now, answer));
             }
             let node = &mut net.nodes[VICTIM];
             if reading.is_none()
                 && let Some(query) = node.unanswered.as_mut().unwrap().pop_front()
             {
                 let mut disk = CountingDisk(&mut node.disk, BTreeSet::new());
-                let answer = query.answer(&mut disk, &Direct);
+                let answer = query.answer(&mut disk, &Uncached);
                 reading = Some((net.now + ms(disk.1.len() as u64), answer));
             }
         }
@@ -328,11 +331,11 @@ fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Ask) -> usize 
 #[test]
 fn a_follower_that_asks_for_long_runs_of_headers_does_not_stop_repair() {
     let headers =
-        |tip: BlockRef| Ask::Headers { slot: tip.slot, set: tip.id.into(), oldest: Slot(0) };
+        |tip: BlockRef| Request::Headers { slot: tip.slot, set: tip.id.into(), oldest: Slot(0) };
     assert_eq!([20, 1].map(|period| served_during_attack(period, headers)), [10, 10]);
 }
 
 #[test]
 fn a_follower_that_asks_faster_than_the_disk_reads_does_not_stop_repair() {
-    assert_eq!(served_during_attack(1, |tip| Ask::Tail(tip.slot)), 10);
+    assert_eq!(served_during_attack(1, |tip| Request::Tail(tip.slot)), 10);
 }

@@ -1,5 +1,5 @@
 use kestrel_protocol::duty::{ONE, stream_bits_per_slot};
-use kestrel_protocol::{Cluster, Forest, ValidatorIndex, View};
+use kestrel_protocol::{Cluster, RelayMap, SlotTrees, ValidatorIndex};
 use kestrel_shred::Slot;
 use proptest::prelude::*;
 
@@ -17,8 +17,8 @@ fn zipf(count: u64) -> Vec<u64> {
 }
 
 /// The packets that each validator sends, for each shred, over 64 full sets.
-fn measured_load(forest: &Forest, count: usize) -> Vec<f64> {
-    let trees = (0..64).flat_map(|set| (0..=255).map(move |index| forest.tree(set, index)));
+fn measured_load(slot_trees: &SlotTrees, count: usize) -> Vec<f64> {
+    let trees = (0..64).flat_map(|set| (0..=255).map(move |index| slot_trees.tree(set, index)));
     let sent =
         |n| trees.clone().map(|tree| tree.children(ValidatorIndex(n)).count()).sum::<usize>();
     (0..count as u32).map(|n| sent(n) as f64 / (64.0 * 256.0)).collect()
@@ -37,9 +37,9 @@ proptest! {
     ) {
         let stakes = [&[5], others.as_slice()].concat();
         let cluster = cluster(&stakes, fanout, |n| links[n]);
-        let view = if shortcut { View::shortcut(down, far) } else { View::new(down, far) };
-        let forest = Forest::new(&cluster, Slot(slot), &view);
-        let tree = forest.tree(set, index);
+        let map = if shortcut { RelayMap::shortcut(down, far) } else { RelayMap::new(down, far) };
+        let slot_trees = SlotTrees::new(&cluster, Slot(slot), &map);
+        let tree = slot_trees.tree(set, index);
 
         let mut reached = vec![0; stakes.len()];
         let mut layer = vec![ValidatorIndex(0)];
@@ -54,7 +54,7 @@ proptest! {
             }
         }
         for (rank, member) in cluster.epoch(Slot(0)).members().iter().enumerate() {
-            let receives = member.index.0 != 0 && view.reaches(rank);
+            let receives = member.index.0 != 0 && map.reaches(rank);
             prop_assert_eq!(reached[member.index.get()], i32::from(receives));
         }
     }
@@ -64,8 +64,8 @@ proptest! {
         others in prop::collection::vec(1..1_000_000u64, 60..300), fanout in 18..50u32,
     ) {
         let cluster = cluster(&[&[1], others.as_slice()].concat(), fanout, |_| 0);
-        let forest = Forest::new(&cluster, Slot(0), &View::default());
-        let duty = forest.duty();
+        let slot_trees = SlotTrees::new(&cluster, Slot(0), &RelayMap::default());
+        let duty = slot_trees.duty();
         prop_assert_eq!(duty.relay_chance.iter().sum::<u64>(), u64::from(fanout) * ONE);
         prop_assert_eq!(duty.head_chance.iter().sum::<u64>(), ONE);
 
@@ -84,9 +84,9 @@ proptest! {
 #[test]
 fn what_each_node_sends_matches_its_duty() {
     let cluster = cluster(&zipf(200), 20, |_| 0);
-    let forest = Forest::new(&cluster, Slot(0), &View::default());
-    for (rank, load) in measured_load(&forest, 200).into_iter().enumerate().skip(1) {
-        let duty = forest.duty().load(rank) as f64 / ONE as f64;
+    let slot_trees = SlotTrees::new(&cluster, Slot(0), &RelayMap::default());
+    for (rank, load) in measured_load(&slot_trees, 200).into_iter().enumerate().skip(1) {
+        let duty = slot_trees.duty().load(rank) as f64 / ONE as f64;
         assert!((load / duty - 1.0).abs() < 0.1, "rank {rank} sends {load}, and owes {duty}");
     }
 }
@@ -94,22 +94,25 @@ fn what_each_node_sends_matches_its_duty() {
 #[test]
 fn no_whale_carries_much_of_a_small_cluster() {
     let stakes = [vec![1, 1_000_000], vec![1; 28]].concat();
-    let forest = Forest::new(&cluster(&stakes, 6, |_| 0), Slot(0), &View::default());
-    assert!(measured_load(&forest, 30)[1] / 29.0 < 0.06);
+    let slot_trees = SlotTrees::new(&cluster(&stakes, 6, |_| 0), Slot(0), &RelayMap::default());
+    assert!(measured_load(&slot_trees, 30)[1] / 29.0 < 0.06);
 }
 
 #[test]
-fn no_view_makes_a_node_send_more_than_its_link_allows() {
+fn no_relay_map_makes_a_node_send_more_than_its_link_allows() {
     let link_mbit = |n| if n < 30 { 10_000 } else { 1000 };
     let cluster = cluster(&zipf(300), 30, link_mbit);
     let stream_mbit = stream_bits_per_slot(&cluster) as f64 / 0.4e6;
     let others = || (0..300).filter(|&rank| rank != 40);
-    let aimed =
-        [View::new(others(), []), View::new([], others()), View::shortcut(35..300, others())];
-    for view in [View::default(), View::new(0..30, [])].into_iter().chain(aimed) {
-        let forest = Forest::new(&cluster, Slot(0), &view);
+    let aimed = [
+        RelayMap::new(others(), []),
+        RelayMap::new([], others()),
+        RelayMap::shortcut(35..300, others()),
+    ];
+    for map in [RelayMap::default(), RelayMap::new(0..30, [])].into_iter().chain(aimed) {
+        let slot_trees = SlotTrees::new(&cluster, Slot(0), &map);
         for rank in 1..300 {
-            let mbit = forest.duty().load(rank) as f64 / ONE as f64 * stream_mbit;
+            let mbit = slot_trees.duty().load(rank) as f64 / ONE as f64 * stream_mbit;
             assert!(mbit <= 0.601 * f64::from(link_mbit(rank)), "rank {rank} sends {mbit} Mbit/s");
         }
     }
@@ -117,8 +120,9 @@ fn no_view_makes_a_node_send_more_than_its_link_allows() {
 
 #[test]
 fn those_that_are_down_get_no_duty_while_others_have_room() {
-    let forest = Forest::new(&cluster(&zipf(300), 30, |_| 0), Slot(0), &View::new(1..31, []));
-    assert!((1..31).all(|rank| forest.duty().load(rank) == 0));
+    let slot_trees =
+        SlotTrees::new(&cluster(&zipf(300), 30, |_| 0), Slot(0), &RelayMap::new(1..31, []));
+    assert!((1..31).all(|rank| slot_trees.duty().load(rank) == 0));
 }
 
 #[test]
@@ -139,6 +143,6 @@ fn leaders_are_drawn_by_stake_whatever_the_order_of_the_file() {
 
 #[test]
 fn a_lone_validator_with_a_declared_link_has_nobody_to_send_to() {
-    let forest = Forest::new(&cluster(&[1], 200, |_| 1000), Slot(0), &View::default());
-    assert_eq!(forest.tree(0, 0).children(ValidatorIndex(0)).count(), 0);
+    let slot_trees = SlotTrees::new(&cluster(&[1], 200, |_| 1000), Slot(0), &RelayMap::default());
+    assert_eq!(slot_trees.tree(0, 0).children(ValidatorIndex(0)).count(), 0);
 }

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    Ask, Body, Counter, Event, Forest, Indices, Message, Route, SignedView, Tree, ValidatorIndex,
-    View, ViewNumber,
+    Body, Counter, Event, Message, RelayMap, RelayMapId, Request, Route, ShredBitmap,
+    SignedRelayMap, SlotTrees, Tree, ValidatorIndex,
 };
 use kestrel_shred::{CodedSet, Slot};
 
@@ -16,9 +16,9 @@ const VICTIM: ValidatorIndex = ValidatorIndex(1);
 /// A node that hears only what the test gives it, and two full sets and a short one to give.
 struct Scene {
     net: Net,
-    /// The view under which shreds are sent, and its trees.
-    view: ViewNumber,
-    forest: Forest,
+    /// The relay map under which shreds are sent, and its trees.
+    map: RelayMapId,
+    slot_trees: SlotTrees,
     block: Vec<u8>,
     sets: Vec<CodedSet>,
 }
@@ -28,26 +28,32 @@ impl Scene {
         let (mut net, block) = (Net::of(10), bytes(300_000, 1));
         net.run_to_slot(0);
         net.nodes[VICTIM.get()].linked = false;
-        let forest = Forest::new(&net.cluster, Slot(0), &View::default());
-        Self { sets: net.shred(0, None, &block), net, view: ViewNumber::default(), forest, block }
+        let slot_trees = SlotTrees::new(&net.cluster, Slot(0), &RelayMap::default());
+        Self {
+            sets: net.shred(0, None, &block),
+            net,
+            map: RelayMapId::default(),
+            slot_trees,
+            block,
+        }
     }
 
     fn tree(&self, number: usize, index: u8) -> Tree<'_> {
-        self.forest.tree(number as u16, index)
+        self.slot_trees.tree(number as u16, index)
     }
 
-    /// Has the leader announce a view, and sends under it from now on.
-    fn announce(&mut self, number: u8, view: View) {
-        self.view = ViewNumber::new(number).unwrap();
-        self.forest = Forest::new(&self.net.cluster, Slot(0), &view);
-        let signed = SignedView::new(self.net.cluster.id(), &key(0), Slot(0), self.view, view);
-        self.net.inject(0, VICTIM.get(), Message::View(signed).encode());
+    /// Has the leader announce a relay map, and sends under it from now on.
+    fn announce(&mut self, number: u8, map: RelayMap) {
+        self.map = RelayMapId::new(number).unwrap();
+        self.slot_trees = SlotTrees::new(&self.net.cluster, Slot(0), &map);
+        let signed = SignedRelayMap::new(self.net.cluster.id(), &key(0), Slot(0), self.map, map);
+        self.net.inject(0, VICTIM.get(), Message::RelayMap(signed).encode());
     }
 
     /// A shred as its parent would send it.
     fn datagram(&self, number: usize, index: u8) -> Vec<u8> {
         let parent = self.tree(number, index).parent(VICTIM).unwrap().get();
-        let body = Body::Shred(Route::Tree(self.view), self.sets[number].shred(index).into());
+        let body = Body::Shred(Route::Tree(self.map), self.sets[number].shred(index).into());
         self.net.authenticator(parent).seal(VICTIM, body).to_bytes()
     }
 
@@ -60,8 +66,8 @@ impl Scene {
 
     /// Asks for a shred, which makes the node check what it holds of that set.
     fn ask_for(&mut self, number: usize) {
-        let (set, held) = (self.sets[number].header().id(), Indices::default());
-        let ask = Ask::Shreds { slot: Slot(0), set, held, count: 1 };
+        let (set, held) = (self.sets[number].header().id(), ShredBitmap::default());
+        let ask = Request::Shreds { slot: Slot(0), set, held, count: 1 };
         self.net.inject(2, VICTIM.get(), Message::Request(self.net.now, ask).encode());
     }
 
@@ -122,7 +128,7 @@ fn false_shreds_cost_one_rebuilding_and_displace_no_genuine_one() {
         }
         scene.send_enough(2);
         assert!(scene.holds_the_block(), "{false_ones:?}");
-        assert!(scene.count(Counter::DoubtedSets) <= 1);
+        assert!(scene.count(Counter::SetsRechecked) <= 1);
         assert_eq!(scene.count(Counter::SignatureChecks) - checks, 3);
         assert!(!scene.blames_the_leader());
     }
@@ -143,18 +149,18 @@ fn a_set_that_holds_false_shreds_is_finished_by_repair() {
     scene.net.run(2500);
     assert!(scene.holds_the_block());
     assert_eq!(scene.net.nodes[VICTIM.get()].completed(id_of(&scene.sets)), Some(true));
-    assert_eq!(scene.count(Counter::DoubtedSets), 1);
+    assert_eq!(scene.count(Counter::SetsRechecked), 1);
 }
 
 #[test]
-fn a_set_that_holds_false_shreds_is_finished_by_a_resend_under_a_new_view() {
+fn a_set_that_holds_false_shreds_is_finished_by_a_resend_under_a_new_relay_map() {
     let mut scene = Scene::new();
     scene.send(0, 0, intact);
     (1..100).for_each(|index| scene.send(0, index, wrong_payload));
-    scene.announce(3, View::new([9], []));
+    scene.announce(3, RelayMap::new([9], []));
     (0..3).for_each(|number| scene.send_enough(number));
     assert!(scene.holds_the_block() && !scene.blames_the_leader());
-    assert_eq!(scene.count(Counter::DoubtedSets), 0, "they are checked before any rebuilding");
+    assert_eq!(scene.count(Counter::SetsRechecked), 0, "they are checked before any rebuilding");
 }
 
 #[test]
@@ -182,32 +188,32 @@ fn another_version_of_a_rebuilt_set_is_not_taken_for_a_spare_shred() {
 }
 
 #[test]
-fn false_shreds_under_another_view_do_not_divert_the_rebuilt_ones() {
+fn false_shreds_under_another_relay_map_do_not_divert_the_rebuilt_ones() {
     let mut scene = Scene::new();
     scene.send(0, 0, intact);
     for false_ones in [1..100, 100..200, 200..255] {
         false_ones.for_each(|index| scene.send(0, index, wrong_payload));
         scene.ask_for(0);
     }
-    scene.announce(3, View::new([9], []));
+    scene.announce(3, RelayMap::new([9], []));
     let routes = scene.watch_routes();
     scene.send_enough(0);
     assert!(scene.count(Counter::RelayedRebuiltShreds) > 0);
-    assert!(routes.borrow().iter().all(|&route| route == Route::Tree(scene.view)));
+    assert!(routes.borrow().iter().all(|&route| route == Route::Tree(scene.map)));
 }
 
 #[test]
-fn a_few_shreds_under_another_view_do_not_outvote_those_taken_on_trust() {
+fn a_few_shreds_under_another_relay_map_do_not_outvote_those_taken_on_trust() {
     let mut scene = Scene::new();
     let unowed =
         |scene: &Scene| Vec::from_iter((0..=255).filter(|&i| !scene.tree(0, i).has_duty(VICTIM)));
     let early = unowed(&scene)[..100].to_vec();
     early.iter().for_each(|&index| scene.send(0, index, intact));
-    scene.announce(3, View::new([9], []));
+    scene.announce(3, RelayMap::new([9], []));
     let (late, routes) = (unowed(&scene), scene.watch_routes());
     late.iter().rev().take(28).for_each(|&index| scene.send(0, index, intact));
     assert!(scene.count(Counter::RelayedRebuiltShreds) > 0);
-    assert!(routes.borrow().iter().all(|&route| route == Route::Tree(ViewNumber::default())));
+    assert!(routes.borrow().iter().all(|&route| route == Route::Tree(RelayMapId::default())));
 }
 
 #[test]

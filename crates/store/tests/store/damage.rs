@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use kestrel_protocol::{Shelf, Write};
+use kestrel_protocol::{StoreReader, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Reader, Scrubber, Store};
 use tempfile::{TempDir, tempdir};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kestrel_protocol::{Recovered, Shelf, Write};
+use kestrel_protocol::{Recovered, StoreReader, Write};
 use kestrel_shred::{ClusterId, Slot};
 use kestrel_store::{Error, Reader, Scrubber, Store};
 use tempfile::tempdir;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use kestrel_node::{Hook, Wire};
-use kestrel_protocol::{Cluster, Direct, Time, Transmit, ValidatorIndex};
+use kestrel_protocol::{Cluster, Time, Transmit, Uncached, ValidatorIndex};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::{Note, Tally};
@@ -57,7 +57,7 @@ impl Rig {
         Self {
             link: Link::new(Network::new(plan.clone()), node).beside_jitter(grain),
             grain,
-            mischief: Mischief::new(plan, &Arc::new(cluster.clone()), node, &Direct, now),
+            mischief: Mischief::new(plan, &Arc::new(cluster.clone()), node, &Uncached, now),
             held: BTreeMap::new(),
             emptied: Vec::new(),
             genesis: (cluster.clock().genesis.0 / 1_000) as Micros,

@@ -1,5 +1,5 @@
 //! Scouting this node's own slots: from a second before each until a resend would come too late,
-//! the validators are probed, and the slot's [`Outlook`] is kept up to date.
+//! the validators are probed, and the slot's [`SlotRoutes`] is kept up to date.
 
 pub(crate) mod probes;
 mod shortcut;
@@ -13,7 +13,7 @@ use kestrel_shred::Slot;
 
 use crate::io::context::Context;
 use crate::leader::liveness::probes::{Probes, SUSPECT_AFTER};
-use crate::leader::liveness::slot_routes::Outlook;
+use crate::leader::liveness::slot_routes::SlotRoutes;
 use crate::time::{SlotClock, Time, ms};
 
 const PERIOD: Duration = ms(20);
@@ -22,36 +22,36 @@ fn watch(clock: &SlotClock, slot: Slot) -> Range<Time> {
     clock.start(slot) - ms(1000)..clock.end(slot) + ms(700)
 }
 
-pub(crate) struct Scout {
+pub(crate) struct LivenessMonitor {
     pub(crate) wake_at: Time,
     /// The first slot whose leader has not been looked up.
     next: Slot,
     /// This node's slots that are being watched.
-    outlooks: BTreeMap<Slot, Outlook>,
+    slot_routes: BTreeMap<Slot, SlotRoutes>,
     pub(crate) probes: Probes,
 }
 
-impl Scout {
+impl LivenessMonitor {
     pub(crate) fn new(cx: &Context) -> Self {
         Self {
             wake_at: if cx.cluster.settings().views { cx.now } else { Time::NEVER },
             next: Slot(0),
-            outlooks: BTreeMap::new(),
+            slot_routes: BTreeMap::new(),
             probes: Probes::default(),
         }
     }
 
     /// What is known about `slot`, if it is being watched.
-    pub(crate) fn outlook(&self, slot: Slot) -> Option<&Outlook> {
-        self.outlooks.get(&slot)
+    pub(crate) fn routes(&self, slot: Slot) -> Option<&SlotRoutes> {
+        self.slot_routes.get(&slot)
     }
 
     /// Starts watching one of this node's slots, if it is not watched yet.
     pub(crate) fn start(&mut self, cx: &mut Context, slot: Slot) {
-        if cx.cluster.settings().views && !self.outlooks.contains_key(&slot) {
-            let outlook = Outlook::new(cx, slot);
-            outlook.watch(cx, &mut self.probes);
-            self.outlooks.insert(slot, outlook);
+        if cx.cluster.settings().views && !self.slot_routes.contains_key(&slot) {
+            let routes = SlotRoutes::new(cx, slot);
+            routes.watch(cx, &mut self.probes);
+            self.slot_routes.insert(slot, routes);
             self.wake_at = self.wake_at.min(cx.now);
         }
     }
@@ -59,15 +59,15 @@ impl Scout {
     /// Looks at the slots from `first` on again, since a new epoch governs them.
     pub(crate) fn reschedule(&mut self, first: Slot) {
         self.next = self.next.min(first);
-        self.outlooks.retain(|&slot, _| slot < first);
+        self.slot_routes.retain(|&slot, _| slot < first);
     }
 
     /// Goes on from the slot that is running, since the wall clock has stepped.
     pub(crate) fn follow_clock(&mut self, cx: &Context) {
         let (now, clock) = (cx.now, cx.clock());
         self.next = self.next.min(clock.next_after(now));
-        self.outlooks.retain(|&slot, _| now >= clock.live(slot).start);
-        if self.outlooks.is_empty() {
+        self.slot_routes.retain(|&slot, _| now >= clock.live(slot).start);
+        if self.slot_routes.is_empty() {
             self.probes.stop();
         }
         if cx.cluster.settings().views {
@@ -78,13 +78,13 @@ impl Scout {
     /// Returns the slots whose recent sets must be sent again.
     pub(crate) fn tick(&mut self, cx: &mut Context) -> Vec<Slot> {
         let (now, clock) = (cx.now, cx.clock());
-        let watching = !self.outlooks.is_empty();
-        self.outlooks.retain(|&slot, _| now < watch(&clock, slot).end);
+        let watching = !self.slot_routes.is_empty();
+        self.slot_routes.retain(|&slot, _| now < watch(&clock, slot).end);
         // After a pause, what was learnt before it says nothing.
-        if watching && (self.outlooks.is_empty() || now > self.wake_at + SUSPECT_AFTER) {
+        if watching && (self.slot_routes.is_empty() || now > self.wake_at + SUSPECT_AFTER) {
             self.probes.stop();
-            for outlook in self.outlooks.values() {
-                outlook.watch(cx, &mut self.probes);
+            for routes in self.slot_routes.values() {
+                routes.watch(cx, &mut self.probes);
             }
         }
         self.next = self.next.max(clock.slot_at(now).unwrap_or_default());
@@ -94,15 +94,15 @@ impl Scout {
             }
             self.next = self.next.next();
         }
-        if self.outlooks.is_empty() {
+        if self.slot_routes.is_empty() {
             self.wake_at = watch(&clock, self.next).start;
             return Vec::new();
         }
         self.wake_at = now + PERIOD;
         self.probes.send_due(cx);
-        let alarmed = self.outlooks.iter_mut().filter_map(|(&slot, outlook)| {
-            outlook.review(cx, &mut self.probes);
-            outlook.announce(cx).then_some(slot)
+        let alarmed = self.slot_routes.iter_mut().filter_map(|(&slot, routes)| {
+            routes.review(cx, &mut self.probes);
+            routes.announce(cx).then_some(slot)
         });
         alarmed.collect()
     }

@@ -43,7 +43,7 @@ impl Probed {
 
 /// A validator that is answering.
 #[derive(Clone, Copy)]
-pub(crate) struct Sighting {
+pub(crate) struct PeerLatency {
     pub(crate) rank: usize,
     pub(crate) round_trip: Duration,
     pub(crate) remoteness: Duration,
@@ -114,14 +114,14 @@ impl Probes {
     }
 
     /// The members of `epoch` that are answering, nearest first.
-    pub(crate) fn answering(&self, now: Time, epoch: &Epoch) -> Vec<Sighting> {
-        let sighting = |(rank, member): (usize, &Member)| {
+    pub(crate) fn answering(&self, now: Time, epoch: &Epoch) -> Vec<PeerLatency> {
+        let latency = |(rank, member): (usize, &Member)| {
             let probed = self.all.get(member.index.get()).filter(|probed| probed.gap.is_some())?;
             let round_trip = probed.round_trip.filter(|_| probed.silence(now) <= SUSPECT_AFTER)?;
-            Some(Sighting { rank, round_trip, remoteness: probed.remoteness })
+            Some(PeerLatency { rank, round_trip, remoteness: probed.remoteness })
         };
-        let mut all = Vec::from_iter(epoch.staked().iter().enumerate().filter_map(sighting));
-        all.sort_by_key(|sighting| sighting.round_trip);
+        let mut all = Vec::from_iter(epoch.staked().iter().enumerate().filter_map(latency));
+        all.sort_by_key(|latency| latency.round_trip);
         all
     }
 }

@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
-use crate::leader::liveness::probes::Sighting;
+use crate::leader::liveness::probes::PeerLatency;
 use crate::time::ms;
-use crate::wire::relay_map::View;
+use crate::wire::relay_map::RelayMap;
 
 /// A shortcut must save this much of a round trip to be worth taking.
 const LEAST_SAVING: Duration = ms(80);
@@ -24,14 +24,14 @@ const SERVED_PER_RELAY: usize = 2;
 const QUEUES: Duration = ms(20);
 const LARGEST_GAIN: Duration = ms(120);
 
-/// The shortcut's view and gain, if one would help. `up` is nearest first.
-pub(crate) fn choose(up: &[Sighting]) -> Option<(View, Duration)> {
+/// The shortcut's relay map and gain, if one would help. `up` is nearest first.
+pub(crate) fn choose(up: &[PeerLatency]) -> Option<(RelayMap, Duration)> {
     let own_remoteness = up.get(up.len() / 2)?.round_trip;
     // The farthest cannot be reached sooner by any way, so there is no hurry for anyone else.
     let horizon = up[up.len() * 95 / 100].round_trip;
-    let by_ordinary_trees = |peer: &Sighting| own_remoteness + peer.remoteness;
+    let by_ordinary_trees = |peer: &PeerLatency| own_remoteness + peer.remoteness;
     let gains =
-        |peer: &&Sighting| by_ordinary_trees(peer) > horizon.max(peer.round_trip + LEAST_SAVING);
+        |peer: &&PeerLatency| by_ordinary_trees(peer) > horizon.max(peer.round_trip + LEAST_SAVING);
 
     let mut served = Vec::from_iter(up.iter().filter(gains));
     if served.len() * 100 <= up.len() {
@@ -43,6 +43,6 @@ pub(crate) fn choose(up: &[Sighting]) -> Option<(View, Duration)> {
     let gain = ((slowest - horizon) / 2 + QUEUES).min(LARGEST_GAIN);
 
     let (near, rest) = up.split_at(served.len().div_ceil(SERVED_PER_RELAY));
-    let audience = served.into_iter().chain(near).map(|peer| peer.rank);
-    Some((View::shortcut(audience, rest.iter().map(|peer| peer.rank)), gain))
+    let recipients = served.into_iter().chain(near).map(|peer| peer.rank);
+    Some((RelayMap::shortcut(recipients, rest.iter().map(|peer| peer.rank)), gain))
 }

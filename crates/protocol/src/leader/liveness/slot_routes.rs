@@ -1,12 +1,13 @@
 //! Choosing the trees for one of this node's slots, and telling the validators.
 //!
-//! Shortly before the slot, a view is announced. If much relay duty then dies, another follows, and
-//! the block's recent sets are sent again under it. Smaller losses are left to the code.
+//! Shortly before the slot, a relay map is announced. If much relay duty then dies, another
+//! follows, and the block's recent sets are sent again under it. Smaller losses are left to the
+//! code.
 //!
-//! The first view under each number stands, so a leader must not reuse one after a restart. Only a
-//! process that started before the slot may sign it, and before the slot only the first view and
-//! the shortcut are announced, within its last [`CENSUS`]. A process that started in that time
-//! skips both.
+//! The first relay map under each number stands, so a leader must not reuse one after a restart.
+//! Only a process that started before the slot may sign it, and before the slot only the first
+//! relay map and the shortcut are announced, within its last [`INITIAL_PROBE_PERIOD`]. A process
+//! that started in that time skips both.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -17,26 +18,26 @@ use kestrel_shred::Slot;
 use crate::cluster::epoch::Epoch;
 use crate::io::context::Context;
 use crate::io::counters::Counter;
-use crate::leader::liveness::probes::{DOWN_AFTER, Probes, SUSPECT_AFTER, Sighting};
+use crate::leader::liveness::probes::{DOWN_AFTER, PeerLatency, Probes, SUSPECT_AFTER};
 use crate::leader::liveness::shortcut;
 use crate::leader::send::batch::{Shortcut, Trees};
 use crate::time::{Time, ms};
 use crate::tree::duty::{ALARM, ONE};
 use crate::wire::message::Message;
 use crate::wire::packet::Body;
-use crate::wire::relay_map::{SignedView, View, ViewNumber};
+use crate::wire::relay_map::{RelayMap, RelayMapId, SignedRelayMap};
 
-/// How long the validators are probed before the first view is made.
-const CENSUS: Duration = ms(550);
+/// How long the validators are probed before the first relay map is made.
+const INITIAL_PROBE_PERIOD: Duration = ms(550);
 
-/// A view goes to everyone three times, unacknowledged, and is used after the second.
+/// A relay map goes to everyone three times, unacknowledged, and is used after the second.
 const ROUNDS: usize = 3;
 const ROUNDS_BEFORE_USE: usize = 2;
 
-/// How much of the link's queue a view may fill at a time.
+/// How much of the link's queue a relay map may fill at a time.
 const BACKLOG: Duration = ms(10);
 
-/// A view on its way to the validators that its trees reach.
+/// A relay map on its way to the validators that its trees reach.
 struct Announcement {
     message: Body,
     trees: Trees,
@@ -46,20 +47,21 @@ struct Announcement {
 }
 
 impl Announcement {
-    fn new(cx: &mut Context, slot: Slot, trees: Trees, view: View) -> Self {
-        let signed = SignedView::new(cx.cluster.id(), &cx.key, slot, trees.view, view);
-        cx.views.insert((slot, trees.view), signed.clone());
-        cx.count(Counter::Views);
-        Self { message: Message::View(signed).encode(), trees, round: 0, next_rank: 0 }
+    fn new(cx: &mut Context, slot: Slot, trees: Trees, map: RelayMap) -> Self {
+        let signed = SignedRelayMap::new(cx.cluster.id(), &cx.key, slot, trees.map_id, map);
+        cx.relay_maps.insert((slot, trees.map_id), signed.clone());
+        cx.count(Counter::RelayMaps);
+        Self { message: Message::RelayMap(signed).encode(), trees, round: 0, next_rank: 0 }
     }
 
-    /// Sends up to one round, as the link allows. Returns whether the view has just become usable.
+    /// Sends up to one round, as the link allows. Returns whether the relay map has just become
+    /// usable.
     fn send(&mut self, cx: &mut Context, epoch: &Epoch) -> bool {
         while let Some(member) = epoch.members().get(self.next_rank) {
             if cx.link.backlog(cx.now) > BACKLOG {
                 return false;
             }
-            if self.trees.forest.reaches(member.index) {
+            if self.trees.slot_trees.reaches(member.index) {
                 cx.send(member.index, self.message.clone());
             }
             self.next_rank += 1;
@@ -69,70 +71,72 @@ impl Announcement {
     }
 }
 
-pub(crate) struct Outlook {
+pub(crate) struct SlotRoutes {
     slot: Slot,
     epoch: Arc<Epoch>,
     /// The trees in use.
     pub(crate) trees: Trees,
     pub(crate) shortcut: Option<Shortcut>,
-    /// The latest view, which may not be in use yet, and whether an alarm called for it.
-    number: ViewNumber,
-    view: View,
+    /// The latest relay map, which may not be in use yet, and whether an alarm called for it.
+    number: RelayMapId,
+    map: RelayMap,
     alarmed: bool,
-    census_ends: Time,
-    /// The most urgent first; at most one for each view.
+    initial_probes_end: Time,
+    /// The most urgent first; at most one for each relay map.
     announcements: Vec<Announcement>,
 }
 
-impl Outlook {
+impl SlotRoutes {
     pub(crate) fn new(cx: &Context, slot: Slot) -> Self {
-        let (number, view) = Default::default();
+        let (number, map) = Default::default();
         Self {
             slot,
             epoch: cx.cluster.epoch(slot).clone(),
-            trees: Trees::new(cx, slot, number, &view),
+            trees: Trees::new(cx, slot, number, &map),
             shortcut: None,
             number,
-            view,
+            map,
             alarmed: false,
-            census_ends: (cx.now + CENSUS).max(cx.clock().start(slot) - CENSUS),
+            initial_probes_end: (cx.now + INITIAL_PROBE_PERIOD)
+                .max(cx.clock().start(slot) - INITIAL_PROBE_PERIOD),
             announcements: Vec::new(),
         }
     }
 
     /// Has the validators probed at rates that suit the trees in use.
     pub(crate) fn watch(&self, cx: &mut Context, probes: &mut Probes) {
-        probes.watch(cx, &self.epoch, self.trees.forest.duty());
+        probes.watch(cx, &self.epoch, self.trees.slot_trees.duty());
     }
 
-    /// Makes a new view if it is time for the first, or if the one in use has gone bad.
+    /// Makes a new relay map if it is time for the first, or if the one in use has gone bad.
     pub(crate) fn review(&mut self, cx: &mut Context, probes: &mut Probes) {
-        let (is_first, start) = (self.number == ViewNumber::default(), cx.clock().start(self.slot));
-        let due = if is_first { self.census_ends } else { start };
-        let settled = self.number == self.trees.view && cx.now >= due;
-        let restarted = cx.started >= start - CENSUS;
+        let (is_first, start) = (self.number == RelayMapId::default(), cx.clock().start(self.slot));
+        let due = if is_first { self.initial_probes_end } else { start };
+        let settled = self.number == self.trees.map_id && cx.now >= due;
+        let restarted = cx.started >= start - INITIAL_PROBE_PERIOD;
         let next = self.number.next();
-        let next = if is_first && restarted { next.and_then(ViewNumber::next) } else { next };
+        let next = if is_first && restarted { next.and_then(RelayMapId::next) } else { next };
         let Some(number) = next.filter(|_| settled) else { return };
         self.alarmed = self.lost_share(cx.now, probes) >= ALARM;
         if !is_first && !self.alarmed {
             return;
         }
         let up = probes.answering(cx.now, &self.epoch);
-        (self.number, self.view) = (number, View::new(self.down(cx, probes), self.far(cx, &up)));
-        let trees = Trees::new(cx, self.slot, number, &self.view);
-        probes.watch(cx, &self.epoch, trees.forest.duty());
-        self.announcements.insert(0, Announcement::new(cx, self.slot, trees, self.view.clone()));
+        (self.number, self.map) = (number, RelayMap::new(self.down(cx, probes), self.far(cx, &up)));
+        let trees = Trees::new(cx, self.slot, number, &self.map);
+        probes.watch(cx, &self.epoch, trees.slot_trees.duty());
+        self.announcements.insert(0, Announcement::new(cx, self.slot, trees, self.map.clone()));
         if is_first && !restarted && cx.cluster.settings().shortcut {
             self.open_shortcut(cx, &up);
         }
     }
 
-    /// The share of the duty that lies with nodes which are down, and which the view thinks up.
+    /// The share of the duty that lies with nodes which are down, and which the relay map thinks
+    /// up.
     fn lost_share(&self, now: Time, probes: &Probes) -> f64 {
-        let duty = self.trees.forest.duty();
+        let duty = self.trees.slot_trees.duty();
         let lost = self.epoch.staked().iter().enumerate().filter(|&(rank, member)| {
-            probes.silence(now, member.index) > DOWN_AFTER && !self.view.is_down(rank)
+            probes.silence(now, member.index) > DOWN_AFTER && !self.map.is_down(rank)
         });
         let lost: u64 = lost.map(|(rank, _)| duty.load(rank)).sum();
         lost as f64 / ((duty.relays + duty.leaves).max(1) * ONE) as f64
@@ -143,41 +147,42 @@ impl Outlook {
         let staked = self.epoch.staked();
         let silent = |&rank: &usize| probes.silence(cx.now, staked[rank].index) > SUSPECT_AFTER;
         let mut down = Vec::from_iter((0..staked.len()).filter(silent));
-        cx.counters.add(Counter::ViewedDown, down.len());
+        cx.counters.add(Counter::ValidatorsMarkedDown, down.len());
         // The next leader will need its link while this block's last sets are being relayed.
         down.extend(self.epoch.rank(cx.cluster.leader(self.slot.next())));
         down
     }
 
     /// The longest detours: those who are far from most validators, or from this leader.
-    fn far(&self, cx: &Context, up: &[Sighting]) -> Vec<usize> {
-        let stake = |peer: &Sighting| self.epoch.members()[peer.rank].stake as f64;
+    fn far(&self, cx: &Context, up: &[PeerLatency]) -> Vec<usize> {
+        let stake = |peer: &PeerLatency| self.epoch.members()[peer.rank].stake as f64;
         let share = f64::from(cx.cluster.settings().far_percent) / 100.0;
         let mut room = share * up.iter().map(stake).sum::<f64>();
         let mut by_detour = up.to_vec();
         by_detour.sort_by_key(|peer| Reverse(peer.round_trip + peer.remoteness));
-        let fits = |peer: &&Sighting| {
+        let fits = |peer: &&PeerLatency| {
             room -= stake(peer);
             room >= 0.0
         };
         by_detour.iter().take_while(fits).map(|peer| peer.rank).collect()
     }
 
-    fn open_shortcut(&mut self, cx: &mut Context, up: &[Sighting]) {
-        let Some((view, gain)) = shortcut::choose(up) else { return };
-        let trees = Trees::new(cx, self.slot, ViewNumber::SHORTCUT, &view);
-        // With no relays, its audience's links could not carry it.
-        if trees.forest.duty().relays > 0 {
-            self.announcements.push(Announcement::new(cx, self.slot, trees.clone(), view));
+    fn open_shortcut(&mut self, cx: &mut Context, up: &[PeerLatency]) {
+        let Some((map, gain)) = shortcut::choose(up) else { return };
+        let trees = Trees::new(cx, self.slot, RelayMapId::SHORTCUT, &map);
+        // With no relays, its recipients's links could not carry it.
+        if trees.slot_trees.duty().relays > 0 {
+            self.announcements.push(Announcement::new(cx, self.slot, trees.clone(), map));
             self.shortcut = Some(Shortcut { trees, gain });
         }
     }
 
-    /// Sends some of the announcements. Returns whether an alarm's view has just come into use.
+    /// Sends some of the announcements. Returns whether an alarm's relay map has just come into
+    /// use.
     pub(crate) fn announce(&mut self, cx: &mut Context) -> bool {
         let mut switched = false;
         for news in &mut self.announcements {
-            if news.send(cx, &self.epoch) && news.trees.view == self.number {
+            if news.send(cx, &self.epoch) && news.trees.map_id == self.number {
                 (self.trees, switched) = (news.trees.clone(), true);
             }
         }

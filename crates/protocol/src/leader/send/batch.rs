@@ -8,35 +8,35 @@ use kestrel_shred::{CodedSet, Slot};
 use crate::io::context::Context;
 use crate::rate_limiter::Rate;
 use crate::relay::send_down;
-use crate::tree::Forest;
+use crate::tree::SlotTrees;
 use crate::tree::duty::{self, ONE};
-use crate::wire::relay_map::{View, ViewNumber};
+use crate::wire::relay_map::{RelayMap, RelayMapId};
 
 /// How many sets' shreds are mixed on the leader's link, when there are that many to send.
 pub(crate) const MIXED_SETS: usize = 8;
 
-/// A slot's trees under one view, and how fast they can carry shreds.
+/// A slot's trees under one relay map, and how fast they can carry shreds.
 #[derive(Clone)]
 pub(crate) struct Trees {
-    pub(crate) view: ViewNumber,
-    pub(crate) forest: Arc<Forest>,
+    pub(crate) map_id: RelayMapId,
+    pub(crate) slot_trees: Arc<SlotTrees>,
     pub(crate) pace: Rate,
 }
 
 impl Trees {
-    pub(crate) fn new(cx: &Context, slot: Slot, number: ViewNumber, view: &View) -> Self {
-        let forest = cx.compute.forest(&cx.cluster, slot, view);
+    pub(crate) fn new(cx: &Context, slot: Slot, number: RelayMapId, map: &RelayMap) -> Self {
+        let slot_trees = cx.compute.slot_trees(&cx.cluster, slot, map);
         let full_blocks = Rate(duty::stream_bits_per_slot(&cx.cluster))
             .times(1.0 / cx.clock().slot_len.as_secs_f64());
         let members = cx.cluster.epoch(slot).members().iter().enumerate();
         let limits = members.filter(|(_, member)| member.link_mbit > 0).map(|(rank, member)| {
-            let copies = (forest.duty().load(rank) as f64 / ONE as f64).max(1.0);
+            let copies = (slot_trees.duty().load(rank) as f64 / ONE as f64).max(1.0);
             Rate::mbit(member.link_mbit.into()).times(0.9 / copies)
         });
         // As fast as the tightest link allows, but one slow node must not hold up the chain.
         let fastest = full_blocks.times(2.0).max(Rate::mbit(1000));
         let pace = limits.fold(fastest, Rate::min).max(full_blocks.times(1.25));
-        Self { view: number, forest, pace }
+        Self { map_id: number, slot_trees, pace }
     }
 }
 
@@ -45,14 +45,14 @@ pub(crate) type Group = Vec<Arc<CodedSet>>;
 
 /// One sending of one group. It goes index by index, which spreads a run of losses over all the
 /// sets. If they share their trees, it also lets every relay hand them to the kernel at once.
-pub(crate) struct Pass {
+pub(crate) struct SendBatch {
     pub(crate) group: Group,
     pub(crate) trees: Trees,
     /// The indices that have been sent.
     sent: usize,
 }
 
-impl Pass {
+impl SendBatch {
     pub(crate) fn new(group: Group, trees: &Trees) -> Self {
         Self { group, trees: trees.clone(), sent: 0 }
     }
@@ -84,10 +84,10 @@ impl Pass {
     }
 
     pub(crate) fn send_next(&mut self, cx: &mut Context) {
-        let (index, leader) = (self.sent as u8, self.trees.forest.leader());
+        let (index, leader) = (self.sent as u8, self.trees.slot_trees.leader());
         for coded in self.unsent() {
-            let tree = self.trees.forest.tree(coded.header().number, index);
-            send_down(cx, &tree, leader, self.trees.view, &coded.shred(index));
+            let tree = self.trees.slot_trees.tree(coded.header().number, index);
+            send_down(cx, &tree, leader, self.trees.map_id, &coded.shred(index));
         }
         self.sent += 1;
     }

@@ -8,14 +8,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::io::context::Context;
-use crate::leader::send::batch::{MIXED_SETS, Pass};
+use crate::leader::send::batch::{MIXED_SETS, SendBatch};
 use crate::time::{Time, ms};
 
 /// How much may be queued on the link before second copies wait.
 const BACKLOG: Duration = ms(2);
 
-/// On a link with little to spare, the oldest passes are given up beyond this many.
-const MAX_PASSES: usize = 2 * MIXED_SETS;
+/// On a link with little to spare, the oldest batches are given up beyond this many.
+const MAX_BATCHES: usize = 2 * MIXED_SETS;
 
 /// One run of losses could swallow a short set twice over, so it is repeated to this length.
 const LEAST_PACKETS: usize = 128;
@@ -23,33 +23,33 @@ const LEAST_PACKETS: usize = 128;
 #[derive(Default)]
 pub(crate) struct SecondCopies {
     /// The latest first.
-    passes: VecDeque<Pass>,
+    batches: VecDeque<SendBatch>,
 }
 
 impl SecondCopies {
-    pub(crate) fn add(&mut self, done: &Pass) {
+    pub(crate) fn add(&mut self, done: &SendBatch) {
         for _ in 0..LEAST_PACKETS.div_ceil(done.packets()) {
-            self.passes.push_front(done.restarted());
+            self.batches.push_front(done.restarted());
         }
-        self.passes.truncate(MAX_PASSES);
+        self.batches.truncate(MAX_BATCHES);
     }
 
-    /// Sends a shred of each pass in turn. Returns when to go on, if the link is what stops it.
+    /// Sends a shred of each batch in turn. Returns when to go on, if the link is what stops it.
     pub(crate) fn send(&mut self, cx: &mut Context, block_has_ended: bool) -> Option<Time> {
         while cx.link.backlog(cx.now) <= BACKLOG {
             let (mut sets_since, mut any_sent) = (0, false);
-            for pass in &mut self.passes {
-                sets_since += pass.sets();
-                if block_has_ended || pass.progress() < sets_since as f64 / MIXED_SETS as f64 {
-                    pass.send_next(cx);
+            for batch in &mut self.batches {
+                sets_since += batch.sets();
+                if block_has_ended || batch.progress() < sets_since as f64 / MIXED_SETS as f64 {
+                    batch.send_next(cx);
                     any_sent = true;
                 }
             }
-            self.passes.retain(|pass| !pass.is_done());
+            self.batches.retain(|batch| !batch.is_done());
             if !any_sent {
                 return None;
             }
         }
-        (!self.passes.is_empty()).then(|| cx.link.drains_to(BACKLOG / 2))
+        (!self.batches.is_empty()).then(|| cx.link.drains_to(BACKLOG / 2))
     }
 }
