@@ -114,7 +114,7 @@ fn it_finds_the_code_rate_that_is_too_lean() {
 #[test]
 fn it_finds_the_code_rate_that_is_too_lean_when_nobody_knows_who_is_down() {
     agree_on_the_cliff((100..240).step_by(2), 36, |data| {
-        let keys = "validators.stake = 'equal'\nprotocol.views = false";
+        let keys = "validators.stake = 'equal'\nprotocol.relay_maps = false";
         Case::new(keys, PROMISE).set(&format!("protocol.coding={data}:{}", 256 - data))
     });
 }
@@ -165,7 +165,8 @@ fn the_advised_settings_are_cheaper_and_keep_the_promise_however_the_nodes_fail(
 
 #[test]
 fn it_predicts_the_traffic_to_each_node_and_from_the_busiest() {
-    let keys = "protocol.views = false\nprotocol.second_copy = false\nvalidators.stake = 'equal'";
+    let keys =
+        "protocol.relay_maps = false\nprotocol.second_copy = false\nvalidators.stake = 'equal'";
     let case = Case::new(keys, CALM);
     let (forecast, costs) = (case.advice().given, case.simulate().costs);
     let near = |measured: Option<f64>, predicted: f64| {

@@ -85,7 +85,7 @@ impl<'a> Slot<'a> {
     /// The duty when the leader knows who is down, and takes these to be far.
     pub fn layout(&self, far: Vec<usize>) -> Layout {
         let down = (0..self.members.len()).filter(|&it| self.down[it] || it == self.next_leader);
-        let map = if self.cluster.settings().views {
+        let map = if self.cluster.settings().relay_maps {
             RelayMap::new(down, far)
         } else {
             RelayMap::default()

@@ -77,7 +77,7 @@ impl<'a> Outage<'a> {
     /// Random, sudden and heaviest.
     pub fn all(cluster: &'a Cluster, conditions: &Conditions) -> [Self; 3] {
         let calm = Slot::new(cluster, 0, []);
-        let (nodes, views) = (calm.members.len(), cluster.settings().views);
+        let (nodes, relay_maps) = (calm.members.len(), cluster.settings().relay_maps);
         let down = (conditions.down * nodes as f64).round() as usize;
         let outage = |slot, unnoticed| Self {
             slot,
@@ -87,9 +87,9 @@ impl<'a> Outage<'a> {
             at_random: OnceCell::new(),
         };
         // Past the alarm, the leader sends again under a new relay map, which is the first case.
-        let sudden = || outage(calm.clone(), (down, if views { ALARM } else { 1.0 }));
+        let sudden = || outage(calm.clone(), (down, if relay_maps { ALARM } else { 1.0 }));
         let placed = |order| outage(Slot::new(cluster, down, order), (0, 0.0));
-        let random = if views { placed(shuffled(nodes, "down")) } else { sudden() };
+        let random = if relay_maps { placed(shuffled(nodes, "down")) } else { sudden() };
         [random, sudden(), placed((0..nodes).collect())]
     }
 

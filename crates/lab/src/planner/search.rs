@@ -20,7 +20,7 @@ const MARGIN: usize = 4;
 /// What is tried on top of the given settings, the mildest change first.
 const CHANGES: [fn(&mut Settings); 5] = [
     |_| {},
-    |it| (it.relay_rebuilt, it.second_copy, it.views) = (true, true, true),
+    |it| (it.relay_rebuilt, it.second_copy, it.relay_maps) = (true, true, true),
     |it| it.duty_cap_percent /= 2.0,
     |it| it.link_cap_percent = it.link_cap_percent.max(80),
     |it| it.fanout = it.fanout.saturating_mul(2),

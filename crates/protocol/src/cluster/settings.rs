@@ -17,12 +17,13 @@ pub struct Settings {
     /// Whether a leader spends spare capacity on sending each shred to its head a second time.
     pub second_copy: bool,
     /// Whether a leader probes the validators, and takes relay duty from those that are down.
-    pub views: bool,
+    pub relay_maps: bool,
     /// The share of the stake, in percent, that a leader's relay map marks as far: those by way of
-    /// whom its shreds would take longest. They relay only what the others cannot. Needs `views`.
+    /// whom its shreds would take longest. They relay only what the others cannot. Needs
+    /// `relay_maps`.
     pub far_percent: u8,
     /// Whether a leader that is far from most validators sends its last sets once more, by a short
-    /// way, to those that the ordinary trees reach last. Needs `views`.
+    /// way, to those that the ordinary trees reach last. Needs `relay_maps`.
     pub shortcut: bool,
     /// The most of all relay duty, in percent, that one validator carries. In a small cluster it
     /// is raised to one and a half times an equal share.
@@ -46,7 +47,7 @@ impl Default for Settings {
             coding: CodingRule::default(),
             relay_rebuilt: true,
             second_copy: true,
-            views: true,
+            relay_maps: true,
             far_percent: 15,
             shortcut: true,
             duty_cap_percent: 2.0,
@@ -82,7 +83,7 @@ impl Settings {
         let agave = Self {
             coding: CodingRule::new(32, 32).ok()?,
             second_copy: false,
-            views: false,
+            relay_maps: false,
             far_percent: 0,
             shortcut: false,
             duty_cap_percent: 100.0,

@@ -34,7 +34,7 @@ pub(crate) struct LivenessMonitor {
 impl LivenessMonitor {
     pub(crate) fn new(cx: &Context) -> Self {
         Self {
-            wake_at: if cx.cluster.settings().views { cx.now } else { Time::NEVER },
+            wake_at: if cx.cluster.settings().relay_maps { cx.now } else { Time::NEVER },
             next: Slot(0),
             slot_routes: BTreeMap::new(),
             probes: Probes::default(),
@@ -48,7 +48,7 @@ impl LivenessMonitor {
 
     /// Starts watching one of this node's slots, if it is not watched yet.
     pub(crate) fn start(&mut self, cx: &mut Context, slot: Slot) {
-        if cx.cluster.settings().views && !self.slot_routes.contains_key(&slot) {
+        if cx.cluster.settings().relay_maps && !self.slot_routes.contains_key(&slot) {
             let routes = SlotRoutes::new(cx, slot);
             routes.watch(cx, &mut self.probes);
             self.slot_routes.insert(slot, routes);
@@ -70,7 +70,7 @@ impl LivenessMonitor {
         if self.slot_routes.is_empty() {
             self.probes.stop();
         }
-        if cx.cluster.settings().views {
+        if cx.cluster.settings().relay_maps {
             self.wake_at = self.wake_at.min(now);
         }
     }
