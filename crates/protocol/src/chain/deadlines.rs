@@ -13,7 +13,8 @@ use kestrel_shred::Slot;
 
 use crate::chain::forks::Forks;
 use crate::io::action::Event;
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::io::storage::Recovered;
 use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
 
@@ -49,10 +50,10 @@ pub(crate) struct Deadlines {
 
 impl Deadlines {
     /// Answers for the slots whose deadlines are still to come.
-    pub(crate) fn new(cx: &Context, recovered: &Recovered) -> Self {
+    pub(crate) fn new(env: &Env, recovered: &Recovered) -> Self {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
-        let (clock, next) = (cx.clock(), cx.clock().first_undue(cx.now));
+        let (clock, next) = (env.clock(), env.clock().first_undue(env.now));
         Self { clock, vouched_until: Time(0), stepped_at: None, next, settled }
     }
 
@@ -68,12 +69,12 @@ impl Deadlines {
 
     /// Reports the unsettled slots below a new `root` at once, since none of them can complete any
     /// more. A leader may have signed the root early; slots that have not ended still wait.
-    pub(crate) fn pass_root(&mut self, cx: &mut Context, root: Slot) {
-        let end = cx.clock().slot_at(cx.now).unwrap_or_default().min(root);
+    pub(crate) fn pass_root(&mut self, env: &Env, out: &mut Outputs, root: Slot) {
+        let end = env.clock().slot_at(env.now).unwrap_or_default().min(root);
         // Only a wrong clock leaves the reports further behind a root than this.
         let first = self.next.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
         let skipped = (first..end.0).map(Slot).filter(|&slot| !self.is_settled(slot));
-        skipped.for_each(|slot| cx.emit(Event::Missing(slot)));
+        skipped.for_each(|slot| out.emit(Event::Missing(slot)));
         self.next = self.next.max(end);
     }
 
@@ -91,27 +92,28 @@ impl Deadlines {
     }
 
     /// The wall clock has stepped. A small step, or one that undoes the last, is taken at once.
-    pub(crate) fn follow_clock(&mut self, cx: &Context) {
-        if cx.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
-            (self.clock, self.stepped_at) = (cx.clock(), None);
+    pub(crate) fn follow_clock(&mut self, env: &Env) {
+        if env.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
+            (self.clock, self.stepped_at) = (env.clock(), None);
         } else {
-            self.stepped_at = Some(cx.now);
+            self.stepped_at = Some(env.now);
         }
     }
 
     /// Another leader's block of `slot` has just been completed without repair.
-    pub(crate) fn note_broadcast(&mut self, cx: &Context, forks: &Forks, slot: Slot) {
-        let expected = cx.clock().start(slot) - CLOCK_TOLERANCE..cx.clock().end(slot) + BLOCK_DELAY;
-        if expected.contains(&cx.now) {
-            self.adopt_wall_clock(cx, forks, CONFIRMED_LOOKBACK);
-            self.vouched_until = cx.now + EVIDENCE_LIFETIME;
+    pub(crate) fn note_broadcast(&mut self, env: &Env, forks: &Forks, slot: Slot) {
+        let expected =
+            env.clock().start(slot) - CLOCK_TOLERANCE..env.clock().end(slot) + BLOCK_DELAY;
+        if expected.contains(&env.now) {
+            self.adopt_wall_clock(env, forks, CONFIRMED_LOOKBACK);
+            self.vouched_until = env.now + EVIDENCE_LIFETIME;
         }
     }
 
     /// Goes by the wall clock from now on, if that has stepped.
-    fn adopt_wall_clock(&mut self, cx: &Context, forks: &Forks, lookback: Duration) {
+    fn adopt_wall_clock(&mut self, env: &Env, forks: &Forks, lookback: Duration) {
         let Some(stepped_at) = self.stepped_at.take() else { return };
-        let before = std::mem::replace(&mut self.clock, cx.clock());
+        let before = std::mem::replace(&mut self.clock, env.clock());
         if self.clock.wall < before.wall {
             // The slots that began after the step are owed an answer, even if they had one early.
             let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
@@ -119,7 +121,7 @@ impl Deadlines {
             self.next = self.next.min(after_step.max(after_root));
             self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
         }
-        self.next = self.next.max(self.clock.first_undue(cx.started.max(cx.now - lookback)));
+        self.next = self.next.max(self.clock.first_undue(env.started.max(env.now - lookback)));
     }
 
     /// When the wall clock is adopted even without evidence.
@@ -137,17 +139,17 @@ impl Deadlines {
         self.report_at().min(self.adopt_at())
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context, forks: &Forks) {
-        let now = cx.now;
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
+        let now = env.now;
         if now >= self.adopt_at() {
-            self.adopt_wall_clock(cx, forks, UNCONFIRMED_LOOKBACK);
+            self.adopt_wall_clock(env, forks, UNCONFIRMED_LOOKBACK);
         }
         for _ in 0..REPORTS_PER_TICK {
             if now < self.report_at() {
                 break;
             }
             if !self.is_settled(self.next) {
-                cx.emit(Event::Missing(self.next));
+                out.emit(Event::Missing(self.next));
             }
             self.next = self.next.next();
         }

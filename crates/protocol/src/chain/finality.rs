@@ -7,8 +7,9 @@ use kestrel_shred::{BlockRef, Slot};
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::pruning::Pruning;
 use crate::io::action::Event;
-use crate::io::context::Context;
+use crate::io::env::Env;
 use crate::io::errors::{RootError, RootStatus};
+use crate::io::outputs::Outputs;
 use crate::io::storage::Write;
 
 /// Roots that wait for blocks. Beyond this the oldest is forgotten: a later one covers it.
@@ -41,7 +42,8 @@ impl Finality {
 
     pub(crate) fn set_root(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         forks: &Forks,
         asked: BlockRef,
     ) -> Result<RootStatus, RootError> {
@@ -55,7 +57,7 @@ impl Finality {
                 return Err(RootError::Backwards { root, asked });
             }
             Some(root) if root.slot == asked.slot => return Err(RootError::OffChain(asked)),
-            _ if cx.now < cx.clock().live(asked.slot).start => {
+            _ if env.now < env.clock().live(asked.slot).start => {
                 return Err(RootError::Future(asked.slot));
             }
             _ => {}
@@ -71,12 +73,12 @@ impl Finality {
         if self.waiting.len() > MAX_WAITING {
             self.waiting.pop_first();
         }
-        self.write_next(cx, forks);
+        self.write_next(out, forks);
         Ok(status)
     }
 
     /// Starts writing the next root whose blocks are all held.
-    pub(crate) fn write_next(&mut self, cx: &mut Context, forks: &Forks) {
+    pub(crate) fn write_next(&mut self, out: &mut Outputs, forks: &Forks) {
         if self.writing.is_some() {
             return;
         }
@@ -86,26 +88,32 @@ impl Finality {
         let mut paths = ready.rev().map(|&root| forks.path_to(root));
         if let Some(path) = paths.find(|path| path.contains(earliest)) {
             self.writing = path.last().copied();
-            cx.write(Write::Root(path));
+            out.write(Write::Root(path));
         }
     }
 
     /// The store has made `path` durable.
-    pub(crate) fn rooted(&mut self, cx: &mut Context, forks: &mut Forks, path: &[BlockRef]) {
+    pub(crate) fn rooted(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &mut Forks,
+        path: &[BlockRef],
+    ) {
         self.writing = None;
         for block in path {
             self.waiting.remove(block);
-            cx.emit(Event::Rooted(*block));
+            out.emit(Event::Rooted(*block));
         }
-        self.pruning.add(cx, forks.advance(path));
-        self.refuse_lost(cx, forks);
-        self.write_next(cx, forks);
+        self.pruning.add(env, out, forks.advance(path));
+        self.refuse_lost(out, forks);
+        self.write_next(out, forks);
     }
 
     /// Gives up on the waiting roots that have turned out not to descend from the root.
-    pub(crate) fn refuse_lost(&mut self, cx: &mut Context, forks: &Forks) {
+    pub(crate) fn refuse_lost(&mut self, out: &mut Outputs, forks: &Forks) {
         for root in self.waiting.extract_if(.., |&root| forks.trace(root) == Trace::Lost) {
-            cx.emit(Event::RootRefused(root));
+            out.emit(Event::RootRefused(root));
         }
     }
 

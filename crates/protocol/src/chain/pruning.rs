@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use kestrel_shred::BlockRef;
 
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::time::{Time, ms};
 
@@ -29,37 +30,38 @@ pub(crate) struct Pruning {
 }
 
 impl Pruning {
-    pub(crate) fn add(&mut self, cx: &mut Context, losers: Vec<BlockRef>) {
+    pub(crate) fn add(&mut self, env: &Env, out: &mut Outputs, losers: Vec<BlockRef>) {
         self.losers.extend(losers);
-        self.tick(cx);
+        self.tick(env, out);
     }
 
     pub(crate) fn wake_at(&self) -> Time {
         if self.losers.is_empty() || self.began.is_some() { Time::NEVER } else { self.rest_until }
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        if cx.now >= self.wake_at() {
-            self.began = Some(cx.now);
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        if env.now >= self.wake_at() {
+            self.began = Some(env.now);
             let batch = self.losers.drain(..self.losers.len().div_ceil(BATCHES));
-            cx.write(Write::Prune(batch.collect()));
+            out.write(Write::Prune(batch.collect()));
         }
     }
 
     /// Takes the store's answer. A batch that failed is tried again.
     pub(crate) fn handle_write_result(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         batch: &[BlockRef],
         result: Result<(), WriteFailed>,
     ) {
-        let now = cx.now;
+        let now = env.now;
         let took = now - self.began.take().unwrap_or(now);
         self.rest_until = now + (took * PAUSE_FACTOR).min(LONGEST_PAUSE);
         if result.is_err() {
             self.losers.extend(batch);
             self.rest_until = now + LONGEST_PAUSE;
         }
-        self.tick(cx);
+        self.tick(env, out);
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use kestrel_shred::Set;
 
 use crate::io::action::Event;
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::time::{Time, ms};
 
@@ -33,18 +34,19 @@ impl WriteQueue {
     }
 
     /// Hands a set to the store, unless that is too far behind.
-    pub(crate) fn offer(&mut self, cx: &mut Context, set: Set) -> bool {
+    pub(crate) fn offer(&mut self, out: &mut Outputs, set: Set) -> bool {
         let taken = self.queued_bytes < MAX_QUEUED_BYTES;
         if taken {
             self.queued_bytes += set.data().len();
-            cx.write(Write::Set(set));
+            out.write(Write::Set(set));
         }
         taken
     }
 
     pub(crate) fn handle_write_result(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
@@ -53,11 +55,11 @@ impl WriteQueue {
         }
         let took_space = !matches!(write, Write::Prune(_) | Write::Discard(_) | Write::Void(_));
         if result.is_err() {
-            if self.failed_at.replace(cx.now).is_none() {
-                cx.emit(Event::DiskFault);
+            if self.failed_at.replace(env.now).is_none() {
+                out.emit(Event::DiskFault);
             }
-        } else if self.failed_at.take_if(|at| took_space && cx.now > *at + REST).is_some() {
-            cx.emit(Event::DiskRecovered);
+        } else if self.failed_at.take_if(|at| took_space && env.now > *at + REST).is_some() {
+            out.emit(Event::DiskRecovered);
         }
     }
 }

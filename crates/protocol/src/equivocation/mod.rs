@@ -10,9 +10,11 @@ use kestrel_shred::{EquivocationProof, Shred, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::io::query;
+use crate::io::signature_budget::SignatureBudget;
 use crate::io::storage::{Write, WriteFailed};
 use crate::rate_limiter::RateLimiter;
 use crate::time::{Time, ms};
@@ -93,11 +95,11 @@ impl Equivocations {
     /// Shows a few peers the end of a block that has just been completed. A leader can keep two
     /// versions apart, by going round the trees or by shortcuts, and this is where they meet. The
     /// slot's age does not matter, since the leader also chooses when its versions complete.
-    pub(crate) fn compare_notes(&self, cx: &mut Context, last: &Shred) {
+    pub(crate) fn compare_notes(&self, env: &Env, out: &mut Outputs, last: &Shred) {
         let slot = last.signed_header().slot;
         if !self.has(slot) {
-            for peer in some_peers(cx, COMPARE_WITH) {
-                cx.send(peer, Body::Shred(Route::Evidence, last.clone()));
+            for peer in some_peers(env, out, COMPARE_WITH) {
+                out.send(env, peer, Body::Shred(Route::Evidence, last.clone()));
             }
         }
     }
@@ -105,12 +107,14 @@ impl Equivocations {
     /// Takes half of a proof. Signatures are checked only once two halves conflict.
     pub(crate) fn handle_half(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
+        signatures: &mut SignatureBudget,
         from: ValidatorIndex,
         half: Shred,
     ) -> Result<(), Counter> {
         let slot = half.signed_header().slot;
-        if cx.now < cx.clock().live(slot).start {
+        if env.now < env.clock().live(slot).start {
             return Err(Counter::PacketEarly);
         }
         if self.has(slot) {
@@ -120,44 +124,46 @@ impl Equivocations {
         let paired =
             |(other, _): &(Shred, Time)| EquivocationProof::new(other.clone(), half.clone());
         if let Some(proof) = waiting.iter().find_map(paired) {
-            return self.consider(cx, from, proof);
+            return self.consider(env, out, signatures, from, proof);
         }
         if waiting.len() == HALVES_PER_PEER {
             waiting.remove(0);
         }
-        waiting.push((half, cx.now));
+        waiting.push((half, env.now));
         Ok(())
     }
 
     /// Adopts a proof that stems from `from`, if its signatures are good.
     pub(crate) fn consider(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
+        signatures: &mut SignatureBudget,
         from: ValidatorIndex,
         proof: EquivocationProof,
     ) -> Result<(), Counter> {
         if self.has(proof.slot()) {
             return Ok(());
         }
-        let is_old = cx.now >= cx.clock().live(proof.slot()).end + OLD_AFTER;
-        let leader = cx.cluster.leader(proof.slot());
-        if is_old && !self.has_room_for_old_proof(cx.now, leader) {
+        let is_old = env.now >= env.clock().live(proof.slot()).end + OLD_AFTER;
+        let leader = env.cluster.leader(proof.slot());
+        if is_old && !self.has_room_for_old_proof(env.now, leader) {
             return Err(Counter::PacketOverBudget);
         }
         for shred in proof.shreds() {
-            cx.verify(from, shred.signed_header())?;
+            signatures.verify_header(env, out, from, shred.signed_header())?;
         }
         self.proven.insert(proof.slot());
         self.untold.insert(proof.slot());
-        push(cx, &proof);
+        push(env, out, &proof);
         if is_old {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
-            self.old_proofs.charge(cx.now, OLD_PROOF_COST);
-            self.last_convicted.insert(leader, cx.now);
+            self.old_proofs.charge(env.now, OLD_PROOF_COST);
+            self.last_convicted.insert(leader, env.now);
             self.waiting.push_back(proof);
-            self.write_next(cx);
+            self.write_next(out);
         } else {
-            cx.write(Write::Proof(proof));
+            out.write(Write::Proof(proof));
         }
         Ok(())
     }
@@ -173,24 +179,25 @@ impl Equivocations {
         self.waiting.len() + self.failed.len()
     }
 
-    fn write_next(&mut self, cx: &mut Context) {
+    fn write_next(&mut self, out: &mut Outputs) {
         if self.writing.is_none()
             && let Some(proof) = self.waiting.pop_front()
         {
             self.writing = Some(proof.slot());
-            cx.write(Write::Proof(proof));
+            out.write(Write::Proof(proof));
         }
     }
 
     /// Tells the client, even if the write failed: a proof is true wherever it is kept.
     pub(crate) fn handle_write_result(
         &mut self,
-        cx: &mut Context,
+
+        out: &mut Outputs,
         proof: EquivocationProof,
         result: Result<(), WriteFailed>,
     ) {
         if self.untold.remove(&proof.slot()) {
-            cx.emit(Event::Equivocation(proof.clone()));
+            out.emit(Event::Equivocation(proof.clone()));
         }
         self.writing.take_if(|slot| *slot == proof.slot());
         match result {
@@ -199,7 +206,7 @@ impl Equivocations {
             // Peers will offer it again.
             Err(_) => drop(self.proven.remove(&proof.slot())),
         }
-        self.write_next(cx);
+        self.write_next(out);
     }
 
     /// Forgets the proofs of the slots that `voided` picks. Returns those that the client knows of.
@@ -213,26 +220,26 @@ impl Equivocations {
     }
 
     /// Tries the failed writes again, and drops the halves that nothing followed.
-    pub(crate) fn sweep(&mut self, cx: &mut Context) {
+    pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
         self.waiting.extend(self.failed.drain(..));
-        self.write_next(cx);
+        self.write_next(out);
         self.halves.retain(|_, waiting| {
-            waiting.retain(|(_, came)| cx.now < *came + HALF_LIFETIME);
+            waiting.retain(|(_, came)| env.now < *came + HALF_LIFETIME);
             !waiting.is_empty()
         });
     }
 }
 
-fn some_peers(cx: &mut Context, count: usize) -> Vec<ValidatorIndex> {
-    let members = cx.cluster.epoch_at(cx.now).members().iter().map(|member| member.index);
-    cx.rng.choose_multiple(members.filter(|&peer| Some(peer) != cx.me), count)
+fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
+    let members = env.cluster.epoch_at(env.now).members().iter().map(|member| member.index);
+    out.rng.choose_multiple(members.filter(|&peer| Some(peer) != env.me), count)
 }
 
-fn push(cx: &mut Context, proof: &EquivocationProof) {
+fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
     // A small cluster has too few peers for one of them to be sure to hear, so they get repeats.
-    let mut peers = Vec::from_iter(some_peers(cx, PUSH_TO).into_iter().cycle().take(PUSH_TO));
-    peers.extend((0..PUSH_BY_STAKE).filter_map(|_| cx.peer_by_stake()));
+    let mut peers = Vec::from_iter(some_peers(env, out, PUSH_TO).into_iter().cycle().take(PUSH_TO));
+    peers.extend((0..PUSH_BY_STAKE).filter_map(|_| out.peer_by_stake(env)));
     for peer in peers {
-        query::halves(proof).into_iter().for_each(|half| cx.send(peer, half));
+        query::halves(proof).into_iter().for_each(|half| out.send(env, peer, half));
     }
 }

@@ -12,7 +12,8 @@ use kestrel_shred::{
 
 use crate::ingest::partial_set::{InsertOutcome, PartialSet, Unverified};
 use crate::io::action::Event;
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Write};
 use crate::time::{Time, ms};
 
@@ -187,40 +188,45 @@ impl Assembly {
     /// Adds a shred to its set, and rebuilds the set if that was the last one needed.
     pub(crate) fn insert(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         shred: VerifiedShred,
         repaired: bool,
     ) -> InsertOutcome {
         let header = shred.header();
         self.slots.entry(header.slot).or_default().entry(&shred);
-        self.feed(cx, &header, repaired, |cx, partial_set| partial_set.add(cx, &header, shred))
+        self.feed(env, out, &header, repaired, |out, partial_set| {
+            partial_set.add(env, out, &header, shred)
+        })
     }
 
     /// The same for a datagram that is [taken on trust](crate::ingest::partial_set), and is of a
     /// known set.
     pub(crate) fn insert_unverified(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         header: &VerifiedHeader,
         index: u8,
         datagram: &[u8],
     ) -> InsertOutcome {
-        self.feed(cx, header, false, |cx, partial_set| {
-            partial_set.insert_unverified(cx, header, index, datagram)
+        self.feed(env, out, header, false, |out, partial_set| {
+            partial_set.insert_unverified(env, out, header, index, datagram)
         })
     }
 
     fn feed(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         header: &VerifiedHeader,
         repaired: bool,
-        add: impl FnOnce(&mut Context, &mut PartialSet) -> InsertOutcome,
+        add: impl FnOnce(&mut Outputs, &mut PartialSet) -> InsertOutcome,
     ) -> InsertOutcome {
         let state = self.slots.get_mut(&header.slot).expect("the set is known");
         let set = state.get_mut(header.number, header.id()).expect("the set is known");
         let Stage::PartialSet(partial_set) = &mut set.stage else { return InsertOutcome::Spare };
-        let outcome = add(cx, partial_set);
+        let outcome = add(out, partial_set);
         match outcome {
             InsertOutcome::Spare => return outcome,
             InsertOutcome::Rebuilt(_) => set.stage = Stage::Writing,
@@ -229,11 +235,11 @@ impl Assembly {
         }
         set.repaired |= repaired;
         if repaired {
-            state.touched = cx.now;
+            state.touched = env.now;
         } else {
             // Or a trickle of shreds that nobody asked for would keep the slot here for hours.
-            state.touched = cx.now.min(cx.clock().live(header.slot).end).max(state.touched);
-            state.fed_by_tree = cx.now;
+            state.touched = env.now.min(env.clock().live(header.slot).end).max(state.touched);
+            state.fed_by_tree = env.now;
         }
         outcome
     }
@@ -247,7 +253,8 @@ impl Assembly {
     /// Hands to the store each block of `slot` that has become whole, if it is `welcome`.
     pub(crate) fn commit(
         &mut self,
-        cx: &mut Context,
+
+        out: &mut Outputs,
         slot: Slot,
         welcome: impl Fn(BlockRef) -> bool,
     ) {
@@ -258,7 +265,7 @@ impl Assembly {
                 for (number, &id) in (0..).zip(&sets) {
                     state.get_mut(number, id).expect("the block was made of these").claimed = true;
                 }
-                cx.write(Write::Block(info, sets));
+                out.write(Write::Block(info, sets));
             }
         }
     }
@@ -270,7 +277,7 @@ impl Assembly {
     }
 
     /// Notes that the store has a set, and tells the client how far its version now reaches.
-    pub(crate) fn stored(&mut self, cx: &mut Context, header: &Header, id: SetId) {
+    pub(crate) fn stored(&mut self, out: &mut Outputs, header: &Header, id: SetId) {
         let slot = header.slot;
         let Some(state) = self.slots.get_mut(&slot) else { return };
         if let Some(set) = state.get_mut(header.number, id).filter(|set| set.stage.is_whole()) {
@@ -289,7 +296,7 @@ impl Assembly {
             }
             for set in ids {
                 state.get_mut(number, set).expect("it was just found").stage = Stage::Available;
-                cx.emit(Event::SetAvailable { slot, number, set });
+                out.emit(Event::SetAvailable { slot, number, set });
             }
         }
     }
@@ -302,9 +309,9 @@ impl Assembly {
     }
 
     /// Forgets the slots that `doomed` picks, and has the store drop what no block claimed.
-    pub(crate) fn forget(&mut self, cx: &mut Context, doomed: impl Fn(Slot) -> bool) {
+    pub(crate) fn forget(&mut self, out: &mut Outputs, doomed: impl Fn(Slot) -> bool) {
         for (slot, state) in self.slots.extract_if(.., |&slot, _| doomed(slot)) {
-            discard(cx, slot, &state);
+            discard(out, slot, &state);
         }
     }
 
@@ -313,11 +320,12 @@ impl Assembly {
     /// node still `lacks`, because that block's sets are looked at when the write is confirmed.
     pub(crate) fn sweep(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         refetching: impl Fn(Slot) -> bool,
         lacks: impl Fn(BlockRef) -> bool,
     ) {
-        let (now, clock) = (cx.now, cx.clock());
+        let (now, clock) = (env.now, env.clock());
         let over = |&slot: &Slot, state: &mut SlotState| {
             let finished = || state.sets().all(|set| set.claimed) && now > state.touched + ms(1000);
             let is_writing = |set: &SetState| set.claimed && set.header.block().is_some_and(&lacks);
@@ -326,13 +334,13 @@ impl Assembly {
             is_over && (now > state.touched + UNFINISHED_BLOCK_TIMEOUT || finished())
         };
         for (slot, state) in self.slots.extract_if(.., over) {
-            discard(cx, slot, &state);
+            discard(out, slot, &state);
         }
     }
 }
 
-fn discard(cx: &mut Context, slot: Slot, state: &SlotState) {
+fn discard(out: &mut Outputs, slot: Slot, state: &SlotState) {
     if state.sets().any(|set| !set.claimed) {
-        cx.write(Write::Discard(slot));
+        out.write(Write::Discard(slot));
     }
 }

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use kestrel_shred::{CodedSet, VerifiedHeader, VerifiedShred};
 
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// What a shred did for its set.
@@ -55,7 +56,8 @@ pub(crate) struct PartialSet {
 impl PartialSet {
     pub(crate) fn add(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         header: &VerifiedHeader,
         shred: VerifiedShred,
     ) -> InsertOutcome {
@@ -64,13 +66,14 @@ impl PartialSet {
         }
         self.held.insert(shred.index());
         self.checked.push(shred);
-        self.rebuild_if_enough(cx, header)
+        self.rebuild_if_enough(env, out, header)
     }
 
     /// Adds the datagram of a shred that claims this set, at an index that is not held.
     pub(crate) fn insert_unverified(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         header: &VerifiedHeader,
         index: u8,
         datagram: &[u8],
@@ -84,7 +87,7 @@ impl PartialSet {
         bytes.extend_from_slice(datagram);
         indices.push(index);
         self.held.insert(index);
-        self.rebuild_if_enough(cx, header)
+        self.rebuild_if_enough(env, out, header)
     }
 
     /// The shreds that may be passed on.
@@ -98,21 +101,26 @@ impl PartialSet {
         std::mem::take(&mut self.unverified)
     }
 
-    fn rebuild_if_enough(&mut self, cx: &mut Context, header: &VerifiedHeader) -> InsertOutcome {
+    fn rebuild_if_enough(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        header: &VerifiedHeader,
+    ) -> InsertOutcome {
         if self.held.count() < header.shape.data() {
             return InsertOutcome::New;
         }
         let unverified = self.take_unverified();
         if self.checked.len() == header.shape.data() {
-            cx.count(Counter::RebuiltSets);
-            let rebuilt = cx.compute.rebuild(header, &self.checked);
+            out.count(Counter::RebuiltSets);
+            let rebuilt = env.compute.rebuild(header, &self.checked);
             return rebuilt.map_or(InsertOutcome::Invalid, InsertOutcome::Rebuilt);
         }
         let payloads =
             unverified.datagrams().map(|bytes| bytes.last_chunk().expect("it is a shred"));
         let unchecked = Vec::from_iter(unverified.indices.iter().copied().zip(payloads));
-        if let Ok(coded) = cx.compute.rebuild_on_trust(header, &self.checked, &unchecked) {
-            cx.count(Counter::RebuiltSets);
+        if let Ok(coded) = env.compute.rebuild_on_trust(header, &self.checked, &unchecked) {
+            out.count(Counter::RebuiltSets);
             return InsertOutcome::Rebuilt(coded);
         }
         InsertOutcome::Recheck(unverified)

@@ -3,10 +3,12 @@
 
 pub(crate) mod action;
 pub(crate) mod compute;
-pub(crate) mod context;
 pub(crate) mod counters;
+pub(crate) mod env;
 pub(crate) mod errors;
 pub(crate) mod led_slots;
+pub(crate) mod outputs;
 pub(crate) mod query;
+pub(crate) mod signature_budget;
 pub(crate) mod storage;
 mod succession;

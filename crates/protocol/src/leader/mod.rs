@@ -12,18 +12,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
+use kestrel_shred::{BlockRef, CodedSet, SecretKey, Shredder, Slot};
 
 use crate::io::action::Event;
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
 use crate::io::errors::PublishError;
+use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::leader::liveness::LivenessMonitor;
 use crate::leader::liveness::probes::Probes;
 use crate::leader::send::batch::{Group, MIXED_SETS, Shortcut, Trees};
 use crate::leader::send::queue::SendQueue;
 use crate::rate_limiter::RateLimiter;
+use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
 use crate::wire::relay_map::{RelayMap, RelayMapId};
 
@@ -61,8 +63,8 @@ impl Publication {
     }
 
     /// Signs the next few sets that it has the bytes for. Sets that share trees go together.
-    fn sign_next(&mut self, cx: &mut Context) -> Option<Group> {
-        let settings = cx.cluster.settings();
+    fn sign_next(&mut self, env: &Env, out: &mut Outputs) -> Option<Group> {
+        let settings = env.cluster.settings();
         let (full, shared) = (settings.coding.set_bytes(), usize::from(settings.sets_per_tree));
         let most = MIXED_SETS.next_multiple_of(shared);
         let count = match self.feed {
@@ -80,42 +82,44 @@ impl Publication {
             }
             group.push(Arc::new(coded));
         }
-        cx.counters.add(Counter::SignedSets, group.len());
+        out.count_many(Counter::SignedSets, group.len());
         (!group.is_empty()).then_some(group)
     }
 
     /// Signs and sends what it can, and adds the new sets to `signed`. Returns when to go on.
     fn pump(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         pace: &mut RateLimiter,
         signed: &mut Vec<Arc<CodedSet>>,
     ) -> Option<Time> {
-        let mut blocked = self.send_queue.send_first(cx, pace);
+        let mut blocked = self.send_queue.send_first(env, out, pace);
         while self.send_queue.is_drained()
-            && let Some(group) = self.sign_next(cx)
+            && let Some(group) = self.sign_next(env, out)
         {
             self.send_queue.start(group.clone(), &self.trees);
             signed.extend(group);
-            blocked = self.send_queue.send_first(cx, pace);
+            blocked = self.send_queue.send_first(env, out, pace);
         }
         if let Feed::Signed(block) = self.feed
             && self.send_queue.is_drained()
         {
             self.feed = Feed::Over;
-            cx.emit(Event::Sent(block));
+            out.emit(Event::Sent(block));
             if let Some(shortcut) = &self.shortcut {
-                self.send_queue.take_shortcut(cx, shortcut);
+                self.send_queue.take_shortcut(env, out, shortcut);
             }
         }
         blocked
             .into_iter()
-            .chain(self.send_queue.send_rest(cx, pace, self.feed == Feed::Over))
+            .chain(self.send_queue.send_rest(env, out, pace, self.feed == Feed::Over))
             .min()
     }
 }
 
 pub(crate) struct Leader {
+    key: SecretKey,
     /// A slot stays here until it is too late to begin it again.
     publications: BTreeMap<Slot, Publication>,
     pace: RateLimiter,
@@ -124,13 +128,19 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(cx: &Context) -> Self {
+    pub(crate) fn new(env: &Env, key: SecretKey) -> Self {
         Self {
+            key,
             publications: BTreeMap::new(),
             pace: RateLimiter::default(),
-            liveness: LivenessMonitor::new(cx),
+            liveness: LivenessMonitor::new(env),
             send_at: Time::NEVER,
         }
+    }
+
+    /// The signing key, which a new epoch needs for agreeing pair keys.
+    pub(crate) fn key(&self) -> &SecretKey {
+        &self.key
     }
 
     pub(crate) fn wake_at(&self) -> Time {
@@ -139,26 +149,27 @@ impl Leader {
 
     pub(crate) fn begin(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         slot: Slot,
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
-        let clock = cx.clock();
+        let clock = env.clock();
         if self.publications.contains_key(&slot) {
             return Err(PublishError::AlreadySigned(slot));
-        } else if cx.now < clock.live(slot).start {
+        } else if env.now < clock.live(slot).start {
             return Err(PublishError::TooEarly(slot));
-        } else if cx.now > clock.end(slot) + BEGIN_BY {
+        } else if env.now > clock.end(slot) + BEGIN_BY {
             return Err(PublishError::TooLate(slot));
-        } else if clock.start(slot) <= cx.started {
+        } else if clock.start(slot) <= env.started {
             return Err(PublishError::BeforeStart(slot));
         }
-        cx.expect_blocks();
-        self.liveness.start(cx, slot);
-        let rule = cx.cluster.settings().coding;
-        let without_map = || Trees::new(cx, slot, RelayMapId::default(), &RelayMap::default());
+
+        self.liveness.start(env, out, slot);
+        let rule = env.cluster.settings().coding;
+        let without_map = || Trees::new(env, slot, RelayMapId::default(), &RelayMap::default());
         let publication = Publication {
-            shredder: Shredder::new(cx.cluster.id(), cx.key.clone(), rule, slot, parent),
+            shredder: Shredder::new(env.cluster.id(), self.key.clone(), rule, slot, parent),
             feed: Feed::Open,
             unsigned: BytesMut::new(),
             len: 0,
@@ -171,23 +182,23 @@ impl Leader {
             send_queue: SendQueue::default(),
         };
         self.publications.insert(slot, publication);
-        cx.write(Write::Lead(slot));
+        out.write(Write::Lead(slot));
         Ok(())
     }
 
-    fn open(&mut self, cx: &Context, slot: Slot) -> Result<&mut Publication, PublishError> {
-        self.send_at = cx.now;
+    fn open(&mut self, env: &Env, slot: Slot) -> Result<&mut Publication, PublishError> {
+        self.send_at = env.now;
         let publication = self.publications.get_mut(&slot).filter(|p| p.feed == Feed::Open);
         publication.ok_or(PublishError::NotOpen(slot))
     }
 
     pub(crate) fn append(
         &mut self,
-        cx: &Context,
+        env: &Env,
         slot: Slot,
         bytes: &[u8],
     ) -> Result<(), PublishError> {
-        let (publication, limit) = (self.open(cx, slot)?, cx.cluster.max_block_bytes());
+        let (publication, limit) = (self.open(env, slot)?, env.cluster.max_block_bytes());
         if publication.len + bytes.len() > limit {
             self.abort(slot);
             return Err(PublishError::TooLarge(limit));
@@ -197,8 +208,8 @@ impl Leader {
         Ok(())
     }
 
-    pub(crate) fn finish(&mut self, cx: &Context, slot: Slot) -> Result<(), PublishError> {
-        self.open(cx, slot).map(|publication| publication.feed = Feed::Closed)
+    pub(crate) fn finish(&mut self, env: &Env, slot: Slot) -> Result<(), PublishError> {
+        self.open(env, slot).map(|publication| publication.feed = Feed::Closed)
     }
 
     /// Gives up a block that is still open. If nothing was signed, the slot is free again.
@@ -214,7 +225,8 @@ impl Leader {
 
     pub(crate) fn recorded(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         slot: Slot,
         result: Result<(), WriteFailed>,
     ) {
@@ -222,10 +234,10 @@ impl Leader {
             return;
         };
         publication.recorded = true;
-        self.send_at = cx.now;
+        self.send_at = env.now;
         if result.is_err() {
             self.publications.remove(&slot);
-            cx.emit(Event::PublishFailed(slot, PublishError::DiskFault));
+            out.emit(Event::PublishFailed(slot, PublishError::DiskFault));
         }
     }
 
@@ -234,11 +246,11 @@ impl Leader {
     }
 
     /// Signs no more for the slots that `lost` picks, since an epoch takes them from this node.
-    pub(crate) fn resign(&mut self, cx: &mut Context, lost: impl Fn(Slot) -> bool) {
+    pub(crate) fn resign(&mut self, out: &mut Outputs, lost: impl Fn(Slot) -> bool) {
         for (&slot, publication) in self.publications.iter_mut().filter(|(slot, _)| lost(**slot)) {
             publication.unsigned = BytesMut::new();
             if std::mem::replace(&mut publication.feed, Feed::Over) != Feed::Over {
-                cx.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
+                out.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
             }
         }
     }
@@ -250,27 +262,35 @@ impl Leader {
 
     /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
     /// clock, and must not be signed when that slot really comes.
-    pub(crate) fn follow_clock(&mut self, cx: &mut Context) {
-        let (now, clock) = (cx.now, cx.clock());
+    pub(crate) fn follow_clock(&mut self, env: &Env, out: &mut Outputs) {
+        let (now, clock) = (env.now, env.clock());
         let is_premature = |&slot: &Slot, _: &mut _| now < clock.live(slot).start;
         for (slot, publication) in self.publications.extract_if(.., is_premature) {
             if publication.feed != Feed::Over {
-                cx.emit(Event::PublishFailed(slot, PublishError::TooEarly(slot)));
+                out.emit(Event::PublishFailed(slot, PublishError::TooEarly(slot)));
             }
         }
         self.send_at = now;
-        self.liveness.follow_clock(cx);
+        self.liveness.follow_clock(env);
     }
 
     /// Probes, signs and sends whatever is due. Returns the sets that it signed.
-    pub(crate) fn tick(&mut self, cx: &mut Context) -> Vec<Arc<CodedSet>> {
-        let (now, clock) = (cx.now, cx.clock());
-        let alarmed =
-            if now >= self.liveness.wake_at { self.liveness.tick(cx) } else { Vec::new() };
+    pub(crate) fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        maps: &mut RelayMaps,
+    ) -> Vec<Arc<CodedSet>> {
+        let (now, clock) = (env.now, env.clock());
+        let alarmed = if now >= self.liveness.wake_at {
+            self.liveness.tick(env, out, &self.key, maps)
+        } else {
+            Vec::new()
+        };
         let expired = |&slot: &Slot, _: &mut _| now >= clock.end(slot) + SEND_BY;
         for (slot, publication) in self.publications.extract_if(.., expired) {
             if publication.feed != Feed::Over {
-                cx.emit(Event::PublishFailed(slot, PublishError::TooLate(slot)));
+                out.emit(Event::PublishFailed(slot, PublishError::TooLate(slot)));
             }
         }
         let mut signed = Vec::new();
@@ -281,12 +301,12 @@ impl Leader {
                 publication.shortcut = routes.shortcut.clone();
             }
             if alarmed.contains(&slot) {
-                publication.send_queue.resend(cx, &publication.trees);
+                publication.send_queue.resend(env, out, &publication.trees);
             }
             let go_on = match publication.recorded {
                 false => None,
                 true if now < clock.start(slot) => Some(clock.start(slot)),
-                true => publication.pump(cx, &mut self.pace, &mut signed),
+                true => publication.pump(env, out, &mut self.pace, &mut signed),
             };
             self.send_at = self.send_at.min(go_on.unwrap_or(clock.end(slot) + SEND_BY));
         }

@@ -24,10 +24,12 @@ use crate::equivocation::Equivocations;
 use crate::ingest::assembly::Assembly;
 use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
-use crate::io::context::Context;
 use crate::io::counters::Counters;
+use crate::io::env::Env;
 use crate::io::errors::{NotReady, PublishError, RootError, RootStatus, StartError};
 use crate::io::led_slots::LedSlots;
+use crate::io::outputs::Outputs;
+use crate::io::signature_budget::SignatureBudget;
 use crate::io::storage::{BlockInfo, Recovered};
 use crate::leader::Leader;
 use crate::readiness::{Observed, Readiness};
@@ -58,7 +60,9 @@ pub struct Identity {
 /// [`poll_action`](Self::poll_action), and call [`tick`](Self::tick) again by
 /// [`next_deadline`](Self::next_deadline).
 pub struct Protocol {
-    cx: Context,
+    env: Env,
+    out: Outputs,
+    signatures: SignatureBudget,
     leader: Leader,
     /// The slots that this process has signed, and those that an earlier one may have.
     led: LedSlots,
@@ -93,30 +97,35 @@ impl Protocol {
         if !recovered.lost_epochs.is_empty() {
             cluster = Arc::new(cluster.with_lost_epochs(&recovered.lost_epochs));
         }
-        let mut cx = Context::new(now, cluster, identity.key, identity.seed, compute);
+        let Identity { key, seed } = identity;
+        let pair_keys = compute.pair_keys(cluster.id(), &key, cluster.keys());
+        let mut out = Outputs::new(now, Authenticator::with_keys(&key.public(), pair_keys), seed);
+        let mut env = Env::new(now, cluster, key.public(), compute);
         let root = recovered.root.map(|root| root.slot);
-        cx.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
+        env.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
-            leader: Leader::new(&cx),
+            leader: Leader::new(&env, key),
             led: recovered.led.clone(),
             relay: Relay::default(),
             assembly: Assembly::default(),
             write_queue: WriteQueue::default(),
-            deadlines: Deadlines::new(&cx, &recovered),
+            deadlines: Deadlines::new(&env, &recovered),
             forks: Forks::new(recovered.root, &recovered.blocks),
             finality: Finality::default(),
             equivocations: Equivocations::new(recovered.proofs),
             repair: Repair::default(),
             server: Server::default(),
-            status_poller: StatusPoller::new(&mut cx),
-            readiness: Readiness::new(&mut cx, holds_blocks),
+            status_poller: StatusPoller::new(&env, &mut out),
+            readiness: Readiness::new(&env, &mut out, holds_blocks),
             sweep_at: now,
             verify_eagerly_until: now,
-            cx,
+            signatures: SignatureBudget::default(),
+            env,
+            out,
         };
         // A crash may have come between moving the root and dropping the losers.
-        this.finality.rooted(&mut this.cx, &mut this.forks, &[]);
+        this.finality.rooted(&this.env, &mut this.out, &mut this.forks, &[]);
         for (info, _) in this.forks.iter() {
             if let Some(parent) = info.parent.filter(|&parent| this.forks.lacks(parent)) {
                 this.repair.wants.add(parent, Reason::Ancestor);
@@ -127,22 +136,22 @@ impl Protocol {
 
     /// Does whatever has become due. Calling it early is harmless.
     pub fn tick(&mut self, now: Time) {
-        self.cx.now = now;
+        self.env.now = now;
         if now >= self.leader.wake_at() {
-            for coded in self.leader.tick(&mut self.cx) {
+            for coded in self.leader.tick(&self.env, &mut self.out, self.relay.maps_mut()) {
                 self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
                 self.assembly.adopt(&coded);
                 self.store_set(&coded);
             }
         }
         if now >= self.relay.awaiting_map.wake_at() {
-            self.relay.awaiting_map.tick(&mut self.cx);
+            self.relay.awaiting_map.tick(&self.env, &mut self.out);
         }
         if now >= self.deadlines.wake_at() {
-            self.deadlines.tick(&mut self.cx, &self.forks);
+            self.deadlines.tick(&self.env, &mut self.out, &self.forks);
         }
         if now >= self.status_poller.wake_at {
-            self.status_poller.tick(&mut self.cx, &self.equivocations);
+            self.status_poller.tick(&self.env, &mut self.out, &self.equivocations);
             self.update_readiness();
         }
         if now >= self.readiness.wake_at() {
@@ -151,7 +160,7 @@ impl Protocol {
         if now >= self.repair.wake_at {
             self.repair_round();
         }
-        self.finality.pruning.tick(&mut self.cx);
+        self.finality.pruning.tick(&self.env, &mut self.out);
         if now >= self.sweep_at {
             self.sweep();
         }
@@ -160,33 +169,38 @@ impl Protocol {
     fn update_readiness(&mut self) {
         let [tip, pending_root] =
             [self.forks.tip(), self.finality.latest_pending()].map(|it| it.map(|block| block.slot));
-        let silences = self.status_poller.silences(self.cx.now);
-        self.readiness.update(&mut self.cx, Observed { tip, pending_root, silences });
+        let silences = self.status_poller.silences(self.env.now);
+        self.readiness.update(&self.env, &mut self.out, Observed { tip, pending_root, silences });
     }
 
     fn repair_round(&mut self) {
-        if self.cx.cluster.settings().repair && self.write_queue.has_room(self.cx.now) {
+        if self.env.cluster.settings().repair && self.write_queue.has_room(self.env.now) {
             let Self { assembly, forks, deadlines, equivocations, .. } = self;
-            self.repair.tick(&mut self.cx, Holdings { assembly, forks, deadlines, equivocations });
+            self.repair.tick(
+                &self.env,
+                &mut self.out,
+                Holdings { assembly, forks, deadlines, equivocations },
+            );
         } else {
-            self.repair.skip_round(self.cx.now, &self.forks);
+            self.repair.skip_round(self.env.now, &self.forks);
         }
     }
 
     fn sweep(&mut self) {
-        let (now, clock) = (self.cx.now, self.cx.clock());
+        let (now, clock) = (self.env.now, self.env.clock());
         self.sweep_at = now + SWEEP_PERIOD;
-        self.cx.follow_epoch();
-        self.relay.forget(&mut self.cx, |slot| now >= clock.live(slot).end);
+        self.env.update_link_rate();
+        self.relay.forget(|slot| now >= clock.live(slot).end);
         self.assembly.sweep(
-            &mut self.cx,
+            &self.env,
+            &mut self.out,
             |slot| self.repair.wants.is_refetching(slot),
             |block| self.forks.lacks(block),
         );
-        self.equivocations.sweep(&mut self.cx);
-        self.server.sweep(&self.cx);
+        self.equivocations.sweep(&self.env, &mut self.out);
+        self.server.sweep(&self.env);
         // In case the last try failed.
-        self.finality.write_next(&mut self.cx, &self.forks);
+        self.finality.write_next(&mut self.out, &self.forks);
         self.write_next_epoch();
     }
 
@@ -208,12 +222,12 @@ impl Protocol {
 
     /// The next packet to send.
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.cx.transmits.pop_front()
+        self.out.next_transmit()
     }
 
     /// The next event, write or query.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.cx.actions.pop_front()
+        self.out.next_action()
     }
 
     /// Opens this node's block for `slot`, up to 1.5 s early; its bytes wait for the slot to start.
@@ -225,10 +239,10 @@ impl Protocol {
         slot: Slot,
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
-        self.cx.now = now;
-        let leader = self.cx.signer(slot).or(Err(PublishError::NoEpoch(slot)))?;
+        self.env.now = now;
+        let leader = self.env.signer(slot).or(Err(PublishError::NoEpoch(slot)))?;
         let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
-        if leader != self.cx.key.public() {
+        if leader != self.env.public_key {
             Err(PublishError::NotLeader { slot, leader })
         } else if !self.readiness.has_been_ready() {
             Err(PublishError::NotReady)
@@ -240,7 +254,9 @@ impl Protocol {
             // Perhaps by another process with this key, such as a hot spare.
             Err(PublishError::AlreadySigned(slot))
         } else {
-            self.leader.begin(&mut self.cx, slot, parent)
+            self.leader
+                .begin(&self.env, &mut self.out, slot, parent)
+                .map(|()| self.env.expect_blocks())
         }
     }
 
@@ -251,14 +267,14 @@ impl Protocol {
         slot: Slot,
         bytes: Bytes,
     ) -> Result<(), PublishError> {
-        self.cx.now = now;
-        self.leader.append(&self.cx, slot, &bytes).map(|()| self.tick(now))
+        self.env.now = now;
+        self.leader.append(&self.env, slot, &bytes).map(|()| self.tick(now))
     }
 
     /// Ends an open block.
     pub fn finish_block(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
-        self.cx.now = now;
-        self.leader.finish(&self.cx, slot).map(|()| self.tick(now))
+        self.env.now = now;
+        self.leader.finish(&self.env, slot).map(|()| self.tick(now))
     }
 
     /// Gives up an open block. If none of it was signed yet, the slot may be begun again.
@@ -268,8 +284,8 @@ impl Protocol {
 
     /// Finalizes `block`, after fetching it and its ancestors if need be.
     pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
-        self.cx.now = now;
-        let status = self.finality.set_root(&mut self.cx, &self.forks, block)?;
+        self.env.now = now;
+        let status = self.finality.set_root(&self.env, &mut self.out, &self.forks, block)?;
         if status == RootStatus::Fetching {
             self.fetch(now, block);
             self.update_readiness();
@@ -285,17 +301,17 @@ impl Protocol {
 
     /// The validator file, with every epoch that has been added.
     pub fn cluster(&self) -> &Arc<Cluster> {
-        &self.cx.cluster
+        &self.env.cluster
     }
 
     /// This node's index, once an epoch lists it.
     pub fn me(&self) -> Option<ValidatorIndex> {
-        self.cx.me
+        self.env.me
     }
 
     /// The keys that this node shares with its peers.
     pub fn authenticator(&self) -> &Authenticator {
-        &self.cx.auth
+        self.out.authenticator()
     }
 
     /// Whether the node is ready at `now`, or else why not.
@@ -346,6 +362,6 @@ impl Protocol {
 
     /// What has been counted.
     pub fn counters(&self) -> &Counters {
-        &self.cx.counters
+        self.out.counters()
     }
 }

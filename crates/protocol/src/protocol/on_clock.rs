@@ -8,19 +8,19 @@ use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, WallOffset};
 impl Protocol {
     /// Says where the wall clock stands against monotonic time. Repeating the last value is cheap.
     pub fn set_wall_offset(&mut self, now: Time, wall: WallOffset) {
-        let before = self.cx.clock().wall;
+        let before = self.env.clock().wall;
         if wall == before {
             return;
         }
-        self.cx.now = now;
-        self.cx.set_wall_offset(wall);
-        self.leader.follow_clock(&mut self.cx);
-        self.deadlines.follow_clock(&self.cx);
+        self.env.now = now;
+        self.env.set_wall_offset(wall);
+        self.leader.follow_clock(&self.env, &mut self.out);
+        self.deadlines.follow_clock(&self.env);
         self.repair.schedule_round(now);
         if wall.distance(before) > CLOCK_TOLERANCE {
             // Under a wrong clock the node may have heard no blocks, and missed many.
-            self.cx.expect_blocks();
-            self.readiness.note_clock_step(&mut self.cx);
+            self.env.expect_blocks();
+            self.readiness.note_clock_step(&mut self.out);
         }
     }
 

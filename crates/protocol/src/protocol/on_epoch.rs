@@ -25,19 +25,19 @@ impl Protocol {
     /// [`Event::EpochAdded`] says that it is on disk. Before that, [`Event::Voided`] and
     /// [`Event::ProofVoided`] name whatever the node held that the epoch's leaders did not sign.
     pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
-        self.cx.now = now;
-        if !self.cx.succession.holds(&spec) {
-            if self.cx.succession.is_full() {
+        self.env.now = now;
+        if !self.env.succession.holds(&spec) {
+            if self.env.succession.is_full() {
                 return Err(BadCluster::TooManyWaiting);
             }
-            let before = self.cx.succession.coming_cluster().unwrap_or(&self.cx.cluster).clone();
+            let before = self.env.succession.coming_cluster().unwrap_or(&self.env.cluster).clone();
             let after = Arc::new(before.with_epoch(spec.clone())?);
             let handover = Handover::new(spec.first_slot, before, after);
             if let Some(slot) = self.final_slots(spec.first_slot).find(|&s| handover.changes(s)) {
                 return Err(BadCluster::EpochTooLate(slot));
             }
             let voided = self.void(&handover);
-            self.cx.succession.push(spec, handover, voided);
+            self.env.succession.push(spec, handover, voided);
         }
         self.write_next_epoch();
         Ok(())
@@ -48,7 +48,7 @@ impl Protocol {
     fn final_slots(&self, first: Slot) -> impl Iterator<Item = Slot> {
         let root = self.forks.root().map(|root| root.slot);
         let passed = (first.0..=u64::MAX).map(Slot).take_while(move |&slot| Some(slot) <= root);
-        let rooted = passed.take(COMPARED_SLOTS).filter(|&s| self.cx.succession.may_be_rooted(s));
+        let rooted = passed.take(COMPARED_SLOTS).filter(|&s| self.env.succession.may_be_rooted(s));
         let promised = self.finality.promised(&self.forks).map(|root| self.forks.path_to(root));
         rooted.chain(promised.into_iter().flatten().map(|block| block.slot))
     }
@@ -56,8 +56,8 @@ impl Protocol {
     /// Forgets all that is held of the slots that change hands. Returns the events that say so.
     fn void(&mut self, handover: &Handover) -> Vec<Event> {
         let changes = |slot| handover.changes(slot);
-        self.leader.resign(&mut self.cx, changes);
-        self.assembly.forget(&mut self.cx, changes);
+        self.leader.resign(&mut self.out, changes);
+        self.assembly.forget(&mut self.out, changes);
         self.deadlines.unsettle(changes);
         let blocks = self.forks.void(changes);
         for &block in &blocks {
@@ -75,28 +75,31 @@ impl Protocol {
 
     /// Hands the store the next step of the waiting epochs, or the one that failed last.
     pub(super) fn write_next_epoch(&mut self) {
-        if let Some(write) = self.cx.succession.next_write() {
-            self.cx.write(write);
+        if let Some(write) = self.env.succession.next_write() {
+            self.out.write(write);
         }
     }
 
     /// The store has dropped what the next epoch voids.
     pub(super) fn tell_voided(&mut self) {
-        self.cx.succession.voided().into_iter().for_each(|event| self.cx.emit(event));
+        self.env.succession.voided().into_iter().for_each(|event| self.out.emit(event));
         self.write_next_epoch();
     }
 
     /// The store has kept the epoch that starts at `first`.
     pub(super) fn enter_epoch(&mut self, first: Slot) {
-        let known = self.cx.cluster.epochs().len();
-        if let Some(cluster) = self.cx.succession.stored().filter(|it| it.epochs().len() > known) {
-            self.cx.set_cluster(cluster);
+        let known = self.env.cluster.epochs().len();
+        if let Some(cluster) = self.env.succession.stored().filter(|it| it.epochs().len() > known) {
+            let joiners = &cluster.keys()[self.env.cluster.keys().len()..];
+            let pair_keys = self.env.compute.pair_keys(cluster.id(), self.leader.key(), joiners);
+            self.out.add_pair_keys(&pair_keys);
+            self.env.set_cluster(cluster);
             // The trees of these slots have changed, even where their leaders have not.
-            self.relay.forget(&mut self.cx, |slot| slot >= first);
+            self.relay.forget(|slot| slot >= first);
             self.leader.reschedule(first);
-            self.repair.schedule_round(self.cx.now);
+            self.repair.schedule_round(self.env.now);
         }
-        self.cx.emit(Event::EpochAdded(first));
+        self.out.emit(Event::EpochAdded(first));
         self.write_next_epoch();
     }
 }

@@ -10,6 +10,7 @@ use crate::io::counters::Counter;
 use crate::io::query::{Answer, Found};
 use crate::protocol::Protocol;
 use crate::readiness::survey;
+use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
 use crate::wire::freshness;
@@ -26,13 +27,13 @@ const EAGER_VERIFY_PERIOD: std::time::Duration = ms(10_000);
 impl Protocol {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
-        self.cx.now = now;
+        self.env.now = now;
         let mut batch = Batch::new();
         for datagram in datagrams {
             match UnhashedPacket::parse(datagram) {
                 Ok(unhashed) if self.handle_unhashed(&unhashed, datagram) => {}
                 Ok(unhashed) => batch.push(unhashed),
-                Err(why) => self.cx.count(why.into()),
+                Err(why) => self.out.count(why.into()),
             }
             if batch.is_full() {
                 UnhashedPacket::finish_each(&batch).for_each(|packet| self.receive(now, packet));
@@ -50,20 +51,20 @@ impl Protocol {
     fn handle_unhashed(&mut self, unhashed: &UnhashedPacket, datagram: &[u8]) -> bool {
         let Some((Route::Tree(map_id), shred)) = unhashed.shred() else { return false };
         let Some(set) = self.assembly.claimed_by(shred) else { return false };
-        let (cx, (slot, number, index)) = (&mut self.cx, shred.place());
+        let (env, out, (slot, number, index)) = (&self.env, &mut self.out, shred.place());
         let Stage::PartialSet(partial_set) = &set.stage else {
-            let is_spare = self.relay.needs_no_relay(cx, map_id, shred);
-            cx.counters.add(Counter::PacketShredSpare, is_spare.into());
+            let is_spare = self.relay.needs_no_relay(env, map_id, shred);
+            out.count_many(Counter::PacketShredSpare, is_spare.into());
             return is_spare;
         };
-        let unverified = cx.now >= self.verify_eagerly_until
+        let unverified = env.now >= self.verify_eagerly_until
             && !partial_set.held.contains(index)
-            && self.relay.needs_no_relay(cx, map_id, shred)
+            && self.relay.needs_no_relay(env, map_id, shred)
             && self.relay.maps_in_use(slot, number).eq([map_id]);
         if unverified {
-            cx.count(Counter::PacketShredNew);
+            out.count(Counter::PacketShredNew);
             let header = set.header;
-            let outcome = self.assembly.insert_unverified(cx, &header, index, datagram);
+            let outcome = self.assembly.insert_unverified(env, out, &header, index, datagram);
             self.act_on(&header, outcome);
         }
         unverified
@@ -71,13 +72,14 @@ impl Protocol {
 
     /// Takes one packet that has already been parsed and hashed.
     pub fn receive(&mut self, now: Time, packet: Packet) {
-        self.cx.now = now;
+        self.env.now = now;
         let (Ok(outcome) | Err(outcome)) = self.handle_packet(packet);
-        self.cx.count(outcome);
+        self.out.count(outcome);
     }
 
     fn handle_packet(&mut self, packet: Packet) -> Result<Counter, Counter> {
-        match (self.cx.auth.open(&self.cx.cluster, self.cx.now, &packet), packet.body) {
+        match (self.out.authenticator().open(&self.env.cluster, self.env.now, &packet), packet.body)
+        {
             (None, _) => Err(Counter::PacketUnauthenticated),
             (Some(from), Body::Message(bytes)) => {
                 self.handle_message(from, &bytes).map(|()| Counter::PacketMessage)
@@ -105,19 +107,19 @@ impl Protocol {
         };
         let header = *shred.signed_header();
         if let Route::Tree(map_id) = route {
-            self.relay.relay(&mut self.cx, from, map_id, &shred);
+            self.relay.relay(&self.env, &mut self.out, from, map_id, &shred);
         }
         // Only checked shreds have a say in the choice between relay maps, so all must be checked
         // first.
         if self.relay.maps_in_use(header.slot, header.number).count() > 1 {
             self.verify_deferred(header.slot, header.id());
         }
-        let outcome = self.assembly.insert(&mut self.cx, shred, repaired);
+        let outcome = self.assembly.insert(&self.env, &mut self.out, shred, repaired);
         if matches!(outcome, InsertOutcome::Spare) {
             return Err(Counter::PacketShredSpare);
         }
         if repaired {
-            self.repair.got_shred(&self.cx, from, &header);
+            self.repair.got_shred(&self.env, from, &header);
         }
         self.act_on(&header, outcome);
         Ok(if repaired { Counter::PacketShredRepaired } else { Counter::PacketShredNew })
@@ -127,21 +129,21 @@ impl Protocol {
         match outcome {
             InsertOutcome::Spare | InsertOutcome::New => {}
             InsertOutcome::Rebuilt(coded) => {
-                if self.cx.cluster.settings().relay_rebuilt {
-                    self.relay.relay_rebuilt(&mut self.cx, &coded);
+                if self.env.cluster.settings().relay_rebuilt {
+                    self.relay.relay_rebuilt(&self.env, &mut self.out, &coded);
                 }
-                self.repair.got_set(&self.cx, header);
+                self.repair.got_set(&self.env, header);
                 self.store_set(&coded);
             }
             InsertOutcome::Invalid => {
-                self.repair.got_set(&self.cx, header);
+                self.repair.got_set(&self.env, header);
                 if self.deadlines.settle(header.slot) {
-                    self.cx.emit(Event::Invalid(header.slot));
+                    self.out.emit(Event::Invalid(header.slot));
                 }
             }
             InsertOutcome::Recheck(unverified) => {
-                self.cx.count(Counter::SetsRechecked);
-                self.verify_eagerly_until = self.cx.now + EAGER_VERIFY_PERIOD;
+                self.out.count(Counter::SetsRechecked);
+                self.verify_eagerly_until = self.env.now + EAGER_VERIFY_PERIOD;
                 self.check_singly(&unverified);
             }
         }
@@ -168,9 +170,9 @@ impl Protocol {
         shred: Shred,
     ) -> Result<VerifiedShred, Counter> {
         let header = *shred.signed_header();
-        let (slot, cluster) = (header.slot, &self.cx.cluster);
+        let (slot, cluster) = (header.slot, &self.env.cluster);
         let live = cluster.clock().live(slot);
-        if self.cx.now < live.start {
+        if self.env.now < live.start {
             return Err(Counter::PacketEarly);
         }
         // A set outside the rule can still convict its leader, so look for a conflict first.
@@ -185,11 +187,11 @@ impl Protocol {
             // Its id was known beforehand.
         } else if has_rival {
             return Err(Counter::PacketShredOtherVersion);
-        } else if self.cx.now >= live.end || !under_way {
+        } else if self.env.now >= live.end || !under_way {
             return Err(Counter::PacketShredLate);
         }
-        let verified = self.cx.verify(from, &header)?;
-        self.cx.expect_blocks();
+        let verified = self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
+        self.env.expect_blocks();
         Ok(verified.admit(shred).expect("the header is the shred's own"))
     }
 
@@ -206,10 +208,13 @@ impl Protocol {
         if let Some(proof) =
             rival.and_then(|rival| EquivocationProof::new(rival.into(), shred.clone()))
         {
-            return self.equivocations.consider(&mut self.cx, from, proof).map(|()| true);
+            return self
+                .equivocations
+                .consider(&self.env, &mut self.out, &mut self.signatures, from, proof)
+                .map(|()| true);
         }
         if self.is_stored(header.slot) && !self.equivocations.has(header.slot) {
-            self.server.compare_with_store(&mut self.cx, from, shred);
+            self.server.compare_with_store(&self.env, &mut self.out, from, shred);
         }
         Ok(false)
     }
@@ -219,32 +224,41 @@ impl Protocol {
         if self.assembly.header_of(&shred).is_some() || self.look_for_conflict(from, &shred)? {
             return Ok(());
         }
-        self.equivocations.handle_half(&mut self.cx, from, shred)
+        self.equivocations.handle_half(&self.env, &mut self.out, &mut self.signatures, from, shred)
     }
 
     fn handle_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {
-        let cx = &mut self.cx;
+        let (env, out) = (&self.env, &mut self.out);
         let message = Message::parse(bytes).or(Err(Counter::PacketMalformed))?;
-        match freshness::from_wire(message, cx.clock().wall) {
+        match freshness::from_wire(message, env.clock().wall) {
             Message::Probe(nonce) => {
-                self.server.admit_probe(cx, from, nonce)?;
-                cx.tell(from, &Message::Alive(nonce, self.status_poller.remoteness_ms()));
+                self.server.admit_probe(env, from, nonce)?;
+                out.send_message(
+                    env,
+                    from,
+                    &Message::Alive(nonce, self.status_poller.remoteness_ms()),
+                );
             }
             Message::Alive(nonce, remoteness) => {
-                self.leader.probes().answered(cx.now, from, nonce, ms(remoteness.into()));
+                self.leader.probes().answered(env.now, from, nonce, ms(remoteness.into()));
             }
-            Message::RelayMap(map) => self.relay.learn_map(cx, from, map)?,
+            Message::RelayMap(map) => {
+                self.relay.learn_map(env, out, &mut self.signatures, from, map)?
+            }
             Message::Request(nonce, request) => {
                 if let Request::Shreds { slot, set, .. } = request {
                     self.verify_deferred(slot, set);
                 }
-                let held = (&self.assembly, &self.forks, &self.repair.wants, &self.equivocations);
-                let is_ready = self.readiness(self.cx.now).is_ok();
-                self.server.handle_request(&mut self.cx, held, is_ready, from, nonce, request)?;
+
+                let is_ready = self.readiness(self.env.now).is_ok();
+                let Self { assembly, forks, equivocations, .. } = self;
+                let (wants, relay_maps) = (self.repair.wants(), self.relay.maps());
+                let held = Servable { assembly, forks, wants, equivocations, relay_maps, is_ready };
+                self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
             }
-            Message::Nothing(nonce) => self.repair.got_nothing(cx, from, nonce)?,
+            Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
-                self.repair.got_headers(cx, from, nonce, headers)?
+                self.repair.got_headers(env, from, nonce, headers)?
             }
             Message::Tip(nonce, tip, is_ready) => self.handle_tip(from, nonce, tip, is_ready)?,
         }
@@ -258,10 +272,10 @@ impl Protocol {
         tip: Option<BlockRef>,
         is_ready: bool,
     ) -> Result<(), Counter> {
-        let (now, clock) = (self.cx.now, self.cx.clock());
+        let (now, clock) = (self.env.now, self.env.clock());
         let own = self.forks.tip();
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
-        if self.status_poller.answered(&self.cx, from, nonce) {
+        if self.status_poller.answered(&self.env, from, nonce) {
             self.readiness.note_poll(now, tip_slot, own_slot);
             self.repair.timed(from, now - nonce);
         } else {
@@ -278,7 +292,7 @@ impl Protocol {
             self.update_readiness();
         }
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
-            self.server.show_rival(&mut self.cx, from, tip);
+            self.server.show_rival(&mut self.out, from, tip);
         }
         let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
         if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
@@ -296,13 +310,21 @@ impl Protocol {
 
     /// Takes the answer to an [`Action::Query`](crate::Action::Query).
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
-        self.cx.now = now;
+        self.env.now = now;
         self.server.handle_answer(&answer);
         match answer.found {
-            Found::Reply(bodies) => bodies.into_iter().for_each(|b| self.cx.send(answer.peer, b)),
+            Found::Reply(bodies) => {
+                bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
+            }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
             Found::Conflict(Some(proof)) => {
-                _ = self.equivocations.consider(&mut self.cx, answer.peer, proof)
+                _ = self.equivocations.consider(
+                    &self.env,
+                    &mut self.out,
+                    &mut self.signatures,
+                    answer.peer,
+                    proof,
+                )
             }
             Found::Conflict(None) => {}
         }

@@ -14,11 +14,11 @@ impl Protocol {
     /// Stores a whole set and, right behind it, any block that it finishes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
         let header = coded.header();
-        if !self.write_queue.offer(&mut self.cx, coded.set()) {
-            self.cx.count(Counter::UnstoredSets);
+        if !self.write_queue.offer(&mut self.out, coded.set()) {
+            self.out.count(Counter::UnstoredSets);
             return self.assembly.reset_set(header.slot, header.number, header.id());
         }
-        self.assembly.commit(&mut self.cx, header.slot, |block| {
+        self.assembly.commit(&mut self.out, header.slot, |block| {
             let needed = self.forks.lacks(block) && !self.finality.is_closing(block.slot);
             needed || self.repair.wants.reason(block) == Some(Reason::Damaged)
         });
@@ -31,26 +31,26 @@ impl Protocol {
         write: Write,
         result: Result<(), WriteFailed>,
     ) {
-        self.cx.now = now;
-        let cx = &mut self.cx;
+        self.env.now = now;
+        let (env, out) = (&self.env, &mut self.out);
         // Versions that share sets share a parent. So when a prune takes the sets of an unfinished
         // one, that is lost too, and the failure to make a block of it says nothing of the disk.
         let is_lost =
             |info: &BlockInfo| self.forks.lacks(info.block) && self.forks.is_dead_end(info.parent);
         if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
-            self.write_queue.handle_write_result(cx, &write, result);
+            self.write_queue.handle_write_result(env, out, &write, result);
         }
         match (write, result) {
             // These were on their way when an epoch voided them, and the store drops them next.
-            (Write::Block(info, _), _) if cx.succession.is_changing_hands(info.block.slot) => {
-                cx.succession.void_too(info.block.slot, Event::Voided(info.block));
+            (Write::Block(info, _), _) if env.succession.is_changing_hands(info.block.slot) => {
+                self.env.succession.void_too(info.block.slot, Event::Voided(info.block));
             }
-            (Write::Proof(proof), _) if cx.succession.is_changing_hands(proof.slot()) => {}
+            (Write::Proof(proof), _) if env.succession.is_changing_hands(proof.slot()) => {}
             (Write::Set(set), Ok(())) if self.repair.wants.is_refetching(set.header().slot) => {}
-            (Write::Set(set), Ok(())) => self.assembly.stored(cx, set.header(), set.header().id()),
+            (Write::Set(set), Ok(())) => self.assembly.stored(out, set.header(), set.header().id()),
             (Write::Set(set), Err(_)) => {
                 let header = set.header();
-                cx.count(Counter::UnstoredSets);
+                out.count(Counter::UnstoredSets);
                 self.assembly.reset_set(header.slot, header.number, header.id());
             }
             (Write::Block(info, _), Ok(())) => self.completed(info),
@@ -59,35 +59,35 @@ impl Protocol {
                 self.repair.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => {
-                cx.succession.extend_chain(path.iter().map(|block| block.slot));
+                self.env.succession.extend_chain(path.iter().map(|block| block.slot));
                 if let Some(root) = path.last() {
-                    self.deadlines.pass_root(cx, root.slot);
+                    self.deadlines.pass_root(&self.env, out, root.slot);
                 }
-                self.finality.rooted(cx, &mut self.forks, &path);
+                self.finality.rooted(&self.env, out, &mut self.forks, &path);
             }
             (Write::Root(_), Err(_)) => self.finality.root_failed(),
             (Write::Prune(losers), _) => {
-                self.finality.pruning.handle_write_result(cx, &losers, result);
+                self.finality.pruning.handle_write_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
                     self.repair.wants.remove(block);
-                    cx.emit(Event::Pruned(block));
+                    out.emit(Event::Pruned(block));
                 }
             }
             (Write::Proof(proof), _) => {
-                self.equivocations.handle_write_result(cx, proof, result);
+                self.equivocations.handle_write_result(out, proof, result);
                 self.repair.schedule_round(now);
             }
-            (Write::Lead(slot), _) => self.leader.recorded(cx, slot, result),
+            (Write::Lead(slot), _) => self.leader.recorded(env, out, slot, result),
             (Write::Void(_), Ok(())) => self.tell_voided(),
             (Write::Epoch(spec), Ok(())) => self.enter_epoch(spec.first_slot),
-            (Write::Void(_) | Write::Epoch(_), Err(_)) => cx.succession.write_failed(),
+            (Write::Void(_) | Write::Epoch(_), Err(_)) => self.env.succession.write_failed(),
             // What a failed discard leaves behind goes when the store is next opened.
             (Write::Discard(_), _) => {}
         }
     }
 
     fn completed(&mut self, info: BlockInfo) {
-        let (block, cx) = (info.block, &mut self.cx);
+        let (block, env, out) = (info.block, &self.env, &mut self.out);
         let reason = self.repair.wants.remove(block);
         // A block can be written more than once, and may have been rooted between the writes.
         if reason == Some(Reason::Damaged) || self.forks.keeps(block) {
@@ -95,39 +95,39 @@ impl Protocol {
         }
         if !self.forks.lacks(block) {
             // It was pruned while it was being mended.
-            return self.finality.pruning.add(cx, vec![block]);
+            return self.finality.pruning.add(env, out, vec![block]);
         }
         self.deadlines.settle(block.slot);
-        if !self.assembly.was_repaired(block) && Some(cx.cluster.leader(block.slot)) != cx.me {
-            self.deadlines.note_broadcast(cx, &self.forks, block.slot);
+        if !self.assembly.was_repaired(block) && Some(env.cluster.leader(block.slot)) != env.me {
+            self.deadlines.note_broadcast(env, &self.forks, block.slot);
         }
         if let Some(last) = self.assembly.find(block.slot, None, block.id.into()) {
-            self.equivocations.compare_notes(cx, &last.witness);
+            self.equivocations.compare_notes(env, out, &last.witness);
         }
         let repaired = self.assembly.was_repaired(block);
         if repaired {
-            self.readiness.note_repair(cx.now);
+            self.readiness.note_repair(env.now);
         }
-        cx.emit(Event::Complete { info, repaired, later_wave: false });
-        self.forks.insert(info).into_iter().for_each(|block| cx.emit(Event::Connected(block)));
+        out.emit(Event::Complete { info, repaired, later_wave: false });
+        self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
 
         let inherited = reason.map_or(Reason::Ancestor, |reason| reason.max(Reason::Ancestor));
         match self.repair.wants.chain(&self.forks, block, inherited) {
             Trace::Connected => {
-                self.finality.write_next(cx, &self.forks);
+                self.finality.write_next(out, &self.forks);
                 self.update_readiness();
             }
-            Trace::Lacks(_) => self.repair.schedule_round(cx.now),
-            Trace::Lost => self.finality.refuse_lost(cx, &self.forks),
+            Trace::Lacks(_) => self.repair.schedule_round(env.now),
+            Trace::Lost => self.finality.refuse_lost(out, &self.forks),
         }
     }
 
     /// Fetches a held block again, since the store has found it damaged. The client is not told
     /// of it a second time.
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
-        self.cx.now = now;
+        self.env.now = now;
         if self.forks.keeps(block) && self.repair.wants.add(block, Reason::Damaged) {
-            self.assembly.forget(&mut self.cx, |slot| slot == block.slot);
+            self.assembly.forget(&mut self.out, |slot| slot == block.slot);
             self.repair.schedule_round(now);
         }
     }

@@ -21,8 +21,9 @@ use kestrel_shred::Slot;
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
-use crate::io::context::Context;
+use crate::io::env::Env;
 use crate::io::errors::NotReady;
+use crate::io::outputs::Outputs;
 use crate::readiness::survey::{Answer, Survey, Tally};
 use crate::time::{Time, ms};
 use crate::wire::message::Nonce;
@@ -84,34 +85,34 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(cx: &mut Context, holds_blocks: bool) -> Self {
-        let genesis = cx.clock().start(Slot(0));
+    pub(crate) fn new(env: &Env, out: &mut Outputs, holds_blocks: bool) -> Self {
+        let genesis = env.clock().start(Slot(0));
         let mut this = Self {
             state: Err(NotReady::Starting),
             has_been_ready: false,
-            updated_at: cx.now,
+            updated_at: env.now,
             survey: None,
             resting_since: None,
             unreached: None,
             chasing_since: None,
-            repaired_at: cx.now,
+            repaired_at: env.now,
         };
         // Before genesis there is nothing to catch up with. But a stored block shows that genesis
         // has passed, whatever the clock says.
-        if cx.now < genesis && !holds_blocks {
-            this.enter(cx, Ok(()));
+        if env.now < genesis && !holds_blocks {
+            this.enter(out, Ok(()));
             this.resting_since = Some(genesis);
         }
         this
     }
 
     /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
-    pub(crate) fn note_clock_step(&mut self, cx: &mut Context) {
+    pub(crate) fn note_clock_step(&mut self, out: &mut Outputs) {
         // A node that has never surveyed was ready only because its clock showed a time before
         // genesis.
         self.has_been_ready &= self.survey.is_some();
         (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
-        self.enter(cx, Err(NotReady::ClockStepped));
+        self.enter(out, Err(NotReady::ClockStepped));
     }
 
     /// The state at `now`. It allows for a pause that [`Self::update`] has yet to notice.
@@ -157,23 +158,23 @@ impl Readiness {
     }
 
     /// Makes every transition that is due, and sends the survey's requests.
-    pub(crate) fn update(&mut self, cx: &mut Context, own: Observed) {
-        let now = cx.now;
+    pub(crate) fn update(&mut self, env: &Env, out: &mut Outputs, own: Observed) {
+        let now = env.now;
         if self.was_paused(now) {
             // Whatever peers said before the pause is out of date, even if it is read only now.
             (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
-            self.enter(cx, self.state(now));
+            self.enter(out, self.state(now));
         }
         self.updated_at = now;
         self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
 
-        let overdue = |root| Some(root) > own.tip && now >= cx.clock().missing_at(root);
+        let overdue = |root| Some(root) > own.tip && now >= env.clock().missing_at(root);
         let lacks_root = own.pending_root.is_some_and(overdue);
         if lacks_root && self.state.is_ok() {
-            self.enter(cx, Err(NotReady::Behind));
+            self.enter(out, Err(NotReady::Behind));
         }
-        if self.is_survey_due(cx, own) {
-            (self.survey, self.resting_since) = (Some(Survey::draw(cx)), None);
+        if self.is_survey_due(env, own) {
+            (self.survey, self.resting_since) = (Some(Survey::draw(env, out)), None);
         }
         let (Some(survey), None) = (&self.survey, self.resting_since) else { return };
         let (tally, age) = (survey.tally(own.tip), now - survey.started);
@@ -182,17 +183,17 @@ impl Readiness {
             Err(_) => self.judge_unready_node(now, &tally, age),
         };
         match verdict {
-            Some(Ok(())) if lacks_root => self.enter(cx, Err(NotReady::Behind)),
-            Some(state) => self.enter(cx, state),
+            Some(Ok(())) if lacks_root => self.enter(out, Err(NotReady::Behind)),
+            Some(state) => self.enter(out, state),
             None => {}
         }
         if verdict.is_some() && self.state.is_ok() {
             (self.resting_since, self.unreached, self.chasing_since) = (Some(now), None, None);
         } else if let Some(survey) = &mut self.survey {
             if age >= SURVEY_DURATION {
-                *survey = Survey::draw(cx);
+                *survey = Survey::draw(env, out);
             }
-            survey.ask(cx);
+            survey.ask(env, out);
         }
     }
 
@@ -200,11 +201,11 @@ impl Readiness {
         now - self.updated_at >= PAUSE_THRESHOLD
     }
 
-    fn is_survey_due(&self, cx: &Context, own: Observed) -> bool {
+    fn is_survey_due(&self, env: &Env, own: Observed) -> bool {
         let Some(since) = self.resting_since else { return self.survey.is_none() };
         let is_suspicious = own.silences >= SUSPICIOUS_SILENCES
-            || self.unreached.is_some_and(|(_, at)| cx.now - at >= LAG_TIMEOUT);
-        let has_rested = cx.now >= since + REST_PER_PEER * Survey::usual_size(cx);
+            || self.unreached.is_some_and(|(_, at)| env.now - at >= LAG_TIMEOUT);
+        let has_rested = env.now >= since + REST_PER_PEER * Survey::usual_size(env);
         self.state.is_err() || (is_suspicious && has_rested)
     }
 
@@ -245,10 +246,10 @@ impl Readiness {
         Some(Ok(()))
     }
 
-    fn enter(&mut self, cx: &mut Context, state: Result<(), NotReady>) {
+    fn enter(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
         self.has_been_ready |= state.is_ok();
         if std::mem::replace(&mut self.state, state) != state {
-            cx.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
+            out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }
     }
 }

@@ -12,7 +12,8 @@ use std::time::Duration;
 use kestrel_shred::Slot;
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
 use crate::wire::message::{Message, Nonce, Request};
 
@@ -81,45 +82,45 @@ impl Tally {
 
 impl Survey {
     /// About how many peers a survey of the running epoch asks.
-    pub(crate) fn usual_size(cx: &Context) -> u32 {
-        (cx.cluster.epoch_at(cx.now).staked().len() as u32).min(DRAWN_BY_STAKE + DRAWN_BY_HEAD)
+    pub(crate) fn usual_size(env: &Env) -> u32 {
+        (env.cluster.epoch_at(env.now).staked().len() as u32).min(DRAWN_BY_STAKE + DRAWN_BY_HEAD)
     }
 
     /// Draws a sample from the running epoch. Nobody is asked until [`Self::ask`].
-    pub(crate) fn draw(cx: &mut Context) -> Self {
-        let staked = cx.cluster.epoch_at(cx.now).staked();
+    pub(crate) fn draw(env: &Env, out: &mut Outputs) -> Self {
+        let staked = env.cluster.epoch_at(env.now).staked();
         let total: f64 = staked.iter().map(|member| member.stake as f64).sum();
         let floor = f64::from(DRAWN_BY_HEAD) / staked.len() as f64;
         let (mut own_stake, mut peers) = (0.0, BTreeMap::new());
         for member in staked {
             let stake = member.stake as f64;
             let chance = (f64::from(DRAWN_BY_STAKE) * stake / total + floor).min(1.0);
-            if Some(member.index) == cx.me {
+            if Some(member.index) == env.me {
                 own_stake = stake;
-            } else if cx.rng.f64() < chance {
+            } else if out.rng.f64() < chance {
                 let peer = Sampled { stake: stake / chance, heads: 1.0 / chance, answer: None };
                 peers.insert(member.index, peer);
             }
         }
-        let first = cx.nonce();
-        Self { started: cx.now, ask_at: cx.now, own_stake, peers, nonces: first..=first }
+        let first = out.nonce(env);
+        Self { started: env.now, ask_at: env.now, own_stake, peers, nonces: first..=first }
     }
 
     /// Asks the peers that have not answered, if that is due.
-    pub(crate) fn ask(&mut self, cx: &mut Context) {
-        if cx.now < self.ask_at {
+    pub(crate) fn ask(&mut self, env: &Env, out: &mut Outputs) {
+        if env.now < self.ask_at {
             return;
         }
-        let (nonce, mut silent) = (cx.nonce(), 0);
+        let (nonce, mut silent) = (out.nonce(env), 0);
         self.nonces = *self.nonces.start()..=nonce;
         // A page of proofs that starts after every slot asks for none.
         let request = Request::Status { from: Slot(u64::MAX), proofs: Vec::new() };
         let request = Message::Request(nonce, request);
         for (&index, _) in self.peers.iter().filter(|(_, peer)| peer.answer.is_none()) {
-            cx.tell(index, &request);
+            out.send_message(env, index, &request);
             silent += 1;
         }
-        self.ask_at = cx.now + (RETRY_PER_PEER * silent).max(MIN_RETRY_PERIOD);
+        self.ask_at = env.now + (RETRY_PER_PEER * silent).max(MIN_RETRY_PERIOD);
     }
 
     /// Keeps a peer's first answer. Returns whether this is its first, or `None` if it was not

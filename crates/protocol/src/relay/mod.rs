@@ -4,6 +4,7 @@
 //! and only when it comes from its parent in the tree or is rebuilt here. So nobody can make this
 //! node send more than its duty, or send in a loop.
 
+pub(crate) mod maps;
 mod pending;
 
 use std::collections::BTreeMap;
@@ -12,8 +13,11 @@ use std::sync::Arc;
 use kestrel_shred::{CodedSet, Shred, Slot, Unhashed, VerifiedShred};
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::io::signature_budget::SignatureBudget;
+use crate::relay::maps::RelayMaps;
 use crate::relay::pending::AwaitingRelayMap;
 use crate::tree::{SlotTrees, Tree};
 use crate::wire::packet::{Body, Route};
@@ -42,7 +46,8 @@ impl SlotRelay {
     /// The trees of a relay map, if it is known, and what has passed down them in one set.
     fn under(
         &mut self,
-        cx: &Context,
+        env: &Env,
+        maps: &RelayMaps,
         slot: Slot,
         number: u16,
         map_id: RelayMapId,
@@ -53,9 +58,8 @@ impl SlotRelay {
         let slot_trees = &mut self.slot_trees[map_id.get()];
         if slot_trees.is_none() {
             let empty = (map_id == RelayMapId::default()).then(RelayMap::default);
-            let known =
-                empty.as_ref().or(cx.relay_maps.get(&(slot, map_id)).map(|signed| &signed.map));
-            *slot_trees = known.map(|map| cx.compute.slot_trees(&cx.cluster, slot, map));
+            let known = empty.as_ref().or(maps.get(slot, map_id).map(|signed| &signed.map));
+            *slot_trees = known.map(|map| env.compute.slot_trees(&env.cluster, slot, map));
         }
         (slot_trees.as_deref(), &mut self.states[usize::from(number)][map_id.get()])
     }
@@ -65,31 +69,43 @@ impl SlotRelay {
 #[derive(Default)]
 pub(crate) struct Relay {
     slots: BTreeMap<Slot, SlotRelay>,
+    maps: RelayMaps,
     pub(crate) awaiting_map: AwaitingRelayMap,
 }
 
 impl Relay {
+    pub(crate) fn maps(&self) -> &RelayMaps {
+        &self.maps
+    }
+
+    /// The maps, for this node's leader to add its own to.
+    pub(crate) fn maps_mut(&mut self) -> &mut RelayMaps {
+        &mut self.maps
+    }
+
     /// Takes a relay map that its leader signed, from anyone. The first under each number stands.
     pub(crate) fn learn_map(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
+        signatures: &mut SignatureBudget,
         from: ValidatorIndex,
         signed: SignedRelayMap,
     ) -> Result<(), Counter> {
-        let live = cx.clock().live(signed.slot);
-        if cx.now < live.start {
+        let live = env.clock().live(signed.slot);
+        if env.now < live.start {
             return Err(Counter::PacketEarly);
         }
-        if cx.now >= live.end || signed.number == RelayMapId::default() {
+        if env.now >= live.end || signed.number == RelayMapId::default() {
             return Err(Counter::PacketUnsolicited);
         }
         let name @ (slot, number) = (signed.slot, signed.number);
-        if !cx.relay_maps.contains_key(&name) {
-            let leader = cx.signer(slot)?;
-            cx.check_signature(from, |cx| signed.verify(cx.cluster.id(), &leader))?;
-            cx.relay_maps.insert(name, signed);
+        if self.maps.get(slot, number).is_none() {
+            let leader = env.signer(slot)?;
+            signatures.check(env, out, from, || signed.verify(env.cluster.id(), &leader))?;
+            self.maps.insert(signed);
             for waiting in self.awaiting_map.release(name) {
-                self.relay(cx, waiting.from, number, &waiting.shred);
+                self.relay(env, out, waiting.from, number, &waiting.shred);
             }
         }
         Ok(())
@@ -98,21 +114,22 @@ impl Relay {
     /// Sends on a shred that has just come from `from`, if this node owes it to anyone.
     pub(crate) fn relay(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         from: ValidatorIndex,
         map_id: RelayMapId,
         shred: &VerifiedShred,
     ) {
         let (header, index) = (shred.signed_header(), shred.index());
-        let Some(me) = cx.me.filter(|_| cx.clock().live(header.slot).contains(&cx.now)) else {
+        let Some(me) = env.me.filter(|_| env.clock().live(header.slot).contains(&env.now)) else {
             return;
         };
         let relay = self.slots.entry(header.slot).or_default();
-        let (slot_trees, state) = relay.under(cx, header.slot, header.number, map_id);
+        let (slot_trees, state) = relay.under(env, &self.maps, header.slot, header.number, map_id);
         let Some(slot_trees) = slot_trees else {
             if state.awaiting_map.insert(index) {
-                cx.count(Counter::UnknownRelayMapShreds);
-                self.awaiting_map.keep(cx.now, from, map_id, shred.clone());
+                out.count(Counter::UnknownRelayMapShreds);
+                self.awaiting_map.keep(env.now, from, map_id, shred.clone());
             }
             return;
         };
@@ -122,20 +139,15 @@ impl Relay {
         }
         state.arrived.insert(index);
         if tree.has_duty(me) && state.relayed.insert(index) {
-            cx.count(Counter::RelayedShreds);
-            send_down(cx, &tree, me, map_id, shred);
+            out.count(Counter::RelayedShreds);
+            send_down(env, out, &tree, me, map_id, shred);
         }
     }
 
     /// Whether it is certain that this node need not send `shred` on under `map_id`.
-    pub(crate) fn needs_no_relay(
-        &self,
-        cx: &Context,
-        map_id: RelayMapId,
-        shred: &Unhashed,
-    ) -> bool {
+    pub(crate) fn needs_no_relay(&self, env: &Env, map_id: RelayMapId, shred: &Unhashed) -> bool {
         let (slot, number, index) = shred.place();
-        let (Some(me), Some(relay)) = (cx.me, self.slots.get(&slot)) else { return false };
+        let (Some(me), Some(relay)) = (env.me, self.slots.get(&slot)) else { return false };
         let state =
             relay.states.get(usize::from(number)).map(|relay_maps| &relay_maps[map_id.get()]);
         relay.slot_trees[map_id.get()].as_ref().is_some_and(|slot_trees| {
@@ -155,9 +167,9 @@ impl Relay {
 
     /// Sends the shreds of a rebuilt set that this node owed and never got. This is what stops
     /// loss from compounding with depth.
-    pub(crate) fn relay_rebuilt(&mut self, cx: &mut Context, coded: &CodedSet) {
+    pub(crate) fn relay_rebuilt(&mut self, env: &Env, out: &mut Outputs, coded: &CodedSet) {
         let header = coded.header();
-        let (Some(me), Some(relay)) = (cx.me, self.slots.get_mut(&header.slot)) else { return };
+        let (Some(me), Some(relay)) = (env.me, self.slots.get_mut(&header.slot)) else { return };
         let Some(states) = relay.states.get(usize::from(header.number)) else { return };
         // Only the relay map that most shreds named: a few mislabelled ones must not double the
         // traffic.
@@ -171,37 +183,40 @@ impl Relay {
             RelayMapId::all().filter(|map_id| arrivals(map_id) > 0 && !is_shortcut(map_id));
         let busiest = relay_maps.max_by_key(arrivals);
         let Some(map_id) = busiest else { return };
-        let (Some(slot_trees), state) = relay.under(cx, header.slot, header.number, map_id) else {
+        let (Some(slot_trees), state) =
+            relay.under(env, &self.maps, header.slot, header.number, map_id)
+        else {
             return;
         };
-        let earlier = cx.transmits.len();
+
         for index in header.shape.indices() {
             let tree = slot_trees.tree(header.number, index);
             let owes = tree.has_duty(me) && state.relayed.insert(index);
             if owes && tree.children(me).next().is_some() {
-                cx.count(Counter::RelayedRebuiltShreds);
-                send_down(cx, &tree, me, map_id, &coded.shred(index));
+                out.count(Counter::RelayedRebuiltShreds);
+                let body = Body::Shred(Route::Tree(map_id), coded.shred(index).into());
+                tree.children(me).for_each(|child| out.send_bulk(env, child, body.clone()));
             }
         }
-        cx.transmits.range_mut(earlier..).for_each(|transmit| transmit.is_bulk = true);
     }
 
     /// Forgets the slots that `doomed` picks.
-    pub(crate) fn forget(&mut self, cx: &mut Context, doomed: impl Fn(Slot) -> bool) {
-        cx.relay_maps.retain(|&(slot, _), _| !doomed(slot));
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.maps.forget(&doomed);
         self.slots.retain(|&slot, _| !doomed(slot));
     }
 }
 
 /// Sends `shred` to the children of `me`.
 pub(crate) fn send_down(
-    cx: &mut Context,
+    env: &Env,
+    out: &mut Outputs,
     tree: &Tree,
     me: ValidatorIndex,
     map_id: RelayMapId,
     shred: &Shred,
 ) {
     for child in tree.children(me) {
-        cx.send(child, Body::Shred(Route::Tree(map_id), shred.clone()));
+        out.send(env, child, Body::Shred(Route::Tree(map_id), shred.clone()));
     }
 }

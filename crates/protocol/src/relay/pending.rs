@@ -12,7 +12,8 @@ use std::time::Duration;
 use kestrel_shred::{Slot, VerifiedShred};
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
 use crate::wire::message::{Message, Request};
 use crate::wire::relay_map::RelayMapId;
@@ -82,21 +83,21 @@ impl AwaitingRelayMap {
         if self.waiting.is_empty() { Time::NEVER } else { self.ask_at }
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
         for queue in self.waiting.values_mut() {
-            while queue.pop_front_if(|oldest| cx.now >= oldest.since + RELAY_MAP_TIMEOUT).is_some()
+            while queue.pop_front_if(|oldest| env.now >= oldest.since + RELAY_MAP_TIMEOUT).is_some()
             {
             }
         }
         self.tidy();
-        self.ask_at = cx.now + RETRY;
+        self.ask_at = env.now + RETRY;
         let queues = Vec::from_iter(self.waiting.values());
         for _ in 0..ASKED.min(self.count) {
-            let queue = queues[cx.rng.usize(..queues.len())];
-            let drawn = &queue[cx.rng.usize(..queue.len())];
+            let queue = queues[out.rng.usize(..queues.len())];
+            let drawn = &queue[out.rng.usize(..queue.len())];
             let request =
-                Message::Request(cx.nonce(), Request::RelayMap(drawn.map_id.0, drawn.map_id.1));
-            cx.tell(drawn.from, &request);
+                Message::Request(out.nonce(env), Request::RelayMap(drawn.map_id.0, drawn.map_id.1));
+            out.send_message(env, drawn.from, &request);
         }
     }
 }

@@ -25,8 +25,9 @@ use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::ingest::assembly::{Assembly, Stage};
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::repair::requests::{RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
@@ -78,6 +79,10 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
+    pub(crate) fn wants(&self) -> &Wants {
+        &self.wants
+    }
+
     /// Has a round start shortly, since something has changed.
     pub(crate) fn schedule_round(&mut self, now: Time) {
         self.wake_at = self.wake_at.min(now + SOON);
@@ -102,27 +107,27 @@ impl Repair {
     }
 
     /// Notes a useful shred that `from` sent in answer.
-    pub(crate) fn got_shred(&mut self, cx: &Context, from: ValidatorIndex, header: &SignedHeader) {
-        match self.requests.got(cx, from, RequestKey::Shreds(header.slot, header.id())) {
+    pub(crate) fn got_shred(&mut self, env: &Env, from: ValidatorIndex, header: &SignedHeader) {
+        match self.requests.got(env, from, RequestKey::Shreds(header.slot, header.id())) {
             Some(due) => self.wake_at = self.wake_at.min(due),
             None => {
-                self.requests.got(cx, from, RequestKey::Tail(header.slot));
-                self.schedule_round(cx.now);
+                self.requests.got(env, from, RequestKey::Tail(header.slot));
+                self.schedule_round(env.now);
             }
         }
     }
 
     /// Notes that a set needs no more shreds.
-    pub(crate) fn got_set(&mut self, cx: &Context, header: &SignedHeader) {
+    pub(crate) fn got_set(&mut self, env: &Env, header: &SignedHeader) {
         if self.is_fetching(header) {
             self.requests.met(RequestKey::Shreds(header.slot, header.id()));
-            self.schedule_round(cx.now);
+            self.schedule_round(env.now);
         }
     }
 
     pub(crate) fn got_headers(
         &mut self,
-        cx: &Context,
+        env: &Env,
         from: ValidatorIndex,
         nonce: Nonce,
         headers: Vec<Header>,
@@ -130,7 +135,7 @@ impl Repair {
         let key =
             self.requests.asked(from, nonce).filter(|key| matches!(key, RequestKey::Headers(..)));
         match key {
-            Some(key) => _ = self.requests.got(cx, from, key),
+            Some(key) => _ = self.requests.got(env, from, key),
             None if self.is_lacking(headers.first()) => {}
             None => return Err(Counter::PacketUnsolicited),
         }
@@ -144,7 +149,7 @@ impl Repair {
         for id in self.catalogue_order.drain(..excess) {
             self.catalogue.remove(&id);
         }
-        self.schedule_round(cx.now);
+        self.schedule_round(env.now);
         Ok(())
     }
 
@@ -160,13 +165,13 @@ impl Repair {
 
     pub(crate) fn got_nothing(
         &mut self,
-        cx: &Context,
+        env: &Env,
         from: ValidatorIndex,
         nonce: Nonce,
     ) -> Result<(), Counter> {
         let key = self.requests.asked(from, nonce);
-        let due = key.and_then(|key| self.requests.refused(cx, from, key));
-        self.wake_at = self.wake_at.min(due.ok_or(Counter::PacketUnsolicited)?.max(cx.now + SOON));
+        let due = key.and_then(|key| self.requests.refused(env, from, key));
+        self.wake_at = self.wake_at.min(due.ok_or(Counter::PacketUnsolicited)?.max(env.now + SOON));
         Ok(())
     }
 
@@ -182,15 +187,16 @@ impl Repair {
     }
 
     /// One round: finds what is lacking, most important first, and asks for what is due.
-    pub(crate) fn tick(&mut self, cx: &mut Context, held: Holdings) {
-        self.wants.sweep(cx.now, held.forks);
-        self.requests.sweep(cx.now);
-        let (clock, now) = (cx.clock(), cx.now);
-        let delay = ms(cx.cluster.settings().repair_delay_ms.into());
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings) {
+        self.wants.sweep(env.now, held.forks);
+        self.requests.sweep(env.now);
+        let (clock, now) = (env.clock(), env.now);
+        let delay = ms(env.cluster.settings().repair_delay_ms.into());
         let running = clock.slot_at(now - delay).unwrap_or_default();
         self.exempt.clear();
         let mut round = Round {
-            cx,
+            env,
+            out,
             held,
             delay,
             wants: &self.wants,
@@ -230,7 +236,8 @@ enum Priority {
 }
 
 struct Round<'a> {
-    cx: &'a mut Context,
+    env: &'a Env,
+    out: &'a mut Outputs,
     held: Holdings<'a>,
     delay: Duration,
     wants: &'a Wants,
@@ -250,12 +257,12 @@ impl Round<'_> {
     /// named.
     fn unasked(&mut self, priority: Priority, running: Slot) {
         self.priority = priority;
-        let (now, clock) = (self.cx.now, self.cx.clock());
+        let (now, clock) = (self.env.now, self.env.clock());
         let ended = (0..running.0).rev().map(Slot);
         ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| self.slot(slot));
         // Any of these may be imaginary, so none may always be first in line for the pace.
         let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
-        self.cx.rng.shuffle(&mut wants);
+        self.out.rng.shuffle(&mut wants);
         for (block, reason) in wants {
             self.block(block, reason);
         }
@@ -263,10 +270,10 @@ impl Round<'_> {
 
     /// Whether the trees of `slot` are unlikely to bring more. If not, comes back when they are.
     fn trees_are_done(&mut self, slot: Slot) -> bool {
-        let due = self.cx.clock().end(slot) + self.delay;
+        let due = self.env.clock().end(slot) + self.delay;
         let quiet = (self.held.assembly.fed_by_tree(slot) + ms(150)).clamp(due, due + ms(400));
-        let before_start = self.cx.clock().start(slot) < self.cx.started;
-        let done = self.cx.now >= quiet || before_start || self.held.equivocations.has(slot);
+        let before_start = self.env.clock().start(slot) < self.env.started;
+        let done = self.env.now >= quiet || before_start || self.held.equivocations.has(slot);
         if !done {
             self.wake_at = self.wake_at.min(quiet);
         }
@@ -284,7 +291,7 @@ impl Round<'_> {
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);
         let refused = self.requests.refusals(RequestKey::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
-        if latest.map_or(!refused && !self.cx.is_idle(), |header| !header.last) {
+        if latest.map_or(!refused && !self.env.is_idle(), |header| !header.last) {
             self.pursue(RequestKey::Tail(slot), Request::Tail(slot));
         }
         let mut unvisited = u16::MAX;
@@ -350,7 +357,7 @@ impl Round<'_> {
             self.pursue(RequestKey::Headers(slot, set), Request::Headers { slot, set, oldest });
             return None;
         };
-        let cluster = &self.cx.cluster;
+        let cluster = &self.env.cluster;
         let in_place = header.slot == slot && number.map_or(header.last, |n| n == header.number);
         if !in_place || !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
             return None;
@@ -387,6 +394,6 @@ impl Round<'_> {
     }
 
     fn pursue(&mut self, key: RequestKey, request: Request) {
-        self.wake_at = self.wake_at.min(self.requests.pursue(self.cx, key, request));
+        self.wake_at = self.wake_at.min(self.requests.pursue(self.env, self.out, key, request));
     }
 }

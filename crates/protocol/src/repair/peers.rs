@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::time::ms;
 
 const REMEMBERED: usize = 32;
@@ -32,13 +33,18 @@ pub(super) struct Peers {
 
 impl Peers {
     /// The better of two known peers; or, one time in `explore`, anyone.
-    pub(super) fn choose(&self, cx: &mut Context, explore: u32) -> Option<ValidatorIndex> {
+    pub(super) fn choose(
+        &self,
+        env: &Env,
+        out: &mut Outputs,
+        explore: u32,
+    ) -> Option<ValidatorIndex> {
         // A short list is mostly luck, and would put all the load on a few.
-        let short = cx.rng.usize(..REMEMBERED / 2) >= self.known.len();
-        if short || cx.rng.u32(..explore) == 0 {
-            return if cx.rng.bool() { cx.any_peer() } else { cx.peer_by_stake() };
+        let short = out.rng.usize(..REMEMBERED / 2) >= self.known.len();
+        if short || out.rng.u32(..explore) == 0 {
+            return if out.rng.bool() { out.any_peer(env) } else { out.peer_by_stake(env) };
         }
-        let two = [(); 2].map(|()| &self.known[cx.rng.usize(..self.known.len())]);
+        let two = [(); 2].map(|()| &self.known[out.rng.usize(..self.known.len())]);
         two.into_iter().min_by_key(|known| known.cost()).map(|known| known.peer)
     }
 
@@ -70,9 +76,13 @@ impl Peers {
 
 /// Goes through all the peers, which finds a rare one far more surely than drawing does. Each
 /// search keeps its own `turn`, or it would skip the peers that other searches had taken.
-pub(super) fn next_in_turn(cx: &mut Context, turn: &mut Option<usize>) -> Option<ValidatorIndex> {
-    let staked = cx.cluster.epoch_at(cx.now).staked();
-    let next = turn.map_or_else(|| cx.rng.usize(..staked.len()), |last| last + 1);
+pub(super) fn next_in_turn(
+    env: &Env,
+    out: &mut Outputs,
+    turn: &mut Option<usize>,
+) -> Option<ValidatorIndex> {
+    let staked = env.cluster.epoch_at(env.now).staked();
+    let next = turn.map_or_else(|| out.rng.usize(..staked.len()), |last| last + 1);
     let peer = staked[*turn.insert(next % staked.len())].index;
-    if Some(peer) == cx.me { cx.any_peer() } else { Some(peer) }
+    if Some(peer) == env.me { out.any_peer(env) } else { Some(peer) }
 }

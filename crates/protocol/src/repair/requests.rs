@@ -6,8 +6,9 @@ use std::time::Duration;
 use kestrel_shred::{SetId, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::repair::peers::{self, Peers};
 use crate::time::{Time, ms};
@@ -138,11 +139,13 @@ impl Requests {
     /// Asks for `key` if it is time to, and returns when to call again.
     pub(super) fn pursue(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         key: RequestKey,
         mut request: Request,
     ) -> Time {
-        if let Some(attempt) = self.attempts.get(&key).filter(|attempt| cx.now < attempt.retry_at) {
+        if let Some(attempt) = self.attempts.get(&key).filter(|attempt| env.now < attempt.retry_at)
+        {
             return attempt.retry_at;
         }
         if let Request::Shreds { count, held, .. } = &mut request
@@ -160,22 +163,22 @@ impl Requests {
             | Request::RelayMap(slot, _)
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
-        let rate = cx.link_rate.times(0.5).min(MAX_RATE);
-        if !self.pace.admit(cx.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
+        let rate = env.link_rate.times(0.5).min(MAX_RATE);
+        if !self.pace.admit(env.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
             return self.pace.drains_to(BURST / 2);
         }
         let mut attempt = self.attempts.remove(&key).unwrap_or_default();
-        self.close(cx, key, &mut attempt);
+        self.close(out, key, &mut attempt);
 
-        let mut asked = Vec::from_iter(self.favourite(cx, slot, hedge, &attempt));
-        asked.extend((asked.len()..hedge).filter_map(|_| self.search(cx, &mut attempt)));
+        let mut asked = Vec::from_iter(self.favourite(env, out, slot, hedge, &attempt));
+        asked.extend((asked.len()..hedge).filter_map(|_| self.search(env, out, &mut attempt)));
         asked.sort();
         asked.dedup();
         let wait = asked.iter().map(|&peer| self.peers.timeout(peer)).min().unwrap_or(ms(1000));
-        let (nonce, retry_at) = (cx.nonce(), cx.now + wait + attempt.backoff());
+        let (nonce, retry_at) = (out.nonce(env), env.now + wait + attempt.backoff());
         let request = Message::Request(nonce, request).encode();
-        asked.iter().for_each(|&peer| cx.send(peer, request.clone()));
-        cx.counters.add(Counter::RepairRequests, asked.len());
+        asked.iter().for_each(|&peer| out.send(env, peer, request.clone()));
+        out.count_many(Counter::RepairRequests, asked.len());
         let awaited = asked.clone();
         let (packets_asked, packets_got) = (packets, 0);
         let next =
@@ -185,9 +188,9 @@ impl Requests {
     }
 
     /// Learns what there is to learn from a try that did not meet its need.
-    fn close(&mut self, cx: &mut Context, key: RequestKey, attempt: &mut Attempt) {
+    fn close(&mut self, out: &mut Outputs, key: RequestKey, attempt: &mut Attempt) {
         for &peer in &attempt.awaited {
-            cx.count(Counter::RepairTimeouts);
+            out.count(Counter::RepairTimeouts);
             self.peers.missed(peer);
         }
         let share = attempt.packets_got as f64 / attempt.packets_asked.max(1) as f64;
@@ -203,42 +206,43 @@ impl Requests {
     /// Until then, a refused block is asked of its leader, though not so often as to swamp it.
     fn favourite(
         &self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         slot: Slot,
         hedge: usize,
         attempt: &Attempt,
     ) -> Option<ValidatorIndex> {
         if let Some(holder) = self.holder.filter(|holder| holder.slot == slot)
-            && (hedge > 1 || cx.rng.u8(..3) > 0)
+            && (hedge > 1 || out.rng.u8(..3) > 0)
         {
             return Some(holder.peer);
         }
-        let leader = cx.cluster.leader(slot);
-        let one_in = (cx.cluster.epoch(slot).members().len() / 32).max(2);
-        let is_due = attempt.refusals > 0 && cx.rng.usize(..one_in) < hedge;
-        (is_due && Some(leader) != cx.me).then_some(leader)
+        let leader = env.cluster.leader(slot);
+        let one_in = (env.cluster.epoch(slot).members().len() / 32).max(2);
+        let is_due = attempt.refusals > 0 && out.rng.usize(..one_in) < hedge;
+        (is_due && Some(leader) != env.me).then_some(leader)
     }
 
     /// The more a block has been refused, the further afield it is looked for.
-    fn search(&self, cx: &mut Context, attempt: &mut Attempt) -> Option<ValidatorIndex> {
+    fn search(
+        &self,
+        env: &Env,
+        out: &mut Outputs,
+        attempt: &mut Attempt,
+    ) -> Option<ValidatorIndex> {
         match attempt.refusals {
-            0 => self.peers.choose(cx, 8),
-            1..REFUSALS_BEFORE_FULL_SEARCH => self.peers.choose(cx, 2),
-            _ => peers::next_in_turn(cx, &mut attempt.turn),
+            0 => self.peers.choose(env, out, 8),
+            1..REFUSALS_BEFORE_FULL_SEARCH => self.peers.choose(env, out, 2),
+            _ => peers::next_in_turn(env, out, &mut attempt.turn),
         }
     }
 
     /// Notes one packet of an answer. Returns when the need is next due, if it is open.
-    pub(super) fn got(
-        &mut self,
-        cx: &Context,
-        from: ValidatorIndex,
-        key: RequestKey,
-    ) -> Option<Time> {
+    pub(super) fn got(&mut self, env: &Env, from: ValidatorIndex, key: RequestKey) -> Option<Time> {
         let attempt = self.attempts.get_mut(&key)?;
         if let Some(at) = attempt.awaited.iter().position(|&peer| peer == from) {
             attempt.awaited.swap_remove(at);
-            self.peers.answered(from, cx.now - attempt.nonce);
+            self.peers.answered(from, env.now - attempt.nonce);
         }
         if attempt.asked.contains(&from) {
             attempt.packets_got += 1;
@@ -246,10 +250,10 @@ impl Requests {
             | RequestKey::Headers(slot, _)
             | RequestKey::Tail(slot)) = key;
             if attempt.refusals > 0 || self.holder.is_some_and(|holder| holder.slot == slot) {
-                self.holder = Some(Holder { slot, peer: from, gave_at: cx.now });
+                self.holder = Some(Holder { slot, peer: from, gave_at: env.now });
             }
             // A peer that drips out an answer must not hold up the next try for long.
-            attempt.retry_at = (cx.now + STRAGGLER_TIMEOUT).min(attempt.nonce + ms(1000));
+            attempt.retry_at = (env.now + STRAGGLER_TIMEOUT).min(attempt.nonce + ms(1000));
         }
         Some(attempt.retry_at)
     }
@@ -264,7 +268,7 @@ impl Requests {
     /// Notes that `from` has nothing. Returns when the need is next due.
     pub(super) fn refused(
         &mut self,
-        cx: &Context,
+        env: &Env,
         from: ValidatorIndex,
         key: RequestKey,
     ) -> Option<Time> {
@@ -274,7 +278,7 @@ impl Requests {
         attempt.refusals += 1;
         self.peers.missed(from);
         if attempt.awaited.is_empty() {
-            attempt.retry_at = cx.now + attempt.backoff();
+            attempt.retry_at = env.now + attempt.backoff();
         }
         Some(attempt.retry_at)
     }

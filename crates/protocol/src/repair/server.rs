@@ -13,11 +13,12 @@ use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::ingest::assembly::Assembly;
-use crate::io::action::Action;
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
 use crate::rate_limiter::{Rate, RateLimiter};
+use crate::relay::maps::RelayMaps;
 use crate::repair::wants::Wants;
 use crate::time::{Time, ms};
 use crate::wire::freshness::{FRESHNESS, SeenNonces};
@@ -92,6 +93,16 @@ struct Asker {
     compared: [u64; 8],
 }
 
+/// What the server looks at to answer a request without the store.
+pub(crate) struct Servable<'a> {
+    pub(crate) assembly: &'a Assembly,
+    pub(crate) forks: &'a Forks,
+    pub(crate) wants: &'a Wants,
+    pub(crate) equivocations: &'a Equivocations,
+    pub(crate) relay_maps: &'a RelayMaps,
+    pub(crate) is_ready: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Server {
     /// Those who have asked lately; at most one entry for each validator.
@@ -107,16 +118,16 @@ impl Server {
     /// could have this node taken for dead by replaying them.
     pub(crate) fn admit_probe(
         &mut self,
-        cx: &Context,
+        env: &Env,
         peer: ValidatorIndex,
         nonce: Nonce,
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
-        if !asker.probe_nonces.admit(cx.wall_time(), nonce) {
+        if !asker.probe_nonces.admit(env.wall_time(), nonce) {
             return Err(Counter::PacketReplayed);
         }
-        asker.heard_at = cx.now;
-        if !asker.probes.admit(cx.now, PROBE_COST, PROBE_BURST) {
+        asker.heard_at = env.now;
+        if !asker.probes.admit(env.now, PROBE_COST, PROBE_BURST) {
             return Err(Counter::PacketOverBudget);
         }
         Ok(())
@@ -124,22 +135,22 @@ impl Server {
 
     pub(crate) fn handle_request(
         &mut self,
-        cx: &mut Context,
-        (assembly, forks, wants, equivocations): (&Assembly, &Forks, &Wants, &Equivocations),
-        is_ready: bool,
+        env: &Env,
+        out: &mut Outputs,
+        Servable { assembly, forks, wants, equivocations, relay_maps, is_ready }: Servable,
         peer: ValidatorIndex,
         nonce: Nonce,
         request: Request,
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
         // What was made before this process started, an earlier one may have answered.
-        let started = cx.clock().wall.to_wall(cx.started);
-        if nonce < started || !asker.nonces.admit(cx.wall_time(), nonce) {
+        let started = env.clock().wall.to_wall(env.started);
+        if nonce < started || !asker.nonces.admit(env.wall_time(), nonce) {
             return Err(Counter::PacketReplayed);
         }
-        asker.heard_at = cx.now;
+        asker.heard_at = env.now;
         // Even being told to go elsewhere has a limit.
-        if !asker.spent.admit(cx.now, peer_rate(cx).time_for(REQUEST_COST), 2 * PEER_BURST) {
+        if !asker.spent.admit(env.now, peer_rate(env).time_for(REQUEST_COST), 2 * PEER_BURST) {
             return Err(Counter::PacketOverBudget);
         }
         let (lookup, bytes) = match request {
@@ -147,7 +158,7 @@ impl Server {
                 if let Some(own) = assembly.verified_shreds(slot, set) {
                     let lacking = own.iter().filter(|shred| !held.contains(shred.index()));
                     let lacking = lacking.take(count.into()).map(|shred| shred.clone().into());
-                    return self.share(cx, peer, nonce, lacking.collect());
+                    return self.share(env, out, peer, nonce, lacking.collect());
                 }
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
@@ -162,41 +173,54 @@ impl Server {
                 (Lookup::Tail { nonce, slot }, MAX_DATAGRAM_BYTES)
             }
             Request::Tail(_) => {
-                cx.tell(peer, &Message::Nothing(nonce));
+                out.send_message(env, peer, &Message::Nothing(nonce));
                 return Ok(());
             }
             Request::RelayMap(slot, number) => {
-                if !asker.relay_maps.admit(cx.now, RELAY_MAP_COST, RELAY_MAP_BURST) {
+                if !asker.relay_maps.admit(env.now, RELAY_MAP_COST, RELAY_MAP_BURST) {
                     return Err(Counter::PacketOverBudget);
                 }
-                let map = cx.relay_maps.get(&(slot, number)).cloned();
-                cx.tell(peer, &map.map_or(Message::Nothing(nonce), Message::RelayMap));
+                let map = relay_maps.get(slot, number).cloned();
+                out.send_message(
+                    env,
+                    peer,
+                    &map.map_or(Message::Nothing(nonce), Message::RelayMap),
+                );
                 return Ok(());
             }
             Request::Status { from, proofs } => {
                 // A starting peer waits for this block, and there may be no other copy.
-                cx.tell(peer, &Message::Tip(nonce, forks.undamaged_tip(wants.damaged()), is_ready));
+                out.send_message(
+                    env,
+                    peer,
+                    &Message::Tip(nonce, forks.undamaged_tip(wants.damaged()), is_ready),
+                );
                 let mut absent = equivocations.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
-                return absent.try_for_each(|slot| self.serve(cx, peer, Lookup::Proof(slot), 0));
+                return absent
+                    .try_for_each(|slot| self.serve(env, out, peer, Lookup::Proof(slot), 0));
             }
         };
-        self.serve(cx, peer, lookup, bytes).inspect_err(|_| cx.tell(peer, &Message::Nothing(nonce)))
+        self.serve(env, out, peer, lookup, bytes)
+            .inspect_err(|_| out.send_message(env, peer, &Message::Nothing(nonce)))
     }
 
     /// Answers with shreds of a set that this node has not finished either. When the trees leave
     /// everyone a little short, the nodes have enough between them, and only the leader has it all.
     fn share(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         peer: ValidatorIndex,
         nonce: Nonce,
         shreds: Vec<Shred>,
     ) -> Result<(), Counter> {
-        let charged = self.charge(cx, peer, shreds.len() * MAX_DATAGRAM_BYTES);
+        let charged = self.charge(env, out, peer, shreds.len() * MAX_DATAGRAM_BYTES);
         if charged.is_err() || shreds.is_empty() {
-            cx.tell(peer, &Message::Nothing(nonce));
+            out.send_message(env, peer, &Message::Nothing(nonce));
         } else {
-            shreds.into_iter().for_each(|shred| cx.send(peer, Body::Shred(Route::Repair, shred)));
+            shreds
+                .into_iter()
+                .for_each(|shred| out.send(env, peer, Body::Shred(Route::Repair, shred)));
         }
         charged
     }
@@ -204,7 +228,8 @@ impl Server {
     /// Answers from the store.
     fn serve(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         peer: ValidatorIndex,
         lookup: Lookup,
         bytes: usize,
@@ -213,39 +238,41 @@ impl Server {
         if self.open_queries >= MAX_OPEN_QUERIES || peers_queries >= MAX_OPEN_QUERIES_PER_PEER {
             return Err(Counter::PacketOverBudget);
         }
-        self.charge(cx, peer, bytes.max(READ_COST)).map(|()| self.query(cx, peer, lookup))
+        self.charge(env, out, peer, bytes.max(READ_COST)).map(|()| self.query(out, peer, lookup))
     }
 
     fn charge(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         peer: ValidatorIndex,
         bytes: usize,
     ) -> Result<(), Counter> {
         let asker = self.askers.entry(peer).or_default();
-        let rate = cx.link_rate.times(0.25).min(MAX_RATE);
-        let share = Rate(rate.0 / peers(cx));
+        let rate = env.link_rate.times(0.25).min(MAX_RATE);
+        let share = Rate(rate.0 / peers(env));
         // The second half of the common burst is kept for light users, so heavy ones cannot shut
         // them out. The lighter may go further into it: a heavy user turns just light again each
         // time that its share comes round, and a few of those would otherwise fill it.
-        let used = asker.favoured.backlog(cx.now).div_duration_f64(share.time_for(LIGHT_BYTES));
+        let used = asker.favoured.backlog(env.now).div_duration_f64(share.time_for(LIGHT_BYTES));
         let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
-        if asker.spent.backlog(cx.now) > PEER_BURST || self.spent.backlog(cx.now) > burst {
+        if asker.spent.backlog(env.now) > PEER_BURST || self.spent.backlog(env.now) > burst {
             return Err(Counter::PacketOverBudget);
         }
         if is_light {
-            asker.favoured.charge(cx.now, share.time_for(bytes));
+            asker.favoured.charge(env.now, share.time_for(bytes));
         }
-        asker.spent.charge(cx.now, peer_rate(cx).time_for(bytes));
-        self.spent.charge(cx.now, rate.time_for(bytes));
-        cx.count(Counter::RepairsServed);
+        asker.spent.charge(env.now, peer_rate(env).time_for(bytes));
+        self.spent.charge(env.now, rate.time_for(bytes));
+        out.count(Counter::RepairsServed);
         Ok(())
     }
 
     /// Has the store look for a completed block that conflicts with a shred from `peer`.
     pub(crate) fn compare_with_store(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         peer: ValidatorIndex,
         shred: &Shred,
     ) {
@@ -255,27 +282,27 @@ impl Server {
         let last = &mut asker.compared[usize::from(header.number) % 8];
         if *last != mark
             && self.open_queries < MAX_OPEN_QUERIES / 2
-            && asker.comparisons.admit(cx.now, COMPARISON_COST, COMPARISON_BURST)
+            && asker.comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST)
         {
             *last = mark;
-            self.query(cx, peer, Lookup::Conflict(shred.clone()));
+            self.query(out, peer, Lookup::Conflict(shred.clone()));
         }
     }
 
     /// Sends `peer`, whose tip is `tip`, a shred of any other version of that slot in the store.
     /// The peer can then make a proof.
-    pub(crate) fn show_rival(&mut self, cx: &mut Context, peer: ValidatorIndex, tip: BlockRef) {
+    pub(crate) fn show_rival(&mut self, out: &mut Outputs, peer: ValidatorIndex, tip: BlockRef) {
         // Each call follows a status request of this node's own, which bounds their rate.
         if self.open_queries < MAX_OPEN_QUERIES {
-            self.query(cx, peer, Lookup::Rival(tip));
+            self.query(out, peer, Lookup::Rival(tip));
         }
     }
 
-    fn query(&mut self, cx: &mut Context, peer: ValidatorIndex, lookup: Lookup) {
+    fn query(&mut self, out: &mut Outputs, peer: ValidatorIndex, lookup: Lookup) {
         self.open_queries += 1;
         self.extra_reads += lookup.extra_reads();
         self.askers.entry(peer).or_default().open_queries += 1;
-        cx.actions.push_back(Action::Query(Query { peer, lookup }));
+        out.query(Query { peer, lookup });
     }
 
     pub(crate) fn handle_answer(&mut self, answer: &Answer) {
@@ -287,21 +314,21 @@ impl Server {
     }
 
     /// Forgets the peers whose budgets are full, and whose requests could no longer be replayed.
-    pub(crate) fn sweep(&mut self, cx: &Context) {
+    pub(crate) fn sweep(&mut self, env: &Env) {
         self.askers.retain(|_, asker| {
             let meters = [asker.spent, asker.favoured, asker.comparisons];
             // A nonce may come early by as much as it may come late.
-            cx.now <= asker.heard_at + 2 * FRESHNESS
+            env.now <= asker.heard_at + 2 * FRESHNESS
                 || asker.open_queries > 0
-                || meters.iter().any(|meter| !meter.backlog(cx.now).is_zero())
+                || meters.iter().any(|meter| !meter.backlog(env.now).is_zero())
         });
     }
 }
 
-fn peers(cx: &Context) -> u64 {
-    cx.cluster.epoch_at(cx.now).members().len().max(2) as u64 - 1
+fn peers(env: &Env) -> u64 {
+    env.cluster.epoch_at(env.now).members().len().max(2) as u64 - 1
 }
 
-fn peer_rate(cx: &Context) -> Rate {
-    Rate(CATCH_UP_RATE.0 / peers(cx)).max(LEAST_PEER_RATE)
+fn peer_rate(env: &Env) -> Rate {
+    Rate(CATCH_UP_RATE.0 / peers(env)).max(LEAST_PEER_RATE)
 }

@@ -7,7 +7,8 @@ use kestrel_shred::Slot;
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
 use crate::wire::message::{Message, Nonce, PROOF_SLOTS_PER_MESSAGE, Request};
 
@@ -32,15 +33,15 @@ pub(crate) struct StatusPoller {
 }
 
 impl StatusPoller {
-    pub(crate) fn new(cx: &mut Context) -> Self {
+    pub(crate) fn new(env: &Env, out: &mut Outputs) -> Self {
         // Nodes that all start before genesis would otherwise poll in step.
-        let delay = if cx.now < cx.clock().start(Slot(0)) {
-            PERIOD.mul_f64(cx.rng.f64())
+        let delay = if env.now < env.clock().start(Slot(0)) {
+            PERIOD.mul_f64(out.rng.f64())
         } else {
             Duration::ZERO
         };
         let (open, round_trips) = Default::default();
-        Self { wake_at: cx.now + delay, open, round_trips, page_from: Slot(0) }
+        Self { wake_at: env.now + delay, open, round_trips, page_from: Slot(0) }
     }
 
     /// How many of the last eight polls are unanswered, not counting one that has just been sent.
@@ -56,17 +57,17 @@ impl StatusPoller {
         if all.len() < 3 { 0 } else { all[(all.len() - 1) / 2] }
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context, equivocations: &Equivocations) {
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, equivocations: &Equivocations) {
         let hurried = (1..FIRST_ROUND_TRIPS).contains(&self.round_trips.len());
-        self.wake_at = cx.now + if hurried { HURRIED_PERIOD } else { PERIOD };
+        self.wake_at = env.now + if hurried { HURRIED_PERIOD } else { PERIOD };
 
         let (from, proofs) = (self.page_from, equivocations.page(self.page_from));
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         // Half go by stake, so that a crowd of silent small validators cannot cut this node off.
-        let peer = if cx.rng.bool() { cx.any_peer() } else { cx.peer_by_stake() };
+        let peer = if out.rng.bool() { out.any_peer(env) } else { out.peer_by_stake(env) };
         let Some(peer) = peer else { return };
-        let nonce = cx.nonce();
-        cx.tell(peer, &Message::Request(nonce, Request::Status { from, proofs }));
+        let nonce = out.nonce(env);
+        out.send_message(env, peer, &Message::Request(nonce, Request::Status { from, proofs }));
         if self.open.len() == MAX_OPEN {
             self.open.pop_front();
         }
@@ -74,13 +75,13 @@ impl StatusPoller {
     }
 
     /// Notes that a peer has sent its tip, and returns whether a poll had asked for it.
-    pub(crate) fn answered(&mut self, cx: &Context, from: ValidatorIndex, nonce: Nonce) -> bool {
+    pub(crate) fn answered(&mut self, env: &Env, from: ValidatorIndex, nonce: Nonce) -> bool {
         let Some(at) = self.open.iter().position(|&open| open == (from, nonce)) else {
             return false;
         };
         self.open.remove(at);
         self.round_trips.truncate(ROUND_TRIPS - 1);
-        self.round_trips.push_front(cx.now - nonce);
+        self.round_trips.push_front(env.now - nonce);
         true
     }
 }

@@ -9,11 +9,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{SecretKey, Slot};
 
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::leader::liveness::probes::{Probes, SUSPECT_AFTER};
 use crate::leader::liveness::slot_routes::SlotRoutes;
+use crate::relay::maps::RelayMaps;
 use crate::time::{SlotClock, Time, ms};
 
 const PERIOD: Duration = ms(20);
@@ -32,9 +34,9 @@ pub(crate) struct LivenessMonitor {
 }
 
 impl LivenessMonitor {
-    pub(crate) fn new(cx: &Context) -> Self {
+    pub(crate) fn new(env: &Env) -> Self {
         Self {
-            wake_at: if cx.cluster.settings().relay_maps { cx.now } else { Time::NEVER },
+            wake_at: if env.cluster.settings().relay_maps { env.now } else { Time::NEVER },
             next: Slot(0),
             slot_routes: BTreeMap::new(),
             probes: Probes::default(),
@@ -47,12 +49,12 @@ impl LivenessMonitor {
     }
 
     /// Starts watching one of this node's slots, if it is not watched yet.
-    pub(crate) fn start(&mut self, cx: &mut Context, slot: Slot) {
-        if cx.cluster.settings().relay_maps && !self.slot_routes.contains_key(&slot) {
-            let routes = SlotRoutes::new(cx, slot);
-            routes.watch(cx, &mut self.probes);
+    pub(crate) fn start(&mut self, env: &Env, out: &mut Outputs, slot: Slot) {
+        if env.cluster.settings().relay_maps && !self.slot_routes.contains_key(&slot) {
+            let routes = SlotRoutes::new(env, slot);
+            routes.watch(env, out, &mut self.probes);
             self.slot_routes.insert(slot, routes);
-            self.wake_at = self.wake_at.min(cx.now);
+            self.wake_at = self.wake_at.min(env.now);
         }
     }
 
@@ -63,34 +65,40 @@ impl LivenessMonitor {
     }
 
     /// Goes on from the slot that is running, since the wall clock has stepped.
-    pub(crate) fn follow_clock(&mut self, cx: &Context) {
-        let (now, clock) = (cx.now, cx.clock());
+    pub(crate) fn follow_clock(&mut self, env: &Env) {
+        let (now, clock) = (env.now, env.clock());
         self.next = self.next.min(clock.next_after(now));
         self.slot_routes.retain(|&slot, _| now >= clock.live(slot).start);
         if self.slot_routes.is_empty() {
             self.probes.stop();
         }
-        if cx.cluster.settings().relay_maps {
+        if env.cluster.settings().relay_maps {
             self.wake_at = self.wake_at.min(now);
         }
     }
 
     /// Returns the slots whose recent sets must be sent again.
-    pub(crate) fn tick(&mut self, cx: &mut Context) -> Vec<Slot> {
-        let (now, clock) = (cx.now, cx.clock());
+    pub(crate) fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        key: &SecretKey,
+        maps: &mut RelayMaps,
+    ) -> Vec<Slot> {
+        let (now, clock) = (env.now, env.clock());
         let watching = !self.slot_routes.is_empty();
         self.slot_routes.retain(|&slot, _| now < watch(&clock, slot).end);
         // After a pause, what was learnt before it says nothing.
         if watching && (self.slot_routes.is_empty() || now > self.wake_at + SUSPECT_AFTER) {
             self.probes.stop();
             for routes in self.slot_routes.values() {
-                routes.watch(cx, &mut self.probes);
+                routes.watch(env, out, &mut self.probes);
             }
         }
         self.next = self.next.max(clock.slot_at(now).unwrap_or_default());
         while now >= watch(&clock, self.next).start {
-            if !cx.is_idle() && cx.signer(self.next) == Ok(cx.key.public()) {
-                self.start(cx, self.next);
+            if !env.is_idle() && env.signer(self.next) == Ok(env.public_key) {
+                self.start(env, out, self.next);
             }
             self.next = self.next.next();
         }
@@ -99,10 +107,10 @@ impl LivenessMonitor {
             return Vec::new();
         }
         self.wake_at = now + PERIOD;
-        self.probes.send_due(cx);
+        self.probes.send_due(env, out);
         let alarmed = self.slot_routes.iter_mut().filter_map(|(&slot, routes)| {
-            routes.review(cx, &mut self.probes);
-            routes.announce(cx).then_some(slot)
+            routes.review(env, out, key, maps, &mut self.probes);
+            routes.announce(env, out).then_some(slot)
         });
         alarmed.collect()
     }

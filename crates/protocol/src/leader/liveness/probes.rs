@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use crate::cluster::epoch::{Epoch, Member, ValidatorIndex};
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
 use crate::tree::duty::{Duty, ONE};
 use crate::wire::message::{Message, Nonce};
@@ -57,19 +58,19 @@ pub(crate) struct Probes {
 
 impl Probes {
     /// Probes those who may relay in `epoch`, at rates that suit `duty`.
-    pub(crate) fn watch(&mut self, cx: &mut Context, epoch: &Epoch, duty: &Duty) {
-        self.all.resize(cx.cluster.keys().len(), Probed::default());
+    pub(crate) fn watch(&mut self, env: &Env, out: &mut Outputs, epoch: &Epoch, duty: &Duty) {
+        self.all.resize(env.cluster.keys().len(), Probed::default());
         let whole_load = ((duty.relays + duty.leaves) * ONE) as f64;
         for (rank, member) in epoch.staked().iter().enumerate() {
             let probed = &mut self.all[member.index.get()];
             if probed.gap.is_none() {
                 // Spread out, so that the answers do not all come at once.
-                probed.due = cx.now + ms(cx.rng.u64(..80));
+                probed.due = env.now + ms(out.rng.u64(..80));
             }
             let gap = SPACING.as_secs_f64() * whole_load / duty.load(rank).max(1) as f64;
             let gap = Duration::from_secs_f64(gap.min(LONGEST_GAP.as_secs_f64())).max(RETRY);
-            probed.gap = (Some(member.index) != cx.me).then_some(gap);
-            probed.due = probed.due.min(cx.now + gap);
+            probed.gap = (Some(member.index) != env.me).then_some(gap);
+            probed.due = probed.due.min(env.now + gap);
         }
     }
 
@@ -77,13 +78,13 @@ impl Probes {
         self.all.iter_mut().for_each(|probed| probed.gap = None);
     }
 
-    pub(crate) fn send_due(&mut self, cx: &mut Context) {
-        let (now, probe) = (cx.now, Message::Probe(cx.now).encode());
+    pub(crate) fn send_due(&mut self, env: &Env, out: &mut Outputs) {
+        let (now, probe) = (env.now, Message::Probe(env.now).encode());
         for (peer, probed) in (0..).map(ValidatorIndex).zip(&mut self.all) {
             let retry = if probed.silence(now) > 2 * DOWN_AFTER { RETRY_WHEN_DOWN } else { RETRY };
             if probed.gap.is_some() && now >= probed.due.max(probed.asked + retry) {
                 probed.asked = now;
-                cx.send(peer, probe.clone());
+                out.send(env, peer, probe.clone());
             }
         }
     }

@@ -13,14 +13,16 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{SecretKey, Slot};
 
 use crate::cluster::epoch::Epoch;
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::leader::liveness::probes::{DOWN_AFTER, PeerLatency, Probes, SUSPECT_AFTER};
 use crate::leader::liveness::shortcut;
 use crate::leader::send::batch::{Shortcut, Trees};
+use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
 use crate::tree::duty::{ALARM, ONE};
 use crate::wire::message::Message;
@@ -47,22 +49,30 @@ struct Announcement {
 }
 
 impl Announcement {
-    fn new(cx: &mut Context, slot: Slot, trees: Trees, map: RelayMap) -> Self {
-        let signed = SignedRelayMap::new(cx.cluster.id(), &cx.key, slot, trees.map_id, map);
-        cx.relay_maps.insert((slot, trees.map_id), signed.clone());
-        cx.count(Counter::RelayMaps);
+    fn new(
+        env: &Env,
+        out: &mut Outputs,
+        key: &SecretKey,
+        maps: &mut RelayMaps,
+        slot: Slot,
+        trees: Trees,
+        map: RelayMap,
+    ) -> Self {
+        let signed = SignedRelayMap::new(env.cluster.id(), key, slot, trees.map_id, map);
+        maps.insert(signed.clone());
+        out.count(Counter::RelayMaps);
         Self { message: Message::RelayMap(signed).encode(), trees, round: 0, next_rank: 0 }
     }
 
     /// Sends up to one round, as the link allows. Returns whether the relay map has just become
     /// usable.
-    fn send(&mut self, cx: &mut Context, epoch: &Epoch) -> bool {
+    fn send(&mut self, env: &Env, out: &mut Outputs, epoch: &Epoch) -> bool {
         while let Some(member) = epoch.members().get(self.next_rank) {
-            if cx.link.backlog(cx.now) > BACKLOG {
+            if out.link().backlog(env.now) > BACKLOG {
                 return false;
             }
             if self.trees.slot_trees.reaches(member.index) {
-                cx.send(member.index, self.message.clone());
+                out.send(env, member.index, self.message.clone());
             }
             self.next_rank += 1;
         }
@@ -87,47 +97,57 @@ pub(crate) struct SlotRoutes {
 }
 
 impl SlotRoutes {
-    pub(crate) fn new(cx: &Context, slot: Slot) -> Self {
+    pub(crate) fn new(env: &Env, slot: Slot) -> Self {
         let (number, map) = Default::default();
         Self {
             slot,
-            epoch: cx.cluster.epoch(slot).clone(),
-            trees: Trees::new(cx, slot, number, &map),
+            epoch: env.cluster.epoch(slot).clone(),
+            trees: Trees::new(env, slot, number, &map),
             shortcut: None,
             number,
             map,
             alarmed: false,
-            initial_probes_end: (cx.now + INITIAL_PROBE_PERIOD)
-                .max(cx.clock().start(slot) - INITIAL_PROBE_PERIOD),
+            initial_probes_end: (env.now + INITIAL_PROBE_PERIOD)
+                .max(env.clock().start(slot) - INITIAL_PROBE_PERIOD),
             announcements: Vec::new(),
         }
     }
 
     /// Has the validators probed at rates that suit the trees in use.
-    pub(crate) fn watch(&self, cx: &mut Context, probes: &mut Probes) {
-        probes.watch(cx, &self.epoch, self.trees.slot_trees.duty());
+    pub(crate) fn watch(&self, env: &Env, out: &mut Outputs, probes: &mut Probes) {
+        probes.watch(env, out, &self.epoch, self.trees.slot_trees.duty());
     }
 
     /// Makes a new relay map if it is time for the first, or if the one in use has gone bad.
-    pub(crate) fn review(&mut self, cx: &mut Context, probes: &mut Probes) {
-        let (is_first, start) = (self.number == RelayMapId::default(), cx.clock().start(self.slot));
+    pub(crate) fn review(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        key: &SecretKey,
+        maps: &mut RelayMaps,
+        probes: &mut Probes,
+    ) {
+        let (is_first, start) =
+            (self.number == RelayMapId::default(), env.clock().start(self.slot));
         let due = if is_first { self.initial_probes_end } else { start };
-        let settled = self.number == self.trees.map_id && cx.now >= due;
-        let restarted = cx.started >= start - INITIAL_PROBE_PERIOD;
+        let settled = self.number == self.trees.map_id && env.now >= due;
+        let restarted = env.started >= start - INITIAL_PROBE_PERIOD;
         let next = self.number.next();
         let next = if is_first && restarted { next.and_then(RelayMapId::next) } else { next };
         let Some(number) = next.filter(|_| settled) else { return };
-        self.alarmed = self.lost_share(cx.now, probes) >= ALARM;
+        self.alarmed = self.lost_share(env.now, probes) >= ALARM;
         if !is_first && !self.alarmed {
             return;
         }
-        let up = probes.answering(cx.now, &self.epoch);
-        (self.number, self.map) = (number, RelayMap::new(self.down(cx, probes), self.far(cx, &up)));
-        let trees = Trees::new(cx, self.slot, number, &self.map);
-        probes.watch(cx, &self.epoch, trees.slot_trees.duty());
-        self.announcements.insert(0, Announcement::new(cx, self.slot, trees, self.map.clone()));
-        if is_first && !restarted && cx.cluster.settings().shortcut {
-            self.open_shortcut(cx, &up);
+        let up = probes.answering(env.now, &self.epoch);
+        (self.number, self.map) =
+            (number, RelayMap::new(self.down(env, out, probes), self.far(env, &up)));
+        let trees = Trees::new(env, self.slot, number, &self.map);
+        probes.watch(env, out, &self.epoch, trees.slot_trees.duty());
+        self.announcements
+            .insert(0, Announcement::new(env, out, key, maps, self.slot, trees, self.map.clone()));
+        if is_first && !restarted && env.cluster.settings().shortcut {
+            self.open_shortcut(env, out, key, maps, &up);
         }
     }
 
@@ -143,20 +163,20 @@ impl SlotRoutes {
     }
 
     /// Marking a live node down costs little, so a short silence is enough.
-    fn down(&self, cx: &mut Context, probes: &Probes) -> Vec<usize> {
+    fn down(&self, env: &Env, out: &mut Outputs, probes: &Probes) -> Vec<usize> {
         let staked = self.epoch.staked();
-        let silent = |&rank: &usize| probes.silence(cx.now, staked[rank].index) > SUSPECT_AFTER;
+        let silent = |&rank: &usize| probes.silence(env.now, staked[rank].index) > SUSPECT_AFTER;
         let mut down = Vec::from_iter((0..staked.len()).filter(silent));
-        cx.counters.add(Counter::ValidatorsMarkedDown, down.len());
+        out.count_many(Counter::ValidatorsMarkedDown, down.len());
         // The next leader will need its link while this block's last sets are being relayed.
-        down.extend(self.epoch.rank(cx.cluster.leader(self.slot.next())));
+        down.extend(self.epoch.rank(env.cluster.leader(self.slot.next())));
         down
     }
 
     /// The longest detours: those who are far from most validators, or from this leader.
-    fn far(&self, cx: &Context, up: &[PeerLatency]) -> Vec<usize> {
+    fn far(&self, env: &Env, up: &[PeerLatency]) -> Vec<usize> {
         let stake = |peer: &PeerLatency| self.epoch.members()[peer.rank].stake as f64;
-        let share = f64::from(cx.cluster.settings().far_percent) / 100.0;
+        let share = f64::from(env.cluster.settings().far_percent) / 100.0;
         let mut room = share * up.iter().map(stake).sum::<f64>();
         let mut by_detour = up.to_vec();
         by_detour.sort_by_key(|peer| Reverse(peer.round_trip + peer.remoteness));
@@ -167,22 +187,37 @@ impl SlotRoutes {
         by_detour.iter().take_while(fits).map(|peer| peer.rank).collect()
     }
 
-    fn open_shortcut(&mut self, cx: &mut Context, up: &[PeerLatency]) {
+    fn open_shortcut(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        key: &SecretKey,
+        maps: &mut RelayMaps,
+        up: &[PeerLatency],
+    ) {
         let Some((map, gain)) = shortcut::choose(up) else { return };
-        let trees = Trees::new(cx, self.slot, RelayMapId::SHORTCUT, &map);
+        let trees = Trees::new(env, self.slot, RelayMapId::SHORTCUT, &map);
         // With no relays, its recipients's links could not carry it.
         if trees.slot_trees.duty().relays > 0 {
-            self.announcements.push(Announcement::new(cx, self.slot, trees.clone(), map));
+            self.announcements.push(Announcement::new(
+                env,
+                out,
+                key,
+                maps,
+                self.slot,
+                trees.clone(),
+                map,
+            ));
             self.shortcut = Some(Shortcut { trees, gain });
         }
     }
 
     /// Sends some of the announcements. Returns whether an alarm's relay map has just come into
     /// use.
-    pub(crate) fn announce(&mut self, cx: &mut Context) -> bool {
+    pub(crate) fn announce(&mut self, env: &Env, out: &mut Outputs) -> bool {
         let mut switched = false;
         for news in &mut self.announcements {
-            if news.send(cx, &self.epoch) && news.trees.map_id == self.number {
+            if news.send(env, out, &self.epoch) && news.trees.map_id == self.number {
                 (self.trees, switched) = (news.trees.clone(), true);
             }
         }

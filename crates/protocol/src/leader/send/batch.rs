@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use kestrel_shred::{CodedSet, Slot};
 
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::rate_limiter::Rate;
 use crate::relay::send_down;
 use crate::tree::SlotTrees;
@@ -24,11 +25,11 @@ pub(crate) struct Trees {
 }
 
 impl Trees {
-    pub(crate) fn new(cx: &Context, slot: Slot, number: RelayMapId, map: &RelayMap) -> Self {
-        let slot_trees = cx.compute.slot_trees(&cx.cluster, slot, map);
-        let full_blocks = Rate(duty::stream_bits_per_slot(&cx.cluster))
-            .times(1.0 / cx.clock().slot_len.as_secs_f64());
-        let members = cx.cluster.epoch(slot).members().iter().enumerate();
+    pub(crate) fn new(env: &Env, slot: Slot, number: RelayMapId, map: &RelayMap) -> Self {
+        let slot_trees = env.compute.slot_trees(&env.cluster, slot, map);
+        let full_blocks = Rate(duty::stream_bits_per_slot(&env.cluster))
+            .times(1.0 / env.clock().slot_len.as_secs_f64());
+        let members = env.cluster.epoch(slot).members().iter().enumerate();
         let limits = members.filter(|(_, member)| member.link_mbit > 0).map(|(rank, member)| {
             let copies = (slot_trees.duty().load(rank) as f64 / ONE as f64).max(1.0);
             Rate::mbit(member.link_mbit.into()).times(0.9 / copies)
@@ -83,11 +84,11 @@ impl SendBatch {
         self.unsent().next().is_none()
     }
 
-    pub(crate) fn send_next(&mut self, cx: &mut Context) {
+    pub(crate) fn send_next(&mut self, env: &Env, out: &mut Outputs) {
         let (index, leader) = (self.sent as u8, self.trees.slot_trees.leader());
         for coded in self.unsent() {
             let tree = self.trees.slot_trees.tree(coded.header().number, index);
-            send_down(cx, &tree, leader, self.trees.map_id, &coded.shred(index));
+            send_down(env, out, &tree, leader, self.trees.map_id, &coded.shred(index));
         }
         self.sent += 1;
     }

@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
-use crate::io::context::Context;
 use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::leader::send::batch::{Group, SendBatch, Shortcut, Trees};
 use crate::leader::send::second_copies::SecondCopies;
 use crate::rate_limiter::RateLimiter;
@@ -44,16 +45,16 @@ impl SendQueue {
     }
 
     /// Queues the recent sets to be sent again, since the trees that they took have died.
-    pub(crate) fn resend(&mut self, cx: &mut Context, trees: &Trees) {
-        self.resends = self.batches_since(cx.now - RESEND_AGE, trees).collect();
+    pub(crate) fn resend(&mut self, env: &Env, out: &mut Outputs, trees: &Trees) {
+        self.resends = self.batches_since(env.now - RESEND_AGE, trees).collect();
         self.second_copies = SecondCopies::default();
-        cx.counters.add(Counter::ResentSets, count_sets(&self.resends));
+        out.count_many(Counter::ResentSets, count_sets(&self.resends));
     }
 
     /// Queues the block's last sets to be sent again, by a shortcut.
-    pub(crate) fn take_shortcut(&mut self, cx: &mut Context, shortcut: &Shortcut) {
-        let batches = Vec::from_iter(self.batches_since(cx.now - shortcut.gain, &shortcut.trees));
-        cx.counters.add(Counter::ShortcutSets, count_sets(&batches));
+    pub(crate) fn take_shortcut(&mut self, env: &Env, out: &mut Outputs, shortcut: &Shortcut) {
+        let batches = Vec::from_iter(self.batches_since(env.now - shortcut.gain, &shortcut.trees));
+        out.count_many(Counter::ShortcutSets, count_sets(&batches));
         // A resend is needed, and a shortcut is only nice to have.
         self.resends.splice(..0, batches);
     }
@@ -65,11 +66,16 @@ impl SendQueue {
     }
 
     /// Sends the current group as far as the pace allows. Returns when to go on, if it is not done.
-    pub(crate) fn send_first(&mut self, cx: &mut Context, pace: &mut RateLimiter) -> Option<Time> {
-        let blocked = send_paced(cx, pace, self.first.as_mut()?);
+    pub(crate) fn send_first(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        pace: &mut RateLimiter,
+    ) -> Option<Time> {
+        let blocked = send_paced(env, out, pace, self.first.as_mut()?);
         if let Some(batch) = self.first.take_if(|batch| batch.is_done()) {
-            self.sent.push((batch.group.clone(), cx.now));
-            self.repeat(cx, &batch);
+            self.sent.push((batch.group.clone(), env.now));
+            self.repeat(env, &batch);
         }
         blocked
     }
@@ -77,26 +83,27 @@ impl SendQueue {
     /// Sends resends, then second copies. Returns when to go on, if any are left.
     pub(crate) fn send_rest(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        out: &mut Outputs,
         pace: &mut RateLimiter,
         block_has_ended: bool,
     ) -> Option<Time> {
         // A leader of slot after slot would otherwise hold seven blocks with their parity.
-        self.sent.retain(|(_, at)| cx.now <= *at + RESEND_AGE);
+        self.sent.retain(|(_, at)| env.now <= *at + RESEND_AGE);
         let mut wake_at = None;
         while let Some(mut batch) = self.resends.pop() {
-            wake_at = send_paced(cx, pace, &mut batch);
+            wake_at = send_paced(env, out, pace, &mut batch);
             if wake_at.is_some() {
                 self.resends.push(batch);
                 break;
             }
-            self.repeat(cx, &batch);
+            self.repeat(env, &batch);
         }
-        wake_at.into_iter().chain(self.second_copies.send(cx, block_has_ended)).min()
+        wake_at.into_iter().chain(self.second_copies.send(env, out, block_has_ended)).min()
     }
 
-    fn repeat(&mut self, cx: &Context, batch: &SendBatch) {
-        if cx.cluster.settings().second_copy && !batch.trees.slot_trees.is_shortcut() {
+    fn repeat(&mut self, env: &Env, batch: &SendBatch) {
+        if env.cluster.settings().second_copy && !batch.trees.slot_trees.is_shortcut() {
             self.second_copies.add(batch);
         }
     }
@@ -107,17 +114,22 @@ fn count_sets(batches: &[SendBatch]) -> usize {
 }
 
 /// Returns when to go on, if the batch is not done.
-fn send_paced(cx: &mut Context, pace: &mut RateLimiter, batch: &mut SendBatch) -> Option<Time> {
+fn send_paced(
+    env: &Env,
+    out: &mut Outputs,
+    pace: &mut RateLimiter,
+    batch: &mut SendBatch,
+) -> Option<Time> {
     let cost = batch.trees.pace.time_for(MAX_DATAGRAM_BYTES);
     let burst = cost * BURST_PACKETS as u32;
     while !batch.is_done() {
-        if cx.link.backlog(cx.now) > BACKLOG {
-            return Some(cx.link.drains_to(BACKLOG - ms(2)));
+        if out.link().backlog(env.now) > BACKLOG {
+            return Some(out.link().drains_to(BACKLOG - ms(2)));
         }
-        if !pace.admit(cx.now, cost * batch.unsent().count() as u32, burst) {
+        if !pace.admit(env.now, cost * batch.unsent().count() as u32, burst) {
             return Some(pace.drains_to(burst * 3 / 4));
         }
-        batch.send_next(cx);
+        batch.send_next(env, out);
     }
     None
 }

@@ -7,7 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::io::context::Context;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
 use crate::leader::send::batch::{MIXED_SETS, SendBatch};
 use crate::time::{Time, ms};
 
@@ -35,13 +36,18 @@ impl SecondCopies {
     }
 
     /// Sends a shred of each batch in turn. Returns when to go on, if the link is what stops it.
-    pub(crate) fn send(&mut self, cx: &mut Context, block_has_ended: bool) -> Option<Time> {
-        while cx.link.backlog(cx.now) <= BACKLOG {
+    pub(crate) fn send(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        block_has_ended: bool,
+    ) -> Option<Time> {
+        while out.link().backlog(env.now) <= BACKLOG {
             let (mut sets_since, mut any_sent) = (0, false);
             for batch in &mut self.batches {
                 sets_since += batch.sets();
                 if block_has_ended || batch.progress() < sets_since as f64 / MIXED_SETS as f64 {
-                    batch.send_next(cx);
+                    batch.send_next(env, out);
                     any_sent = true;
                 }
             }
@@ -50,6 +56,6 @@ impl SecondCopies {
                 return None;
             }
         }
-        (!self.batches.is_empty()).then(|| cx.link.drains_to(BACKLOG / 2))
+        (!self.batches.is_empty()).then(|| out.link().drains_to(BACKLOG / 2))
     }
 }

@@ -1,0 +1,118 @@
+//! What every part of the protocol may read: the time, the cluster, and who this node is.
+//!
+//! Only [`Protocol`](crate::Protocol) changes it. The parts are given `&Env`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{PublicKey, Slot};
+
+use crate::cluster::Cluster;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::compute::Compute;
+use crate::io::counters::Counter;
+use crate::io::succession::Succession;
+use crate::rate_limiter::Rate;
+use crate::time::{SlotClock, Time, WallOffset, ms};
+
+/// The speed assumed of a link that is declared unlimited.
+const UNLIMITED_LINK_RATE: Rate = Rate::mbit(10_000);
+
+/// The cluster counts as idle if no block is seen for this long after the node starts.
+const FIRST_BLOCK_TIMEOUT: Duration = ms(5000);
+
+/// The cluster counts as idle if no block is seen for this long after the last one.
+const NEXT_BLOCK_TIMEOUT: Duration = ms(30_000);
+
+pub(crate) struct Env {
+    /// The monotonic time of the input that is being handled.
+    pub(crate) now: Time,
+    /// When this process started.
+    pub(crate) started: Time,
+    /// The validator file, with every epoch that is on disk.
+    pub(crate) cluster: Arc<Cluster>,
+    /// The epochs that will be added to `cluster` once they are on disk.
+    pub(crate) succession: Succession,
+    /// This node's key.
+    pub(crate) public_key: PublicKey,
+    /// This node's index; `None` until an epoch lists the node.
+    pub(crate) me: Option<ValidatorIndex>,
+    pub(crate) compute: Arc<dyn Compute>,
+    /// The capacity of this node's link, as the running epoch declares it.
+    pub(crate) link_rate: Rate,
+    /// When the cluster becomes idle, unless a block is seen first.
+    idle_at: Time,
+}
+
+impl Env {
+    pub(crate) fn new(
+        now: Time,
+        cluster: Arc<Cluster>,
+        public_key: PublicKey,
+        compute: Arc<dyn Compute>,
+    ) -> Self {
+        let mut env = Self {
+            now,
+            started: now,
+            idle_at: now.max(cluster.clock().start(Slot(0))) + FIRST_BLOCK_TIMEOUT,
+            me: cluster.index_of(&public_key),
+            cluster,
+            succession: Succession::default(),
+            public_key,
+            compute,
+            link_rate: UNLIMITED_LINK_RATE,
+        };
+        env.update_link_rate();
+        env
+    }
+
+    pub(crate) fn clock(&self) -> SlotClock {
+        *self.cluster.clock()
+    }
+
+    /// What the wall clock shows.
+    pub(crate) fn wall_time(&self) -> Time {
+        self.clock().wall.to_wall(self.now)
+    }
+
+    /// The key that must have signed anything of `slot`. Nothing is accepted for a slot that no
+    /// known epoch governs, or whose leader a pending epoch is about to change.
+    pub(crate) fn signer(&self, slot: Slot) -> Result<PublicKey, Counter> {
+        let key = self.cluster.signer(slot).filter(|_| !self.succession.is_changing_hands(slot));
+        key.copied().ok_or(Counter::PacketNoEpoch)
+    }
+
+    /// Whether nobody seems to be publishing blocks. An idle node does not probe the validators
+    /// ahead of its slots, and does not ask its peers about each empty slot.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.now >= self.idle_at
+    }
+
+    /// Notes that the cluster is not idle.
+    pub(crate) fn expect_blocks(&mut self) {
+        self.idle_at = self.now + NEXT_BLOCK_TIMEOUT;
+    }
+
+    /// Switches to the same cluster with more epochs.
+    pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
+        self.me = cluster.index_of(&self.public_key);
+        // The wall clock may have stepped since `cluster` was made.
+        let wall = self.clock().wall;
+        self.cluster = cluster;
+        self.set_wall_offset(wall);
+    }
+
+    /// Places the slots by a wall clock that stands at `wall`.
+    pub(crate) fn set_wall_offset(&mut self, wall: WallOffset) {
+        if wall != self.clock().wall {
+            self.cluster = Arc::new(Cluster::clone(&self.cluster).with_wall_offset(wall));
+        }
+    }
+
+    /// Reads this node's link capacity from the epoch that is running.
+    pub(crate) fn update_link_rate(&mut self) {
+        let member = self.me.and_then(|me| self.cluster.epoch_at(self.now).member(me));
+        let declared = member.map(|member| member.link_mbit).filter(|&mbit| mbit > 0);
+        self.link_rate = declared.map_or(UNLIMITED_LINK_RATE, |mbit| Rate::mbit(mbit.into()));
+    }
+}

@@ -1,0 +1,58 @@
+//! Checking leaders' signatures, within a budget of failures for each peer.
+//!
+//! A check is the costliest thing that one packet can cause. An honest peer never passes on a bad
+//! signature, so only failed checks are charged, and only to the peer that sent the signature.
+
+use std::time::Duration;
+
+use kestrel_shred::{BadSignature, SignedHeader, VerifiedHeader};
+use rustc_hash::FxHashMap;
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::rate_limiter::RateLimiter;
+use crate::time::ms;
+
+/// A peer may waste ten checks a second, and ten more in a burst.
+const FORGERY_COST: Duration = ms(100);
+const FORGERY_BURST: Duration = ms(1000);
+
+#[derive(Default)]
+pub(crate) struct SignatureBudget {
+    /// The peers that have sent a forgery, so at most one entry for each validator.
+    forgeries: FxHashMap<ValidatorIndex, RateLimiter>,
+}
+
+impl SignatureBudget {
+    /// Checks that the slot's leader signed a header that `from` sent (I2).
+    pub(crate) fn verify_header(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        header: &SignedHeader,
+    ) -> Result<VerifiedHeader, Counter> {
+        let leader = env.signer(header.slot)?;
+        self.check(env, out, from, || env.compute.verify(header, env.cluster.id(), &leader))
+    }
+
+    /// Runs `verify` unless `from` has sent too many forgeries, and charges `from` for a failure.
+    pub(crate) fn check<T>(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        verify: impl FnOnce() -> Result<T, BadSignature>,
+    ) -> Result<T, Counter> {
+        if self.forgeries.get(&from).is_some_and(|spent| spent.backlog(env.now) > FORGERY_BURST) {
+            return Err(Counter::PacketOverBudget);
+        }
+        out.count(Counter::SignatureChecks);
+        verify().map_err(|BadSignature| {
+            self.forgeries.entry(from).or_default().charge(env.now, FORGERY_COST);
+            Counter::PacketBadSignature
+        })
+    }
+}
