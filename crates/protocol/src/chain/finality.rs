@@ -10,7 +10,8 @@ use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::errors::{RootError, RootStatus};
 use crate::io::outputs::Outputs;
-use crate::io::storage::Write;
+use crate::io::storage::{Write, WriteFailed};
+use crate::time::Time;
 
 /// Roots that wait for blocks. Beyond this the oldest is forgotten: a later one covers it.
 const MAX_WAITING: usize = 256;
@@ -21,7 +22,7 @@ pub(crate) struct Finality {
     waiting: BTreeSet<BlockRef>,
     /// The one that is being written.
     writing: Option<BlockRef>,
-    pub(crate) pruning: Pruning,
+    pruning: Pruning,
 }
 
 impl Finality {
@@ -119,5 +120,29 @@ impl Finality {
 
     pub(crate) fn root_failed(&mut self) {
         self.writing = None;
+    }
+
+    /// When the next batch of losers is due to be pruned.
+    pub(crate) fn wake_at(&self) -> Time {
+        self.pruning.wake_at()
+    }
+
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        self.pruning.tick(env, out);
+    }
+
+    /// Prunes a loser that the store was given again after the root had passed it.
+    pub(crate) fn prune_again(&mut self, env: &Env, out: &mut Outputs, loser: BlockRef) {
+        self.pruning.add(env, out, vec![loser]);
+    }
+
+    pub(crate) fn handle_prune_result(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        batch: &[BlockRef],
+        result: Result<(), WriteFailed>,
+    ) {
+        self.pruning.handle_write_result(env, out, batch, result);
     }
 }

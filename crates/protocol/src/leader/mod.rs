@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use kestrel_shred::{BlockRef, CodedSet, SecretKey, Shredder, Slot};
 
+use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -21,12 +22,12 @@ use crate::io::errors::PublishError;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::leader::liveness::LivenessMonitor;
-use crate::leader::liveness::probes::Probes;
 use crate::leader::send::batch::{Group, MIXED_SETS, Shortcut, Trees};
 use crate::leader::send::queue::SendQueue;
 use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
+use crate::wire::message::Nonce;
 use crate::wire::relay_map::{RelayMap, RelayMapId};
 
 /// How long after its slot a block may still be begun, and by when it must have been sent.
@@ -241,10 +242,6 @@ impl Leader {
         }
     }
 
-    pub(crate) fn probes(&mut self) -> &mut Probes {
-        &mut self.liveness.probes
-    }
-
     /// Signs no more for the slots that `lost` picks, since an epoch takes them from this node.
     pub(crate) fn resign(&mut self, out: &mut Outputs, lost: impl Fn(Slot) -> bool) {
         for (&slot, publication) in self.publications.iter_mut().filter(|(slot, _)| lost(**slot)) {
@@ -253,6 +250,17 @@ impl Leader {
                 out.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
             }
         }
+    }
+
+    /// Notes that `from` has answered the probe sent at `asked`.
+    pub(crate) fn handle_alive(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        asked: Nonce,
+        remoteness: Duration,
+    ) {
+        self.liveness.probes.answered(now, from, asked, remoteness);
     }
 
     /// A new epoch governs the slots from `first` on.

@@ -6,9 +6,9 @@ mod on_clock;
 mod on_epoch;
 mod on_packet;
 mod on_write;
+mod timers;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_shred::{BlockId, BlockRef, SecretKey, Slot};
@@ -34,14 +34,11 @@ use crate::io::storage::{BlockInfo, Recovered};
 use crate::leader::Leader;
 use crate::readiness::{Observed, Readiness};
 use crate::relay::Relay;
+use crate::repair::Repair;
 use crate::repair::server::Server;
 use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
-use crate::repair::{Holdings, Repair};
-use crate::time::{Time, ms};
-
-/// How often old state is dropped, and failed writes are tried again.
-const SWEEP_PERIOD: Duration = ms(500);
+use crate::time::Time;
 
 /// Who a node is.
 #[derive(Clone, Debug)]
@@ -128,42 +125,10 @@ impl Protocol {
         this.finality.rooted(&this.env, &mut this.out, &mut this.forks, &[]);
         for (info, _) in this.forks.iter() {
             if let Some(parent) = info.parent.filter(|&parent| this.forks.lacks(parent)) {
-                this.repair.wants.add(parent, Reason::Ancestor);
+                this.repair.want(parent, Reason::Ancestor);
             }
         }
         Ok(this)
-    }
-
-    /// Does whatever has become due. Calling it early is harmless.
-    pub fn tick(&mut self, now: Time) {
-        self.env.now = now;
-        if now >= self.leader.wake_at() {
-            for coded in self.leader.tick(&self.env, &mut self.out, self.relay.maps_mut()) {
-                self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
-                self.assembly.adopt(&coded);
-                self.store_set(&coded);
-            }
-        }
-        if now >= self.relay.awaiting_map.wake_at() {
-            self.relay.awaiting_map.tick(&self.env, &mut self.out);
-        }
-        if now >= self.deadlines.wake_at() {
-            self.deadlines.tick(&self.env, &mut self.out, &self.forks);
-        }
-        if now >= self.status_poller.wake_at {
-            self.status_poller.tick(&self.env, &mut self.out, &self.equivocations);
-            self.update_readiness();
-        }
-        if now >= self.readiness.wake_at() {
-            self.update_readiness();
-        }
-        if now >= self.repair.wake_at {
-            self.repair_round();
-        }
-        self.finality.pruning.tick(&self.env, &mut self.out);
-        if now >= self.sweep_at {
-            self.sweep();
-        }
     }
 
     fn update_readiness(&mut self) {
@@ -171,53 +136,6 @@ impl Protocol {
             [self.forks.tip(), self.finality.latest_pending()].map(|it| it.map(|block| block.slot));
         let silences = self.status_poller.silences(self.env.now);
         self.readiness.update(&self.env, &mut self.out, Observed { tip, pending_root, silences });
-    }
-
-    fn repair_round(&mut self) {
-        if self.env.cluster.settings().repair && self.write_queue.has_room(self.env.now) {
-            let Self { assembly, forks, deadlines, equivocations, .. } = self;
-            self.repair.tick(
-                &self.env,
-                &mut self.out,
-                Holdings { assembly, forks, deadlines, equivocations },
-            );
-        } else {
-            self.repair.skip_round(self.env.now, &self.forks);
-        }
-    }
-
-    fn sweep(&mut self) {
-        let (now, clock) = (self.env.now, self.env.clock());
-        self.sweep_at = now + SWEEP_PERIOD;
-        self.env.update_link_rate();
-        self.relay.forget(|slot| now >= clock.live(slot).end);
-        self.assembly.sweep(
-            &self.env,
-            &mut self.out,
-            |slot| self.repair.wants.is_refetching(slot),
-            |block| self.forks.lacks(block),
-        );
-        self.equivocations.sweep(&self.env, &mut self.out);
-        self.server.sweep(&self.env);
-        // In case the last try failed.
-        self.finality.write_next(&mut self.out, &self.forks);
-        self.write_next_epoch();
-    }
-
-    /// When [`tick`](Self::tick) is next needed.
-    pub fn next_deadline(&self) -> Time {
-        let missing_at = self.deadlines.wake_at();
-        let peers_at = self
-            .status_poller
-            .wake_at
-            .min(self.repair.wake_at)
-            .min(self.relay.awaiting_map.wake_at());
-        self.leader
-            .wake_at()
-            .min(missing_at)
-            .min(peers_at)
-            .min(self.readiness.wake_at())
-            .min(self.sweep_at.min(self.finality.pruning.wake_at()))
     }
 
     /// The next packet to send.
@@ -295,7 +213,7 @@ impl Protocol {
 
     /// Gets this version and its ancestors, however many other versions of their slots are held.
     pub fn fetch(&mut self, now: Time, block: BlockRef) {
-        self.repair.wants.chain(&self.forks, block, Reason::Asked);
+        self.repair.want_chain(&self.forks, block, Reason::Asked);
         self.repair.schedule_round(now);
     }
 

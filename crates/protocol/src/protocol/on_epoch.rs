@@ -61,12 +61,12 @@ impl Protocol {
         self.deadlines.unsettle(changes);
         let blocks = self.forks.void(changes);
         for &block in &blocks {
-            self.repair.wants.remove(block);
+            self.repair.cancel_want(block);
         }
         // As after a restart, a block that stays has its parent looked for.
         for parent in self.forks.iter().filter_map(|(info, _)| info.parent) {
             if changes(parent.slot) && self.forks.lacks(parent) {
-                self.repair.wants.add(parent, Reason::Ancestor);
+                self.repair.want(parent, Reason::Ancestor);
             }
         }
         let proofs = self.equivocations.void(changes).into_iter().map(Event::ProofVoided);

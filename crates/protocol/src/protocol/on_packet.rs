@@ -240,7 +240,7 @@ impl Protocol {
                 );
             }
             Message::Alive(nonce, remoteness) => {
-                self.leader.probes().answered(env.now, from, nonce, ms(remoteness.into()));
+                self.leader.handle_alive(env.now, from, nonce, ms(remoteness.into()));
             }
             Message::RelayMap(map) => {
                 self.relay.learn_map(env, out, &mut self.signatures, from, map)?
@@ -296,7 +296,7 @@ impl Protocol {
         }
         let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
         if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
-            self.repair.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
+            self.repair.want_chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
             self.repair.schedule_round(now);
         }
         Ok(())

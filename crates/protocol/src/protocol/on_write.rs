@@ -20,7 +20,7 @@ impl Protocol {
         }
         self.assembly.commit(&mut self.out, header.slot, |block| {
             let needed = self.forks.lacks(block) && !self.finality.is_closing(block.slot);
-            needed || self.repair.wants.reason(block) == Some(Reason::Damaged)
+            needed || self.repair.wants().reason(block) == Some(Reason::Damaged)
         });
     }
 
@@ -46,7 +46,7 @@ impl Protocol {
                 self.env.succession.void_too(info.block.slot, Event::Voided(info.block));
             }
             (Write::Proof(proof), _) if env.succession.is_changing_hands(proof.slot()) => {}
-            (Write::Set(set), Ok(())) if self.repair.wants.is_refetching(set.header().slot) => {}
+            (Write::Set(set), Ok(())) if self.repair.wants().is_refetching(set.header().slot) => {}
             (Write::Set(set), Ok(())) => self.assembly.stored(out, set.header(), set.header().id()),
             (Write::Set(set), Err(_)) => {
                 let header = set.header();
@@ -56,7 +56,7 @@ impl Protocol {
             (Write::Block(info, _), Ok(())) => self.completed(info),
             (Write::Block(info, sets), Err(_)) => {
                 (0..).zip(sets).for_each(|(n, id)| self.assembly.reset_set(info.block.slot, n, id));
-                self.repair.wants.chain(&self.forks, info.block, Reason::Ancestor);
+                self.repair.want_chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => {
                 self.env.succession.extend_chain(path.iter().map(|block| block.slot));
@@ -67,9 +67,9 @@ impl Protocol {
             }
             (Write::Root(_), Err(_)) => self.finality.root_failed(),
             (Write::Prune(losers), _) => {
-                self.finality.pruning.handle_write_result(env, out, &losers, result);
+                self.finality.handle_prune_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
-                    self.repair.wants.remove(block);
+                    self.repair.cancel_want(block);
                     out.emit(Event::Pruned(block));
                 }
             }
@@ -88,14 +88,14 @@ impl Protocol {
 
     fn completed(&mut self, info: BlockInfo) {
         let (block, env, out) = (info.block, &self.env, &mut self.out);
-        let reason = self.repair.wants.remove(block);
+        let reason = self.repair.cancel_want(block);
         // A block can be written more than once, and may have been rooted between the writes.
         if reason == Some(Reason::Damaged) || self.forks.keeps(block) {
             return;
         }
         if !self.forks.lacks(block) {
             // It was pruned while it was being mended.
-            return self.finality.pruning.add(env, out, vec![block]);
+            return self.finality.prune_again(env, out, block);
         }
         self.deadlines.settle(block.slot);
         if !self.assembly.was_repaired(block) && Some(env.cluster.leader(block.slot)) != env.me {
@@ -112,7 +112,7 @@ impl Protocol {
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
 
         let inherited = reason.map_or(Reason::Ancestor, |reason| reason.max(Reason::Ancestor));
-        match self.repair.wants.chain(&self.forks, block, inherited) {
+        match self.repair.want_chain(&self.forks, block, inherited) {
             Trace::Connected => {
                 self.finality.write_next(out, &self.forks);
                 self.update_readiness();
@@ -126,7 +126,7 @@ impl Protocol {
     /// of it a second time.
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
         self.env.now = now;
-        if self.forks.keeps(block) && self.repair.wants.add(block, Reason::Damaged) {
+        if self.forks.keeps(block) && self.repair.want(block, Reason::Damaged) {
             self.assembly.forget(&mut self.out, |slot| slot == block.slot);
             self.repair.schedule_round(now);
         }

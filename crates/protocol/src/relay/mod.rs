@@ -19,6 +19,7 @@ use crate::io::outputs::Outputs;
 use crate::io::signature_budget::SignatureBudget;
 use crate::relay::maps::RelayMaps;
 use crate::relay::pending::AwaitingRelayMap;
+use crate::time::Time;
 use crate::tree::{SlotTrees, Tree};
 use crate::wire::packet::{Body, Route};
 use crate::wire::relay_map::{RelayMap, RelayMapId, SignedRelayMap};
@@ -70,10 +71,19 @@ impl SlotRelay {
 pub(crate) struct Relay {
     slots: BTreeMap<Slot, SlotRelay>,
     maps: RelayMaps,
-    pub(crate) awaiting_map: AwaitingRelayMap,
+    awaiting_map: AwaitingRelayMap,
 }
 
 impl Relay {
+    pub(crate) fn wake_at(&self) -> Time {
+        self.awaiting_map.wake_at()
+    }
+
+    /// Asks for the relay maps that shreds are waiting for.
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        self.awaiting_map.tick(env, out);
+    }
+
     pub(crate) fn maps(&self) -> &RelayMaps {
         &self.maps
     }

@@ -21,7 +21,7 @@ use std::time::Duration;
 use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
 
 use crate::chain::deadlines::Deadlines;
-use crate::chain::forks::Forks;
+use crate::chain::forks::{Forks, Trace};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::ingest::assembly::{Assembly, Stage};
@@ -67,8 +67,8 @@ pub(crate) struct Holdings<'a> {
 
 #[derive(Default)]
 pub(crate) struct Repair {
-    pub(crate) wake_at: Time,
-    pub(crate) wants: Wants,
+    wake_at: Time,
+    wants: Wants,
     requests: Requests,
     /// Keyed by their hashes, so whoever sent them need not be trusted.
     catalogue: BTreeMap<SetId, Header>,
@@ -79,8 +79,27 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
+    pub(crate) fn wake_at(&self) -> Time {
+        self.wake_at
+    }
+
     pub(crate) fn wants(&self) -> &Wants {
         &self.wants
+    }
+
+    /// Wants `block` itself. Returns whether it was not already wanted for so strong a reason.
+    pub(crate) fn want(&mut self, block: BlockRef, reason: Reason) -> bool {
+        self.wants.add(block, reason)
+    }
+
+    /// Wants the first block that is lacking on the way from `block` back to the root.
+    pub(crate) fn want_chain(&mut self, forks: &Forks, block: BlockRef, reason: Reason) -> Trace {
+        self.wants.chain(forks, block, reason)
+    }
+
+    /// Stops wanting `block`, and returns why it was wanted.
+    pub(crate) fn cancel_want(&mut self, block: BlockRef) -> Option<Reason> {
+        self.wants.remove(block)
     }
 
     /// Has a round start shortly, since something has changed.

@@ -25,7 +25,7 @@ const ROUND_TRIPS: usize = 31;
 const FIRST_ROUND_TRIPS: usize = 9;
 
 pub(crate) struct StatusPoller {
-    pub(crate) wake_at: Time,
+    wake_at: Time,
     open: VecDeque<(ValidatorIndex, Nonce)>,
     round_trips: VecDeque<Duration>,
     /// Where the next request's page of proofs starts.
@@ -55,6 +55,10 @@ impl StatusPoller {
         let mut all = Vec::from_iter(self.round_trips.iter().map(|trip| trip.as_millis() as u16));
         all.sort_unstable();
         if all.len() < 3 { 0 } else { all[(all.len() - 1) / 2] }
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        self.wake_at
     }
 
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, equivocations: &Equivocations) {

@@ -1,7 +1,7 @@
 //! Scouting this node's own slots: from a second before each until a resend would come too late,
 //! the validators are probed, and the slot's [`SlotRoutes`] is kept up to date.
 
-pub(crate) mod probes;
+mod probes;
 mod shortcut;
 mod slot_routes;
 

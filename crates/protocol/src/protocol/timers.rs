@@ -1,0 +1,113 @@
+//! The protocol's timers. Each is listed once, with when it is due and what it does.
+
+use std::time::Duration;
+
+use strum::VariantArray;
+
+use crate::protocol::Protocol;
+use crate::repair::Holdings;
+use crate::time::{Time, ms};
+
+/// How often old state is dropped, and failed writes are tried again.
+const SWEEP_PERIOD: Duration = ms(500);
+
+/// The timers, in the order in which one tick runs them.
+#[derive(Clone, Copy, VariantArray)]
+enum Timer {
+    Leader,
+    Relay,
+    Deadlines,
+    StatusPoll,
+    Readiness,
+    Repair,
+    Pruning,
+    Sweep,
+}
+
+impl Protocol {
+    /// Does whatever has become due. Calling it early is harmless.
+    pub fn tick(&mut self, now: Time) {
+        self.env.now = now;
+        for &timer in Timer::VARIANTS {
+            if now >= self.due_at(timer) {
+                self.run(timer);
+            }
+        }
+    }
+
+    /// When [`tick`](Self::tick) is next needed.
+    pub fn next_deadline(&self) -> Time {
+        Timer::VARIANTS.iter().map(|&timer| self.due_at(timer)).fold(Time::NEVER, Time::min)
+    }
+
+    fn due_at(&self, timer: Timer) -> Time {
+        match timer {
+            Timer::Leader => self.leader.wake_at(),
+            Timer::Relay => self.relay.wake_at(),
+            Timer::Deadlines => self.deadlines.wake_at(),
+            Timer::StatusPoll => self.status_poller.wake_at(),
+            Timer::Readiness => self.readiness.wake_at(),
+            Timer::Repair => self.repair.wake_at(),
+            Timer::Pruning => self.finality.wake_at(),
+            Timer::Sweep => self.sweep_at,
+        }
+    }
+
+    fn run(&mut self, timer: Timer) {
+        let (env, out) = (&self.env, &mut self.out);
+        match timer {
+            Timer::Leader => self.lead(),
+            Timer::Relay => self.relay.tick(env, out),
+            Timer::Deadlines => self.deadlines.tick(env, out, &self.forks),
+            Timer::StatusPoll => {
+                self.status_poller.tick(env, out, &self.equivocations);
+                self.update_readiness();
+            }
+            Timer::Readiness => self.update_readiness(),
+            Timer::Repair => self.repair_round(),
+            Timer::Pruning => self.finality.tick(env, out),
+            Timer::Sweep => self.sweep(),
+        }
+    }
+
+    /// Lets the leader probe, sign and send, and stores the sets that it signed.
+    fn lead(&mut self) {
+        for coded in self.leader.tick(&self.env, &mut self.out, self.relay.maps_mut()) {
+            self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
+            self.assembly.adopt(&coded);
+            self.store_set(&coded);
+        }
+    }
+
+    fn repair_round(&mut self) {
+        if self.env.cluster.settings().repair && self.write_queue.has_room(self.env.now) {
+            let Self { assembly, forks, deadlines, equivocations, .. } = self;
+            self.repair.tick(
+                &self.env,
+                &mut self.out,
+                Holdings { assembly, forks, deadlines, equivocations },
+            );
+        } else {
+            self.repair.skip_round(self.env.now, &self.forks);
+        }
+    }
+
+    /// Drops the state that has expired, and retries the writes that failed.
+    fn sweep(&mut self) {
+        let (now, clock) = (self.env.now, self.env.clock());
+        self.sweep_at = now + SWEEP_PERIOD;
+        self.env.update_link_rate();
+        self.relay.forget(|slot| now >= clock.live(slot).end);
+        self.assembly.sweep(
+            &self.env,
+            &mut self.out,
+            |slot| self.repair.wants().is_refetching(slot),
+            |block| self.forks.lacks(block),
+        );
+        self.equivocations.sweep(&self.env, &mut self.out);
+        self.server.sweep(&self.env);
+        // In case the last try failed.
+        self.finality.write_next(&mut self.out, &self.forks);
+        self.write_next_epoch();
+    }
+}
