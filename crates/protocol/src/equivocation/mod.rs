@@ -10,8 +10,8 @@ use kestrel_shred::{EquivocationProof, Shred, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
-use crate::io::counters::Counter;
 use crate::io::env::Env;
+use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::query;
 use crate::io::signature_budget::SignatureBudget;
@@ -112,10 +112,10 @@ impl Equivocations {
         signatures: &mut SignatureBudget,
         from: ValidatorIndex,
         half: Shred,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let slot = half.signed_header().slot;
         if env.now < env.clock().live(slot).start {
-            return Err(Counter::PacketEarly);
+            return Err(DropReason::Early);
         }
         if self.has(slot) {
             return Ok(());
@@ -141,14 +141,14 @@ impl Equivocations {
         signatures: &mut SignatureBudget,
         from: ValidatorIndex,
         proof: EquivocationProof,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         if self.has(proof.slot()) {
             return Ok(());
         }
         let is_old = env.now >= env.clock().live(proof.slot()).end + OLD_AFTER;
         let leader = env.cluster.leader(proof.slot());
         if is_old && !self.has_room_for_old_proof(env.now, leader) {
-            return Err(Counter::PacketOverBudget);
+            return Err(DropReason::OverBudget);
         }
         for shred in proof.shreds() {
             signatures.verify_header(env, out, from, shred.signed_header())?;

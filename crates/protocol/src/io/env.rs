@@ -10,7 +10,7 @@ use kestrel_shred::{PublicKey, Slot};
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::compute::Compute;
-use crate::io::counters::Counter;
+use crate::io::outcome::DropReason;
 use crate::io::succession::Succession;
 use crate::rate_limiter::Rate;
 use crate::time::{SlotClock, Time, WallOffset, ms};
@@ -77,9 +77,9 @@ impl Env {
 
     /// The key that must have signed anything of `slot`. Nothing is accepted for a slot that no
     /// known epoch governs, or whose leader a pending epoch is about to change.
-    pub(crate) fn signer(&self, slot: Slot) -> Result<PublicKey, Counter> {
+    pub(crate) fn signer(&self, slot: Slot) -> Result<PublicKey, DropReason> {
         let key = self.cluster.signer(slot).filter(|_| !self.succession.is_changing_hands(slot));
-        key.copied().ok_or(Counter::PacketNoEpoch)
+        key.copied().ok_or(DropReason::NoEpoch)
     }
 
     /// Whether nobody seems to be publishing blocks. An idle node does not probe the validators

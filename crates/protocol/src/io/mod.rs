@@ -7,6 +7,7 @@ pub(crate) mod counters;
 pub(crate) mod env;
 pub(crate) mod errors;
 pub(crate) mod led_slots;
+pub(crate) mod outcome;
 pub(crate) mod outputs;
 pub(crate) mod query;
 pub(crate) mod signature_budget;

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
+use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::rate_limiter::RateLimiter;
 use crate::time::ms;
@@ -33,7 +34,7 @@ impl SignatureBudget {
         out: &mut Outputs,
         from: ValidatorIndex,
         header: &SignedHeader,
-    ) -> Result<VerifiedHeader, Counter> {
+    ) -> Result<VerifiedHeader, DropReason> {
         let leader = env.signer(header.slot)?;
         self.check(env, out, from, || env.compute.verify(header, env.cluster.id(), &leader))
     }
@@ -45,14 +46,14 @@ impl SignatureBudget {
         out: &mut Outputs,
         from: ValidatorIndex,
         verify: impl FnOnce() -> Result<T, BadSignature>,
-    ) -> Result<T, Counter> {
+    ) -> Result<T, DropReason> {
         if self.forgeries.get(&from).is_some_and(|spent| spent.backlog(env.now) > FORGERY_BURST) {
-            return Err(Counter::PacketOverBudget);
+            return Err(DropReason::OverBudget);
         }
         out.count(Counter::SignatureChecks);
         verify().map_err(|BadSignature| {
             self.forgeries.entry(from).or_default().charge(env.now, FORGERY_COST);
-            Counter::PacketBadSignature
+            DropReason::BadSignature
         })
     }
 }

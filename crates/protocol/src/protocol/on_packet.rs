@@ -7,6 +7,7 @@ use crate::ingest::assembly::Stage;
 use crate::ingest::partial_set::{InsertOutcome, Unverified};
 use crate::io::action::Event;
 use crate::io::counters::Counter;
+use crate::io::outcome::{Accepted, DropReason};
 use crate::io::query::{Answer, Found};
 use crate::protocol::Protocol;
 use crate::readiness::survey;
@@ -73,19 +74,19 @@ impl Protocol {
     /// Takes one packet that has already been parsed and hashed.
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.env.now = now;
-        let (Ok(outcome) | Err(outcome)) = self.handle_packet(packet);
+        let outcome = self.handle_packet(packet).map_or_else(Counter::from, Counter::from);
         self.out.count(outcome);
     }
 
-    fn handle_packet(&mut self, packet: Packet) -> Result<Counter, Counter> {
+    fn handle_packet(&mut self, packet: Packet) -> Result<Accepted, DropReason> {
         match (self.out.authenticator().open(&self.env.cluster, self.env.now, &packet), packet.body)
         {
-            (None, _) => Err(Counter::PacketUnauthenticated),
+            (None, _) => Err(DropReason::Unauthenticated),
             (Some(from), Body::Message(bytes)) => {
-                self.handle_message(from, &bytes).map(|()| Counter::PacketMessage)
+                self.handle_message(from, &bytes).map(|()| Accepted::Message)
             }
             (Some(from), Body::Shred(Route::Evidence, half)) => {
-                self.handle_evidence(from, half).map(|()| Counter::PacketEvidence)
+                self.handle_evidence(from, half).map(|()| Accepted::Evidence)
             }
             (Some(from), Body::Shred(route, shred)) => self.handle_shred(from, route, shred),
         }
@@ -96,10 +97,10 @@ impl Protocol {
         from: ValidatorIndex,
         route: Route,
         shred: Shred,
-    ) -> Result<Counter, Counter> {
+    ) -> Result<Accepted, DropReason> {
         let repaired = route == Route::Repair;
         if repaired && !self.repair.expects(shred.signed_header()) {
-            return Err(Counter::PacketShredSpare);
+            return Err(DropReason::ShredSpare);
         }
         let shred = match self.assembly.header_of(&shred) {
             Some(header) => header.admit(shred).expect("it was found by its id"),
@@ -116,13 +117,13 @@ impl Protocol {
         }
         let outcome = self.assembly.insert(&self.env, &mut self.out, shred, repaired);
         if matches!(outcome, InsertOutcome::Spare) {
-            return Err(Counter::PacketShredSpare);
+            return Err(DropReason::ShredSpare);
         }
         if repaired {
             self.repair.got_shred(&self.env, from, &header);
         }
         self.act_on(&header, outcome);
-        Ok(if repaired { Counter::PacketShredRepaired } else { Counter::PacketShredNew })
+        Ok(if repaired { Accepted::ShredRepaired } else { Accepted::ShredNew })
     }
 
     fn act_on(&mut self, header: &SignedHeader, outcome: InsertOutcome) {
@@ -168,27 +169,27 @@ impl Protocol {
         &mut self,
         from: ValidatorIndex,
         shred: Shred,
-    ) -> Result<VerifiedShred, Counter> {
+    ) -> Result<VerifiedShred, DropReason> {
         let header = *shred.signed_header();
         let (slot, cluster) = (header.slot, &self.env.cluster);
         let live = cluster.clock().live(slot);
         if self.env.now < live.start {
-            return Err(Counter::PacketEarly);
+            return Err(DropReason::Early);
         }
         // A set outside the rule can still convict its leader, so look for a conflict first.
         let allowed = cluster.settings().coding.allows(&header, cluster.max_block_bytes());
         let has_rival = self.look_for_conflict(from, &shred)?;
         let under_way = !self.is_stored(slot) || self.assembly.sets(slot).next().is_some();
         if !allowed {
-            return Err(Counter::PacketShredOutsideRule);
+            return Err(DropReason::ShredOutsideRule);
         } else if self.repair.is_fetching(&header)
             && self.repair.has_room_for(&header, &self.assembly)
         {
             // Its id was known beforehand.
         } else if has_rival {
-            return Err(Counter::PacketShredOtherVersion);
+            return Err(DropReason::ShredOtherVersion);
         } else if self.env.now >= live.end || !under_way {
-            return Err(Counter::PacketShredLate);
+            return Err(DropReason::ShredLate);
         }
         let verified = self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
         self.env.expect_blocks();
@@ -202,7 +203,11 @@ impl Protocol {
 
     /// Compares the shred of an unknown set with those in memory, or else has it compared with the
     /// store. Returns whether it conflicts with one in memory.
-    fn look_for_conflict(&mut self, from: ValidatorIndex, shred: &Shred) -> Result<bool, Counter> {
+    fn look_for_conflict(
+        &mut self,
+        from: ValidatorIndex,
+        shred: &Shred,
+    ) -> Result<bool, DropReason> {
         let header = shred.signed_header();
         let rival = self.assembly.conflict(header).cloned();
         if let Some(proof) =
@@ -220,16 +225,16 @@ impl Protocol {
     }
 
     /// Takes half of a proof, or a peer's word on what it completed. Either may be enough alone.
-    fn handle_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), Counter> {
+    fn handle_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), DropReason> {
         if self.assembly.header_of(&shred).is_some() || self.look_for_conflict(from, &shred)? {
             return Ok(());
         }
         self.equivocations.handle_half(&self.env, &mut self.out, &mut self.signatures, from, shred)
     }
 
-    fn handle_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), Counter> {
+    fn handle_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), DropReason> {
         let (env, out) = (&self.env, &mut self.out);
-        let message = Message::parse(bytes).or(Err(Counter::PacketMalformed))?;
+        let message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
         match freshness::from_wire(message, env.clock().wall) {
             Message::Probe(nonce) => {
                 self.server.admit_probe(env, from, nonce)?;
@@ -271,7 +276,7 @@ impl Protocol {
         nonce: Nonce,
         tip: Option<BlockRef>,
         is_ready: bool,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let (now, clock) = (self.env.now, self.env.clock());
         let own = self.forks.tip();
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
@@ -281,7 +286,7 @@ impl Protocol {
         } else {
             let answer = survey::Answer { tip: tip_slot, is_ready };
             let is_first = self.readiness.note_answer(from, nonce, answer);
-            if !is_first.ok_or(Counter::PacketUnsolicited)? {
+            if !is_first.ok_or(DropReason::Unsolicited)? {
                 return Ok(());
             }
             // Surveys favour the large validators, so repair learns of peers from them only when

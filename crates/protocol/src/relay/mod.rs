@@ -15,6 +15,7 @@ use kestrel_shred::{CodedSet, Shred, Slot, Unhashed, VerifiedShred};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
+use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::signature_budget::SignatureBudget;
 use crate::relay::maps::RelayMaps;
@@ -101,13 +102,13 @@ impl Relay {
         signatures: &mut SignatureBudget,
         from: ValidatorIndex,
         signed: SignedRelayMap,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let live = env.clock().live(signed.slot);
         if env.now < live.start {
-            return Err(Counter::PacketEarly);
+            return Err(DropReason::Early);
         }
         if env.now >= live.end || signed.number == RelayMapId::default() {
-            return Err(Counter::PacketUnsolicited);
+            return Err(DropReason::Unsolicited);
         }
         let name @ (slot, number) = (signed.slot, signed.number);
         if self.maps.get(slot, number).is_none() {

@@ -25,8 +25,8 @@ use crate::chain::forks::{Forks, Trace};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::ingest::assembly::{Assembly, Stage};
-use crate::io::counters::Counter;
 use crate::io::env::Env;
+use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::repair::requests::{RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
@@ -150,13 +150,13 @@ impl Repair {
         from: ValidatorIndex,
         nonce: Nonce,
         headers: Vec<Header>,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let key =
             self.requests.asked(from, nonce).filter(|key| matches!(key, RequestKey::Headers(..)));
         match key {
             Some(key) => _ = self.requests.got(env, from, key),
             None if self.is_lacking(headers.first()) => {}
-            None => return Err(Counter::PacketUnsolicited),
+            None => return Err(DropReason::Unsolicited),
         }
         for header in headers {
             let id = header.id();
@@ -187,10 +187,10 @@ impl Repair {
         env: &Env,
         from: ValidatorIndex,
         nonce: Nonce,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let key = self.requests.asked(from, nonce);
         let due = key.and_then(|key| self.requests.refused(env, from, key));
-        self.wake_at = self.wake_at.min(due.ok_or(Counter::PacketUnsolicited)?.max(env.now + SOON));
+        self.wake_at = self.wake_at.min(due.ok_or(DropReason::Unsolicited)?.max(env.now + SOON));
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use crate::equivocation::Equivocations;
 use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
+use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
 use crate::rate_limiter::{Rate, RateLimiter};
@@ -121,14 +122,14 @@ impl Server {
         env: &Env,
         peer: ValidatorIndex,
         nonce: Nonce,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
         if !asker.probe_nonces.admit(env.wall_time(), nonce) {
-            return Err(Counter::PacketReplayed);
+            return Err(DropReason::Replayed);
         }
         asker.heard_at = env.now;
         if !asker.probes.admit(env.now, PROBE_COST, PROBE_BURST) {
-            return Err(Counter::PacketOverBudget);
+            return Err(DropReason::OverBudget);
         }
         Ok(())
     }
@@ -141,17 +142,17 @@ impl Server {
         peer: ValidatorIndex,
         nonce: Nonce,
         request: Request,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
         // What was made before this process started, an earlier one may have answered.
         let started = env.clock().wall.to_wall(env.started);
         if nonce < started || !asker.nonces.admit(env.wall_time(), nonce) {
-            return Err(Counter::PacketReplayed);
+            return Err(DropReason::Replayed);
         }
         asker.heard_at = env.now;
         // Even being told to go elsewhere has a limit.
         if !asker.spent.admit(env.now, peer_rate(env).time_for(REQUEST_COST), 2 * PEER_BURST) {
-            return Err(Counter::PacketOverBudget);
+            return Err(DropReason::OverBudget);
         }
         let (lookup, bytes) = match request {
             Request::Shreds { slot, set, held, count } => {
@@ -178,7 +179,7 @@ impl Server {
             }
             Request::RelayMap(slot, number) => {
                 if !asker.relay_maps.admit(env.now, RELAY_MAP_COST, RELAY_MAP_BURST) {
-                    return Err(Counter::PacketOverBudget);
+                    return Err(DropReason::OverBudget);
                 }
                 let map = relay_maps.get(slot, number).cloned();
                 out.send_message(
@@ -213,7 +214,7 @@ impl Server {
         peer: ValidatorIndex,
         nonce: Nonce,
         shreds: Vec<Shred>,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let charged = self.charge(env, out, peer, shreds.len() * MAX_DATAGRAM_BYTES);
         if charged.is_err() || shreds.is_empty() {
             out.send_message(env, peer, &Message::Nothing(nonce));
@@ -233,10 +234,10 @@ impl Server {
         peer: ValidatorIndex,
         lookup: Lookup,
         bytes: usize,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let peers_queries = self.askers.get(&peer).map_or(0, |asker| asker.open_queries);
         if self.open_queries >= MAX_OPEN_QUERIES || peers_queries >= MAX_OPEN_QUERIES_PER_PEER {
-            return Err(Counter::PacketOverBudget);
+            return Err(DropReason::OverBudget);
         }
         self.charge(env, out, peer, bytes.max(READ_COST)).map(|()| self.query(out, peer, lookup))
     }
@@ -247,7 +248,7 @@ impl Server {
         out: &mut Outputs,
         peer: ValidatorIndex,
         bytes: usize,
-    ) -> Result<(), Counter> {
+    ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
         let rate = env.link_rate.times(0.25).min(MAX_RATE);
         let share = Rate(rate.0 / peers(env));
@@ -257,7 +258,7 @@ impl Server {
         let used = asker.favoured.backlog(env.now).div_duration_f64(share.time_for(LIGHT_BYTES));
         let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
         if asker.spent.backlog(env.now) > PEER_BURST || self.spent.backlog(env.now) > burst {
-            return Err(Counter::PacketOverBudget);
+            return Err(DropReason::OverBudget);
         }
         if is_light {
             asker.favoured.charge(env.now, share.time_for(bytes));

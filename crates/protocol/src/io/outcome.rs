@@ -1,0 +1,60 @@
+//! What became of a packet. Each outcome is counted under the [`Counter`] of the same name, with
+//! `Packet` before it, and is described there.
+
+use crate::io::counters::Counter;
+
+/// How a packet was of use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Accepted {
+    ShredNew,
+    ShredRepaired,
+    Evidence,
+    Message,
+}
+
+impl From<Accepted> for Counter {
+    fn from(outcome: Accepted) -> Self {
+        match outcome {
+            Accepted::ShredNew => Self::PacketShredNew,
+            Accepted::ShredRepaired => Self::PacketShredRepaired,
+            Accepted::Evidence => Self::PacketEvidence,
+            Accepted::Message => Self::PacketMessage,
+        }
+    }
+}
+
+/// Why a packet was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DropReason {
+    ShredSpare,
+    ShredLate,
+    Early,
+    NoEpoch,
+    ShredOtherVersion,
+    ShredOutsideRule,
+    Unsolicited,
+    Replayed,
+    OverBudget,
+    BadSignature,
+    Unauthenticated,
+    Malformed,
+}
+
+impl From<DropReason> for Counter {
+    fn from(outcome: DropReason) -> Self {
+        match outcome {
+            DropReason::ShredSpare => Self::PacketShredSpare,
+            DropReason::ShredLate => Self::PacketShredLate,
+            DropReason::Early => Self::PacketEarly,
+            DropReason::NoEpoch => Self::PacketNoEpoch,
+            DropReason::ShredOtherVersion => Self::PacketShredOtherVersion,
+            DropReason::ShredOutsideRule => Self::PacketShredOutsideRule,
+            DropReason::Unsolicited => Self::PacketUnsolicited,
+            DropReason::Replayed => Self::PacketReplayed,
+            DropReason::OverBudget => Self::PacketOverBudget,
+            DropReason::BadSignature => Self::PacketBadSignature,
+            DropReason::Unauthenticated => Self::PacketUnauthenticated,
+            DropReason::Malformed => Self::PacketMalformed,
+        }
+    }
+}
