@@ -57,7 +57,8 @@ pub use protocol::{Identity, Protocol};
 pub use time::{SlotClock, Time, WallOffset};
 pub use tree::duty;
 pub use tree::{SlotTrees, Tree};
-pub use wire::message::{Message, Nonce, Request};
+pub use wire::message::{Message, Request};
+pub use wire::nonce::Nonce;
 pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,
 };

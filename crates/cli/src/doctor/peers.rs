@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kestrel_api::Client;
 use kestrel_node::{Config, default_bind};
-use kestrel_protocol::{
+use kestrel_protocol::{Nonce, 
     Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, Packet, Time, ValidatorIndex,
 };
 use tokio::net::UdpSocket;
@@ -97,7 +97,7 @@ impl Prober<'_> {
 
     async fn ask(&self) {
         for peer in self.silent() {
-            let probe = self.auth.seal(peer.index, Message::Probe(now()).encode());
+            let probe = self.auth.seal(peer.index, Message::Probe(Nonce::at(now())).encode());
             // A peer with no route shows as silent.
             let _ = self.socket.send_to(&probe.to_bytes(), peer.address).await;
         }
@@ -119,9 +119,10 @@ impl Prober<'_> {
 
     fn note(&mut self, from: ValidatorIndex, message: Message) {
         match message {
-            Message::Alive(asked, _) => _ = self.round_trips.insert(from, now() - asked),
+            Message::Alive(asked, _) => _ = self.round_trips.insert(from, now() - asked.time()),
             // Peers ask things of every member now and then, and a nonce is the asker's clock.
             Message::Probe(sent) | Message::Request(sent, _) => {
+                let sent = sent.time();
                 self.clocks.insert(from, (sent, now()));
             }
             _ => {}

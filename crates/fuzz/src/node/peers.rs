@@ -181,7 +181,7 @@ impl Peers {
             Deed::Request { age, set, ask } => {
                 let Some(set) = pick(&rig.judge.sets, set) else { return };
                 let nonce = rig.now + ms(32_768) - ms((i64::from(age) + 32_768) as u64);
-                vec![ask.about(set, nonce).encode()]
+                vec![ask.about(set, Nonce::at(nonce)).encode()]
             }
             Deed::Reply { to, reply } => {
                 let Some((asked, request)) = pick(&rig.heard, to) else { return };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{
+use kestrel_protocol::{Nonce, 
     Body, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Packet, RelayMapId, Request, Route, ShredBitmap,
     Time, ValidatorIndex, WIRE_VERSION,
 };
@@ -132,7 +132,7 @@ impl Flood {
             1 => Body::Shred(Route::Tree(RelayMapId::default()), self.forge(plan, slot, rng)),
             _ => {
                 let nonce = Time(self.genesis.0 + now as u64 * 1_000 + rng.u64(..1_000_000));
-                Message::Request(nonce, costly_ask(plan, slot, rng)).encode()
+                Message::Request(Nonce::at(nonce), costly_ask(plan, slot, rng)).encode()
             }
         };
         if self.outsider {

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use kestrel_protocol::{RelayMapId, Time, Uncached};
+use kestrel_protocol::{Nonce, RelayMapId, Time, Uncached};
 use kestrel_shred::{CodedSet, EquivocationProof, SetId};
 
 use super::*;
@@ -101,8 +101,8 @@ fn an_honest_node_gets_no_wrapper() {
 fn a_withholder_answers_probes_and_sends_no_shred() {
     let mut bench = Bench::bystander("withhold");
     bench.pass_block();
-    bench.pass(Message::Alive(Time(1), 0).encode());
-    assert_eq!(bench.authentic_until(SECOND), [Message::Alive(Time(1), 0).encode()]);
+    bench.pass(Message::Alive(Nonce(1), 0).encode());
+    assert_eq!(bench.authentic_until(SECOND), [Message::Alive(Nonce(1), 0).encode()]);
 }
 
 #[test]

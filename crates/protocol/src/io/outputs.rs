@@ -15,7 +15,8 @@ use crate::io::storage::Write;
 use crate::rate_limiter::RateLimiter;
 use crate::time::Time;
 use crate::wire::freshness;
-use crate::wire::message::{Message, Nonce};
+use crate::wire::message::Message;
+use crate::wire::nonce::Nonce;
 use crate::wire::packet::Body;
 
 /// What IPv4 and UDP add to each datagram.
@@ -101,7 +102,7 @@ impl Outputs {
     /// A nonce that this process has not used. It is a monotonic time, and so also times the reply.
     pub(crate) fn nonce(&mut self, env: &Env) -> Nonce {
         self.last_nonce = env.now.max(Time(self.last_nonce.0 + 1));
-        self.last_nonce
+        Nonce::at(self.last_nonce)
     }
 
     /// Draws another member of the running epoch that has stake, each as likely as the next.

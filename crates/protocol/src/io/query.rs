@@ -5,7 +5,8 @@ use kestrel_shred::{BlockRef, EquivocationProof, Header, SetId, Shred, SignedHea
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::compute::Compute;
 use crate::io::storage::StoreReader;
-use crate::wire::message::{HEADERS_PER_MESSAGE, Message, Nonce};
+use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
+use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
 use crate::wire::shred_bitmap::ShredBitmap;
 

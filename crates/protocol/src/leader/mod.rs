@@ -27,7 +27,7 @@ use crate::leader::send::queue::SendQueue;
 use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
-use crate::wire::message::Nonce;
+use crate::wire::nonce::Nonce;
 use crate::wire::relay_map::{RelayMap, RelayMapId};
 
 /// How long after its slot a block may still be begun, and by when it must have been sent.
@@ -260,7 +260,7 @@ impl Leader {
         asked: Nonce,
         remoteness: Duration,
     ) {
-        self.liveness.probes.answered(now, from, asked, remoteness);
+        self.liveness.probes.answered(now, from, asked.time(), remoteness);
     }
 
     /// A new epoch governs the slots from `first` on.

@@ -15,7 +15,8 @@ use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
 use crate::wire::freshness;
-use crate::wire::message::{Message, Nonce, Request};
+use crate::wire::message::{Message, Request};
+use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Batch, Body, Packet, Route, UnhashedPacket};
 
 /// How long a peer's tip is worth chasing.
@@ -282,7 +283,7 @@ impl Protocol {
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         if self.status_poller.answered(&self.env, from, nonce) {
             self.readiness.note_poll(now, tip_slot, own_slot);
-            self.repair.timed(from, now - nonce);
+            self.repair.timed(from, now - nonce.time());
         } else {
             let answer = survey::Answer { tip: tip_slot, is_ready };
             let is_first = self.readiness.note_answer(from, nonce, answer);
@@ -292,7 +293,7 @@ impl Protocol {
             // Surveys favour the large validators, so repair learns of peers from them only when
             // it is in a hurry. Otherwise every node would come to ask the same few.
             if self.readiness(now).is_err() {
-                self.repair.timed(from, now - nonce);
+                self.repair.timed(from, now - nonce.time());
             }
             self.update_readiness();
         }

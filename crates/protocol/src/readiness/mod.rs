@@ -26,7 +26,7 @@ use crate::io::errors::NotReady;
 use crate::io::outputs::Outputs;
 use crate::readiness::survey::{Answer, Survey, Tally};
 use crate::time::{Time, ms};
-use crate::wire::message::Nonce;
+use crate::wire::nonce::Nonce;
 
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
 const PAUSE_THRESHOLD: Duration = ms(2000);

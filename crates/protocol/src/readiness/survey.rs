@@ -15,7 +15,8 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
-use crate::wire::message::{Message, Nonce, Request};
+use crate::wire::message::{Message, Request};
+use crate::wire::nonce::Nonce;
 
 /// How many peers are drawn for their stake, and how many regardless of it, on average.
 const DRAWN_BY_STAKE: u32 = 96;

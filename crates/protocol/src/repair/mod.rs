@@ -31,7 +31,8 @@ use crate::io::outputs::Outputs;
 use crate::repair::requests::{RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
-use crate::wire::message::{Nonce, Request};
+use crate::wire::message::Request;
+use crate::wire::nonce::Nonce;
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The sets that may be on their way at once: enough to fill a link across the world.

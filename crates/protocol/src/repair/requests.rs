@@ -12,7 +12,8 @@ use crate::io::outputs::Outputs;
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::repair::peers::{self, Peers};
 use crate::time::{Time, ms};
-use crate::wire::message::{Message, Nonce, Request};
+use crate::wire::message::{Message, Request};
+use crate::wire::nonce::Nonce;
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
 /// Answers are asked for at this rate at most, and at half the link, so that they neither overflow
@@ -242,7 +243,7 @@ impl Requests {
         let attempt = self.attempts.get_mut(&key)?;
         if let Some(at) = attempt.awaited.iter().position(|&peer| peer == from) {
             attempt.awaited.swap_remove(at);
-            self.peers.answered(from, env.now - attempt.nonce);
+            self.peers.answered(from, env.now - attempt.nonce.time());
         }
         if attempt.asked.contains(&from) {
             attempt.packets_got += 1;
@@ -253,7 +254,7 @@ impl Requests {
                 self.holder = Some(Holder { slot, peer: from, gave_at: env.now });
             }
             // A peer that drips out an answer must not hold up the next try for long.
-            attempt.retry_at = (env.now + STRAGGLER_TIMEOUT).min(attempt.nonce + ms(1000));
+            attempt.retry_at = (env.now + STRAGGLER_TIMEOUT).min(attempt.nonce.time() + ms(1000));
         }
         Some(attempt.retry_at)
     }

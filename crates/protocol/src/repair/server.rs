@@ -23,7 +23,8 @@ use crate::relay::maps::RelayMaps;
 use crate::repair::wants::Wants;
 use crate::time::{Time, ms};
 use crate::wire::freshness::{FRESHNESS, SeenNonces};
-use crate::wire::message::{Message, Nonce, Request};
+use crate::wire::message::{Message, Request};
+use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 
 const MAX_RATE: Rate = Rate::mbit(800);
@@ -146,7 +147,7 @@ impl Server {
         let asker = self.askers.entry(peer).or_default();
         // What was made before this process started, an earlier one may have answered.
         let started = env.clock().wall.to_wall(env.started);
-        if nonce < started || !asker.nonces.admit(env.wall_time(), nonce) {
+        if nonce.time() < started || !asker.nonces.admit(env.wall_time(), nonce) {
             return Err(DropReason::Replayed);
         }
         asker.heard_at = env.now;

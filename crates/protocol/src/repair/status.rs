@@ -10,7 +10,8 @@ use crate::equivocation::Equivocations;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
-use crate::wire::message::{Message, Nonce, PROOF_SLOTS_PER_MESSAGE, Request};
+use crate::wire::message::{Message, PROOF_SLOTS_PER_MESSAGE, Request};
+use crate::wire::nonce::Nonce;
 
 const PERIOD: Duration = ms(500);
 
@@ -47,7 +48,7 @@ impl StatusPoller {
     /// How many of the last eight polls are unanswered, not counting one that has just been sent.
     pub(crate) fn silences(&self, now: Time) -> usize {
         let ages = PERIOD..9 * PERIOD;
-        self.open.iter().filter(|&&(_, sent)| ages.contains(&(now - sent))).count()
+        self.open.iter().filter(|&&(_, sent)| ages.contains(&(now - sent.time()))).count()
     }
 
     /// The median round trip to other validators; 0 until a few have answered.
@@ -85,7 +86,7 @@ impl StatusPoller {
         };
         self.open.remove(at);
         self.round_trips.truncate(ROUND_TRIPS - 1);
-        self.round_trips.push_front(env.now - nonce);
+        self.round_trips.push_front(env.now - nonce.time());
         true
     }
 }

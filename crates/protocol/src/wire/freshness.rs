@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::time::{Time, WallOffset, ms};
-use crate::wire::message::{Message, Nonce};
+use crate::wire::message::Message;
+use crate::wire::nonce::Nonce;
 use crate::wire::packet::Body;
 
 /// A nonce is refused if it is further than this from the wall clock.
@@ -23,7 +24,7 @@ const LONGEST_TRANSIT: Duration = ms(1000);
 /// Puts the nonce of one of this node's requests or probes into wall time.
 #[inline]
 pub(crate) fn to_wire(body: Body, wall: WallOffset) -> Body {
-    let to_wall = |nonce| dithered(wall).to_wall(nonce);
+    let to_wall = |nonce: Nonce| Nonce::at(dithered(wall).to_wall(nonce.time()));
     match &body {
         Body::Message(bytes) if wall != WallOffset(0) => match Message::parse(bytes) {
             Ok(Message::Probe(nonce)) => Message::Probe(to_wall(nonce)).encode(),
@@ -43,7 +44,7 @@ pub(crate) fn from_wire(mut message: Message, wall: WallOffset) -> Message {
         Message::Alive(nonce, ..)
         | Message::Nothing(nonce)
         | Message::Headers(nonce, ..)
-        | Message::Tip(nonce, ..) => *nonce = dithered(wall).to_monotonic(*nonce),
+        | Message::Tip(nonce, ..) => *nonce = Nonce::at(dithered(wall).to_monotonic(nonce.time())),
         Message::Probe(_) | Message::Request(..) | Message::RelayMap(_) => {}
     }
     message
@@ -64,14 +65,15 @@ fn dithered(wall: WallOffset) -> WallOffset {
 #[derive(Default)]
 pub(crate) struct SeenNonces<const WINDOW: usize> {
     /// Every nonce up to this one counts as seen.
-    floor: Nonce,
+    floor: Time,
     /// At most `WINDOW` and [`MAX_RECENT`] together.
-    above_floor: BTreeSet<Nonce>,
+    above_floor: BTreeSet<Time>,
 }
 
 impl<const WINDOW: usize> SeenNonces<WINDOW> {
     /// Notes `nonce`, and says whether it is fresh at the wall time `wall` and has not been seen.
     pub(crate) fn admit(&mut self, wall: Time, nonce: Nonce) -> bool {
+        let nonce = nonce.time();
         if !(wall - FRESHNESS..=wall + FRESHNESS).contains(&nonce) {
             return false;
         }

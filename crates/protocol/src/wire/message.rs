@@ -3,14 +3,10 @@
 use bytes::{Buf, BufMut};
 use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
-use crate::time::Time;
+use crate::wire::nonce::Nonce;
 use crate::wire::packet::Body;
 use crate::wire::relay_map::{RelayMap, RelayMapId, SignedRelayMap};
 use crate::wire::shred_bitmap::ShredBitmap;
-
-/// Names a request: the time at which it was made, made unique. Replies repeat it. On the wire it
-/// is the asker's wall time, and inside the asker it is monotonic time.
-pub type Nonce = Time;
 
 /// The most headers in one [`Message::Headers`].
 pub(crate) const HEADERS_PER_MESSAGE: usize = 16;
@@ -128,7 +124,7 @@ impl Message {
 
     fn read(rest: &mut &[u8]) -> Option<Self> {
         let (kind, word) = (rest.try_get_u8().ok()?, rest.try_get_u64_le().ok()?);
-        let nonce = Time(word);
+        let nonce = Nonce(word);
         Some(match kind {
             PROBE => Self::Probe(nonce),
             ALIVE => Self::Alive(nonce, rest.try_get_u16_le().ok()?),

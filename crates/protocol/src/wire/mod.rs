@@ -2,6 +2,7 @@
 
 pub(crate) mod freshness;
 pub(crate) mod message;
+pub(crate) mod nonce;
 pub(crate) mod packet;
 pub(crate) mod relay_map;
 pub(crate) mod shred_bitmap;

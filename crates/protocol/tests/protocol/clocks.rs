@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Cluster, Counter, Event, LedSlots, Message, PublishError, Request, Time, WallOffset,
+    Cluster, Counter, Event, LedSlots, Message, Nonce, PublishError, Request, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -239,8 +239,10 @@ fn a_leader_probes_ahead_of_its_slots_again_after_a_step() {
 
 #[test]
 fn nonces_from_the_future_neither_shut_their_sender_out_nor_can_be_replayed() {
-    let kinds: [fn(Time) -> Message; 2] =
-        [Message::Probe, |nonce| Message::Request(nonce, Request::Tail(Slot(0)))];
+    let kinds: [fn(Time) -> Message; 2] = [
+        |at| Message::Probe(Nonce::at(at)),
+        |at| Message::Request(Nonce::at(at), Request::Tail(Slot(0))),
+    ];
     for message in kinds {
         let mut net = Net::of(2);
         net.nodes[1].linked = false;

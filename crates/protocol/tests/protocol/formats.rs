@@ -1,6 +1,6 @@
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Message, Packet, RelayMap, RelayMapId,
-    Request, Route, Settings, ShredBitmap, SignedRelayMap, SlotTrees, Time, ValidatorFile,
+    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Message, Nonce, Packet, RelayMap, RelayMapId,
+    Request, Route, Settings, ShredBitmap, SignedRelayMap, SlotTrees, ValidatorFile,
     ValidatorIndex, pair_key,
 };
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Shredder, Slot};
@@ -12,7 +12,7 @@ use crate::net::{Net, file, key};
 const PARENT: BlockRef = BlockRef { slot: Slot(3), id: BlockId([9; 32]) };
 
 fn messages() -> Vec<Message> {
-    let (net, nonce) = (Net::of(1), Time(0x0102_0304_0506_0708));
+    let (net, nonce) = (Net::of(1), Nonce(0x0102_0304_0506_0708));
     let (slot, set) = (PARENT.slot, PARENT.id.into());
     let header = **net.shred(5, Some(PARENT), b"x")[0].header();
     let (number, map) = (RelayMapId::new(1).unwrap(), RelayMap::new([2, 9], [1]));

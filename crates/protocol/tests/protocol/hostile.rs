@@ -1,4 +1,4 @@
-use kestrel_protocol::{
+use kestrel_protocol::{Nonce, 
     Authenticator, Body, Cluster, Counter, Event, Message, RelayMap, RelayMapId, Request, Route,
     ShredBitmap, SignedRelayMap, SlotTrees, ValidatorIndex,
 };
@@ -132,7 +132,7 @@ fn a_replayed_request_is_never_served_again() {
     let mut net = started(3);
     let block = net.publish(0, None, &bytes(100_000, 1));
     net.run(300);
-    let request = Message::Request(net.now, ask_for(block)).encode();
+    let request = Message::Request(Nonce::at(net.now), ask_for(block)).encode();
     for wait in [0, 1000, 28_000, 2000, 60_000] {
         net.run(wait);
         net.inject(2, 1, request.clone());
@@ -145,7 +145,7 @@ fn a_restart_does_not_make_an_answered_request_new() {
     let mut net = started(3);
     let block = net.publish(0, None, &bytes(100_000, 1));
     net.run(300);
-    let request = Message::Request(net.now, ask_for(block)).encode();
+    let request = Message::Request(Nonce::at(net.now), ask_for(block)).encode();
     net.run(1);
     net.restart(1, net.nodes[1].disk.clone());
     net.inject(2, 1, request);
@@ -161,12 +161,12 @@ fn a_greedy_asker_is_limited_and_does_not_shut_out_others() {
     for _ in 0..1000 {
         net.run(1);
         (2..5).for_each(|greedy| {
-            net.inject(greedy, 1, Message::Request(net.now, ask_for(block)).encode())
+            net.inject(greedy, 1, Message::Request(Nonce::at(net.now), ask_for(block)).encode())
         });
     }
     assert!(net.nodes[1].count(Counter::SentBytes) - sent < 3 * 11_000_000);
     let served = net.nodes[1].count(Counter::RepairsServed);
-    net.inject(9, 1, Message::Request(net.now + ms(1), ask_for(block)).encode());
+    net.inject(9, 1, Message::Request(Nonce::at(net.now + ms(1)), ask_for(block)).encode());
     assert_eq!(net.nodes[1].count(Counter::RepairsServed), served + 1);
 }
 
@@ -175,7 +175,7 @@ fn replayed_probes_do_not_get_a_node_taken_for_dead() {
     for age in [5000, 60_000] {
         let mut net = Net::of(3);
         net.nodes[2].linked = false;
-        let probe = |net: &mut Net| Message::Probe(net.now).encode();
+        let probe = |net: &mut Net| Message::Probe(Nonce::at(net.now)).encode();
         let recorded = Vec::from_iter((0..200).map(|_| {
             net.run(40);
             let probe = probe(&mut net);

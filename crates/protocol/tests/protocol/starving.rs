@@ -203,7 +203,7 @@ fn askers_that_never_burst_cannot_take_all_that_is_served() {
     let ask = Request::Shreds { slot, set, held: ShredBitmap::default(), count: 100 };
     let is_served = |net: &mut Net, asker| {
         let before = net.nodes[VICTIM].count(Counter::RepairsServed);
-        net.inject(asker, VICTIM, Message::Request(net.now, ask.clone()).encode());
+        net.inject(asker, VICTIM, Message::Request(Nonce::at(net.now), ask.clone()).encode());
         net.nodes[VICTIM].count(Counter::RepairsServed) > before
     };
     let (mut modest_served, mut greedy_served) = (0, [0; 6]);
@@ -230,7 +230,7 @@ fn late_shreds_to_compare_leave_room_for_requests() {
     let victim = ValidatorIndex(VICTIM as u32);
     let seal = |from, body| net.authenticator(from).seal(victim, body);
     let late = (0..900).map(|n| seal(2 + n % 3, by_tree(&sets[n % 2], 0)));
-    let request = seal(5, Message::Request(net.now, Request::Tail(block.slot)).encode());
+    let request = seal(5, Message::Request(Nonce::at(net.now), Request::Tail(block.slot)).encode());
     let packets = Vec::from_iter(late.chain([request]));
     let served = net.with(VICTIM, |protocol, now| {
         packets.into_iter().for_each(|packet| protocol.receive(now, packet));
@@ -247,7 +247,7 @@ fn asking_for_a_relay_map_again_and_again_gets_few_answers() {
     let ask = Request::RelayMap(Slot(0), RelayMapId::new(1).unwrap());
     for _ in 0..1000 {
         net.run(1);
-        net.inject(2, VICTIM, Message::Request(net.now + ms(1), ask.clone()).encode());
+        net.inject(2, VICTIM, Message::Request(Nonce::at(net.now + ms(1)), ask.clone()).encode());
     }
     assert!(net.nodes[VICTIM].count(Counter::SentPackets) - sent < 400);
 }
@@ -304,12 +304,12 @@ fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Request) -> us
             if millis % period == 0 {
                 for nth in 0..2 {
                     let nonce = net.now + std::time::Duration::from_nanos(nth);
-                    net.inject(follower, VICTIM, Message::Request(nonce, attack(tip)).encode());
+                    net.inject(follower, VICTIM, Message::Request(Nonce::at(nonce), attack(tip)).encode());
                 }
             }
             if millis == 0 && round >= 4 {
                 let ask = Request::Shreds { slot, set, held: ShredBitmap::default(), count: 1 };
-                net.inject(honest, VICTIM, Message::Request(net.now, ask).encode());
+                net.inject(honest, VICTIM, Message::Request(Nonce::at(net.now), ask).encode());
             }
             if let Some((_, answer)) = reading.take_if(|(done_at, _)| *done_at <= net.now) {
                 net.with(VICTIM, |protocol, now| protocol.handle_answer(now, answer));

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kestrel_protocol::{
+use kestrel_protocol::{Nonce, 
     Body, Counter, Event, Message, RelayMap, RelayMapId, Request, Route, ShredBitmap,
     SignedRelayMap, SlotTrees, Tree, ValidatorIndex,
 };
@@ -68,7 +68,7 @@ impl Scene {
     fn ask_for(&mut self, number: usize) {
         let (set, held) = (self.sets[number].header().id(), ShredBitmap::default());
         let ask = Request::Shreds { slot: Slot(0), set, held, count: 1 };
-        self.net.inject(2, VICTIM.get(), Message::Request(self.net.now, ask).encode());
+        self.net.inject(2, VICTIM.get(), Message::Request(Nonce::at(self.net.now), ask).encode());
     }
 
     /// The routes of the shreds that the node sends from now on.

@@ -8,7 +8,8 @@ use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
 use crate::tree::duty::{Duty, ONE};
-use crate::wire::message::{Message, Nonce};
+use crate::wire::message::Message;
+use crate::wire::nonce::Nonce;
 
 /// A validator that has not answered is asked again this often, and less once it is down.
 const RETRY: Duration = ms(40);
@@ -79,7 +80,7 @@ impl Probes {
     }
 
     pub(crate) fn send_due(&mut self, env: &Env, out: &mut Outputs) {
-        let (now, probe) = (env.now, Message::Probe(env.now).encode());
+        let (now, probe) = (env.now, Message::Probe(Nonce::at(env.now)).encode());
         for (peer, probed) in (0..).map(ValidatorIndex).zip(&mut self.all) {
             let retry = if probed.silence(now) > 2 * DOWN_AFTER { RETRY_WHEN_DOWN } else { RETRY };
             if probed.gap.is_some() && now >= probed.due.max(probed.asked + retry) {
@@ -94,7 +95,7 @@ impl Probes {
         &mut self,
         now: Time,
         from: ValidatorIndex,
-        asked: Nonce,
+        asked: Time,
         remoteness: Duration,
     ) {
         if let Some(probed) = self.all.get_mut(from.get())
