@@ -70,17 +70,17 @@ impl TryFrom<proto::BlockInfo> for BlockInfo {
     }
 }
 
-impl From<EquivocationProof> for proto::Proof {
+impl From<EquivocationProof> for proto::EquivocationProof {
     fn from(proof: EquivocationProof) -> Self {
         let conflict = proof.conflict().to_string();
         Self { slot: proof.slot().0, encoded: proof.to_bytes().into(), conflict }
     }
 }
 
-impl TryFrom<proto::Proof> for EquivocationProof {
+impl TryFrom<proto::EquivocationProof> for EquivocationProof {
     type Error = Status;
 
-    fn try_from(proof: proto::Proof) -> Result<Self, Status> {
+    fn try_from(proof: proto::EquivocationProof) -> Result<Self, Status> {
         Self::from_bytes(&proof.encoded).map_err(|why| Status::invalid_argument(why.to_string()))
     }
 }

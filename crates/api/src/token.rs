@@ -22,12 +22,12 @@ pub struct BadToken;
 
 impl Token {
     /// Puts the token in a request's metadata.
-    pub fn show(&self, metadata: &mut MetadataMap) {
+    pub fn attach_to(&self, metadata: &mut MetadataMap) {
         metadata.insert(METADATA_KEY, self.0.clone());
     }
 
     /// Whether a request's metadata has this token. The time taken does not tell how near it is.
-    pub fn is_shown(&self, metadata: &MetadataMap) -> bool {
+    pub fn is_attached_to(&self, metadata: &MetadataMap) -> bool {
         let shown = metadata.get(METADATA_KEY);
         shown.is_some_and(|shown| shown.as_bytes().ct_eq(self.0.as_bytes()).into())
     }

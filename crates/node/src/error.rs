@@ -9,6 +9,7 @@ use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
 pub enum StartError {
     #[error(transparent)]
     Store(#[from] kestrel_store::Error),
@@ -28,6 +29,7 @@ pub enum StartError {
 /// Why a call to a node failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
 pub enum Error {
     #[error("the node has stopped")]
     Stopped,

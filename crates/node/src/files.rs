@@ -21,6 +21,7 @@ pub struct FileError {
 /// What is wrong with a file.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
 pub enum FileProblem {
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -65,7 +65,7 @@ impl Node {
         let disk = config.disk.unwrap_or_else(|| Arc::new(OsDisk));
         let (mut store, mut recovered) =
             Store::open_on(disk, &config.data_dir, config.cluster.id())?;
-        store.keep_fresh(config.cache_bytes);
+        store.set_cache_bytes(config.cache_bytes);
 
         kestrel_shred::warm_up();
 

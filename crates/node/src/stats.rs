@@ -6,6 +6,7 @@ use kestrel_protocol::Counters;
 
 /// A snapshot of a node's figures. Counts run from its start.
 #[derive(Clone, Debug, Default)]
+#[non_exhaustive]
 pub struct Stats {
     /// What became of each packet, set and block.
     pub protocol: Counters,
@@ -27,6 +28,7 @@ pub struct Stats {
 
 /// Figures about the socket.
 #[derive(Clone, Debug, Default)]
+#[non_exhaustive]
 pub struct NetworkStats {
     /// Datagrams received, whatever they held.
     pub packets_received: u64,
@@ -58,6 +60,7 @@ pub struct NetworkStats {
 
 /// Figures about the store.
 #[derive(Clone, Debug, Default)]
+#[non_exhaustive]
 pub struct DiskStats {
     /// How long the writes took that need no sync.
     pub write_time: Histogram,

@@ -11,6 +11,7 @@ const MAX_LISTED_LEADER_SLOTS: usize = 16;
 
 /// Where a node stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Status {
     /// Its key.
     pub key: PublicKey,

@@ -1,10 +1,6 @@
 //! The coding rule, which fixes the shape of every set, and the coding of a set's payloads.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-
-use crate::Header;
-use crate::coder::{self, join};
 
 /// The block bytes, or the parity, in one shred.
 pub const PAYLOAD_BYTES: usize = 1024;
@@ -93,14 +89,6 @@ impl CodingRule {
         let recovery = least + ((full_recovery - least) * data).div_ceil(full_data);
         Shape { data: data as u8, recovery: recovery as u8 }
     }
-
-    /// Whether a leader that follows this rule could have made `header`.
-    pub fn allows(self, header: &Header, max_block_bytes: usize) -> bool {
-        let len = header.len as usize;
-        header.shape == self.shape(len)
-            && header.last == (len < self.set_bytes())
-            && usize::from(header.number) * self.set_bytes() + len <= max_block_bytes
-    }
 }
 
 impl Default for CodingRule {
@@ -136,51 +124,4 @@ impl From<CodingRule> for String {
     fn from(rule: CodingRule) -> String {
         rule.to_string()
     }
-}
-
-/// Builds the code's tables now. Otherwise the first set waits for them, for over 10 ms.
-pub fn warm_up() {
-    let (shape, payload) = (CodingRule::default().full(), [0; PAYLOAD_BYTES]);
-    let every_other = Vec::from_iter(shape.indices().map(|i| (i % 2 == 0).then_some(&payload)));
-    decode(shape, &every_other);
-}
-
-/// Every payload of a set. The data is apart, since it is kept for far longer than the parity.
-pub(crate) struct Payloads {
-    /// Padded with zeros to a whole payload.
-    pub data: Bytes,
-    pub parity: Vec<u8>,
-}
-
-impl Payloads {
-    pub fn get(&self, index: u8) -> &Payload {
-        self.iter().nth(index.into()).expect("the index is one of the shape's")
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Payload> {
-        self.data.as_chunks().0.iter().chain(self.parity.as_chunks().0)
-    }
-}
-
-/// Computes the parity of `data`.
-pub(crate) fn encode(shape: Shape, data: &[u8]) -> Payloads {
-    let mut padded = Vec::with_capacity(shape.data() * PAYLOAD_BYTES);
-    padded.extend_from_slice(data);
-    padded.resize(shape.data() * PAYLOAD_BYTES, 0);
-    with_parity(shape, padded)
-}
-
-fn with_parity(shape: Shape, data: Vec<u8>) -> Payloads {
-    let parity = coder::parity(shape, &data);
-    Payloads { data: data.into(), parity }
-}
-
-/// Every payload of a set, from exactly `shape.data()` of them, listed by index.
-pub(crate) fn decode(shape: Shape, held: &[Option<&Payload>]) -> Payloads {
-    let data = shape.data();
-    if held[..data].iter().all(Option::is_some) {
-        return with_parity(shape, join(data, held.iter().flatten().map(|held| &held[..])));
-    }
-    let (data, parity) = coder::rebuild(shape, held);
-    Payloads { data: data.into(), parity }
 }

@@ -4,11 +4,11 @@ use std::ops::Deref;
 
 use bytes::{Buf, BufMut};
 
+use crate::coding::{CodingRule, PAYLOAD_BYTES, Shape};
 use crate::hash::{self, Hash, padded};
-use crate::{
-    BadSignature, BlockId, BlockRef, ClusterId, Malformed, PAYLOAD_BYTES, PublicKey, SecretKey,
-    SetId, Shape, Signature, Slot,
-};
+use crate::ids::{BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
+use crate::keys::{BadSignature, SecretKey, Signature};
+use crate::malformed::Malformed;
 
 /// Stands for genesis where a parent's slot is written.
 const NO_SLOT: u64 = u64::MAX;
@@ -144,6 +144,16 @@ impl Header {
 
     pub(crate) fn hash_input(&self) -> [u8; 128] {
         padded(&[&self.to_bytes()])
+    }
+}
+
+impl CodingRule {
+    /// Whether a leader that follows this rule could have made `header`.
+    pub fn allows(self, header: &Header, max_block_bytes: usize) -> bool {
+        let len = header.len as usize;
+        header.shape == self.shape(len)
+            && header.last == (len < self.set_bytes())
+            && usize::from(header.number) * self.set_bytes() + len <= max_block_bytes
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 
-use crate::PublicKey;
+use crate::ids::PublicKey;
 
 /// An Ed25519 signature.
 pub type Signature = [u8; 64];

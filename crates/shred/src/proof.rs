@@ -1,6 +1,10 @@
 //! Proof that a leader equivocated: two of its signed shreds that cannot be part of one block.
 
-use crate::{BadSignature, ClusterId, Conflict, Malformed, PublicKey, Shred, Slot};
+use crate::header::Conflict;
+use crate::ids::{ClusterId, PublicKey, Slot};
+use crate::keys::BadSignature;
+use crate::malformed::Malformed;
+use crate::shred::Shred;
 
 /// The first byte of an encoded proof.
 const FORMAT: u8 = 1;
@@ -14,6 +18,7 @@ pub struct EquivocationProof {
 
 /// Why some bytes prove nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum BadProof {
     /// They are in a format that this program does not know.
     #[error("the proof is in format {0}, and only format {FORMAT} is known")]

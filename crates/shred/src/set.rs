@@ -4,13 +4,15 @@ use std::fmt;
 
 use bytes::Bytes;
 
-use crate::coding::{self, Payload, Payloads};
+use crate::coder::{self, Payloads};
+use crate::coding::{PAYLOAD_BYTES, Payload};
 use crate::hash;
+use crate::header::{Header, SignedHeader, VerifiedHeader};
+use crate::ids::ClusterId;
+use crate::keys::SecretKey;
+use crate::malformed::Malformed;
 use crate::merkle::Tree;
-use crate::{
-    ClusterId, Header, Malformed, PAYLOAD_BYTES, SecretKey, Shred, SignedHeader, VerifiedHeader,
-    VerifiedShred,
-};
+use crate::shred::{Shred, VerifiedShred};
 
 /// The signed shreds are not the coding of any data. Every subset of them shows this alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -83,7 +85,7 @@ impl CodedSet {
 
     /// Computes a stored set's parity again.
     pub fn encode(set: &Set) -> Result<Self, BadCode> {
-        let payloads = coding::encode(set.header.shape, &set.data);
+        let payloads = coder::encode(set.header.shape, &set.data);
         let tree = tree_over(&payloads);
         Self::checked(set.header, payloads, tree)
     }
@@ -119,7 +121,7 @@ impl CodedSet {
             given[usize::from(shred.index())] = Some(shred.payload());
             leaves[usize::from(shred.index())] = Some(shred.leaf());
         }
-        let payloads = coding::decode(header.shape, &given);
+        let payloads = coder::decode(header.shape, &given);
 
         let unhashed = payloads.iter().zip(&leaves).filter(|(_, leaf)| leaf.is_none());
         let mut new_leaves = hash::LEAF.hash_each(unhashed.map(|(payload, _)| payload)).into_iter();

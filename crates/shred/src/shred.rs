@@ -9,20 +9,16 @@ use std::sync::Arc;
 
 use bytes::BufMut;
 
-use crate::coding::Payload;
+use crate::coding::{MAX_SHREDS, PAYLOAD_BYTES, Payload};
 use crate::hash::{self, Hash, LANES, padded};
+use crate::header::{Header, SignedHeader, VerifiedHeader};
+use crate::ids::{SetId, Slot};
+use crate::keys::Signature;
+use crate::malformed::Malformed;
 use crate::merkle::{self, Tree};
-use crate::{
-    Header, MAX_SHREDS, PAYLOAD_BYTES, SetId, Signature, SignedHeader, Slot, VerifiedHeader,
-};
 
 const SENT_HEADER_BYTES: usize = Header::BYTES - size_of::<Hash>();
 const FIXED_BYTES: usize = SENT_HEADER_BYTES + size_of::<Signature>() + 1 + PAYLOAD_BYTES;
-
-/// Bytes that are not in the expected format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed bytes")]
-pub struct Malformed;
 
 /// A well-formed shred whose signature has not been checked. Clones share its bytes.
 #[derive(Clone)]

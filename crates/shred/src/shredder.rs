@@ -1,6 +1,11 @@
 //! The leader's side: cutting a block into a chain of signed sets.
 
-use crate::{BlockRef, ClusterId, CodedSet, CodingRule, Header, SecretKey, SetId, Slot, coding};
+use crate::coder;
+use crate::coding::CodingRule;
+use crate::header::Header;
+use crate::ids::{BlockRef, ClusterId, SetId, Slot};
+use crate::keys::SecretKey;
+use crate::set::CodedSet;
 
 /// Cuts one block into sets. The same bytes always give the same shreds and the same block id.
 #[derive(Debug)]
@@ -46,7 +51,7 @@ impl Shredder {
             previous,
             merkle_root: [0; 32],
         };
-        let payloads = coding::encode(header.shape, data);
+        let payloads = coder::encode(header.shape, data);
         let coded = CodedSet::signed(header, payloads, self.cluster, &self.leader);
         self.next = (!header.last).then(|| (number + 1, coded.header().id()));
         coded

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use kestrel_shred::{BlockRef, ClusterId, Slot};
 
-use crate::FORMAT;
+use crate::version::FORMAT;
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why the store could not do something.
 #[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum Error {
     /// The operating system refused or failed.
     #[error("{}: {cause}", path.display())]
@@ -66,5 +67,13 @@ pub(crate) trait At<T> {
 impl<T> At<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T> {
         self.map_err(|cause| Error::Io { path: path.into(), cause: cause.into() })
+    }
+}
+
+/// Turns "no such file" into `None`.
+pub(crate) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }

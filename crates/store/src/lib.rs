@@ -33,30 +33,17 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod chain;
-mod disk;
-mod epochs;
 mod error;
-mod files;
-mod folder;
-mod fresh;
-mod index;
-mod manifest;
-mod page;
-mod reader;
-mod recovery;
-mod scrub;
-mod slots;
-mod state;
-mod store;
-mod verify;
+mod format;
+mod io;
+mod read;
+mod version;
+mod write;
 
-pub use disk::{Access, Disk, DiskFile, OsDisk};
 pub use error::Error;
-pub use reader::{BlockSets, Reader};
-pub use scrub::Scrubber;
-pub use store::Store;
-pub use verify::{Flaw, Verdict};
-
-/// The version of the disk format that this program reads and writes.
-pub const FORMAT: u32 = 2;
+pub use io::disk::{Access, Disk, DiskFile, OsDisk};
+pub use read::reader::{BlockSets, Reader};
+pub use read::scrub::Scrubber;
+pub use read::verify::{Flaw, VerifyReport};
+pub use version::FORMAT;
+pub use write::store::Store;

@@ -25,6 +25,7 @@ pub struct TimedEvent {
 /// Something that a node reports.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each is the .proto's kind of the same name")]
+#[non_exhaustive]
 pub enum Event {
     Complete { info: BlockInfo, repaired: bool, later_wave: bool },
     Connected(BlockRef),
@@ -134,6 +135,7 @@ impl TryFrom<proto::ListForksResponse> for Forks {
 /// A node at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are those of the .proto's `NodeStatus`")]
+#[non_exhaustive]
 pub struct NodeStatus {
     pub key: PublicKey,
     pub address: String,

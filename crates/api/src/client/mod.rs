@@ -31,8 +31,9 @@ use tonic::{Request, Status};
 pub use self::answers::{Event, Forks, NodeStatus, Piece, TimedEvent};
 pub use self::streams::{BlockReader, ByteStream, Publisher, Subscription};
 use crate::convert::{keys, name_bytes};
+use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
-use crate::{Token, proto};
+use crate::token::Token;
 
 /// HTTP/2's default of 16 KiB would cost the node sixteen frames for each set of a block.
 const MAX_FRAME_BYTES: u32 = 512 << 10;
@@ -109,7 +110,7 @@ impl Client {
     /// Starts to publish a block whose bytes are still to come, up to 1.5 s before its slot.
     /// A refusal is told by the publisher's calls.
     pub fn begin_block(&self, slot: Slot, parent: Option<BlockRef>) -> Publisher {
-        Publisher::begin(self, slot, parent)
+        Publisher::begin(self.stub(), self.token.as_ref(), slot, parent)
     }
 
     /// Follows the node's events, after a replay from the slot `from`, if one is given.
@@ -180,7 +181,7 @@ impl Client {
     fn request<T>(&self, message: T) -> Request<T> {
         let mut request = Request::new(message);
         if let Some(token) = &self.token {
-            token.show(request.metadata_mut());
+            token.attach_to(request.metadata_mut());
         }
         request
     }

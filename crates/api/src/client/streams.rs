@@ -7,12 +7,15 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Status, Streaming};
+use tonic::transport::Channel;
+use tonic::{Request, Status, Streaming};
 
-use super::{Client, Piece, TimedEvent};
+use crate::client::answers::{Piece, TimedEvent};
 use crate::convert::required;
 use crate::proto::publish_request::{Begin, Part};
+use crate::proto::turbine_client::TurbineClient;
 use crate::proto::{self, PublishRequest};
+use crate::token::Token;
 
 /// A block is sent in messages of at most this, so that its first sets leave before its last
 /// bytes have reached the node.
@@ -30,12 +33,20 @@ pub struct Publisher {
 }
 
 impl Publisher {
-    pub(super) fn begin(client: &Client, slot: Slot, parent: Option<BlockRef>) -> Self {
+    pub(super) fn begin(
+        mut stub: TurbineClient<Channel>,
+        token: Option<&Token>,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Self {
         let (parts, rest) = mpsc::channel(WAITING_MESSAGES);
         let begin = Part::Begin(Begin { slot: slot.0, parent: parent.map(Into::into) });
         let all = tokio_stream::once(begin).chain(ReceiverStream::new(rest));
-        let request = client.request(all.map(|part| PublishRequest { part: Some(part) }));
-        let (mut stub, mut call) = (client.stub(), JoinSet::new());
+        let mut request = Request::new(all.map(|part| PublishRequest { part: Some(part) }));
+        if let Some(token) = token {
+            token.attach_to(request.metadata_mut());
+        }
+        let mut call = JoinSet::new();
         call.spawn(
             async move { required("block", stub.publish(request).await?.into_inner().block) },
         );

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
 
 use super::connections::{Connection, Connections, Socket};
-use crate::Address;
+use crate::address::Address;
 
 /// Whoever may write to a socket's file may call, so only its owner and group may.
 const SOCKET_MODE: u32 = 0o660;

@@ -35,7 +35,7 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
 
 /// How the slots have turned out, counted from the node's events.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Tally {
+pub(super) struct EventCounts {
     complete: u64,
     repaired: u64,
     later_wave: u64,
@@ -45,7 +45,7 @@ pub(super) struct Tally {
     failed_publishes: u64,
 }
 
-impl Tally {
+impl EventCounts {
     pub(super) fn count(&mut self, event: &Event) {
         match event {
             Event::Complete { repaired, later_wave, .. } => {
@@ -75,10 +75,10 @@ impl Tally {
 }
 
 /// The text of `/metrics`.
-pub(super) fn page(status: &Status, stats: &Stats, tally: &Tally) -> String {
+pub(super) fn page(status: &Status, stats: &Stats, event_counts: &EventCounts) -> String {
     let mut families = Vec::new();
     let mut outcomes = Vec::new();
-    for (name, help, count) in counts(stats).chain(tally.counts()) {
+    for (name, help, count) in counts(stats).chain(event_counts.counts()) {
         match name.strip_prefix(OUTCOME) {
             Some(outcome) => outcomes.push(labelled(counter(count), "outcome", outcome)),
             None => families.push(family(&format!("{name}_total"), help, [counter(count)])),

@@ -32,7 +32,7 @@ use self::monitor::Monitor;
 use self::options::Access;
 pub use self::options::{Options, ServeError, Tls};
 use self::service::Service;
-use crate::Address;
+use crate::address::Address;
 use crate::proto::turbine_server::TurbineServer;
 
 /// The calls that one connection may have open.
@@ -140,7 +140,7 @@ impl GrpcListener {
         let service = Service { node: node.clone(), access: access.clone() };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let readers = access.clone();
-        let may_read = move |call: Request<()>| readers.to_read(call.metadata()).map(|()| call);
+        let may_read = move |call: Request<()>| readers.check_read(call.metadata()).map(|()| call);
         let routes = standard.add_service(InterceptedService::new(service, may_read));
         let routes = admission::guard(routes, listener.connections.clone(), access);
         let router = transport.add_routes(routes);

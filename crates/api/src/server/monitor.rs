@@ -18,22 +18,22 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 use super::listen::Listener;
-use super::metrics::{self, Tally};
+use super::metrics::{self, EventCounts};
 use crate::proto::turbine_server::SERVICE_NAME;
 
 /// A packet thread that takes this long to answer is stuck.
-const PATIENCE: Duration = Duration::from_secs(5);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why the answer to a probe is no.
-type Unwell = (StatusCode, String);
+type ProbeFailure = (StatusCode, String);
 
-fn unwell(why: impl std::fmt::Display) -> Unwell {
+fn unavailable(why: impl std::fmt::Display) -> ProbeFailure {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n"))
 }
 
-async fn ask<T>(call: impl Future<Output = Result<T, Error>>) -> Result<T, Unwell> {
-    let answer = tokio::time::timeout(PATIENCE, call).await;
-    answer.map_err(|_| unwell("the node does not answer"))?.map_err(unwell)
+async fn ask<T>(call: impl Future<Output = Result<T, Error>>) -> Result<T, ProbeFailure> {
+    let answer = tokio::time::timeout(STATUS_TIMEOUT, call).await;
+    answer.map_err(|_| unavailable("the node does not answer"))?.map_err(unavailable)
 }
 
 /// Watches a node on behalf of those who monitor it. Clones share what it has seen.
@@ -41,24 +41,24 @@ async fn ask<T>(call: impl Future<Output = Result<T, Error>>) -> Result<T, Unwel
 pub(super) struct Monitor {
     node: Node,
     reporter: HealthReporter,
-    tally: Arc<Mutex<Tally>>,
+    event_counts: Arc<Mutex<EventCounts>>,
 }
 
 impl Monitor {
     /// Returns once the health service has its first answer.
     pub(super) async fn new(node: Node, reporter: HealthReporter) -> Self {
-        let monitor = Self { node, reporter, tally: Arc::default() };
+        let monitor = Self { node, reporter, event_counts: Arc::default() };
         monitor.report_health().await;
         monitor
     }
 
-    /// Keeps the tally and gRPC's health service up to date, until the node stops.
+    /// Keeps the event_counts and gRPC's health service up to date, until the node stops.
     pub(super) async fn follow(self) {
         // Subscribing again covers having been cut off.
         while let Ok(mut events) = self.node.subscribe(None).await {
             self.report_health().await;
             while let Ok(TimedEvent { event, .. }) = events.next().await {
-                self.tally.lock().await.count(&event);
+                self.event_counts.lock().await.count(&event);
                 if matches!(
                     event,
                     Event::Ready | Event::NotReady(_) | Event::DiskFault | Event::DiskRecovered
@@ -94,20 +94,20 @@ impl Monitor {
         self.reporter.set_service_status(SERVICE_NAME, status).await;
     }
 
-    async fn liveness(&self) -> Result<&'static str, Unwell> {
+    async fn liveness(&self) -> Result<&'static str, ProbeFailure> {
         ask(self.node.status()).await.map(|_| "live\n")
     }
 
-    async fn readiness(&self) -> Result<&'static str, Unwell> {
+    async fn readiness(&self) -> Result<&'static str, ProbeFailure> {
         match ask(self.node.status()).await? {
-            status if status.disk_fault => Err(unwell("writes to the disk are failing")),
-            status => status.readiness.map(|()| "ready\n").map_err(unwell),
+            status if status.disk_fault => Err(unavailable("writes to the disk are failing")),
+            status => status.readiness.map(|()| "ready\n").map_err(unavailable),
         }
     }
 
-    async fn scrape(&self) -> Result<impl IntoResponse + use<>, Unwell> {
+    async fn scrape(&self) -> Result<impl IntoResponse + use<>, ProbeFailure> {
         let (status, stats) = tokio::try_join!(ask(self.node.status()), ask(self.node.stats()))?;
-        let page = metrics::page(&status, &stats, &*self.tally.lock().await);
+        let page = metrics::page(&status, &stats, &*self.event_counts.lock().await);
         Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], page))
     }
 }

@@ -11,7 +11,8 @@ use std::net::SocketAddr;
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 
-use crate::{Address, Token};
+use crate::address::Address;
+use crate::token::Token;
 
 /// How to serve a node. The default listens nowhere.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +40,7 @@ impl Tls {
 
 /// Why an API cannot be served.
 #[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum ServeError {
     /// Anyone on the network could have published or set the root.
     #[error("the API will not listen on {0}, which is beyond loopback, without TLS and a token")]
@@ -84,17 +86,17 @@ pub(super) enum Access {
 impl Access {
     /// Whether a call comes from the operator's own client, which the limits on strangers spare.
     pub(super) fn trusts(&self, metadata: &MetadataMap) -> bool {
-        self.to_change(metadata).is_ok()
+        self.check_change(metadata).is_ok()
     }
 
-    pub(super) fn to_read(&self, metadata: &MetadataMap) -> Result<(), Status> {
+    pub(super) fn check_read(&self, metadata: &MetadataMap) -> Result<(), Status> {
         match self {
             Self::Open | Self::OpenToRead(_) => Ok(()),
             Self::Closed(token) => require(token, metadata),
         }
     }
 
-    pub(super) fn to_change(&self, metadata: &MetadataMap) -> Result<(), Status> {
+    pub(super) fn check_change(&self, metadata: &MetadataMap) -> Result<(), Status> {
         match self {
             Self::Open => Ok(()),
             Self::OpenToRead(Some(token)) | Self::Closed(token) => require(token, metadata),
@@ -106,7 +108,7 @@ impl Access {
 }
 
 fn require(token: &Token, metadata: &MetadataMap) -> Result<(), Status> {
-    token.is_shown(metadata).then_some(()).ok_or_else(|| {
+    token.is_attached_to(metadata).then_some(()).ok_or_else(|| {
         Status::unauthenticated(
             "this call needs the node's token, as `authorization: Bearer TOKEN`",
         )

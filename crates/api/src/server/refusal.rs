@@ -21,7 +21,8 @@ fn code(error: &Error) -> Code {
         Error::NotFound(_) => Code::NotFound,
         Error::Damaged(_) => Code::DataLoss,
         Error::Lagged | Error::TooManySubscribers => Code::ResourceExhausted,
-        Error::Store(_) => Code::Internal,
+        // That is `Error::Store`, and any error that the node gains later.
+        _ => Code::Internal,
     }
 }
 

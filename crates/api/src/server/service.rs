@@ -31,7 +31,7 @@ pub(super) struct Service {
 impl Service {
     /// The message of a call that changes the node, if its caller may.
     fn change<T>(&self, request: Request<T>) -> Result<T, Status> {
-        self.access.to_change(request.metadata()).map(|()| request.into_inner())
+        self.access.check_change(request.metadata()).map(|()| request.into_inner())
     }
 }
 
@@ -40,7 +40,7 @@ impl Turbine for Service {
     type SubscribeStream = Items<proto::Event>;
     type StreamBytesStream = Items<proto::VerifiedBytes>;
     type GetBlockStream = Items<proto::GetBlockResponse>;
-    type ListProofsStream = Items<proto::Proof>;
+    type ListProofsStream = Items<proto::EquivocationProof>;
 
     async fn publish(
         &self,

@@ -70,6 +70,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::NotReady(_) => ("not_ready", None, None),
         Event::DiskFault => ("disk_fault", None, None),
         Event::DiskRecovered => ("disk_recovered", None, None),
+        _ => ("unknown", None, None),
     }
 }
 

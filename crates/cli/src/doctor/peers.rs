@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use kestrel_api::Client;
 use kestrel_node::{Config, default_bind};
-use kestrel_protocol::{Nonce, 
-    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, Packet, Time, ValidatorIndex,
+use kestrel_protocol::{
+    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, Nonce, Packet, Time,
+    ValidatorIndex,
 };
 use tokio::net::UdpSocket;
 use tokio::time::timeout;

@@ -148,7 +148,7 @@ async fn a_stream_that_stops_short_of_finish_makes_no_block() {
         let parts = [Part::Begin(Begin { slot: slot.0, parent: None }), Part::Data("half".into())];
         let parts = parts.map(|part| PublishRequest { part: Some(part) });
         let mut request = tonic::Request::new(tokio_stream::iter(parts));
-        net.target(0).token.unwrap().show(request.metadata_mut());
+        net.target(0).token.unwrap().attach_to(request.metadata_mut());
         TurbineClient::new(client.channel()).publish(request).await
     };
     assert_eq!(in_own_slot(client, stop_short).await.unwrap_err().code(), Code::Aborted);

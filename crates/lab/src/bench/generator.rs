@@ -11,8 +11,8 @@ use std::thread;
 use std::time::Duration;
 
 use kestrel_node::net::{BATCH, GsoBatch, Socket};
-use kestrel_protocol::{Nonce, 
-    Body, Message, RelayMapId, Request, Route, ShredBitmap, SignedRelayMap, SlotTrees, Time,
+use kestrel_protocol::{
+    Body, Message, Nonce, RelayMapId, Request, Route, ShredBitmap, SignedRelayMap, SlotTrees, Time,
     ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, MAX_SHREDS, SetId, Shred, Shredder, Slot};
@@ -131,15 +131,19 @@ fn messages(stage: &Stage, slot: Slot, block: &Block) -> Vec<Cue> {
     let (start, leader) = (cluster.clock().start(slot), cluster.leader(slot));
     let key = &cast.keys[leader.get()];
     let map = SignedRelayMap::new(cluster.id(), key, slot, announced(), cast.map(*node));
-    let opening =
-        [Message::Probe(Nonce::at(start)), Message::RelayMap(map)].map(|first| (start, leader, first));
+    let opening = [Message::Probe(Nonce::at(start)), Message::RelayMap(map)]
+        .map(|first| (start, leader, first));
 
     let (mut rng, peers) = (dice::rng(0, "bench askers", slot.0), cast.keys.len() as u32);
     let requests = (0..REQUESTS).zip(&block.wanted).map(|(nth, &(slot, set))| {
         let due = start + cluster.clock().slot_len * nth / REQUESTS;
         let ask =
             Request::Shreds { slot, set, held: ShredBitmap::default(), count: REQUESTED_SHREDS };
-        (due, ValidatorIndex((node.0 + rng.u32(1..peers)) % peers), Message::Request(Nonce::at(due), ask))
+        (
+            due,
+            ValidatorIndex((node.0 + rng.u32(1..peers)) % peers),
+            Message::Request(Nonce::at(due), ask),
+        )
     });
     let all = opening.into_iter().chain(requests);
     all.map(|(due, from, message)| Cue::new(stage, due, from, message.encode())).collect()

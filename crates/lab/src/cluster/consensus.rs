@@ -294,6 +294,7 @@ fn describe(event: Event) -> Option<(What, Option<Vec<u8>>)> {
         | Event::NotReady(_)
         | Event::EpochAdded(_)
         | Event::DiskRecovered => return None,
+        _ => return None,
     };
     Some((what, None))
 }

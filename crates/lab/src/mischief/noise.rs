@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{Nonce, 
-    Body, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Packet, RelayMapId, Request, Route, ShredBitmap,
-    Time, ValidatorIndex, WIRE_VERSION,
+use kestrel_protocol::{
+    Body, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Nonce, Packet, RelayMapId, Request, Route,
+    ShredBitmap, Time, ValidatorIndex, WIRE_VERSION,
 };
 use kestrel_shred::{SecretKey, Shred, Shredder, Slot, Unhashed};
 

@@ -1,6 +1,6 @@
-use kestrel_protocol::{Nonce, 
-    Authenticator, Body, Cluster, Counter, Event, Message, RelayMap, RelayMapId, Request, Route,
-    ShredBitmap, SignedRelayMap, SlotTrees, ValidatorIndex,
+use kestrel_protocol::{
+    Authenticator, Body, Cluster, Counter, Event, Message, Nonce, RelayMap, RelayMapId, Request,
+    Route, ShredBitmap, SignedRelayMap, SlotTrees, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, ClusterId, CodedSet, CodingRule, SecretKey, Shredder, Slot};
 

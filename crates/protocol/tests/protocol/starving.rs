@@ -304,7 +304,11 @@ fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Request) -> us
             if millis % period == 0 {
                 for nth in 0..2 {
                     let nonce = net.now + std::time::Duration::from_nanos(nth);
-                    net.inject(follower, VICTIM, Message::Request(Nonce::at(nonce), attack(tip)).encode());
+                    net.inject(
+                        follower,
+                        VICTIM,
+                        Message::Request(Nonce::at(nonce), attack(tip)).encode(),
+                    );
                 }
             }
             if millis == 0 && round >= 4 {

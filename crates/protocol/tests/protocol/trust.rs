@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kestrel_protocol::{Nonce, 
-    Body, Counter, Event, Message, RelayMap, RelayMapId, Request, Route, ShredBitmap,
+use kestrel_protocol::{
+    Body, Counter, Event, Message, Nonce, RelayMap, RelayMapId, Request, Route, ShredBitmap,
     SignedRelayMap, SlotTrees, Tree, ValidatorIndex,
 };
 use kestrel_shred::{CodedSet, Slot};

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use commonware_cryptography::reed_solomon::{Decoder, Encoder};
 
-use super::{DISTINCT, REBUILT, SUPPORTED, join};
+use crate::coder::shared::{DISTINCT, REBUILT, SUPPORTED, join};
 use crate::coding::{PAYLOAD_BYTES, Payload, Shape};
 
 thread_local! {

@@ -10,31 +10,69 @@
 
 #[cfg(feature = "fast-coder")]
 mod commonware;
+mod shared;
 #[cfg(any(test, not(feature = "fast-coder")))]
 mod simd;
 
+use bytes::Bytes;
 #[cfg(feature = "fast-coder")]
-pub(crate) use commonware::{parity, rebuild};
+use commonware::{parity, rebuild};
 #[cfg(not(feature = "fast-coder"))]
-pub(crate) use simd::{parity, rebuild};
+use simd::{parity, rebuild};
 
-use crate::coding::PAYLOAD_BYTES;
+use crate::coder::shared::join;
+use crate::coding::{CodingRule, PAYLOAD_BYTES, Payload, Shape};
 
-const SUPPORTED: &str = "every `Shape` is within the code's range";
-const DISTINCT: &str = "the caller gives enough payloads, each once";
-const REBUILT: &str = "every payload that was not given has been rebuilt";
+/// Builds the code's tables now. Otherwise the first set waits for them, for over 10 ms.
+pub fn warm_up() {
+    let (shape, payload) = (CodingRule::default().full(), [0; PAYLOAD_BYTES]);
+    let every_other = Vec::from_iter(shape.indices().map(|i| (i % 2 == 0).then_some(&payload)));
+    decode(shape, &every_other);
+}
 
-/// Lays `count` payloads end to end.
-pub(crate) fn join<'a>(count: usize, payloads: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
-    let mut joined = Vec::with_capacity(count * PAYLOAD_BYTES);
-    payloads.for_each(|payload| joined.extend_from_slice(payload));
-    joined
+/// Every payload of a set. The data is apart, since it is kept for far longer than the parity.
+pub(crate) struct Payloads {
+    /// Padded with zeros to a whole payload.
+    pub data: Bytes,
+    pub parity: Vec<u8>,
+}
+
+impl Payloads {
+    pub fn get(&self, index: u8) -> &Payload {
+        self.iter().nth(index.into()).expect("the index is one of the shape's")
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Payload> {
+        self.data.as_chunks().0.iter().chain(self.parity.as_chunks().0)
+    }
+}
+
+/// Computes the parity of `data`.
+pub(crate) fn encode(shape: Shape, data: &[u8]) -> Payloads {
+    let mut padded = Vec::with_capacity(shape.data() * PAYLOAD_BYTES);
+    padded.extend_from_slice(data);
+    padded.resize(shape.data() * PAYLOAD_BYTES, 0);
+    with_parity(shape, padded)
+}
+
+fn with_parity(shape: Shape, data: Vec<u8>) -> Payloads {
+    let parity = parity(shape, &data);
+    Payloads { data: data.into(), parity }
+}
+
+/// Every payload of a set, from exactly `shape.data()` of them, listed by index.
+pub(crate) fn decode(shape: Shape, held: &[Option<&Payload>]) -> Payloads {
+    let data = shape.data();
+    if held[..data].iter().all(Option::is_some) {
+        return with_parity(shape, join(data, held.iter().flatten().map(|held| &held[..])));
+    }
+    let (data, parity) = rebuild(shape, held);
+    Payloads { data: data.into(), parity }
 }
 
 #[cfg(all(test, feature = "fast-coder"))]
 mod tests {
     use super::*;
-    use crate::coding::{Payload, Shape};
 
     /// The libraries choose their algorithm by the powers of two next to a shape's counts.
     const COUNTS: [usize; 22] =

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
-use super::{DISTINCT, REBUILT, SUPPORTED, join};
+use crate::coder::shared::{DISTINCT, REBUILT, SUPPORTED, join};
 use crate::coding::{PAYLOAD_BYTES, Payload, Shape};
 
 thread_local! {

@@ -1,6 +1,6 @@
 //! A data folder: where each thing lives in it, and what binds it to a cluster and a format.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -8,10 +8,11 @@ use bytes::Bytes;
 use kestrel_shred::{ClusterId, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{At, Result};
-use crate::files::Files;
-use crate::page::{self, Pages, Salt};
-use crate::{Access, Disk, DiskFile, Error, FORMAT};
+use crate::error::{At, Error, Result, if_found};
+use crate::io::disk::{Access, Disk, DiskFile};
+use crate::io::files::Files;
+use crate::io::page::{self, Pages, Salt};
+use crate::version::FORMAT;
 
 pub const IDENTITY: &str = "identity";
 pub const CHAIN: &str = "chain";
@@ -148,13 +149,5 @@ impl Folder {
         let Some(file) = self.file(path)? else { return Ok(None) };
         let record = page::last_record(&*file, self.salt, 0..file.size().at(path)?).at(path)?;
         Ok(Some(record.ok_or_else(|| Error::DamagedFile(path.into()))?.payload))
-    }
-}
-
-/// Turns "no such file" into `None`.
-pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
     }
 }

@@ -12,12 +12,12 @@ use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Set, SetId, Slot};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
-use crate::error::{At, Result};
-use crate::files::Files;
-use crate::index::{Found, Index, OpenSlot, Place};
-use crate::manifest::{Entry, Manifest};
-use crate::page::{self, Pages};
-use crate::{DiskFile, Error};
+use crate::error::{At, Error, Result};
+use crate::format::manifest::{Entry, Manifest};
+use crate::io::disk::DiskFile;
+use crate::io::files::Files;
+use crate::io::page::{self, Pages};
+use crate::read::index::{Found, Index, OpenSlot, SetLocation};
 
 /// The most that waits in memory. Sets wait, since a write costs more than its bytes do.
 const WRITE_BYTES: u64 = 1 << 20;
@@ -25,7 +25,7 @@ const WRITE_BYTES: u64 = 1 << 20;
 /// A file is copied once more than one part in this many of it is waste.
 const WASTE_SHARE: u64 = 8;
 
-/// A block that has been written, and awaits [`Slots::sync`].
+/// A block that has been written, and awaits [`SlotWriter::sync`].
 pub struct Sealed {
     info: BlockInfo,
     manifest: Manifest,
@@ -34,7 +34,7 @@ pub struct Sealed {
 
 /// The writer of all slot files.
 #[derive(Debug)]
-pub struct Slots {
+pub struct SlotWriter {
     pub index: Arc<Index>,
     pub files: Files,
     /// The sets that are only in memory: under [`WRITE_BYTES`] between calls.
@@ -44,7 +44,7 @@ pub struct Slots {
     failing: bool,
 }
 
-impl Slots {
+impl SlotWriter {
     pub fn new(index: Arc<Index>, files: Files) -> Self {
         Self { index, files, waiting: Vec::new(), buffer: Pages::contiguous(), failing: false }
     }
@@ -65,7 +65,7 @@ impl Slots {
     /// Keeps a set of an open slot, in place of any other copy.
     pub fn put(&mut self, set: &Set) -> Result<()> {
         let (slot, id) = (set.header().slot, set.header().id());
-        self.slot(slot).loose.insert(id, Place::Waiting(set.clone()));
+        self.slot(slot).loose.insert(id, SetLocation::Waiting(set.clone()));
         self.waiting.push(set.clone());
         let bytes: u64 = self.waiting.iter().map(|set| page::padded(set.data().len().max(1))).sum();
         // Each write doubles a short file, so that at most half of a block is left for its end.
@@ -116,7 +116,7 @@ impl Slots {
         })?;
         self.failing = false;
         self.waiting.retain(|set| set.header().slot != slot);
-        let written = staged.into_iter().map(|(id, entry)| (id, Place::Written(entry)));
+        let written = staged.into_iter().map(|(id, entry)| (id, SetLocation::Written(entry)));
         self.slot(slot).loose.extend(written);
         Ok(file)
     }
@@ -129,11 +129,11 @@ impl Slots {
         for &id in ids {
             let loose = self.slot(slot).loose.get(&id).cloned();
             match (staged.get(&id), loose) {
-                (Some(&entry), _) | (_, Some(Place::Written(entry))) => {
+                (Some(&entry), _) | (_, Some(SetLocation::Written(entry))) => {
                     manifest.sets.insert(id, entry);
                 }
                 // Claimed before, and perhaps the very reason for mending the block.
-                _ if matches!(self.index.find(slot, id)?, Found::Sound(_)) => {}
+                _ if matches!(self.index.find(slot, id)?, Found::Intact(_)) => {}
                 _ => return Err(not_held),
             }
         }
@@ -156,8 +156,8 @@ impl Slots {
         let is_fork = self.index.is_fork(info.block);
         let mut open = self.slot(slot);
         open.loose.retain(|id, place| match place {
-            Place::Written(entry) => manifest.sets.get(id) != Some(entry),
-            Place::Waiting(_) => true,
+            SetLocation::Written(entry) => manifest.sets.get(id) != Some(entry),
+            SetLocation::Waiting(_) => true,
         });
         let is_done = open.loose.is_empty() && !is_wasteful(&open);
         drop(open);
@@ -215,8 +215,8 @@ impl Slots {
         let mut manifest = self.slot(slot).manifest.without(gone);
         let mut loose = self.slot(slot).loose.clone();
         let written = loose.values_mut().filter_map(|place| match place {
-            Place::Written(entry) => Some(entry),
-            Place::Waiting(_) => None,
+            SetLocation::Written(entry) => Some(entry),
+            SetLocation::Waiting(_) => None,
         });
         let written = Vec::from_iter(written);
         let is_empty = manifest.sets.is_empty() && written.is_empty();

@@ -12,10 +12,10 @@ use bytes::{Buf, BufMut, Bytes};
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Header, Set, SetId, SignedHeader, Slot};
 
-use crate::DiskFile;
 use crate::error::{At, Result};
-use crate::folder::Folder;
-use crate::page::{self, PAGE, Pages};
+use crate::format::folder::Folder;
+use crate::io::disk::DiskFile;
+use crate::io::page::{self, PAGE, Pages};
 
 /// A header, a signature, an offset and a checksum.
 const ENTRY_BYTES: usize = Header::BYTES + 64 + 8 + 4;

@@ -12,13 +12,13 @@ use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::chain::Chain;
-use crate::error::Result;
-use crate::folder::Folder;
-use crate::fresh::Fresh;
-use crate::manifest::{Entry, Manifest};
-use crate::page::Pages;
-use crate::{Access, Error};
+use crate::error::{Error, Result};
+use crate::format::chain::Chain;
+use crate::format::folder::Folder;
+use crate::format::manifest::{Entry, Manifest};
+use crate::io::disk::Access;
+use crate::io::page::Pages;
+use crate::read::recent_sets::RecentSets;
 
 /// The manifests kept for readers. That of an 8 MB block takes about 25 kB.
 const CACHED_MANIFESTS: usize = 32;
@@ -30,11 +30,11 @@ const MAX_DAMAGED: usize = 1024;
 const RUN_BYTES: u64 = 1 << 20;
 
 /// The most sets that make a run when they come from memory.
-const FRESH_RUN: usize = 4;
+const MAX_CACHED_RUN: usize = 4;
 
 /// Where a set is.
 #[derive(Clone, Debug)]
-pub enum Place {
+pub enum SetLocation {
     /// In memory, until there is enough for a write.
     Waiting(Set),
     /// In its slot's file.
@@ -47,7 +47,7 @@ pub struct OpenSlot {
     /// The last manifest that is known to be durable.
     pub manifest: Arc<Manifest>,
     /// The sets that no block has claimed yet. They take the place of those in the manifest.
-    pub loose: BTreeMap<SetId, Place>,
+    pub loose: BTreeMap<SetId, SetLocation>,
     /// Where the next write goes.
     pub end: u64,
 }
@@ -61,7 +61,7 @@ pub struct Tables {
     /// The protocol bounds these too: it ends each slot with a block or a discard.
     pub open: BTreeMap<Slot, OpenSlot>,
     /// Pages of the chain that were made again by a process that may not write them back.
-    pub mended: BTreeMap<u64, Vec<BlockInfo>>,
+    pub rebuilt_pages: BTreeMap<u64, Vec<BlockInfo>>,
     /// The manifests of closed slots, the most recently used first.
     cache: VecDeque<(Slot, Arc<Manifest>)>,
 }
@@ -101,17 +101,19 @@ impl Tables {
         self.cache.remove(position).map(|(_, manifest)| manifest)
     }
 
-    fn place(&mut self, folder: &Folder, slot: Slot, id: SetId) -> Result<Option<Place>> {
+    fn locate(&mut self, folder: &Folder, slot: Slot, id: SetId) -> Result<Option<SetLocation>> {
         match self.open.get(&slot).and_then(|open| open.loose.get(&id)) {
             Some(place) => Ok(Some(place.clone())),
-            None => Ok(self.manifest(folder, slot)?.sets.get(&id).copied().map(Place::Written)),
+            None => {
+                Ok(self.manifest(folder, slot)?.sets.get(&id).copied().map(SetLocation::Written))
+            }
         }
     }
 }
 
 /// What came of reading a set.
 pub enum Found {
-    Sound(Set),
+    Intact(Set),
     Damaged(Entry),
     Absent,
 }
@@ -124,13 +126,13 @@ pub struct Index {
     tables: Mutex<Tables>,
     /// Apart from the tables, so that taking them never waits for the disk.
     damaged: Mutex<BTreeSet<BlockRef>>,
-    pub fresh: Mutex<Fresh>,
+    pub recent_sets: Mutex<RecentSets>,
 }
 
 impl Index {
     pub fn new(folder: Folder, access: Access, chain: Chain) -> Self {
         let tables = Mutex::new(Tables { chain: Arc::new(chain), ..Tables::default() });
-        Self { folder, access, tables, damaged: Mutex::default(), fresh: Mutex::default() }
+        Self { folder, access, tables, damaged: Mutex::default(), recent_sets: Mutex::default() }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Tables> {
@@ -145,52 +147,40 @@ impl Index {
         self.lock().chain.clone()
     }
 
-    pub fn rooted(&self, slot: Slot) -> Result<Option<BlockInfo>> {
-        Ok(self.chain().range(self, slot..=slot, 1)?.pop())
-    }
-
-    pub fn is_rooted(&self, block: BlockRef) -> Result<bool> {
-        Ok(self.rooted(block.slot)?.is_some_and(|info| info.block == block))
-    }
-
-    /// Whether a held block is certainly off the rooted chain. Only such blocks are ever dropped.
-    pub fn is_fork(&self, block: BlockRef) -> bool {
-        matches!(self.is_rooted(block), Ok(false))
-    }
-
     pub fn header(&self, slot: Slot, id: SetId) -> Result<Option<SignedHeader>> {
-        Ok(self.lock().place(&self.folder, slot, id)?.map(|place| match place {
-            Place::Waiting(set) => *set.header(),
-            Place::Written(entry) => entry.header,
+        Ok(self.lock().locate(&self.folder, slot, id)?.map(|place| match place {
+            SetLocation::Waiting(set) => *set.header(),
+            SetLocation::Written(entry) => entry.header,
         }))
     }
 
     /// Reads a set, and tells no one if it is damaged.
     pub fn find(&self, slot: Slot, id: SetId) -> Result<Found> {
         let mut tables = self.lock();
-        let entry = match tables.place(&self.folder, slot, id)? {
+        let entry = match tables.locate(&self.folder, slot, id)? {
             None => return Ok(Found::Absent),
-            Some(Place::Waiting(set)) => return Ok(Found::Sound(set)),
-            Some(Place::Written(entry)) => entry,
+            Some(SetLocation::Waiting(set)) => return Ok(Found::Intact(set)),
+            Some(SetLocation::Written(entry)) => entry,
         };
         let file = self.folder.file(&self.folder.slot_file(slot))?;
         drop(tables);
-        Ok(file.and_then(|file| entry.read(&*file)).map_or(Found::Damaged(entry), Found::Sound))
+        Ok(file.and_then(|file| entry.read(&*file)).map_or(Found::Damaged(entry), Found::Intact))
     }
 
     /// Reads a set. If it is damaged, so is every block that has claimed it.
     pub fn set(&self, slot: Slot, id: SetId) -> Result<Option<Set>> {
-        let fresh = self.fresh.lock().get(Instant::now(), id);
-        if fresh.is_some() && self.header(slot, id)?.is_some() {
-            return Ok(fresh);
+        let cached = self.recent_sets.lock().get(Instant::now(), id);
+        if cached.is_some() && self.header(slot, id)?.is_some() {
+            return Ok(cached);
         }
         let damaged = match self.find(slot, id)? {
-            Found::Sound(set) => return Ok(Some(set)),
+            Found::Intact(set) => return Ok(Some(set)),
             Found::Absent => return Ok(None),
             Found::Damaged(entry) => entry,
         };
         if let Some(open) = self.lock().open.get_mut(&slot) {
-            open.loose.retain(|_, place| !matches!(place, Place::Written(at) if *at == damaged));
+            open.loose
+                .retain(|_, place| !matches!(place, SetLocation::Written(at) if *at == damaged));
         }
         for (info, entries) in self.manifest(slot)?.blocks() {
             if entries.contains(&&damaged) {
@@ -203,16 +193,19 @@ impl Index {
     /// Reads as many of the first of these sets as lie end to end, with one call to the disk.
     /// It stops short of any set that is not sound, and leaves that one for [`Self::set`] to judge.
     pub fn run(&self, slot: Slot, ids: &[SetId]) -> Option<Vec<Set>> {
-        let (fresh, now) = (self.fresh.lock(), Instant::now());
-        let run = Vec::from_iter(ids.iter().take(FRESH_RUN).map_while(|&id| fresh.get(now, id)));
-        drop(fresh);
+        let (recent_sets, now) = (self.recent_sets.lock(), Instant::now());
+        let run = Vec::from_iter(
+            ids.iter().take(MAX_CACHED_RUN).map_while(|&id| recent_sets.get(now, id)),
+        );
+        drop(recent_sets);
         if !run.is_empty() {
             return Some(run);
         }
         let mut tables = self.lock();
         let (mut entries, mut len) = (Vec::<Entry>::new(), 0);
         for &id in ids {
-            let Ok(Some(Place::Written(entry))) = tables.place(&self.folder, slot, id) else {
+            let Ok(Some(SetLocation::Written(entry))) = tables.locate(&self.folder, slot, id)
+            else {
                 break;
             };
             let follows = entries.first().is_none_or(|first| entry.offset == first.offset + len);

@@ -4,21 +4,17 @@
 //! most roots cost that file nothing. The file is only an index: a page that is damaged or missing
 //! is made again from the parents that the blocks after it name.
 
-use std::ops::{Bound, RangeBounds};
-
 use bytes::{Buf, BufMut};
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::error::{At, Result};
-use crate::files::Files;
-use crate::folder::{CHAIN, Folder};
-use crate::index::Index;
-use crate::page::{self, PAGE, Pages};
-use crate::{Access, Error};
+use crate::format::folder::{CHAIN, Folder};
+use crate::io::files::Files;
+use crate::io::page::{self, PAGE, Pages};
 
 /// The blocks in each page of the chain file. As many must fit in one page of the state.
-const PAGE_BLOCKS: usize = 32;
+pub const PAGE_BLOCKS: usize = 32;
 
 /// A block, its parent and its length.
 const BLOCK_BYTES: usize = 40 + 40 + 4;
@@ -66,64 +62,9 @@ impl Chain {
         }
         Ok(())
     }
-
-    /// The first `limit` blocks in `slots`, oldest first.
-    pub fn range(
-        &self,
-        index: &Index,
-        slots: impl RangeBounds<Slot>,
-        limit: usize,
-    ) -> Result<Vec<BlockInfo>> {
-        let first = match slots.start_bound() {
-            Bound::Included(&slot) | Bound::Excluded(&slot) => self.page_of(index, slot)?,
-            Bound::Unbounded => 0,
-        };
-        let reaches_end = |info: &BlockInfo| match slots.end_bound() {
-            Bound::Included(&end) | Bound::Excluded(&end) => info.block.slot >= end,
-            Bound::Unbounded => false,
-        };
-        let mut found = Vec::new();
-        for number in first..=self.pages {
-            let page = self.page(index, number)?;
-            found.extend(page.iter().filter(|info| slots.contains(&info.block.slot)));
-            if found.len() >= limit || page.last().is_some_and(reaches_end) {
-                break;
-            }
-        }
-        found.truncate(limit);
-        Ok(found)
-    }
-
-    /// The page where `slot` would be.
-    fn page_of(&self, index: &Index, slot: Slot) -> Result<u64> {
-        if self.recent.first().is_none_or(|first| first.block.slot <= slot) {
-            return Ok(self.pages);
-        }
-        let (mut low, mut high) = (0, self.pages);
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.page(index, middle)?.iter().all(|info| info.block.slot < slot) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        Ok(low)
-    }
-
-    /// The blocks of one page. The recent ones count as the page after the file's last.
-    pub fn page(&self, index: &Index, number: u64) -> Result<Vec<BlockInfo>> {
-        let (mut at, mut page) = (number, index.lock().mended.get(&number).cloned());
-        while page.is_none() && at < self.pages {
-            page = read_page(&index.folder, at)?;
-            at += u64::from(page.is_none());
-        }
-        let page = page.unwrap_or_else(|| self.recent.clone());
-        (number..at).rev().try_fold(page, |later, damaged| mend_page(index, damaged, later[0]))
-    }
 }
 
-fn read_page(folder: &Folder, number: u64) -> Result<Option<Vec<BlockInfo>>> {
+pub fn read_page(folder: &Folder, number: u64) -> Result<Option<Vec<BlockInfo>>> {
     let Some(file) = folder.file(&folder.path.join(CHAIN))? else { return Ok(None) };
     let start = number * PAGE as u64;
     let record = page::last_record(&*file, folder.salt.at(number), start..start + PAGE as u64);
@@ -131,35 +72,11 @@ fn read_page(folder: &Folder, number: u64) -> Result<Option<Vec<BlockInfo>>> {
     Ok(blocks.filter(|blocks| blocks.len() == PAGE_BLOCKS))
 }
 
-/// Makes a page again from the ancestors of the block that follows it.
-fn mend_page(index: &Index, number: u64, mut child: BlockInfo) -> Result<Vec<BlockInfo>> {
-    let path = index.folder.path.join(CHAIN);
-    let mut blocks = Vec::new();
-    for _ in 0..PAGE_BLOCKS {
-        let parent = child.parent.ok_or_else(|| Error::DamagedFile(path.clone()))?;
-        let manifest = index.manifest(parent.slot)?;
-        child = manifest.block(parent).ok_or_else(|| index.report(parent))?.0;
-        blocks.push(child);
-    }
-    blocks.reverse();
-    if index.access == Access::Read {
-        index.lock().mended.insert(number, blocks.clone());
-    } else {
-        // Any reader may do this, as all would write the same bytes. If the write is lost, the
-        // page is just mended again.
-        let mut pages = Pages::default();
-        pages.push_record(index.folder.salt.at(number), &encode(&blocks));
-        let file = index.folder.disk.open(&path, Access::Write);
-        let _ = file.and_then(|file| file.write_at(&pages, number * PAGE as u64));
-    }
-    Ok(blocks)
-}
-
-pub fn put_slot(bytes: &mut Vec<u8>, slot: Option<Slot>) {
+fn put_slot(bytes: &mut Vec<u8>, slot: Option<Slot>) {
     bytes.put_u64_le(slot.map_or(NO_SLOT, |slot| slot.0));
 }
 
-pub fn optional_slot(number: u64) -> Option<Slot> {
+fn optional_slot(number: u64) -> Option<Slot> {
     (number != NO_SLOT).then_some(Slot(number))
 }
 

@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
 
-use crate::DiskFile;
+use crate::io::disk::DiskFile;
 
 /// What direct I/O needs everything to be aligned to.
 pub const PAGE: usize = 4096;
@@ -83,14 +83,14 @@ impl Pages {
             return Ok(Bytes::new());
         }
         /// As many as have ever been in use at once, which is at most one for each thread.
-        static LANDINGS: Mutex<Vec<Pages>> = Mutex::new(Vec::new());
+        static READ_BUFFERS: Mutex<Vec<Pages>> = Mutex::new(Vec::new());
         if !(LARGE_READ..=HUGE_PAGE).contains(&len) {
             return Self::default().fill(file, offset, len).map(Bytes::copy_from_slice);
         }
-        let spare = LANDINGS.lock().pop();
-        let mut landing = spare.unwrap_or_else(Self::contiguous);
-        let bytes = landing.fill(file, offset, len).map(Bytes::copy_from_slice);
-        LANDINGS.lock().push(landing);
+        let spare = READ_BUFFERS.lock().pop();
+        let mut buffer = spare.unwrap_or_else(Self::contiguous);
+        let bytes = buffer.fill(file, offset, len).map(Bytes::copy_from_slice);
+        READ_BUFFERS.lock().push(buffer);
         bytes
     }
 

@@ -8,11 +8,11 @@ use bytes::{Buf, BufMut};
 use kestrel_protocol::LedSlots;
 use kestrel_shred::Slot;
 
-use crate::chain::{self, Chain};
 use crate::error::{At, Result};
-use crate::files::Files;
-use crate::folder::Folder;
-use crate::page::{self, Pages};
+use crate::format::chain::{self, Chain};
+use crate::format::folder::Folder;
+use crate::io::files::Files;
+use crate::io::page::{self, Pages};
 
 pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
 

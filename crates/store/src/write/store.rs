@@ -9,15 +9,17 @@ use std::time::Instant;
 use kestrel_protocol::{EpochSpec, Handover, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, Set, Slot};
 
-use crate::error::{At, Result};
-use crate::files::Files;
-use crate::folder::{EPOCHS, Folder, PROOFS};
-use crate::index::{Found, Index};
-use crate::page::Pages;
-use crate::recovery::Survey;
-use crate::slots::Slots;
-use crate::state::{STATE_FILES, State};
-use crate::{Access, Disk, Error, OsDisk, Reader, epochs};
+use crate::error::{At, Error, Result};
+use crate::format::epochs;
+use crate::format::folder::{EPOCHS, Folder, PROOFS};
+use crate::format::state::{STATE_FILES, State};
+use crate::io::disk::{Access, Disk, OsDisk};
+use crate::io::files::Files;
+use crate::io::page::Pages;
+use crate::read::index::{Found, Index};
+use crate::read::reader::Reader;
+use crate::read::scan::FolderScan;
+use crate::write::slot_writer::SlotWriter;
 
 /// The blocks in one commit. Each holds a file open, and is read back if a crash follows.
 const COMMIT_BLOCKS: usize = 16;
@@ -25,7 +27,7 @@ const COMMIT_BLOCKS: usize = 16;
 /// The one writer of a data folder. It starts no threads, and keeps only the lock open.
 pub struct Store {
     index: Arc<Index>,
-    slots: Slots,
+    slots: SlotWriter,
     /// As last saved.
     state: State,
     /// Counts the groups of writes that were synced together. One ends before the next starts.
@@ -59,30 +61,30 @@ impl Store {
             lock => lock.at(&path)?,
         };
         let folder = Folder::open_or_create(&mut files, &path, cluster)?;
-        let survey = Survey::take(folder, Access::Write)?;
-        let mut slots = Slots::new(survey.index.clone(), files);
-        survey.clean_up(&mut slots)?;
-        let recovered = survey.recovered()?;
+        let scan = FolderScan::new(folder, Access::Write)?;
+        let mut slots = SlotWriter::new(scan.index.clone(), files);
+        scan.clean_up(&mut slots)?;
+        let recovered = scan.recovered()?;
         // A crash may have come between an epoch's file and the list. A full disk must not stop the node.
-        let _ = epochs::enlist(&survey.index.folder, &mut slots.files, &recovered.epochs);
-        let Survey { index, state, commit, .. } = survey;
+        let _ = epochs::enlist(&scan.index.folder, &mut slots.files, &recovered.epochs);
+        let FolderScan { index, state, commit, .. } = scan;
         let mut store = Self { index, slots, state, commit, _lock: lock };
         if commit == 0 {
             // Whatever fails here is made when it is first needed.
-            let _ = store.furnish();
+            let _ = store.create_initial_files();
         }
         Ok((store, recovered))
     }
 
     /// Makes a new folder's files and directories, so that its first blocks need not wait for them.
-    fn furnish(&mut self) -> Result<()> {
+    fn create_initial_files(&mut self) -> Result<()> {
         self.slots.files.create_dir(&self.index.folder.bucket(Slot(0)))?;
         STATE_FILES.iter().try_for_each(|_| self.save(self.state.clone()))
     }
 
     /// Has up to `bytes` of the sets written in the last second read from memory. At first none are.
-    pub fn keep_fresh(&mut self, bytes: usize) {
-        self.index.fresh.lock().limit = bytes;
+    pub fn set_cache_bytes(&mut self, bytes: usize) {
+        self.index.recent_sets.lock().limit = bytes;
     }
 
     /// A reader, which other threads can use while this store writes.
@@ -103,9 +105,11 @@ impl Store {
                 Write::Root(_) | Write::Lead(_) => self.commit_state(writes),
                 Write::Prune(blocks) => vec![self.prune(blocks)],
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
-                Write::Proof(proof) => vec![self.keep(PROOFS, proof.slot(), &proof.to_bytes())],
+                Write::Proof(proof) => {
+                    vec![self.write_document(PROOFS, proof.slot(), &proof.to_bytes())]
+                }
                 Write::Void(handover) => vec![self.void(handover)],
-                Write::Epoch(spec) => vec![self.keep_epoch(spec)],
+                Write::Epoch(spec) => vec![self.write_epoch(spec)],
             };
             writes = &writes[group.len()..];
             results.extend(group);
@@ -120,7 +124,9 @@ impl Store {
         for write in writes {
             let may_join = |slot| match sealed.len() {
                 0 => true,
-                len => len < COMMIT_BLOCKS && !sealed.contains(&slot) && self.is_watched(slot),
+                len => {
+                    len < COMMIT_BLOCKS && !sealed.contains(&slot) && self.is_scanned_on_open(slot)
+                }
             };
             written.push(match write {
                 Write::Set(set) if may_join(set.header().slot) => self.put(set).map(|()| None),
@@ -139,22 +145,22 @@ impl Store {
     fn put(&mut self, set: &Set) -> Result<()> {
         let (slot, id) = (set.header().slot, set.header().id());
         // A sound copy is never replaced: a crash could tear the new one.
-        if let Found::Sound(_) = self.index.find(slot, id)? {
+        if let Found::Intact(_) = self.index.find(slot, id)? {
             return Ok(());
         }
         self.open_slot(slot)?;
-        self.slots.put(set).map(|()| self.index.fresh.lock().keep(Instant::now(), set))
+        self.slots.put(set).map(|()| self.index.recent_sets.lock().keep(Instant::now(), set))
     }
 
     /// Whether the slot's file would be looked at after a restart.
-    fn is_watched(&self, slot: Slot) -> bool {
+    fn is_scanned_on_open(&self, slot: Slot) -> bool {
         Some(slot) > self.state.chain.root().map(|root| root.slot)
             || self.state.unsettled.contains(&slot)
     }
 
     fn open_slot(&mut self, slot: Slot) -> Result<()> {
         self.slots.open(slot)?;
-        if self.is_watched(slot) { Ok(()) } else { self.save(self.state.clone()) }
+        if self.is_scanned_on_open(slot) { Ok(()) } else { self.save(self.state.clone()) }
     }
 
     /// Applies the roots and leads that `writes` starts with, in one save.
@@ -264,14 +270,14 @@ impl Store {
         self.prune(&forks)
     }
 
-    fn keep_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
+    fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
         let json = serde_json::to_vec(spec).expect("an epoch is plain data");
-        self.keep(EPOCHS, spec.first_slot, &json)?;
+        self.write_document(EPOCHS, spec.first_slot, &json)?;
         epochs::enlist(&self.index.folder, &mut self.slots.files, std::slice::from_ref(spec))
     }
 
     /// Durably keeps a proof or an epoch.
-    fn keep(&mut self, dir: &str, slot: Slot, payload: &[u8]) -> Result<()> {
+    fn write_document(&mut self, dir: &str, slot: Slot, payload: &[u8]) -> Result<()> {
         let (folder, files) = (&self.index.folder, &mut self.slots.files);
         let path = folder.numbered(dir, slot);
         let is_new = folder.file(&path)?.is_none();

@@ -8,11 +8,10 @@ use std::collections::BTreeSet;
 
 use kestrel_protocol::{EpochDigest, EpochSpec};
 
-use crate::Error;
-use crate::error::Result;
-use crate::files::Files;
-use crate::folder::{EPOCH_LIST, EPOCHS, Folder};
-use crate::page::Pages;
+use crate::error::{Error, Result};
+use crate::format::folder::{EPOCH_LIST, EPOCHS, Folder};
+use crate::io::files::Files;
+use crate::io::page::Pages;
 
 /// Every validator set that has a file, in order.
 pub fn read(folder: &Folder) -> Result<Vec<EpochSpec>> {

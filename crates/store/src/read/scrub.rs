@@ -2,8 +2,8 @@
 
 use kestrel_protocol::BlockInfo;
 
-use crate::Reader;
-use crate::page::PAGE;
+use crate::io::page::PAGE;
+use crate::read::reader::Reader;
 
 /// Goes round the store for ever: the forks, then the rooted chain from the root back.
 ///

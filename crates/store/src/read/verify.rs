@@ -3,10 +3,12 @@
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, CodedSet, PublicKey, Slot};
 
-use crate::{Error, Reader};
+use crate::error::Error;
+use crate::read::reader::Reader;
 
 /// Something wrong with a data folder.
 #[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum Flaw {
     /// A block or file cannot be read, or fails its checksum.
     #[error(transparent)]
@@ -30,7 +32,8 @@ pub enum Flaw {
 
 /// What [`Reader::verify`] looked at, and what it found.
 #[derive(Debug, Default)]
-pub struct Verdict {
+#[non_exhaustive]
+pub struct VerifyReport {
     /// The blocks, rooted or not.
     pub blocks: u64,
     /// Their bytes.
@@ -49,31 +52,31 @@ impl Reader {
     /// rooted chain from genesis, and checks the proofs and the validator sets.
     ///
     /// Signatures are checked for the slots whose leader `leaders` knows.
-    pub fn verify(&self, leaders: Leaders<'_>) -> Verdict {
-        let mut verdict = Verdict::default();
-        let chain = self.verify_chain(leaders, &mut verdict);
+    pub fn verify(&self, leaders: Leaders<'_>) -> VerifyReport {
+        let mut report = VerifyReport::default();
+        let chain = self.verify_chain(leaders, &mut report);
         for info in self.forks() {
-            self.verify_block(info, leaders, &mut verdict);
+            self.verify_block(info, leaders, &mut report);
         }
-        let proofs = self.verify_proofs(leaders, &mut verdict);
+        let proofs = self.verify_proofs(leaders, &mut report);
         let errors = [chain.err(), proofs.err(), self.epochs().err()];
-        verdict.flaws.extend(errors.into_iter().flatten().map(Flaw::from));
-        let mended = self.index.lock().mended.len();
-        verdict.flaws.extend((mended > 0).then_some(Flaw::Index(mended)));
-        verdict
+        report.flaws.extend(errors.into_iter().flatten().map(Flaw::from));
+        let rebuilt_pages = self.index.lock().rebuilt_pages.len();
+        report.flaws.extend((rebuilt_pages > 0).then_some(Flaw::Index(rebuilt_pages)));
+        report
     }
 
-    fn verify_chain(&self, leaders: Leaders<'_>, verdict: &mut Verdict) -> Result<(), Error> {
+    fn verify_chain(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {
         let mut parent = None;
         for info in self.walk_chain(Slot(0)) {
             let info = info?;
-            self.verify_block(BlockInfo { parent, ..info }, leaders, verdict);
+            self.verify_block(BlockInfo { parent, ..info }, leaders, report);
             parent = Some(info.block);
         }
         Ok(())
     }
 
-    fn verify_block(&self, info: BlockInfo, leaders: Leaders<'_>, verdict: &mut Verdict) {
+    fn verify_block(&self, info: BlockInfo, leaders: Leaders<'_>, report: &mut VerifyReport) {
         let (block, leader) = (info.block, leaders(info.block.slot));
         let check = || {
             let sets = self.block_sets(block)?;
@@ -90,18 +93,18 @@ impl Reader {
             }
             Ok(())
         };
-        verdict.blocks += 1;
-        verdict.bytes += u64::from(info.len);
-        verdict.flaws.extend(check().err());
+        report.blocks += 1;
+        report.bytes += u64::from(info.len);
+        report.flaws.extend(check().err());
     }
 
-    fn verify_proofs(&self, leaders: Leaders<'_>, verdict: &mut Verdict) -> Result<(), Error> {
+    fn verify_proofs(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {
         for slot in self.proof_slots()? {
-            let is_sound = self.read_proof(slot).is_some_and(|proof| {
+            let is_valid = self.read_proof(slot).is_some_and(|proof| {
                 leaders(slot).is_none_or(|key| proof.verify(self.cluster(), &key).is_ok())
             });
-            verdict.proofs += 1;
-            verdict.flaws.extend((!is_sound).then_some(Flaw::BadProof(slot)));
+            report.proofs += 1;
+            report.flaws.extend((!is_valid).then_some(Flaw::BadProof(slot)));
         }
         Ok(())
     }

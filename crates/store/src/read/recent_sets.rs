@@ -12,7 +12,7 @@ use kestrel_shred::{Set, SetId};
 const LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
-pub struct Fresh {
+pub struct RecentSets {
     /// The most bytes of data to keep.
     pub limit: usize,
     bytes: usize,
@@ -20,7 +20,7 @@ pub struct Fresh {
     sets: VecDeque<(Instant, Set)>,
 }
 
-impl Fresh {
+impl RecentSets {
     pub fn keep(&mut self, now: Instant, set: &Set) {
         self.bytes += set.data().len();
         self.sets.push_back((now + LIFETIME, set.clone()));
@@ -50,9 +50,10 @@ mod tests {
             let rule = CodingRule::default();
             Shredder::new(cluster, key.clone(), rule, Slot(slot), None).next_set(&[0; 100]).set()
         });
-        let (now, mut fresh) = (Instant::now(), Fresh { limit: 250, ..Fresh::default() });
-        sets.iter().for_each(|set| fresh.keep(now, set));
-        let held = |at| sets.each_ref().map(|set| fresh.get(at, set.header().id()).is_some());
+        let (now, mut recent_sets) =
+            (Instant::now(), RecentSets { limit: 250, ..RecentSets::default() });
+        sets.iter().for_each(|set| recent_sets.keep(now, set));
+        let held = |at| sets.each_ref().map(|set| recent_sets.get(at, set.header().id()).is_some());
         assert_eq!(held(now), [false, true, true]);
         assert_eq!(held(now + LIFETIME), [false; 3]);
     }

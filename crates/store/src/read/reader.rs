@@ -12,11 +12,12 @@ use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Set, SetId, SignedHeader, Slot,
 };
 
-use crate::error::{At, Result};
-use crate::folder::{Folder, PROOFS};
-use crate::index::Index;
-use crate::recovery::Survey;
-use crate::{Access, Error, OsDisk, epochs};
+use crate::error::{At, Error, Result};
+use crate::format::epochs;
+use crate::format::folder::{Folder, PROOFS};
+use crate::io::disk::{Access, OsDisk};
+use crate::read::index::Index;
+use crate::read::scan::FolderScan;
 
 /// The blocks that a walk of the rooted chain reads at a time.
 const WALK_BLOCKS: usize = 1024;
@@ -36,7 +37,7 @@ impl Reader {
     /// the forks stay as they were at this call, and a fork that it prunes will look damaged.
     pub fn open(folder: &Path) -> Result<Self> {
         let folder = Folder::open(Arc::new(OsDisk), &std::path::absolute(folder).at(folder)?)?;
-        Ok(Self::new(Survey::take(folder, Access::Read)?.index))
+        Ok(Self::new(FolderScan::new(folder, Access::Read)?.index))
     }
 
     /// The cluster that the folder belongs to.

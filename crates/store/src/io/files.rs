@@ -7,10 +7,9 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::error::{At, Result};
-use crate::folder::if_found;
-use crate::page::Pages;
-use crate::{Access, Disk, DiskFile};
+use crate::error::{At, Result, if_found};
+use crate::io::disk::{Access, Disk, DiskFile};
+use crate::io::page::Pages;
 
 /// In any directory, the file that is being built to replace another.
 const SCRATCH: &str = "scratch";

@@ -1,0 +1,7 @@
+//! What a data folder holds, and how each part is encoded. `docs/storage.md` specifies it.
+
+pub(crate) mod chain;
+pub(crate) mod epochs;
+pub(crate) mod folder;
+pub(crate) mod manifest;
+pub(crate) mod state;

@@ -1,0 +1,109 @@
+//! Searching the rooted chain by slot. A damaged page of the chain file is rebuilt on the way.
+
+use std::ops::{Bound, RangeBounds};
+
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::error::{Error, Result};
+use crate::format::chain::{Chain, PAGE_BLOCKS, encode, read_page};
+use crate::format::folder::CHAIN;
+use crate::io::disk::Access;
+use crate::io::page::{PAGE, Pages};
+use crate::read::index::Index;
+
+impl Index {
+    pub fn rooted(&self, slot: Slot) -> Result<Option<BlockInfo>> {
+        Ok(self.chain().range(self, slot..=slot, 1)?.pop())
+    }
+
+    pub fn is_rooted(&self, block: BlockRef) -> Result<bool> {
+        Ok(self.rooted(block.slot)?.is_some_and(|info| info.block == block))
+    }
+
+    /// Whether a held block is certainly off the rooted chain. Only such blocks are ever dropped.
+    pub fn is_fork(&self, block: BlockRef) -> bool {
+        matches!(self.is_rooted(block), Ok(false))
+    }
+}
+
+impl Chain {
+    /// The first `limit` blocks in `slots`, oldest first.
+    pub fn range(
+        &self,
+        index: &Index,
+        slots: impl RangeBounds<Slot>,
+        limit: usize,
+    ) -> Result<Vec<BlockInfo>> {
+        let first = match slots.start_bound() {
+            Bound::Included(&slot) | Bound::Excluded(&slot) => self.page_of(index, slot)?,
+            Bound::Unbounded => 0,
+        };
+        let reaches_end = |info: &BlockInfo| match slots.end_bound() {
+            Bound::Included(&end) | Bound::Excluded(&end) => info.block.slot >= end,
+            Bound::Unbounded => false,
+        };
+        let mut found = Vec::new();
+        for number in first..=self.pages {
+            let page = self.page(index, number)?;
+            found.extend(page.iter().filter(|info| slots.contains(&info.block.slot)));
+            if found.len() >= limit || page.last().is_some_and(reaches_end) {
+                break;
+            }
+        }
+        found.truncate(limit);
+        Ok(found)
+    }
+
+    /// The page where `slot` would be.
+    fn page_of(&self, index: &Index, slot: Slot) -> Result<u64> {
+        if self.recent.first().is_none_or(|first| first.block.slot <= slot) {
+            return Ok(self.pages);
+        }
+        let (mut low, mut high) = (0, self.pages);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.page(index, middle)?.iter().all(|info| info.block.slot < slot) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        Ok(low)
+    }
+
+    /// The blocks of one page. The recent ones count as the page after the file's last.
+    pub fn page(&self, index: &Index, number: u64) -> Result<Vec<BlockInfo>> {
+        let (mut at, mut page) = (number, index.lock().rebuilt_pages.get(&number).cloned());
+        while page.is_none() && at < self.pages {
+            page = read_page(&index.folder, at)?;
+            at += u64::from(page.is_none());
+        }
+        let page = page.unwrap_or_else(|| self.recent.clone());
+        (number..at).rev().try_fold(page, |later, damaged| rebuild_page(index, damaged, later[0]))
+    }
+}
+
+/// Makes a page again from the ancestors of the block that follows it.
+fn rebuild_page(index: &Index, number: u64, mut child: BlockInfo) -> Result<Vec<BlockInfo>> {
+    let path = index.folder.path.join(CHAIN);
+    let mut blocks = Vec::new();
+    for _ in 0..PAGE_BLOCKS {
+        let parent = child.parent.ok_or_else(|| Error::DamagedFile(path.clone()))?;
+        let manifest = index.manifest(parent.slot)?;
+        child = manifest.block(parent).ok_or_else(|| index.report(parent))?.0;
+        blocks.push(child);
+    }
+    blocks.reverse();
+    if index.access == Access::Read {
+        index.lock().rebuilt_pages.insert(number, blocks.clone());
+    } else {
+        // Any reader may do this, as all would write the same bytes. If the write is lost, the
+        // page is just mended again.
+        let mut pages = Pages::default();
+        pages.push_record(index.folder.salt.at(number), &encode(&blocks));
+        let file = index.folder.disk.open(&path, Access::Write);
+        let _ = file.and_then(|file| file.write_at(&pages, number * PAGE as u64));
+    }
+    Ok(blocks)
+}

@@ -1,0 +1,9 @@
+//! Finding and reading what is stored, from any thread, through an index that the writer shares.
+
+pub(crate) mod chain_lookup;
+pub(crate) mod index;
+pub(crate) mod reader;
+pub(crate) mod recent_sets;
+pub(crate) mod scan;
+pub(crate) mod scrub;
+pub(crate) mod verify;
