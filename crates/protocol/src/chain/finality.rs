@@ -31,9 +31,9 @@ impl Finality {
         self.writing.is_some_and(|root| slot <= root.slot)
     }
 
-    /// The latest root that consensus has asked for, and that is not durable yet.
-    pub(crate) fn latest_pending(&self) -> Option<BlockRef> {
-        self.waiting.last().copied()
+    /// The slot of the earliest root that consensus has asked for beyond the slot `tip`.
+    pub(crate) fn first_pending_after(&self, tip: Option<Slot>) -> Option<Slot> {
+        self.waiting.iter().map(|root| root.slot).find(|&slot| Some(slot) > tip)
     }
 
     /// The latest root that is certain to be written.

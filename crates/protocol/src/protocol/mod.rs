@@ -132,8 +132,8 @@ impl Protocol {
     }
 
     fn update_readiness(&mut self) {
-        let [tip, pending_root] =
-            [self.forks.tip(), self.finality.latest_pending()].map(|it| it.map(|block| block.slot));
+        let tip = self.forks.tip().map(|block| block.slot);
+        let pending_root = self.finality.first_pending_after(tip);
         let silences = self.status_poller.silences(self.env.now);
         self.readiness.update(&self.env, &mut self.out, Observed { tip, pending_root, silences });
     }

@@ -61,7 +61,8 @@ const MINORITY_TIP_TIMEOUT: Duration = ms(60_000);
 pub(crate) struct Observed {
     /// The slot of this node's latest connected block.
     pub(crate) tip: Option<Slot>,
-    /// The slot of the latest root that consensus has named, and that is not durable yet.
+    /// The slot of the earliest root that consensus has named beyond `tip`. The latest would not do:
+    /// where the root follows the running slot closely, that one is never overdue.
     pub(crate) pending_root: Option<Slot>,
     /// How many of the last eight status polls are unanswered.
     pub(crate) silences: usize,
@@ -168,8 +169,7 @@ impl Readiness {
         self.updated_at = now;
         self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
 
-        let overdue = |root| Some(root) > own.tip && now >= env.clock().missing_at(root);
-        let lacks_root = own.pending_root.is_some_and(overdue);
+        let lacks_root = own.pending_root.is_some_and(|root| now >= env.clock().missing_at(root));
         if lacks_root && self.state.is_ok() {
             self.enter(out, Err(NotReady::Behind));
         }

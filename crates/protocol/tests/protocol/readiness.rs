@@ -120,6 +120,17 @@ fn a_node_is_behind_as_soon_as_consensus_finalizes_an_overdue_block_that_it_lack
 }
 
 #[test]
+fn a_node_is_behind_when_an_overdue_root_is_lacking_though_consensus_keeps_naming_newer_ones() {
+    let mut net = Net::of(5);
+    net.publish(0, None, b"first");
+    for slot in 1..11 {
+        net.set_root(1, BlockRef { slot: Slot(slot), id: BlockId([1; 32]) });
+        net.run(400);
+    }
+    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+}
+
+#[test]
 fn nodes_on_empty_disks_do_not_vouch_for_each_other() {
     for wiped in 3..=6 {
         let mut net = Net::of(7);
