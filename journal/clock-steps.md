@@ -38,6 +38,9 @@ but blocks can: one that arrives by broadcast at the expected time bears the clo
 until then. Simply skipping the slots that were jumped over would stop the flood, but would still call the future slots
 missing at the normal rate, and leave the real ones unanswered.
 
+**Slots that were jumped over wait for the root.** At first they got no verdict at all, which random scenarios showed
+(seeds 61, 137 and 169). Reporting them at once would bring the flood back, so they are reported when the root passes them.
+
 ## What was run
 
 `crates/protocol/tests/protocol/clocks.rs` steps a clock by 1 s, 5 s, 20 s, an hour and 30 years, each way, for 2 s and for

@@ -7,6 +7,7 @@
 //! reports go by the old clock if recent blocks bore that out, and otherwise they wait.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_shred::Slot;
@@ -30,10 +31,10 @@ const EVIDENCE_LIFETIME: Duration = ms(60_000);
 /// How long a new clock must stand to be adopted, if there is no evidence for the old one either.
 const SETTLING_TIME: Duration = ms(2500);
 
-/// How far back the slots that a forward step skipped are still reported: under a clock that a
-/// block has borne out, and under one that has merely stood.
+/// How far back the slots that a forward step skipped are reported at once: under a clock that a
+/// block has borne out, and under one that has merely stood. Earlier ones wait for the root.
 const CONFIRMED_LOOKBACK: Duration = ms(60_000);
-const UNCONFIRMED_LOOKBACK: Duration = ms(3500);
+const UNCONFIRMED_LOOKBACK: Duration = SETTLING_TIME;
 
 pub(crate) struct Deadlines {
     /// The clock that the reports go by.
@@ -44,7 +45,11 @@ pub(crate) struct Deadlines {
     stepped_at: Option<Time>,
     /// The first slot whose deadline has not passed.
     next: Slot,
-    /// The live slots that are complete or invalid.
+    /// The slots that forward steps jumped over without a report. The clock may have been wrong, so
+    /// they are reported only when the root shows that they have passed.
+    jumped: Range<Slot>,
+    /// The slots that are complete or invalid, among the live ones and those above the root that
+    /// were jumped over.
     settled: BTreeSet<Slot>,
 }
 
@@ -54,7 +59,7 @@ impl Deadlines {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
         let (clock, next) = (env.clock(), env.clock().first_undue(env.now));
-        Self { clock, vouched_until: Time(0), stepped_at: None, next, settled }
+        Self { clock, vouched_until: Time(0), stepped_at: None, next, jumped: next..next, settled }
     }
 
     /// Returns whether the slot was unsettled until now.
@@ -71,6 +76,7 @@ impl Deadlines {
     /// more. A leader may have signed the root early; slots that have not ended still wait.
     pub(crate) fn pass_root(&mut self, env: &Env, out: &mut Outputs, root: Slot) {
         let end = env.clock().slot_at(env.now).unwrap_or_default().min(root);
+        self.report_jumped(out, root);
         // Only a wrong clock leaves the reports further behind a root than this.
         let first = self.next.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
         let skipped = (first..end.0).map(Slot).filter(|&slot| !self.is_settled(slot));
@@ -78,9 +84,18 @@ impl Deadlines {
         self.next = self.next.max(end);
     }
 
+    /// Reports the slots before `root` that a step jumped over; the latest, if they are very many.
+    fn report_jumped(&mut self, out: &mut Outputs, root: Slot) {
+        let end = self.jumped.end.min(root);
+        let first = self.jumped.start.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
+        let unsettled = (first..end.0).map(Slot).filter(|&slot| !self.is_settled(slot));
+        unsettled.for_each(|slot| out.emit(Event::Missing(slot)));
+        self.jumped.start = self.jumped.start.max(root);
+    }
+
     /// Whether `slot` may yet be reported missing.
     pub(crate) fn is_pending(&self, slot: Slot) -> bool {
-        slot >= self.next && !self.is_settled(slot)
+        (slot >= self.next || self.jumped.contains(&slot)) && !self.is_settled(slot)
     }
 
     pub(crate) fn is_settled(&self, slot: Slot) -> bool {
@@ -119,9 +134,14 @@ impl Deadlines {
             let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
             let after_step = self.clock.next_after(stepped_at);
             self.next = self.next.min(after_step.max(after_root));
-            self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
+            self.jumped.end = self.jumped.end.min(self.next);
         }
-        self.next = self.next.max(self.clock.first_undue(env.started.max(env.now - lookback)));
+        let resume_at = self.clock.first_undue(env.started.max(env.now - lookback));
+        if resume_at > self.next {
+            let first = if self.jumped.is_empty() { self.next } else { self.jumped.start };
+            (self.jumped, self.next) = (first..resume_at, resume_at);
+        }
+        self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
     }
 
     /// When the wall clock is adopted even without evidence.
@@ -153,6 +173,8 @@ impl Deadlines {
             }
             self.next = self.next.next();
         }
-        self.settled.retain(|&slot| slot >= self.next || now < self.clock.live(slot).end);
+        self.settled.retain(|&slot| {
+            slot >= self.next || self.jumped.contains(&slot) || now < self.clock.live(slot).end
+        });
     }
 }

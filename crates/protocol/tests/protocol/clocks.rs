@@ -276,3 +276,33 @@ fn the_record_of_led_slots_is_bounded_loses_none_and_gives_up_the_past_first() {
     assert!((root + 1..root + HOUR_SLOTS).all(|slot| !led.contains(Slot(slot))));
     assert_eq!(LedSlots::from_ranges(led.ranges().to_vec()), Some(led));
 }
+
+#[test]
+fn the_slots_that_a_wrong_clock_jumped_over_get_a_verdict_when_the_root_passes_them() {
+    for step in [HOUR, -HOUR] {
+        let mut net = Net::of(4);
+        net.run_to_slot(1);
+        net.set_clock(1, step);
+        let mut chain = Vec::new();
+        net.extend_chain(&mut chain, 3..4);
+        net.run_to_slot(200);
+        net.set_clock(1, 0);
+        net.run(5000);
+        let slot = net.next_slot();
+        net.extend_chain(&mut chain, slot..slot + 1);
+        net.run(2000);
+        net.set_root(1, chain[1]);
+        let missing = net.reported_missing(1);
+        let silent = (1..slot).filter(|slot| *slot != 3 && !missing.contains(slot));
+        assert_eq!(Vec::from_iter(silent), [0; 0], "step {step}");
+    }
+}
+
+#[test]
+fn a_fast_clock_that_no_block_contradicts_calls_slots_missing_no_faster_than_they_pass() {
+    let mut net = Net::of(4);
+    net.run_to_slot(1);
+    net.set_clock(1, HOUR);
+    net.run(8000);
+    assert!(net.reported_missing(1).len() <= 20, "{:?}", net.reported_missing(1));
+}
