@@ -84,7 +84,9 @@ fn agree_on_the_cliff(steps: impl Iterator<Item = u32>, width: u32, case: impl F
     let doomed = chances.iter().find(|(_, chance)| *chance > 0.999).unwrap().0;
     assert!(safe < doomed && doomed - safe <= width, "from {safe} to {doomed}");
     assert_eq!(case(safe).missed(), 0.0, "at {safe}");
-    assert!(case(doomed).missed() >= 0.7, "at {doomed}");
+    // Just past a cliff, one run of ten blocks misses anything from half of them to all of them.
+    let missed = |seed| case(doomed).set(&format!("seed={seed}")).missed();
+    assert!((0..8).map(missed).sum::<f64>() / 8.0 >= 0.7, "at {doomed}");
 }
 
 fn percent(step: u32) -> f64 {
