@@ -188,6 +188,15 @@ fn a_machine_that_is_too_small_says_so_before_it_starts_anything() {
 }
 
 #[test]
+fn a_scenario_with_epochs_is_refused_before_anything_starts() {
+    let bench = Bench::new("[[epoch]]\nfirst_slot = 4");
+    let output = bench.cluster("").output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(text(&output).contains("only `kestrel sim` can run"), "{}", text(&output));
+    assert!(!bench.path("data").exists());
+}
+
+#[test]
 fn three_hosts_make_one_run_and_one_of_them_rejoins_it() {
     let power_cut = "settle_s = 15\n[[fault]]\npick = 'hosts:2'\nfrom_slot = 6\nuntil_slot = 9\n\
                      external = true\nmargin_ms = 2000";

@@ -112,6 +112,42 @@ fn a_design_that_cannot_keep_the_promise_is_seen_to_break_it() {
 }
 
 #[test]
+fn joiners_catch_up_and_blocks_stay_on_time_across_changes_of_the_validator_set() {
+    let report = report(
+        "slots = 30\nblocks.size = '50kB'
+         epoch = [{ first_slot = 10, join = 4, leave = 3, shuffle_stakes = true },
+                  { first_slot = 20, join = 1, leave = 5 }]",
+    );
+    assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
+}
+
+#[test]
+fn a_node_whose_epoch_is_late_is_deceived_by_a_former_leader_only_until_the_epoch_comes() {
+    let record = simulate(
+        "slots = 20\nblocks.size = '9kB'
+         epoch = [{ first_slot = 8, shuffle_stakes = true }]
+         fault = [{ kind = 'usurp', versions = 2, pick = 'top-stake', count = 2 },
+                  { kind = 'late-epoch', pick = 'nodes:15', until_slot = 18 }]",
+        2,
+    );
+    let is_deceived = |what: &What| matches!(what, What::Complete { block, .. } if record.plan.is_usurped(*block));
+    assert!(record.parts[0].entries.iter().any(|it| it.node == 15 && is_deceived(&it.what)));
+    assert!(check(&record).passed(), "{}", check(&record));
+}
+
+#[test]
+fn a_node_that_wakes_far_behind_is_asked_and_neither_says_ready_nor_denies_a_rooted_block() {
+    let record = simulate(
+        "slots = 30\nblocks.size = '9kB'
+         fault = [{ kind = 'pause', pick = 'nodes:15', from_slot = 2, until_slot = 28 }]",
+        2,
+    );
+    let entries = &record.parts[0].entries;
+    assert!(entries.iter().any(|it| it.node == 15 && matches!(it.what, What::Lacks { .. })));
+    assert!(check(&record).passed(), "{}", check(&record));
+}
+
+#[test]
 fn a_drawn_scenario_reads_back_from_its_file() {
     for scenario in (0..200).map(draw) {
         assert_eq!(Scenario::parse(&scenario.to_toml().unwrap()).unwrap(), scenario);

@@ -35,11 +35,22 @@ pub(super) fn lost_rooted_blocks(run: &Run, findings: &mut Findings) -> usize {
                 continue;
             }
             let before = history.since(disk_since).iter().take_while(|&&(at, _)| at < restarted);
-            let owed = before.filter_map(|(_, what)| match what {
-                What::Complete { block, .. } if run.plan.on_chain(*block) => Some(*block),
-                _ => None,
-            });
-            count += lost_at_restart(run.plan, node, history, restarted, owed.collect(), findings);
+            let mut owed = BTreeSet::new();
+            for (at, what) in before {
+                match **what {
+                    What::Complete { block, .. } if run.plan.on_chain(block) => {
+                        _ = owed.insert(block)
+                    }
+                    // One late epoch may take a slot from a leader to whom the next gives it back.
+                    What::Voided { block }
+                        if !history.knows_epoch_of(run.plan, block.slot, *at) =>
+                    {
+                        owed.remove(&block);
+                    }
+                    _ => {}
+                }
+            }
+            count += lost_at_restart(run.plan, node, history, restarted, owed, findings);
         }
     }
     count
@@ -88,6 +99,7 @@ pub(super) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
             let root = || if stopped() { told } else { rooted };
             match *what {
                 What::SetRoot { root } => told = told.max(Some(root)),
+                What::Pruned { block } if run.plan.is_usurped(block) => {}
                 What::Pruned { block } if !has_lost(run.plan, block, root()) => {
                     count += 1;
                     let why = match run.plan.on_chain(block) {

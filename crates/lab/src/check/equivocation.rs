@@ -25,6 +25,10 @@ pub(super) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
             let &What::Equivocation { slot, proof } = what else { continue };
             match verdicts.entry((slot, proof)).or_insert_with(|| verify(run, slot, proof)) {
                 Ok(()) => _ = proved.entry((slot, node)).or_insert(at),
+                // A node that lacks the slot's epoch takes the former leader for the true one.
+                Err(_)
+                    if accuses_usurper(run, slot, proof)
+                        && !history.can_tell_usurper(run.plan, slot, at) => {}
                 Err(why) => {
                     counts.false_reports += 1;
                     findings.add(Equivocation, node, slot, why);
@@ -55,6 +59,9 @@ fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
     if proof.slot() != slot {
         return Err(bad(&"the proof is for another slot"));
     }
+    if accuses_usurper(run, slot, digest) {
+        return Err(bad(&"the slot's true leader signed neither version"));
+    }
     let leader = run.plan.test_key(planned.leader).public();
     proof.verify(run.plan.cluster, &leader).map_err(|error| bad(&error))?;
     match planned.equivocation() {
@@ -63,6 +70,16 @@ fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
             Err(format!("proved that node {}, told to sign once, signed twice", planned.leader))
         }
     }
+}
+
+/// Whether the proof shows that a former leader signed two versions of a slot that it usurped.
+pub(super) fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
+    let proof =
+        run.record.proofs.get(&digest).and_then(|bytes| EquivocationProof::from_bytes(bytes).ok());
+    proof.zip(run.plan.usurped_slot(slot)).is_some_and(|(proof, usurped)| {
+        let usurper = run.plan.test_key(usurped.leader).public();
+        proof.slot() == slot && proof.verify(run.plan.cluster, &usurper).is_ok()
+    })
 }
 
 /// Whether some honest node that is up at the end has, or should have, a proof to pass on.

@@ -68,8 +68,10 @@ impl<'a> Run<'a> {
         }
         for (node, history) in nodes.iter_mut().enumerate() {
             history.entries.sort_by_key(|&(at, _)| at);
-            history.touches =
-                plan.faults_of(node).map(|(index, fault)| history.touch(index, fault)).collect();
+            history.touches = plan
+                .faults_of(node)
+                .map(|(index, fault)| history.touch(plan, node, index, fault))
+                .collect();
             history.index(plan);
         }
         Self { record, plan, nodes }
@@ -121,9 +123,10 @@ impl History<'_> {
         }
     }
 
-    /// A fault ends when the record says so, and a crash when the API answers. A runner that is
-    /// slow about either does not excuse the node for longer than a restart may take.
-    fn touch(&self, index: usize, fault: &PlannedFault) -> Touch {
+    /// A fault ends when the record says so, and a crash when the API answers. If the fault kept an
+    /// epoch from the node, it lasts until that is stored. A runner or a node that is slow about any
+    /// of these is not excused for longer than a restart may take.
+    fn touch(&self, plan: &Plan, node: usize, index: usize, fault: &PlannedFault) -> Touch {
         let (kind, reach) = (fault.kind, fault.reach());
         let is_crash = matches!(kind, FaultKind::Crash { .. });
         let (lifted, latest) = match fault.external_margin {
@@ -138,6 +141,14 @@ impl History<'_> {
             Some(_) => (None, reach.until),
         };
         let over = if is_crash { lifted.and_then(|at| self.first(at, &What::Up)) } else { lifted };
+        let over = over.and_then(|at| {
+            let given = plan.epoch_to_give(node, fault.span.until).filter(|_| kind.disables_node());
+            let first_slot = given.map(|epoch| plan.epochs[epoch].first_slot);
+            match first_slot.filter(|&slot| !self.knows_epoch_of(plan, slot, at)) {
+                Some(first_slot) => self.first(at, &What::EpochAdded { first_slot }),
+                None => Some(at),
+            }
+        });
         let span = Span::new(reach.from, over.unwrap_or(NEVER).min(latest));
         Touch { kind, span, restarted: lifted.filter(|_| is_crash) }
     }
@@ -173,6 +184,23 @@ impl History<'_> {
     pub fn connected_at(&self, block: BlockRef) -> Option<Micros> {
         let mut connections = self.said(block.slot).connections.iter();
         connections.find(|&&(_, connected)| connected == block).map(|&(at, _)| at)
+    }
+
+    /// Whether the process that was running at `at` had the epoch that governs `slot`.
+    pub fn knows_epoch_of(&self, plan: &Plan, slot: Slot, at: Micros) -> bool {
+        let first_slot = plan.epochs[plan.epoch_number(slot)].first_slot;
+        let so_far = &self.entries[..self.entries.partition_point(|&(noted, _)| noted <= at)];
+        let mut this_life = so_far.iter().rev().take_while(|(_, what)| **what != What::Up);
+        first_slot == Slot(0)
+            || this_life.any(|(_, what)| **what == What::EpochAdded { first_slot })
+    }
+
+    /// Whether the process that was running at `at` knew that the previous epoch's leaders do not
+    /// lead `slot`: it had the slot's epoch, or the previous epoch and that names its last slot.
+    pub fn can_tell_usurper(&self, plan: &Plan, slot: Slot, at: Micros) -> bool {
+        let previous = &plan.epochs[plan.epoch_number(slot).saturating_sub(1)];
+        self.knows_epoch_of(plan, slot, at)
+            || (previous.last_slot.is_some() && self.knows_epoch_of(plan, previous.first_slot, at))
     }
 
     /// Whether a fault of a kind that `counts` touched it during `span`.

@@ -89,6 +89,11 @@ impl Actor<'_> {
                     self.restart(at + 100 * MILLI);
                 }
             }
+            Cue::AddEpochs(last) => {
+                for epoch in &self.plan.epochs[1..=last] {
+                    self.note(at, What::EpochAdded { first_slot: epoch.first_slot });
+                }
+            }
             Cue::SetRoot(root) => {
                 self.note(at, What::SetRoot { root });
                 self.note(at + MILLI, What::Rooted { root });
@@ -114,6 +119,7 @@ impl Actor<'_> {
         for &block in &self.plan.chain {
             self.read(end, block, Occasion::Final);
         }
+        self.note(end, What::Status { ready: true, tip: self.plan.chain.last().copied() });
         let bytes: u64 = self.plan.slots.iter().map(|slot| slot.len as u64).sum();
         let counters = Counters {
             bytes_sent: bytes * if self.node == 0 { 10 } else { 2 },

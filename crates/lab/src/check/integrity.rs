@@ -28,6 +28,10 @@ fn check_node(plan: &Plan, node: usize, history: &History, findings: &mut Findin
                 root = root.max(Some(told));
                 continue;
             }
+            // `usurpation` judges these.
+            What::Complete { block, .. } | What::Read { block, .. } if plan.is_usurped(block) => {
+                continue;
+            }
             What::Complete { block, parent, len, .. } => {
                 if !right.contains(&block) {
                     unread.insert(block, at);

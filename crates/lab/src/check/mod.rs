@@ -4,6 +4,7 @@
 //! read back, proofs are verified here, and anything that the record fails to show counts against
 //! the run. A promise holds if nothing is found against it and the record is whole.
 
+mod answers;
 pub(crate) mod costs;
 mod durability;
 mod equivocation;
@@ -15,6 +16,7 @@ pub(crate) mod pairs;
 #[cfg(test)]
 mod tests;
 mod timeliness;
+mod usurpation;
 mod wholeness;
 
 use std::collections::BTreeMap;
@@ -41,12 +43,14 @@ pub fn check(record: &Record) -> Report {
     let per_block: Vec<_> = blocks.iter().map(Measured::report).collect();
 
     wholeness::check(&run, &mut findings);
-    let wrong_blocks = integrity::check(&run, &mut findings);
+    let wrong_blocks =
+        integrity::check(&run, &mut findings) + usurpation::check(&run, &mut findings);
     let equivocations = equivocation::check(&run, &mut findings);
     let silent = timeliness::check(&run, &blocks, &mut findings);
     let lost_rooted_blocks = durability::lost_rooted_blocks(&run, &mut findings);
     let unsafe_prunes = durability::unsafe_prunes(&run, &mut findings);
     let catch_up = durability::catch_up(&run, &mut findings);
+    answers::check(&run, &mut findings);
     let judged_blocks = blocks.iter().filter(|block| block.within_bounds).count();
 
     let offsets = record.parts.iter().filter_map(|part| Some((part.host, part.clock_offset?)));

@@ -11,6 +11,9 @@ use crate::time::{self, Micros, NEVER, Span};
 const MOST_LOSS: f64 = 0.15;
 const MOST_FAULTY: f64 = 0.1;
 
+/// How long a node may take to become ready once its clock is right again.
+const CLOCK_RECOVERY: Micros = 5 * time::SECOND;
+
 /// A block with at least one pair.
 pub(crate) struct Measured<'a> {
     pub slot: &'a PlannedSlot,
@@ -72,7 +75,13 @@ fn measure_block<'a>(run: &Run, slot: &'a PlannedSlot) -> Option<Measured<'a>> {
                 direct: plan.world.one_way(slot.leader, node),
                 repaired: done.is_some_and(|done| done.repaired),
                 later_wave: done.is_some_and(|done| done.later_wave),
-                reported_missing: history.said(slot.slot).missing.is_some(),
+                reported_missing: history.said(slot.slot).missing.is_some_and(|at| {
+                    // A node that has lost its disk since is right to say that it lacks the block.
+                    done.is_none_or(|done| {
+                        at < done.at
+                            || !history.touched_by(Span::new(done.at, at), FaultKind::loses_data)
+                    })
+                }),
             }
         })
         .collect();
@@ -95,32 +104,36 @@ fn is_caught_up(run: &Run, leader: &History, slot: &PlannedSlot) -> bool {
             .restarted
             .and_then(|at| leader.first(at, &What::Ready))
             .is_some_and(|at| at <= start),
+        FaultKind::Clock { .. } if start < touch.span.until + CLOCK_RECOVERY => {
+            holds_root && leader.first(touch.span.until, &What::Ready).is_some_and(|at| at <= start)
+        }
         kind => !kind.disables_node() || holds_root,
     })
 }
 
 /// Whether, at every instant of `span`, loss and faults were no worse than the promise allows.
 fn is_within_bounds(run: &Run, span: Span) -> bool {
-    let world = &run.plan.world;
-    let total_stake = world.total_stake() as f64;
     let faulty_share = |at: Micros| {
-        let now = Span::new(at, at + 1);
+        let (now, epoch) = (Span::new(at, at + 1), run.plan.epoch_at(at));
+        let total_stake = epoch.stakes.iter().sum::<u64>() as f64;
+        let members = epoch.members().map(|node| (node, &run.nodes[node]));
         let (mut others, mut withholders, mut their_stake) = (0.0, 0.0, 0.0);
-        for (node, history) in run.histories().filter(|(_, history)| !history.untouched(now)) {
+        for (node, history) in members.filter(|(_, history)| !history.untouched(now)) {
             if history
                 .touched_by(now, |k| matches!(k, FaultKind::Withhold {} | FaultKind::Garble {}))
             {
                 withholders += 1.0;
-                their_stake += world.nodes[node].stake as f64;
+                their_stake += epoch.stakes[node] as f64;
             } else {
                 others += 1.0;
             }
         }
-        let count = world.nodes.len() as f64;
+        let count = epoch.members().count() as f64;
         others / count + f64::max(withholders / count, their_stake / total_stake)
     };
-    // The share rises only when a fault begins.
-    let beginnings = run.plan.faults.iter().map(|fault| fault.reach().from);
+    // The share rises only when a fault or an epoch begins.
+    let epochs = run.plan.epochs.iter().map(|epoch| run.plan.span_of(epoch.first_slot).from);
+    let beginnings = run.plan.faults.iter().map(|fault| fault.reach().from).chain(epochs);
     let mut instants = beginnings.filter(|&at| span.contains(at)).chain([span.from]);
     run.plan.worst_loss(span) <= MOST_LOSS
         && instants.all(|at| faulty_share(at) <= MOST_FAULTY + 1e-9)
@@ -154,11 +167,12 @@ impl Measured<'_> {
     /// The wait until two thirds of the stake of the leader and the pairs' nodes had the block.
     pub fn two_thirds_stake(&self, run: &Run) -> Option<Micros> {
         let (plan, leader) = (run.plan, self.slot.leader);
+        let stakes = &plan.epochs[plan.epoch_number(self.slot.slot)].stakes;
         let own = run.nodes[leader].completion(self.slot.block());
         let own = (own.map(|done| done.at - plan.last_byte_at(self.slot)), leader);
         let mut waits: Vec<_> = (self.pairs.iter().map(|pair| (pair.after_last_byte, pair.node)))
             .chain([own])
-            .map(|(wait, node)| (wait, plan.world.nodes[node].stake))
+            .map(|(wait, node)| (wait, stakes[node]))
             .collect();
         waits.sort_by_key(|(wait, _)| wait.unwrap_or(NEVER));
         let live: u64 = waits.iter().map(|(_, stake)| stake).sum();

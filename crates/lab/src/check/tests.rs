@@ -409,6 +409,164 @@ mod durability {
     }
 }
 
+mod answers {
+    use super::*;
+
+    fn is_status(what: &What) -> bool {
+        matches!(what, What::Status { .. })
+    }
+
+    #[test]
+    fn a_node_may_be_unsure_of_a_rooted_block_but_never_deny_it() {
+        for (denied, broken) in [(false, &[][..]), (true, &[Concern::Answers])] {
+            let mut record = bystander_suffers("kind = 'cut', until_slot = 20");
+            let block = block(&record, 2);
+            add(&mut record, 4 * SECOND, What::Lacks { block, denied });
+            let report = expect(&record, broken);
+            assert_eq!(report.to_string().contains("FAILED: a node gave a wrong answer"), denied);
+        }
+    }
+
+    #[test]
+    fn a_node_is_not_ready_while_it_lacks_a_block_that_was_rooted_five_seconds_ago() {
+        let (rooted_at, root) = quiet().plan.roots[3];
+        let parent = quiet().plan.slot(root.slot).unwrap().parent;
+        for (after, ready, tip, wrong) in [
+            (5 * SECOND, true, parent, true),
+            (5 * SECOND, true, None, true),
+            (5 * SECOND - 1, true, parent, false),
+            (5 * SECOND, false, parent, false),
+            (5 * SECOND, true, Some(root), false),
+        ] {
+            let mut record = bystander_suffers("kind = 'cut', until_slot = 25");
+            add(&mut record, rooted_at + after, What::Status { ready, tip });
+            expect(&record, &[Concern::Answers][..usize::from(wrong)]);
+        }
+    }
+
+    #[test]
+    fn a_node_must_end_ready_if_over_two_thirds_of_the_stake_is_up() {
+        for (down, wrong) in [("34-49", true), ("33-49", false)] {
+            let mut record = with_fault(&format!("{{ from_slot = 20, pick = 'nodes:{down}' }}"));
+            expect(&record, &[]);
+            let tip = record.plan.chain.last().copied();
+            entry(&mut record, is_status).what = What::Status { ready: false, tip };
+            expect(&record, &[Concern::Answers][..usize::from(wrong)]);
+        }
+    }
+
+    #[test]
+    fn a_simulated_node_that_was_never_asked_proves_nothing() {
+        let mut record = quiet();
+        erase(&mut record, is_status);
+        expect(&record, &[Concern::Run]);
+    }
+
+    #[test]
+    fn a_paused_node_still_owes_an_answer_for_each_slot_that_it_slept_through() {
+        let mut record = bystander_suffers("kind = 'pause', from_slot = 2, until_slot = 20");
+        let is_missing = |what: &What| *what == What::Missing { slot: Slot(3) };
+        entry(&mut record, is_missing).at = 9 * SECOND;
+        expect(&record, &[]);
+        erase(&mut record, is_missing);
+        assert_eq!(expect(&record, &[Concern::Timeliness]).silent, 1);
+    }
+}
+
+mod epochs {
+    use super::*;
+
+    const BEFORE_THE_EPOCH_CAME: Micros = 7 * SECOND;
+    const AFTER_THE_EPOCH_CAME: Micros = 9 * SECOND;
+
+    /// An epoch starts at slot 10, which the bystander is given at 8 s. Former leaders usurp slots.
+    fn usurped(foretold: bool) -> Record {
+        let scenario = |late: usize| {
+            ideal::record(&format!(
+                "{QUIET}epoch = [{{ first_slot = 10, leave = 1, foretold = {foretold} }}]
+                 fault = [{{ kind = 'late-epoch', pick = 'nodes:{late}', until_slot = 20 }},
+                          {{ kind = 'usurp', versions = 2, pick = 'nodes:25-49' }}]"
+            ))
+        };
+        scenario(bystander(&scenario(0)))
+    }
+
+    #[test]
+    fn a_former_leaders_block_is_wrong_once_the_node_has_the_epoch() {
+        let record = usurped(false);
+        let forged = &record.plan.usurped[0];
+        let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
+        let hash = Some(forged.versions[0].digest);
+        for what in [
+            What::Complete { block, parent, len, repaired: false, later_wave: false },
+            What::Read { block, hash, occasion: Occasion::Usurped },
+            What::Status { ready: false, tip: Some(block) },
+        ] {
+            let mut record = record.clone();
+            add(&mut record, BEFORE_THE_EPOCH_CAME, what.clone());
+            add(&mut record, BEFORE_THE_EPOCH_CAME, What::Voided { block });
+            expect(&record, &[]);
+            add(&mut record, AFTER_THE_EPOCH_CAME, what);
+            assert_eq!(expect(&record, &[Concern::Integrity]).wrong_blocks, 1);
+        }
+    }
+
+    #[test]
+    fn a_former_leaders_block_must_be_voided_and_is_never_taken_beyond_a_named_last_slot() {
+        for (foretold, voided) in [(false, false), (true, true)] {
+            let mut record = usurped(foretold);
+            let forged = &record.plan.usurped[0];
+            let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
+            let completed =
+                What::Complete { block, parent, len, repaired: false, later_wave: false };
+            add(&mut record, BEFORE_THE_EPOCH_CAME, completed);
+            if voided {
+                add(&mut record, BEFORE_THE_EPOCH_CAME, What::Voided { block });
+            }
+            expect(&record, &[Concern::Integrity]);
+        }
+    }
+
+    #[test]
+    fn a_proof_against_a_former_leader_is_false_once_the_node_has_the_epoch() {
+        let mut record = usurped(false);
+        let forged = record.plan.usurped[0].clone();
+        let proof = ideal::proof(&record.plan, &forged);
+        let told = What::Equivocation { slot: forged.slot, proof: Digest::of(&proof) };
+        record.proofs.insert(Digest::of(&proof), proof);
+        add(&mut record, BEFORE_THE_EPOCH_CAME, told.clone());
+        assert!(expect(&record, &[Concern::Equivocation]).to_string().contains("never voided"));
+        add(&mut record, BEFORE_THE_EPOCH_CAME, What::ProofVoided { slot: forged.slot });
+        expect(&record, &[]);
+        add(&mut record, AFTER_THE_EPOCH_CAME, told);
+        assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.false_reports, 1);
+    }
+
+    #[test]
+    fn nodes_that_are_not_members_do_not_put_a_block_out_of_bounds() {
+        let record = ideal::record(&format!(
+            "{QUIET}epoch = [{{ first_slot = 15, join = 20, leave = 20 }}]"
+        ));
+        let report = expect(&record, &[]);
+        assert!(report.per_block.iter().all(|block| block.within_bounds));
+        assert_eq!(
+            [report.per_block.first(), report.per_block.last()].map(|it| it.unwrap().pairs),
+            [29, 29]
+        );
+    }
+
+    #[test]
+    fn a_joiner_must_fetch_the_blocks_from_before_it_joined() {
+        let mut record =
+            ideal::record(&format!("{QUIET}epoch = [{{ first_slot = 15, join = 1 }}]"));
+        let first = block(&record, 0);
+        record.parts[0].entries.retain(|it| {
+            it.node != 49 || !matches!(it.what, What::Read { block, .. } if block == first)
+        });
+        assert_eq!(expect(&record, &[Concern::Durability]).not_caught_up, 1);
+    }
+}
+
 mod wholeness {
     use super::*;
 

@@ -1,5 +1,7 @@
 //! Timeliness: blocks arrive on time, and a node that lacks one says so.
 
+use kestrel_shred::Slot;
+
 use super::Findings;
 use super::history::Run;
 use super::pairs::{Measured, Pair};
@@ -7,7 +9,7 @@ use crate::plan::{ANSWER_TIME, Cheat, PlannedSlot};
 use crate::record::What;
 use crate::report::Concern::Timeliness;
 use crate::scenario::FaultKind;
-use crate::time::{self, Span};
+use crate::time::{self, NEVER, Span};
 
 /// Returns how often a node was silent.
 pub(super) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> usize {
@@ -66,6 +68,19 @@ fn explain(block: &Measured) -> String {
     block.late_pairs().take(3).map(example).collect::<Vec<_>>().join(", ")
 }
 
+/// A pause or a wrong clock puts a node's answer off, but does not let it off: the process lives on,
+/// and its client is still waiting to hear of the slot. A node whose clock has jumped over a slot
+/// may wait for the root to show that the slot really has passed.
+fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
+    let history = &run.nodes[node];
+    let step = history.touches.iter().find(|it| it.kind.steps_clock() && it.span.overlaps(waiting));
+    let since = step.map_or(waiting.from, |step| step.span.from.min(waiting.from));
+    let is_crash = |kind| matches!(kind, FaultKind::Crash { .. });
+    run.plan.must_catch_up(node)
+        && !history.touched_by(Span::new(since, NEVER), is_crash)
+        && (step.is_none() || run.plan.chain.last().is_some_and(|root| slot <= root.slot))
+}
+
 fn silent_nodes(run: &Run, slot: &PlannedSlot, findings: &mut Findings) -> usize {
     let span = run.plan.span_of(slot.slot);
     let leader = run.nodes[slot.leader].said(slot.slot);
@@ -80,7 +95,10 @@ fn silent_nodes(run: &Run, slot: &PlannedSlot, findings: &mut Findings) -> usize
         let excused = history.touched_by(waiting, |kind| kind.stops_node() || kind.is_dishonest())
             || history.touched_by(waiting, FaultKind::steps_clock)
             || (node == slot.leader && slot.cheat.is_some());
-        if excused || answered.is_some_and(|at| at <= deadline) {
+        let in_time = answered.is_some_and(|at| at <= deadline);
+        if in_time
+            || (excused && (answered.is_some() || !owes_late_answer(run, node, slot.slot, waiting)))
+        {
             continue;
         }
         silent += 1;

@@ -23,6 +23,9 @@ pub(super) fn check(run: &Run, findings: &mut Findings) {
                 What::PublishFailed { slot, error } => {
                     findings.add(Note, node, *slot, format!("could not publish: {error}"));
                 }
+                What::EpochRefused { first_slot, error } => {
+                    findings.add(Note, node, *first_slot, format!("refused the epoch: {error}"));
+                }
                 What::RootRefused { root } => {
                     findings.add(Note, node, root.slot, "refused the root")
                 }

@@ -288,7 +288,8 @@ fn describe(event: Event) -> Option<(What, Option<Vec<u8>>)> {
         Event::Sent(block) => What::Sent { slot: block.slot },
         Event::Ready => What::Ready,
         Event::DiskFault => What::DiskFault,
-        Event::Voided(_) | Event::ProofVoided(_) => return None,
+        Event::Voided(block) => What::Voided { block },
+        Event::ProofVoided(slot) => What::ProofVoided { slot },
         // The call that published says why it failed.
         Event::PublishFailed(..)
         | Event::NotReady(_)

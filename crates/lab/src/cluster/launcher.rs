@@ -48,6 +48,9 @@ pub struct Cluster {
 
 /// Checks that the machine can carry its share of `plan`, and starts those nodes.
 pub fn launch(plan: Arc<Plan>, options: &Options) -> Result<Cluster, ClusterError> {
+    if plan.epochs.len() > 1 {
+        return Err(ClusterError::Epochs);
+    }
     let Some(share) = &options.share else { return launch_alone(&plan, options) };
     let addresses = Addresses::resolve(&share.hosts)?;
     let mut cluster = Cluster::prepare(&plan, options, &addresses, share.genesis_unix_ms)?;

@@ -130,7 +130,7 @@ impl Minder {
         let plan = &self.run.plan;
         let matters = |&(at, cue): &(Micros, Cue)| match cue {
             Cue::BeginFault(fault) | Cue::EndFault(fault) => plan.faults[fault].span.until > joined,
-            Cue::SetRoot(_) | Cue::Publish(_) => at >= joined,
+            Cue::AddEpochs(_) | Cue::SetRoot(_) | Cue::Publish(_) => at >= joined,
         };
         let cues = plan.agenda(self.node).into_iter().filter(matters);
         let mut steps = Vec::from_iter(cues.map(|(at, cue)| (at, Step::Cue(cue))));
@@ -159,6 +159,7 @@ impl Minder {
         match step {
             Step::Cue(Cue::BeginFault(fault)) => self.begin(fault).await?,
             Step::Cue(Cue::EndFault(fault)) => self.end(fault)?,
+            Step::Cue(Cue::AddEpochs(_)) => unreachable!("`launch` refuses a plan with epochs"),
             Step::Cue(Cue::SetRoot(root)) => self.call(|consensus| consensus.set_root(root)),
             Step::Cue(Cue::Publish(slot)) => {
                 // The node's mischief sends a broken block by itself.

@@ -75,6 +75,9 @@ pub enum ClusterError {
     /// The machine is too small.
     #[error(transparent)]
     Shortage(#[from] Shortage),
+    /// The launcher cannot give its nodes epochs.
+    #[error("the scenario has an `[[epoch]]`, which only `kestrel sim` can run")]
+    Epochs,
     /// The record could not be kept.
     #[error(transparent)]
     Record(#[from] RecordError),

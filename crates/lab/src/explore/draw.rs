@@ -9,6 +9,7 @@
 //! - Clocks are within 100 ms of true time, and no packet takes over 200 ms on a healthy link.
 //! - Repair is on, and the code has at least as much parity as data.
 
+use super::upheavals;
 use crate::dice::{self, Rng};
 use crate::scenario::{
     Amount, Blocks, Disk, Equivocation, Fault, FaultKind, Feed, Finalize, How, Latency, Network,
@@ -16,7 +17,7 @@ use crate::scenario::{
 };
 use crate::time::MILLI;
 
-fn one_of<T: Clone>(rng: &mut Rng, options: &[T]) -> T {
+pub(super) fn one_of<T: Clone>(rng: &mut Rng, options: &[T]) -> T {
     options[rng.usize(..options.len())].clone()
 }
 
@@ -27,7 +28,7 @@ pub fn draw(seed: u64) -> Scenario {
     let slots = rng.u64(slots);
     let count = one_of(rng, &[2..=9, 10..=20, 10..=20, 21..=40]);
     let count = rng.usize(count);
-    Scenario {
+    let mut scenario = Scenario {
         name: format!("explore-{seed}"),
         seed,
         slots,
@@ -40,8 +41,11 @@ pub fn draw(seed: u64) -> Scenario {
         blocks: blocks(rng),
         network: network(rng),
         protocol: protocol(rng),
+        epochs: Vec::new(),
         faults: (0..rng.usize(1..=6)).map(|_| fault(rng, slots, count)).collect(),
-    }
+    };
+    upheavals::add(&mut scenario);
+    scenario
 }
 
 fn blocks(rng: &mut Rng) -> Blocks {

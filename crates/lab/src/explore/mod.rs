@@ -4,6 +4,7 @@
 //! caught up once the faults are over. A failing scenario is cut down before it is reported.
 
 mod draw;
+mod upheavals;
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -56,11 +57,12 @@ fn failure(scenario: Scenario) -> Option<Failure> {
 /// Takes away one thing after another, as long as the same promise stays broken.
 fn shrink(mut smallest: Failure) -> Failure {
     let concern = smallest.findings[0].concern;
-    let faults = smallest.scenario.faults.len();
+    let (faults, epochs) = (smallest.scenario.faults.len(), smallest.scenario.epochs.len());
     let mut attempt = |simplify: &dyn Fn(&mut Scenario)| {
         let mut simpler = smallest.scenario.clone();
         simplify(&mut simpler);
         if simpler != smallest.scenario
+            && simpler.validate().is_ok()
             && let Some(failure) = failure(simpler)
             && failure.findings[0].concern == concern
         {
@@ -69,6 +71,9 @@ fn shrink(mut smallest: Failure) -> Failure {
     };
     for fault in (0..faults).rev() {
         attempt(&|scenario| _ = scenario.faults.remove(fault));
+    }
+    for epoch in (0..epochs).rev() {
+        attempt(&|scenario| _ = scenario.epochs.remove(epoch));
     }
     attempt(&|scenario| scenario.network = Network::default());
     attempt(&|scenario| scenario.protocol.clear());

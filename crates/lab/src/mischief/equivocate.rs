@@ -180,7 +180,7 @@ impl Equivocator {
 
 /// Whether a fault may keep `node` from passing on what it is sent `now`.
 fn is_mute(plan: &Plan, node: usize, now: Micros) -> bool {
-    use FaultKind::{Crash, Cut, Garble, Partition, Pause, Withhold};
+    use FaultKind::{Absent, Crash, Cut, Garble, LateEpoch, Partition, Pause, Withhold};
     let soon = Span::new(now, now + ON_TIME);
     plan.faults_of(node).any(|(_, fault)| match fault.kind {
         // The node still gets what it is sent, so it can speak up if the fault is soon over.
@@ -188,6 +188,7 @@ fn is_mute(plan: &Plan, node: usize, now: Micros) -> bool {
         Crash { .. } | Cut {} | Partition { .. } | Withhold {} | Garble {} => {
             fault.reach().overlaps(soon)
         }
+        LateEpoch {} | Absent {} => fault.reach().overlaps(soon),
         _ => false,
     })
 }

@@ -16,6 +16,7 @@ mod equivocate;
 mod noise;
 #[cfg(test)]
 mod tests;
+mod usurp;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use kestrel_shred::{Shred, Slot};
 use self::broken::BrokenBlock;
 use self::equivocate::Equivocator;
 use self::noise::Noise;
+use self::usurp::Usurper;
 use crate::dice::{self, Rng};
 use crate::plan::Plan;
 use crate::scenario::FaultKind;
@@ -88,6 +90,7 @@ pub struct Mischief {
     noises: Vec<Noise>,
     equivocators: Vec<Equivocator>,
     broken: Vec<BrokenBlock>,
+    usurpers: Vec<Usurper>,
     outbox: Outbox,
 }
 
@@ -123,6 +126,10 @@ impl Mischief {
                 .collect(),
             equivocators: to_come().filter_map(|slot| Equivocator::new(plan, slot)).collect(),
             broken: to_come().filter_map(|slot| BrokenBlock::new(plan, cluster, slot)).collect(),
+            usurpers: (plan.usurped.iter())
+                .filter(|slot| slot.leader == node && plan.publish_at(slot) >= now)
+                .map(|slot| Usurper::new(plan, slot))
+                .collect(),
             outbox: Outbox { authenticator, sends: VecDeque::new(), cheated: VecDeque::new() },
         })
     }
@@ -162,6 +169,7 @@ impl Mischief {
         self.noises.iter_mut().for_each(|noise| noise.tick(now, &mut self.rng, &mut self.outbox));
         self.equivocators.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
         self.broken.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
+        self.usurpers.retain(|cheat| cheat.tick(now, &mut self.outbox));
     }
 
     /// When to call [`Self::tick`]; [`NEVER`] if there is no need. Any call may change it.
@@ -169,6 +177,7 @@ impl Mischief {
         (self.noises.iter().map(Noise::next_deadline))
             .chain(self.equivocators.iter().map(Equivocator::next_deadline))
             .chain(self.broken.iter().map(BrokenBlock::next_deadline))
+            .chain(self.usurpers.iter().map(Usurper::next_deadline))
             .fold(NEVER, Micros::min)
     }
 

@@ -12,6 +12,8 @@ pub enum Cue {
     EndFault(usize),
     /// Apply this one of [`Plan::faults`].
     BeginFault(usize),
+    /// Give the node, in order, whichever of [`Plan::epochs`] it lacks, up to and including this one.
+    AddEpochs(usize),
     /// Tell the node the root. If it cannot be reached, tell it [`Plan::root_at`] once it can.
     SetRoot(BlockRef),
     /// Publish this slot, or act out its [`Cheat`](super::Cheat).
@@ -20,13 +22,15 @@ pub enum Cue {
 
 impl Plan {
     /// Every cue for `node`, in order. No call falls due while the runner itself has it crashed or
-    /// paused, and it is told the current root when it is back.
+    /// paused, and it is told the current epochs and root when it is back.
     pub fn agenda(&self, node: usize) -> Vec<(Micros, Cue)> {
         let mut cues = Vec::new();
         let mut calls: Vec<_> =
             self.roots.iter().map(|&(at, root)| (at, Cue::SetRoot(root))).collect();
         let led = self.slots.iter().filter(|slot| slot.leader == node);
         calls.extend(led.map(|slot| (self.publish_at(slot), Cue::Publish(slot.slot))));
+        let give_epochs = |at| self.epoch_to_give(node, at).map(|last| (at, Cue::AddEpochs(last)));
+        calls.extend(self.announcements().filter_map(give_epochs));
         let mut stops = Vec::new();
         for (index, fault) in self.faults_of(node) {
             let ends = fault.span.until < NEVER;
@@ -39,6 +43,7 @@ impl Plan {
             if ends && fault.kind.disables_node() {
                 let back = fault.span.until + fault.external_margin.unwrap_or(0);
                 calls.extend(self.root_at(back).map(|root| (back, Cue::SetRoot(root))));
+                calls.extend(give_epochs(back));
             }
         }
         cues.extend(

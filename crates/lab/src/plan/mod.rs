@@ -8,6 +8,7 @@
 mod agenda;
 mod block;
 mod consensus;
+mod epochs;
 mod faults;
 #[cfg(test)]
 mod tests;
@@ -20,11 +21,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::agenda::Cue;
 pub use self::block::{Cheat, PlannedSlot, Version};
+pub use self::epochs::PlannedEpoch;
 pub use self::faults::PlannedFault;
 pub use self::weather::Weather;
 use crate::dice;
 use crate::scenario::{Scenario, ScenarioError};
-use crate::time::{self, MILLI, Micros, SECOND, Span};
+use crate::time::{self, MILLI, Micros, NEVER, SECOND, Span};
 use crate::world::World;
 
 /// A block is on time this long after its last shred.
@@ -47,10 +49,14 @@ pub struct Plan {
     pub cluster: ClusterId,
     /// The protocol's settings.
     pub settings: Settings,
+    /// The validator sets, in order. The first is the validator file's.
+    pub epochs: Vec<PlannedEpoch>,
     /// The faults of nodes and of the network, earliest first. Those that act on leaders are in `slots`.
     pub faults: Vec<PlannedFault>,
     /// Each slot's block, from slot 0.
     pub slots: Vec<PlannedSlot>,
+    /// The blocks that former leaders sign for slots that are no longer theirs, in order.
+    pub usurped: Vec<PlannedSlot>,
     /// The blocks that end up rooted, oldest first.
     pub chain: Vec<BlockRef>,
     /// Each time that consensus moves the root, and where to. The last is the chain's tip.
@@ -63,19 +69,25 @@ impl Plan {
     /// It shreds every block once to learn its id, so its time grows with the bytes of the run.
     pub fn new(scenario: Scenario, hosts: usize) -> Result<Self, ScenarioError> {
         scenario.validate()?;
+        let world = World::new(&scenario, hosts)?;
         let mut plan = Self {
-            world: World::new(&scenario, hosts)?,
+            epochs: epochs::validator_sets(&scenario, &world),
+            world,
             cluster: ClusterId(dice::derive(scenario.seed, "cluster", 0)),
             settings: scenario.settings()?,
             faults: Vec::new(),
             slots: Vec::new(),
+            usurped: Vec::new(),
             chain: Vec::new(),
             roots: Vec::new(),
             scenario,
         };
         let leaders = plan.leaders()?;
         plan.faults = faults::pick(&plan, &leaders)?;
+        plan.faults.extend(epochs::absences(&plan));
+        plan.faults.sort_by_key(|fault| fault.span.from);
         consensus::play(&mut plan, &leaders);
+        plan.usurped = epochs::usurped_slots(&plan)?;
         // A run does not wait for such a fault, so it must not excuse anyone.
         let (script_end, deadline) = (plan.script_end(), plan.deadline());
         plan.faults
@@ -157,6 +169,18 @@ impl Plan {
             && !self.slots.iter().any(|slot| slot.leader == node && slot.cheat.is_some())
     }
 
+    /// The nodes that must say at the end that they are ready: those that must catch up, provided
+    /// that they hold more than two thirds of the last epoch's stake between them.
+    pub fn must_end_ready(&self) -> Vec<usize> {
+        let mut nodes =
+            Vec::from_iter((0..self.world.nodes.len()).filter(|&it| self.must_catch_up(it)));
+        if self.epoch_at(NEVER).stake_share(|node| nodes.binary_search(&node).is_ok()) <= 2.0 / 3.0
+        {
+            nodes.clear();
+        }
+        nodes
+    }
+
     /// The faults that pick `node`, each with its place in [`faults`](Self::faults).
     pub fn faults_of(&self, node: usize) -> impl Iterator<Item = (usize, &PlannedFault)> {
         self.faults.iter().enumerate().filter(move |(_, fault)| fault.picks(node))
@@ -166,5 +190,6 @@ impl Plan {
     pub fn is_same_run(&self, other: &Self) -> bool {
         (&self.settings, &self.world, &self.faults, &self.slots, &self.roots)
             == (&other.settings, &other.world, &other.faults, &other.slots, &other.roots)
+            && self.epochs == other.epochs
     }
 }

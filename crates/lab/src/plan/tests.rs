@@ -210,3 +210,32 @@ fn consensus_relies_on_a_restarted_leader_that_caught_up_before_its_peers_were_t
     let led = Vec::from_iter(plan.slots[20..].iter().filter(|slot| slot.leader == 0));
     assert!(!led.is_empty() && led.iter().all(|slot| plan.on_chain(slot.block())));
 }
+
+const TWO_EPOCHS: &str = "epoch = [{ first_slot = 10, join = 2, leave = 3, shuffle_stakes = true },
+                                   { first_slot = 25, join = 1 }]\n";
+
+#[test]
+fn only_an_epochs_members_lead_its_slots_and_joiners_keep_their_numbers_as_indices() {
+    let plan = plan(TWO_EPOCHS);
+    assert_eq!(Vec::from_iter(plan.epochs.iter().map(|it| it.members().count())), [17, 16, 17]);
+    for slot in &plan.slots {
+        assert!(plan.epochs[plan.epoch_number(slot.slot)].stakes[slot.leader] > 0);
+    }
+    let keys = Vec::from_iter((0..20).map(|node| plan.test_key(node).public()));
+    assert_eq!(plan.offline_cluster(0).unwrap().keys(), keys);
+    assert_eq!((0..20).filter(|&node| plan.must_catch_up(node)).count(), 17);
+}
+
+#[test]
+fn an_epoch_is_given_three_seconds_ahead_unless_a_fault_keeps_it_back() {
+    let plan = plan(&format!(
+        "{TWO_EPOCHS}fault = [{{ kind = 'late-epoch', pick = 'nodes:1', until_slot = 30 }}]"
+    ));
+    let given = |node| {
+        let mut agenda = plan.agenda(node);
+        agenda.retain(|(at, cue)| matches!(cue, Cue::AddEpochs(_)) && *at < plan.deadline());
+        agenda
+    };
+    assert_eq!(given(0), [(SECOND, Cue::AddEpochs(1)), (7 * SECOND, Cue::AddEpochs(2))]);
+    assert_eq!(given(1), [(12 * SECOND, Cue::AddEpochs(2))]);
+}

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use kestrel_protocol::{Cluster, Validator, ValidatorFile};
+use kestrel_protocol::{Cluster, EpochSpec, Validator, ValidatorFile};
 use kestrel_shred::Slot;
 
 use super::Plan;
@@ -15,24 +15,51 @@ impl Plan {
         genesis_unix_ms: u64,
         address_of: impl Fn(usize) -> SocketAddr,
     ) -> ValidatorFile {
-        let validators = self.world.nodes.iter().enumerate().map(|(index, node)| Validator {
-            key: self.test_key(index).public(),
-            stake: node.stake,
-            address: address_of(index),
-            link_mbit: node.link_mbit,
-        });
+        let validators = self.validators(0, address_of);
         ValidatorFile {
+            last_slot: self.epochs[0].last_slot,
             slot_ms: self.scenario.slot_ms,
             max_block_bytes: self.scenario.max_block_len() as usize,
             protocol: self.settings.clone(),
-            ..ValidatorFile::new(self.cluster, genesis_unix_ms, validators.collect())
+            ..ValidatorFile::new(self.cluster, genesis_unix_ms, validators)
         }
     }
 
-    /// The cluster with made-up addresses, for when no packet meets a socket.
+    fn validators(&self, epoch: usize, address_of: impl Fn(usize) -> SocketAddr) -> Vec<Validator> {
+        let epoch = &self.epochs[epoch];
+        let entry = |node| Validator {
+            key: self.test_key(node).public(),
+            stake: epoch.stakes[node],
+            address: address_of(node),
+            link_mbit: self.world.nodes[node].link_mbit,
+        };
+        epoch.members().map(entry).collect()
+    }
+
+    /// One of [`epochs`](Self::epochs) as consensus gives it to a node, with made-up addresses.
+    pub fn offline_epoch(&self, epoch: usize) -> EpochSpec {
+        EpochSpec {
+            first_slot: self.epochs[epoch].first_slot,
+            last_slot: self.epochs[epoch].last_slot,
+            validators: self.validators(epoch, offline_address),
+            leaders: Vec::new(),
+        }
+    }
+
+    /// The cluster with every epoch and made-up addresses, for when no packet meets a socket.
     pub fn offline_cluster(&self, genesis_unix_ms: u64) -> Result<Cluster, ScenarioError> {
-        let address_of = |node| (Ipv4Addr::from_bits(node as u32), 1).into();
-        Cluster::new(self.validator_file(genesis_unix_ms, address_of))
+        self.offline_cluster_with_epochs(genesis_unix_ms, self.epochs.len())
+    }
+
+    /// The same cluster as a node knows it that has only the first `count` epochs.
+    pub fn offline_cluster_with_epochs(
+        &self,
+        genesis_unix_ms: u64,
+        count: usize,
+    ) -> Result<Cluster, ScenarioError> {
+        let add = |cluster: Cluster, epoch| cluster.with_epoch(self.offline_epoch(epoch));
+        Cluster::new(self.validator_file(genesis_unix_ms, offline_address))
+            .and_then(|first| (1..count).try_fold(first, add))
             .map_err(|error| ScenarioError::Invalid(error.to_string()))
     }
 
@@ -41,4 +68,8 @@ impl Plan {
         let cluster = self.offline_cluster(0)?;
         Ok((0..self.scenario.slots).map(|slot| cluster.leader(Slot(slot)).get()).collect())
     }
+}
+
+fn offline_address(node: usize) -> SocketAddr {
+    (Ipv4Addr::from_bits(Ipv4Addr::new(10, 0, 0, 1).to_bits() + node as u32), 1).into()
 }

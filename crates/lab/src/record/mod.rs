@@ -77,6 +77,16 @@ pub enum What {
     PublishFailed { slot: Slot, error: String },
     /// Call: the node is told the root. It is noted as the call is made, not when it returns.
     SetRoot { root: BlockRef },
+    /// Call: the node is given the epoch that starts at this slot.
+    AddEpoch { first_slot: Slot },
+    /// The node refused that epoch.
+    EpochRefused { first_slot: Slot, error: String },
+    /// Call: the node was asked whether it is ready, and for its latest connected block. The
+    /// simulator asks twice a second, as soon as a node is restarted or woken, and at the end.
+    Status { ready: bool, tip: Option<BlockRef> },
+    /// Call: with each status, the node was asked for a rooted block that it does not hold. It
+    /// `denied` the block if it said that there is none, and not just that it cannot tell yet.
+    Lacks { block: BlockRef, denied: bool },
     /// Call: a block was read back. `hash` is the runner's own, of the bytes that it got, or `None`
     /// if the node said that it lacks the block. A call that got no answer is not noted.
     Read { block: BlockRef, hash: Option<Digest>, occasion: Occasion },
@@ -110,6 +120,12 @@ pub enum What {
     Sent { slot: Slot },
     /// Event: the node has caught up, and will lead.
     Ready,
+    /// Event: the epoch is in force. It is also noted for each epoch that a node starts with.
+    EpochAdded { first_slot: Slot },
+    /// Event: a late epoch gives the block's slot to another leader, so the block was dropped.
+    Voided { block: BlockRef },
+    /// Event: the same for the slot's proof of equivocation.
+    ProofVoided { slot: Slot },
     /// Event: writes have begun to fail.
     DiskFault,
 
@@ -139,6 +155,8 @@ pub enum Occasion {
     /// The run is ending. Every block of [`Plan::chain`] is read from every node that
     /// [must catch up](Plan::must_catch_up).
     Final,
+    /// A former leader signed the block, and the node has since been given the epoch that shows it.
+    Usurped,
 }
 
 /// What was counted at one node. Bytes are UDP payload.

@@ -212,6 +212,9 @@ pub enum Concern {
     Immutability,
     /// It breaks [`Promises::durability`].
     Durability,
+    /// A node was wrong about being ready, or denied that a rooted block exists. That is none of the
+    /// five promises, but it fails the run.
+    Answers,
     /// It breaks nothing, but may explain something.
     Note,
 }

@@ -32,6 +32,9 @@ impl Display for Report {
             (_, false, _) => write!(f, "\nFAILED: the run or its record is not whole"),
             (_, _, 0) => write!(f, "\nFAILED: no pair was measured"),
             _ if any_broken => write!(f, "\nFAILED: a promise was broken"),
+            _ if self.finding_counts.contains_key(&Concern::Answers) => {
+                write!(f, "\nFAILED: a node gave a wrong answer")
+            }
             _ => write!(f, "\nFAILED: leaders did not finish their blocks"),
         }
     }
@@ -120,7 +123,11 @@ impl Report {
             writeln!(f, "{:<14}{verdict}{caveat}", promise.name())?;
             self.list(promise, f)?;
         }
-        for (concern, heading) in [(Concern::Run, "gaps in the run"), (Concern::Note, "notes")] {
+        for (concern, heading) in [
+            (Concern::Answers, "wrong answers"),
+            (Concern::Run, "gaps in the run"),
+            (Concern::Note, "notes"),
+        ] {
             if self.finding_counts.contains_key(&concern) {
                 writeln!(f, "\n{heading}")?;
                 self.list(concern, f)?;

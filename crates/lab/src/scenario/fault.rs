@@ -104,6 +104,17 @@ pub enum FaultKind {
         #[serde(default)]
         outsider: bool,
     },
+    /// Consensus tells them of no epoch until the fault ends.
+    LateEpoch {},
+    /// They go on signing the slots that the previous epoch would have given them.
+    Usurp {
+        /// How many versions of each such slot they sign.
+        #[serde(default = "default_usurped_versions")]
+        versions: usize,
+    },
+    /// They have not joined yet, or have left. Only a plan has this kind, which it derives from
+    /// the scenario's epochs.
+    Absent {},
     /// The leader signs several versions.
     Equivocate(Equivocation),
     /// The leader signs recovery shreds that do not match the data.
@@ -120,6 +131,10 @@ pub enum FaultKind {
 
 fn default_pps() -> u32 {
     10_000
+}
+
+fn default_usurped_versions() -> usize {
+    1
 }
 
 fn default_forks() -> usize {
@@ -201,6 +216,9 @@ impl FaultKind {
             Self::Garble {} => "garble",
             Self::Replay { .. } => "replay",
             Self::Flood { .. } => "flood",
+            Self::LateEpoch {} => "late-epoch",
+            Self::Usurp { .. } => "usurp",
+            Self::Absent {} => "absent",
             Self::Equivocate(_) => "equivocate",
             Self::BadCode {} => "bad-code",
             Self::Truncate {} => "truncate",
@@ -225,7 +243,11 @@ impl FaultKind {
     pub fn is_dishonest(self) -> bool {
         matches!(
             self,
-            Self::Withhold {} | Self::Garble {} | Self::Replay { .. } | Self::Flood { .. }
+            Self::Withhold {}
+                | Self::Garble {}
+                | Self::Replay { .. }
+                | Self::Flood { .. }
+                | Self::Usurp { .. }
         )
     }
 
@@ -243,6 +265,7 @@ impl FaultKind {
     pub fn disables_node(self) -> bool {
         self.stops_node()
             || matches!(self, Self::Cut {} | Self::Partition { .. } | Self::DiskFull {})
+            || matches!(self, Self::LateEpoch {} | Self::Absent {})
             || self.steps_clock()
     }
 
@@ -286,6 +309,10 @@ impl Fault {
                 within("pps", pps, 1..=10_000_000)
             }
             FaultKind::Equivocate(how) => within("versions", how.versions, 2..=64),
+            FaultKind::Usurp { versions } => within("versions", versions, 1..=64),
+            FaultKind::Absent {} => {
+                Err("`absent` is no `kind`; use `join` or `leave` in an `[[epoch]]`".into())
+            }
             FaultKind::Fork { forks } => within("forks", forks, 1..=10_000),
             _ => Ok(()),
         }

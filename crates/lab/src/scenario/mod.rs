@@ -4,6 +4,7 @@
 //! from [`Scenario::load`] or [`Scenario::parse`] is within range, and [`Scenario::to_toml`] gives
 //! a file that reads back equal.
 
+mod epoch;
 mod fault;
 mod set;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use std::path::{Path, PathBuf};
 use kestrel_protocol::{MAX_BLOCK_BYTES, Settings};
 use serde::{Deserialize, Serialize};
 
+pub use self::epoch::EpochChange;
 pub use self::fault::{Amount, Disk, Equivocation, Fault, FaultKind, Finalize, How};
 pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
 
@@ -67,6 +69,9 @@ pub struct Scenario {
     pub network: Network,
     /// Keys of the node's own protocol settings.
     pub protocol: toml::Table,
+    /// How the validator set changes, in order of first slots.
+    #[serde(rename = "epoch", skip_serializing_if = "Vec::is_empty")]
+    pub epochs: Vec<EpochChange>,
     /// What goes wrong, and when.
     #[serde(rename = "fault", skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
@@ -84,6 +89,7 @@ impl Default for Scenario {
             blocks: Blocks::default(),
             network: Network::default(),
             protocol: toml::Table::new(),
+            epochs: Vec::new(),
             faults: Vec::new(),
         }
     }
@@ -276,7 +282,7 @@ impl Scenario {
         for (index, fault) in self.faults.iter().enumerate() {
             fault.check_ranges().map_err(|cause| format!("fault {}: {cause}", index + 1))?;
         }
-        Ok(())
+        self.check_epochs()
     }
 }
 

@@ -58,6 +58,11 @@ fn a_scenario_reads_back_as_it_was_written() {
 #[test]
 fn an_error_names_the_key_or_value_at_fault() {
     for (text, named) in [
+        ("[[epoch]]\nfirst_slot = 0", "first_slot"),
+        ("[[epoch]]\nfirst_slot = 25", "first_slot"),
+        ("[[epoch]]\nfirst_slot = 5\njoin = 19", "join"),
+        ("[[epoch]]\nfirst_slot = 5\nleave = 19", "leave"),
+        ("[[fault]]\nkind = 'absent'", "absent"),
         ("slotz = 1", "`slotz`"),
         ("[protocol]\nfanin = 3", "`fanin`"),
         ("[network]\nlos = 0.1", "`los`"),

@@ -22,6 +22,9 @@ use crate::time::{MILLI, Micros, NEVER};
 /// How often the client looks whether the node has caught up, once the run could end.
 const LOOK_EVERY: Micros = 100 * MILLI;
 
+/// How often the client asks the node where it stands.
+const PROBE_EVERY: Micros = 500 * MILLI;
+
 pub(super) struct Machine {
     stage: Arc<Stage>,
     process: Option<Process>,
@@ -37,6 +40,8 @@ pub(super) struct Machine {
     backup: (Micros, Store),
     /// When to look whether the node has caught up; [`NEVER`] once it has, or if it need not.
     look_at: Micros,
+    /// When to ask the node where it stands; [`NEVER`] while it is dead or frozen.
+    probe_at: Micros,
 }
 
 impl Machine {
@@ -54,6 +59,7 @@ impl Machine {
             start_at: stage.start,
             backup: (NEVER, Store::default()),
             look_at: if plan.must_catch_up(node) { stage.earliest_end } else { NEVER },
+            probe_at: NEVER,
             stage,
         }
     }
@@ -77,17 +83,33 @@ impl Machine {
         if now >= self.backup.0 {
             self.backup = (NEVER, self.around.drive.store.clone());
         }
-        while let Some((_, cue)) = self.agenda.pop_front_if(|(at, _)| *at <= now) {
-            self.follow(now, cue);
-        }
+        // Faults come before a start that they may prevent, and calls go to the new process.
+        let is_fault = |cue: &Cue| matches!(cue, Cue::BeginFault(_) | Cue::EndFault(_));
+        let due = self.agenda.partition_point(|&(at, _)| at <= now);
+        let due = Vec::from_iter(self.agenda.drain(..due).map(|(_, cue)| cue));
+        let last_fault = due.iter().rposition(is_fault).map_or(0, |last| last + 1);
+        due[..last_fault].iter().for_each(|&cue| self.follow(now, cue));
         if now >= self.start_at {
             self.start(now);
         }
+        due[last_fault..].iter().for_each(|&cue| self.follow(now, cue));
         if now >= self.look_at {
-            self.look_at = if self.has_caught_up() { NEVER } else { now + LOOK_EVERY };
+            self.look_at = if self.has_caught_up(now) { NEVER } else { now + LOOK_EVERY };
         }
         let cue_at = self.agenda.front().map_or(NEVER, |&(at, _)| at);
-        self.run_process(now, out).min(cue_at).min(self.backup.0).min(self.look_at)
+        let process_at = self.run_process(now, out);
+        if now >= self.probe_at {
+            self.probe(now);
+        }
+        process_at.min(cue_at).min(self.backup.0).min(self.look_at).min(self.probe_at)
+    }
+
+    fn probe(&mut self, now: Micros) {
+        self.probe_at = NEVER;
+        if let Some(process) = self.process.as_ref().filter(|_| self.pauses == 0) {
+            process.probe(now, &mut self.around);
+            self.probe_at = now + PROBE_EVERY;
+        }
     }
 
     fn run_process(&mut self, now: Micros, out: &mut Outbox) -> Micros {
@@ -113,6 +135,7 @@ impl Machine {
     fn follow(&mut self, now: Micros, cue: Cue) {
         let plan = self.stage.plan.clone();
         match cue {
+            Cue::AddEpochs(last) => self.around.client.add_epochs(now, last),
             Cue::SetRoot(root) => self.around.client.set_root(now, root),
             Cue::Publish(slot) => {
                 if let Some(planned) = plan.slot(slot).filter(|planned| !planned.is_broken()) {
@@ -137,7 +160,7 @@ impl Machine {
                         self.crashes -= 1;
                         self.start_at = if self.crashes == 0 { now } else { NEVER };
                     }
-                    FaultKind::Pause {} => self.pauses -= 1,
+                    FaultKind::Pause {} => (self.pauses, self.probe_at) = (self.pauses - 1, now),
                     FaultKind::DiskFull {} => self.around.drive.full -= 1,
                     FaultKind::Clock { .. } => self.step_clock(now),
                     _ => {}
@@ -176,9 +199,12 @@ impl Machine {
     fn start(&mut self, now: Micros) {
         self.start_at = NEVER;
         let Surroundings { node, drive, client, .. } = &mut self.around;
-        match Process::start(&self.stage, *node, now, drive.store.recover()) {
+        let recovered = drive.store.recover();
+        let epochs = recovered.epochs.len();
+        match Process::start(&self.stage, *node, now, recovered) {
             Ok(process) => {
-                client.note(process.now(), What::Up);
+                client.connect(process.now(), epochs);
+                self.probe_at = now;
                 client.resubscribe(process.now(), &mut drive.store);
                 client.read_after_restart(process.now(), &mut drive.store);
                 self.process = Some(process);
@@ -191,20 +217,23 @@ impl Machine {
         self.backup.0 = coming.next().map_or(NEVER, |fault| now.max(0).midpoint(fault.span.from));
     }
 
-    /// Whether the node has rooted the chain, and has every proof. It reads each block, as a client
+    /// Whether the node has rooted the chain, has every proof, and is ready if it must be. It reads each block, as a client
     /// would, so the node also learns of any damage.
-    fn has_caught_up(&mut self) -> bool {
+    fn has_caught_up(&mut self, now: Micros) -> bool {
         let (plan, store) = (&self.stage.plan, &mut self.around.drive.store);
         let chain = &plan.chain;
         let lacking = chain.iter().filter(|&&block| store.read(block).is_none()).count();
         let mut equivocated = plan.slots.iter().filter(|slot| slot.equivocation().is_some());
+        let is_ready = self.process.as_ref().is_some_and(|process| process.is_ready(now));
         lacking == 0
+            && (is_ready || self.stage.must_end_ready.binary_search(&self.around.node).is_err())
             && store.root() == chain.last().copied()
             && equivocated.all(|slot| store.proof(slot.slot).is_some())
     }
 
     /// Ends the run at `end`. `addressed` has the bytes that were sent to each node.
     pub fn finish(mut self, end: Micros, addressed: &[u64]) -> Outcome {
+        self.probe(end);
         let Surroundings { node, link, drive, client } = &mut self.around;
         if self.stage.plan.must_catch_up(*node) && self.process.is_some() {
             client.read_chain(end, &mut drive.store);

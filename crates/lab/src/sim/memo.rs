@@ -58,7 +58,8 @@ pub(super) struct Memo {
     verified: Table<(SetId, Signature, PublicKey), VerifiedHeader>,
     rebuilt: Table<(SetId, Signature), Coded>,
     encoded: Table<(SetId, Address), (Bytes, Coded)>,
-    slot_trees: Table<(Slot, RelayMap), Arc<SlotTrees>>,
+    /// By the first slot of the epoch too, since a node may not have been given the latest.
+    slot_trees: Table<(Slot, Slot, RelayMap), Arc<SlotTrees>>,
     pair_keys: Table<usize, Arc<[PairKey]>>,
     digests: Table<Vec<Address>, (Arc<[Bytes]>, Digest)>,
 }
@@ -148,7 +149,10 @@ impl Compute for Meter {
 
     fn slot_trees(&self, cluster: &Cluster, slot: Slot, map: &RelayMap) -> Arc<SlotTrees> {
         self.charge(rates::FOREST, cluster.keys().len());
-        self.memo.slot_trees.get((slot, map.clone()), || Uncached.slot_trees(cluster, slot, map))
+        let epoch = cluster.epoch(slot).spec().first_slot;
+        self.memo
+            .slot_trees
+            .get((epoch, slot, map.clone()), || Uncached.slot_trees(cluster, slot, map))
     }
 
     /// One stand-in key for every pair, which no simulated node takes advantage of. Every MAC is

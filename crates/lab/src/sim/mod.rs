@@ -14,6 +14,7 @@ mod disk;
 mod machine;
 mod memo;
 mod post;
+mod probe;
 mod process;
 mod rates;
 mod shard;
@@ -83,9 +84,13 @@ pub struct Run {
 /// What every machine of a run shares.
 struct Stage {
     plan: Arc<Plan>,
+    /// What every node starts with: the validator file alone.
+    first_cluster: Arc<Cluster>,
+    /// The same with every epoch.
     cluster: Arc<Cluster>,
     network: Arc<Network>,
     memo: Arc<Memo>,
+    must_end_ready: Vec<usize>,
     start: Micros,
     earliest_end: Micros,
 }
@@ -145,6 +150,8 @@ impl Stage {
     fn new(plan: Plan) -> Result<Self, ScenarioError> {
         let plan = Arc::new(plan);
         Ok(Self {
+            first_cluster: Arc::new(plan.offline_cluster_with_epochs(GENESIS_UNIX_MS, 1)?),
+            must_end_ready: plan.must_end_ready(),
             cluster: Arc::new(plan.offline_cluster(GENESIS_UNIX_MS)?),
             network: Network::new(plan.clone()),
             memo: Arc::default(),

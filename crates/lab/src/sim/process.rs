@@ -63,8 +63,8 @@ impl Process {
         let clock = Time((epoch + now * MICRO) as u64);
         let wall = WallOffset::from_ms(plan.clock_step_ms(node, now));
         let cluster = match wall {
-            WallOffset(0) => cluster.clone(),
-            _ => Arc::new((**cluster).clone().with_wall_offset(wall)),
+            WallOffset(0) => stage.first_cluster.clone(),
+            _ => Arc::new((*stage.first_cluster).clone().with_wall_offset(wall)),
         };
         let protocol = Protocol::new(cluster, identity, from, meter.clone(), clock)
             .map_err(|error| error.to_string())?;
@@ -90,6 +90,22 @@ impl Process {
 
     fn clock(&self) -> Time {
         Time((self.epoch + self.thread) as u64)
+    }
+
+    /// The true time and the node's own at which it would answer a call that comes `now`.
+    fn answering_at(&self, now: Micros) -> (Micros, Time) {
+        let at = self.thread.max(now * MICRO);
+        (at.div_euclid(MICRO), Time((self.epoch + at) as u64))
+    }
+
+    pub fn is_ready(&self, now: Micros) -> bool {
+        self.protocol.readiness(self.answering_at(now).1).is_ok()
+    }
+
+    /// Has the client ask the node where it stands.
+    pub fn probe(&self, now: Micros, with: &mut Surroundings) {
+        let (now, clock) = self.answering_at(now);
+        with.client.probe(now, clock, &self.protocol, &mut with.drive.store);
     }
 
     pub fn counters(&self) -> &kestrel_protocol::Counters {

@@ -155,6 +155,12 @@ impl Store {
         self.root
     }
 
+    /// Whether the block is stored, damaged or not. Unlike a read, this tells the node nothing.
+    pub fn holds(&self, block: BlockRef) -> bool {
+        let mut blocks = self.slots.get(&block.slot).into_iter().flat_map(|slot| &slot.blocks);
+        blocks.any(|held| held.info.block == block)
+    }
+
     /// Flips bits in one set of one block, if any is held.
     pub fn corrupt(&mut self, rng: &mut Rng) {
         if let Some(held) = rng.choice(Vec::from_iter(self.all_blocks())) {

@@ -1,0 +1,46 @@
+# Exploring epochs, clocks and readiness
+
+**The problem.** Ten thousand random scenarios passed while the node had several defects that gave wrong answers or
+halted the chain. No scenario changed the validator set or stepped a clock, few restarted most of the nodes at once, and
+nothing ever asked a node whether it was ready or whether a block existed.
+
+## How a scenario describes epochs
+
+| question | choice | the other option, and why not |
+| --- | --- | --- |
+| Who joins? | The last nodes, in order. A node's number is then its validator index everywhere. | Any node could join, if every packet and every misbehaving wrapper translated between the two. `shuffle_stakes` gives large joiners without that. |
+| What is a late epoch? | A fault, `late-epoch`, with the usual picks and times. | A delay in the `[[epoch]]` table would have needed its own rules for picks, pairs and bounds. |
+| What is a node that is not a member? | It is touched by a fault, `absent`, which the plan derives. Only the bounds treat it specially. | Every check and the stand-in consensus would each have needed a second kind of excuse. |
+| Who deceives a late node? | A `usurp` fault: former leaders sign their old slots and send them to everyone. | Without it, a late node merely hears nothing that it accepts, and voiding is never exercised. |
+
+Real clusters refuse a scenario with epochs. The launcher would have to give epochs again after every restart and hold
+roots back meanwhile, and the tests of the `kestrel` command already give epochs to real processes. Changes of address
+are not simulated, since a simulated packet is addressed to a node.
+
+## What counts as a wrong answer
+
+The client asks only about blocks that consensus has rooted, so "it does not exist" is always false, and no fault excuses
+it. "Ready" is wrong when the tip is short of a block that was rooted 5 s ago: a node has 3 s to give up on a slot, and 2 s
+more are allowed for it to notice. Those two checks alone would pass a node that is never ready, so it must also be ready
+at the end whenever more than two thirds of the stake is up.
+
+## What the checks found
+
+On the node of `0feb51d`, seeds 0 to 299 gave 126 failures, where all 300 had passed before. A scenario may be in several rows.
+
+| scenarios | finding |
+| --- | --- |
+| 119 | A rooted block was said not to exist. |
+| 18 | A node said that it was ready while far behind. |
+| 1 | A node never became ready again, though more than two thirds of the stake was up. |
+| 1 | A node returned a former leader's block after it had been given the epoch. |
+| 8 | A node whose epoch was late missed later blocks, rooted blocks or a proof. |
+| 4 | A mistake in the checker: a leader was expected to publish in the very instant that its late epoch was given. A fault now touches a node until the epoch is stored, for at most a second more. |
+
+Two scenarios written by hand failed on that node too. In one, a node that had been down over an epoch's start kept three
+proofs against a former leader. In the other, three validators with nearly all the stake restarted while the seven others
+were down, and never became ready. Both pass now.
+
+With late epochs and readiness mended, one of the 300 still failed. In seed 121, consensus rooted each block as its slot
+ended, and four nodes were stuck for 5 s on an equivocated block. They went on saying that they were ready, because only
+the latest root that they lacked was compared with its deadline, and that root was never overdue. The earliest is now compared.
