@@ -35,6 +35,10 @@ test-library *args:
 weight:
     .ci/weight
 
+# Check that the command builds without the attackers, the simulator and the chart library.
+operator-build:
+    .ci/operator-build
+
 # Run the twelve-node demonstration from the README.
 demo:
     cargo run --release --locked -- cluster --scenario scenarios/demo.toml

@@ -20,7 +20,7 @@ For each row the planner picked the three points, at about 1%, 50% and 98%. Each
 of a miss, and the simulated blocks that missed. Unless it says otherwise: mainnet stakes, world latency, 128:128, no
 repair, unlimited links; 400 kB blocks and fanout 10 at 100 nodes; 140 to 200 kB and fanout 200 at 2,000. Rows that vary
 the code have 15% loss and 10% down, and those that vary withholding have 1% loss. These runs came before second copies
-were mixed among sets; `crates/lab/tests/planner.rs` repeats the main rows on the code as it is.
+were mixed among sets; `crates/sizing/tests/against_sim.rs` repeats the main rows on the code as it is.
 
 | nodes | varied | before | on | after the cliff |
 | --- | --- | --- | --- | --- |

@@ -15,7 +15,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: ./.github/actions/setup
-      - run: just lint weight
+      - run: just lint weight operator-build
 
   dependencies:
     runs-on: ubuntu-24.04

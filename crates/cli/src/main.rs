@@ -3,21 +3,18 @@
 //! Every subcommand exits with 0 if all is well, with 1 if it ran and the answer is no (a promise
 //! was broken, a check failed, the node refused), and with 2 if its input or set-up is at fault.
 
-mod bench;
 mod client;
-mod cluster;
 mod config;
 mod doctor;
-mod experiment;
 mod init;
 mod inspect;
 mod keygen;
+#[cfg(feature = "lab")]
+mod lab;
 mod log;
 mod log_queue;
 mod node;
 mod plan;
-mod report;
-mod sim;
 mod verify_proof;
 
 use std::io;
@@ -44,16 +41,9 @@ enum Command {
     Client(client::Command),
     VerifyProof(verify_proof::Args),
     Inspect(inspect::Args),
-    Cluster(cluster::Args),
-    Sim(sim::Args),
-    Bench(bench::Args),
-    Report(report::Args),
-    #[command(hide = true, name = kestrel_lab::bench::NODE_COMMAND)]
-    BenchNode(bench::NodeArgs),
-    #[command(hide = true, name = kestrel_lab::cluster::NODE_COMMAND)]
-    ClusterNode(cluster::NodeArgs),
-    #[command(hide = true, name = kestrel_lab::cluster::JANITOR_COMMAND)]
-    ClusterJanitor(cluster::JanitorArgs),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(lab::Command),
 }
 
 /// How a subcommand ended. An error is printed, and exits with 2, or with 1 if it is a node's.
@@ -69,13 +59,8 @@ fn main() -> ExitCode {
         Command::Client(command) => on_runtime(client::run(command)),
         Command::VerifyProof(args) => verify_proof::run(args),
         Command::Inspect(args) => inspect::run(args),
-        Command::Cluster(args) => cluster::run(args),
-        Command::Sim(args) => sim::run(args),
-        Command::Bench(args) => bench::run(args),
-        Command::Report(args) => report::run(args),
-        Command::BenchNode(args) => bench::run_node(args),
-        Command::ClusterNode(args) => cluster::run_node(args),
-        Command::ClusterJanitor(args) => cluster::run_janitor(args),
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => lab::run(command),
     };
     outcome.unwrap_or_else(complain)
 }

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use kestrel_lab::planner::{self, Conditions};
-use kestrel_lab::scenario::{Scenario, Size, Stake, Validators};
 use kestrel_protocol::{Cluster, Settings, ValidatorFile};
+use kestrel_scenario::scenario::{Scenario, Size, Stake, Validators};
+use kestrel_sizing::Conditions;
 
 use crate::Outcome;
 
@@ -66,7 +66,7 @@ pub fn run(args: Args) -> Outcome {
     let Args { loss, down, withholding, target, .. } = args;
     let conditions =
         Conditions { block_bytes: file.max_block_bytes, loss, down, withholding, target };
-    let advice = planner::advise(&Cluster::new(file)?, conditions)?;
+    let advice = kestrel_sizing::advise(&Cluster::new(file)?, conditions)?;
     let text = if args.json { serde_json::to_string_pretty(&advice)? } else { advice.to_string() };
     writeln!(io::stdout(), "{}", text.trim_end())?;
     Ok(if advice.feasible { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -83,7 +83,7 @@ impl Args {
         let mut scenario = Scenario { validators, ..Scenario::default() };
         scenario.network.link_mbit = self.link_mbit;
         scenario.network.top_link_mbit = self.top_link_mbit;
-        Ok(planner::made_up_file(&scenario)?)
+        Ok(kestrel_sizing::made_up_file(&scenario)?)
     }
 
     fn settings(&self, given: &Settings) -> anyhow::Result<Settings> {

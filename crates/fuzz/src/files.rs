@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use kestrel_api::{Address, Token};
-use kestrel_lab::scenario::Scenario;
 use kestrel_protocol::{
     Cluster, EpochSpec, Identity, Protocol, Recovered, RelayMap, SlotTrees, Uncached, ValidatorFile,
 };
+use kestrel_scenario::scenario::Scenario;
 use kestrel_shred::Slot;
 
 use crate::cast::{CLUSTER, KEYS};

@@ -3,17 +3,17 @@
 mod kestrel;
 mod table;
 
-use std::io::Write;
-use std::path::PathBuf;
+use std::io::{Write};
+use std::path::{PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, value_parser};
-use kestrel_lab::scenario::Scenario;
-use kestrel_lab::world::World;
+use kestrel_scenario::scenario::{Scenario};
+use kestrel_scenario::world::{World};
 use peer_work::{Relay, Stages, Work};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Serialize};
+use serde::de::{DeserializeOwned};
 
 const VALIDATORS: usize = 2000;
 

@@ -1,0 +1,88 @@
+//! A leader that sends something that is no block: badly coded, or cut off half way.
+//!
+//! The honest node takes no part, or it would hold a whole block and serve it to whoever asked.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kestrel_protocol::{Body, Cluster, RelayMap, RelayMapId, Route, SlotTrees};
+use kestrel_scenario::script::{Cheat, Plan, PlannedSlot};
+use kestrel_scenario::time::{Micros, NEVER};
+use kestrel_shred::{CodedSet, Header, PAYLOAD_BYTES, Shred};
+
+use crate::outbox::Outbox;
+
+pub(crate) struct BrokenBlock {
+    plan: Arc<Plan>,
+    cluster: Arc<Cluster>,
+    planned: PlannedSlot,
+    /// Each shred with its time and its head, in order; `None` until the slot starts.
+    unsent: Option<VecDeque<(Micros, usize, Shred)>>,
+}
+
+impl BrokenBlock {
+    pub fn new(plan: &Arc<Plan>, cluster: &Arc<Cluster>, planned: &PlannedSlot) -> Option<Self> {
+        planned.is_broken().then(|| Self {
+            plan: plan.clone(),
+            cluster: cluster.clone(),
+            planned: planned.clone(),
+            unsent: None,
+        })
+    }
+
+    /// Sends what is due, and says whether there is more to do.
+    pub fn tick(&mut self, now: Micros, out: &mut Outbox) -> bool {
+        if now < self.next_deadline() {
+            return true;
+        }
+        let mut unsent = self.unsent.take().unwrap_or_else(|| self.schedule());
+        while let Some((_, head, shred)) = unsent.pop_front_if(|next| next.0 <= now) {
+            out.seal(head, Body::Shred(Route::Tree(RelayMapId::default()), shred));
+        }
+        let done = unsent.is_empty();
+        out.cheated.extend(done.then_some(self.planned.slot));
+        self.unsent = Some(unsent);
+        !done
+    }
+
+    pub fn next_deadline(&self) -> Micros {
+        match &self.unsent {
+            Some(unsent) => unsent.front().map_or(NEVER, |&(at, ..)| at),
+            None => self.plan.publish_at(&self.planned),
+        }
+    }
+
+    /// Spreads the shreds evenly over the slot, each to the head of its tree.
+    fn schedule(&self) -> VecDeque<(Micros, usize, Shred)> {
+        let bytes = self.plan.contents(&self.planned, 0);
+        let mut sets: Vec<_> = self.plan.shredder(&self.planned).sets(&bytes).collect();
+        let whole: usize = sets.iter().map(|set| set.header().shape.total()).sum();
+        let half = sets.len() / 2;
+        match self.planned.cheat {
+            Some(Cheat::Truncate) => sets.truncate(half),
+            _ => self.spoil(&mut sets[half..]),
+        }
+        let slot_trees = SlotTrees::new(&self.cluster, self.planned.slot, &RelayMap::default());
+        let (start, slot_len) = (self.plan.publish_at(&self.planned), self.plan.time_of(1.0));
+        let timed = |(sent, shred): (Micros, Shred)| {
+            let head = slot_trees.tree(shred.signed_header().number, shred.index()).head();
+            (start + slot_len * sent / whole as Micros, head.get(), shred)
+        };
+        (0..).zip(sets.iter().flat_map(CodedSet::shreds).map(Shred::from)).map(timed).collect()
+    }
+
+    /// Alters one recovery shred of the first of `sets`, and signs them all again as one chain.
+    fn spoil(&self, sets: &mut [CodedSet]) {
+        let key = self.plan.test_key(self.planned.leader);
+        let mut previous = sets[0].header().previous;
+        for (place, set) in sets.iter_mut().enumerate() {
+            let mut payloads = set.payloads();
+            if place == 0 {
+                payloads[set.header().shape.data() * PAYLOAD_BYTES] ^= 1;
+            }
+            let header = Header { previous, ..**set.header() };
+            *set = CodedSet::sign(header, payloads, self.plan.cluster, &key);
+            previous = set.header().id();
+        }
+    }
+}

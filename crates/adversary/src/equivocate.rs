@@ -1,0 +1,194 @@
+//! A leader that signs several versions of its slot.
+//!
+//! The honest node publishes the version that is finalized, so it paces the block, picks the heads
+//! and serves repair. This puts the same place of other versions in each tree shred's stead.
+//!
+//! Nobody can prove what only mute nodes were sent. So if the heads that could speak up did not get
+//! two versions between them, the slot's victim is sent the end of what they lack.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kestrel_protocol::{Body, Route};
+use kestrel_scenario::scenario::{FaultKind, How};
+use kestrel_scenario::script::{ANSWER_TIME, Cheat, LATE_VERSION, ON_TIME, Plan, PlannedSlot};
+use kestrel_scenario::time::{Micros, Span};
+use kestrel_shred::{CodedSet, SetId, Shred, Slot};
+
+use crate::outbox::Outbox;
+
+/// A set's number and a shred's index.
+type Place = (u16, u8);
+
+/// The sets of one version, by number.
+struct Version {
+    ids: Vec<SetId>,
+    /// Empty if the node's own shreds will do, since this memory is counted as the node's.
+    sets: Vec<CodedSet>,
+    /// Whether a node that is not mute was sent any of it, or can fetch it from the leader.
+    is_out: bool,
+}
+
+pub(crate) struct Equivocator {
+    plan: Arc<Plan>,
+    planned: PlannedSlot,
+    how: How,
+    victim: usize,
+    /// They are made when the first shred passes.
+    versions: Vec<Version>,
+    /// The places that the node has yet to send for the first time.
+    unsent: BTreeSet<Place>,
+    /// What the later versions owe under [`How::Late`], in order: at most one entry for each place.
+    postponed: VecDeque<(Micros, usize, Route, Place)>,
+    /// When the node can have no more to send.
+    over_at: Micros,
+}
+
+impl Equivocator {
+    pub fn new(plan: &Arc<Plan>, planned: &PlannedSlot) -> Option<Self> {
+        let Some(Cheat::Equivocate { how, victim }) = planned.cheat else { return None };
+        Some(Self {
+            plan: plan.clone(),
+            planned: planned.clone(),
+            how,
+            victim,
+            versions: Vec::new(),
+            unsent: BTreeSet::new(),
+            postponed: VecDeque::new(),
+            over_at: plan.span_of(planned.slot).until + 2 * ANSWER_TIME,
+        })
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.planned.slot
+    }
+
+    /// Takes a tree shred of the slot, on its way from the node to its `head`.
+    pub fn pass(
+        &mut self,
+        now: Micros,
+        head: usize,
+        route: Route,
+        shred: &Shred,
+        out: &mut Outbox,
+    ) {
+        if self.versions.is_empty() {
+            self.shred_every_version();
+        }
+        let place @ (number, index) = (shred.signed_header().number, shred.index());
+        let versions = self.versions.len();
+        let version = match self.how {
+            How::Split => usize::from(index) % versions,
+            How::Interleave => usize::from(number) % versions,
+            How::Tail | How::Victim | How::Late => 0,
+        };
+        self.send(now, head, version, (route, place), Some(shred), out);
+        let is_first = self.unsent.remove(&place);
+        match self.how {
+            // Also when it is sent again, since the first heads may all have been dead.
+            How::Tail => self.send_later_versions(now, head, (route, place), Some(shred), out),
+            _ if !is_first => {}
+            How::Split | How::Interleave => {}
+            How::Victim => {
+                self.send_later_versions(now, self.victim, (route, place), Some(shred), out)
+            }
+            How::Late => self.postponed.push_back((now + LATE_VERSION, head, route, place)),
+        }
+        if is_first {
+            self.finish_if_done(now, route, out);
+        }
+    }
+
+    /// Sends what is due, and says whether there may be more to do.
+    pub fn tick(&mut self, now: Micros, out: &mut Outbox) -> bool {
+        while let Some((_, head, route, place)) = self.postponed.pop_front_if(|due| due.0 <= now) {
+            self.send_later_versions(now, head, (route, place), None, out);
+            self.finish_if_done(now, route, out);
+        }
+        now < self.next_deadline()
+    }
+
+    pub fn next_deadline(&self) -> Micros {
+        self.postponed.front().map_or(self.over_at, |&(due, ..)| due)
+    }
+
+    fn shred_every_version(&mut self) {
+        for version in 0..self.planned.versions.len() {
+            let bytes = self.plan.contents(&self.planned, version);
+            let is_passed =
+                version == self.planned.finalized && (self.how != How::Late || version == 0);
+            let (mut ids, mut sets) = (Vec::new(), Vec::new());
+            for set in self.plan.shredder(&self.planned).sets(&bytes) {
+                let header = set.header();
+                self.unsent.extend(header.shape.indices().map(|index| (header.number, index)));
+                ids.push(header.id());
+                sets.extend((!is_passed).then_some(set));
+            }
+            self.versions.push(Version { ids, sets, is_out: is_passed });
+        }
+    }
+
+    /// Sends one place of each version but the first, wherever it differs from the first.
+    fn send_later_versions(
+        &mut self,
+        now: Micros,
+        to: usize,
+        (route, place): (Route, Place),
+        own: Option<&Shred>,
+        out: &mut Outbox,
+    ) {
+        let number = usize::from(place.0);
+        for version in 1..self.versions.len() {
+            if self.versions[version].ids[number] != self.versions[0].ids[number] {
+                self.send(now, to, version, (route, place), own, out);
+            }
+        }
+    }
+
+    fn send(
+        &mut self,
+        now: Micros,
+        to: usize,
+        version: usize,
+        (route, (number, index)): (Route, Place),
+        own: Option<&Shred>,
+        out: &mut Outbox,
+    ) {
+        let version = &mut self.versions[version];
+        version.is_out = version.is_out || !is_mute(&self.plan, to, now);
+        let kept = version.sets.get(usize::from(number));
+        let shred = kept.map(|set| set.shred(index).into()).or_else(|| own.cloned());
+        out.seal(to, Body::Shred(route, shred.expect("a version is kept unless it is passing")));
+    }
+
+    fn finish_if_done(&self, now: Micros, route: Route, out: &mut Outbox) {
+        if !self.unsent.is_empty() || !self.postponed.is_empty() {
+            return;
+        }
+        if !is_mute(&self.plan, self.victim, now) {
+            let hidden = self.versions.iter().filter(|version| !version.is_out);
+            let lacking = 2usize.saturating_sub(self.versions.len() - hidden.clone().count());
+            // The last set alone may be short enough for one run of losses to take it.
+            let ends = hidden.take(lacking).flat_map(|version| version.sets.iter().rev().take(2));
+            for shred in ends.flat_map(CodedSet::shreds) {
+                out.seal(self.victim, Body::Shred(route, shred.into()));
+            }
+        }
+        out.cheated.push_back(self.slot());
+    }
+}
+
+/// Whether a fault may keep `node` from passing on what it is sent `now`.
+fn is_mute(plan: &Plan, node: usize, now: Micros) -> bool {
+    use FaultKind::{Absent, Crash, Cut, Garble, LateEpoch, Partition, Pause, Withhold};
+    let soon = Span::new(now, now + ON_TIME);
+    plan.faults_of(node).any(|(_, fault)| match fault.kind {
+        // The node still gets what it is sent, so it can speak up if the fault is soon over.
+        Pause {} | Partition { one_way: true } => fault.reach().contains(soon.until),
+        Crash { .. } | Cut {} | Partition { .. } | Withhold {} | Garble {} => {
+            fault.reach().overlaps(soon)
+        }
+        LateEpoch {} | Absent {} => fault.reach().overlaps(soon),
+        _ => false,
+    })
+}

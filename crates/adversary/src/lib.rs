@@ -1,0 +1,166 @@
+//! Misbehaving nodes, made by wrapping an honest one from outside.
+//!
+//! A [`Mischief`] sees each packet that its node sends, and drops it, alters it or lets it pass.
+//! It also sends packets of its own. It is pure and seeded, and both modes share it. A runner
+//!
+//! - hands every packet from the node to [`Mischief::pass`],
+//! - calls [`Mischief::tick`] at [`Mischief::next_deadline`],
+//! - sends whatever [`Mischief::poll_send`] gives, and notes [`Mischief::poll_cheated`],
+//! - and has the node publish a slot's finalized version as usual, unless the slot
+//!   [is broken](kestrel_scenario::script::PlannedSlot::is_broken): then the node is not asked to publish.
+//!
+//! Times are true times, not the node's.
+
+mod broken;
+mod equivocate;
+mod noise;
+mod outbox;
+#[cfg(test)]
+mod tests;
+mod usurp;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kestrel_protocol::{Authenticator, Body, Cluster, Compute, Message, Packet, Route};
+use kestrel_scenario::rng::{self, Rng};
+use kestrel_scenario::scenario::FaultKind;
+use kestrel_scenario::script::Plan;
+use kestrel_scenario::time::{Micros, NEVER, Span};
+use kestrel_shred::{Shred, Slot};
+
+use crate::broken::BrokenBlock;
+use crate::equivocate::Equivocator;
+use crate::noise::Noise;
+pub use crate::outbox::Datagram;
+use crate::outbox::{Outbox, flipped};
+use crate::usurp::Usurper;
+
+/// All the misbehaviour that the plan has for one node.
+pub struct Mischief {
+    cluster: Arc<Cluster>,
+    node: usize,
+    rng: Rng,
+    withholds: Vec<Span>,
+    garbles: Vec<Span>,
+    noises: Vec<Noise>,
+    equivocators: Vec<Equivocator>,
+    broken: Vec<BrokenBlock>,
+    usurpers: Vec<Usurper>,
+    outbox: Outbox,
+}
+
+impl Mischief {
+    /// The wrapper for `node`, whose process starts `now`; `None` if it is honest throughout.
+    pub fn new(
+        plan: &Arc<Plan>,
+        cluster: &Arc<Cluster>,
+        node: usize,
+        compute: &dyn Compute,
+        now: Micros,
+    ) -> Option<Self> {
+        let faults = || plan.faults_of(node).filter(|(_, fault)| fault.kind.is_dishonest());
+        let cheats =
+            || plan.slots.iter().filter(|slot| slot.leader == node && slot.cheat.is_some());
+        if faults().next().is_none() && cheats().next().is_none() {
+            return None;
+        }
+        let spans = |kind| faults().filter(move |(_, f)| f.kind == kind).map(|(_, f)| f.span);
+        let to_come = || cheats().filter(|slot| plan.publish_at(slot) >= now);
+        let genesis = cluster.clock().genesis;
+        let own = plan.test_key(node);
+        let pair_keys = compute.pair_keys(cluster.id(), &own, cluster.keys());
+        let authenticator = Authenticator::with_keys(&own.public(), pair_keys);
+        Some(Self {
+            cluster: cluster.clone(),
+            node,
+            rng: rng::stream(plan.scenario.seed, "mischief", node as u64),
+            withholds: spans(FaultKind::Withhold {}).collect(),
+            garbles: spans(FaultKind::Garble {}).collect(),
+            noises: faults()
+                .filter_map(|(_, fault)| Noise::new(plan, node, fault, genesis, now))
+                .collect(),
+            equivocators: to_come().filter_map(|slot| Equivocator::new(plan, slot)).collect(),
+            broken: to_come().filter_map(|slot| BrokenBlock::new(plan, cluster, slot)).collect(),
+            usurpers: (plan.usurped.iter())
+                .filter(|slot| slot.leader == node && plan.publish_at(slot) >= now)
+                .map(|slot| Usurper::new(plan, slot))
+                .collect(),
+            outbox: Outbox { authenticator, sends: VecDeque::new(), cheated: VecDeque::new() },
+        })
+    }
+
+    /// Takes a packet that the honest node sends.
+    pub fn pass(&mut self, now: Micros, to: usize, packet: Packet) {
+        self.noises.iter_mut().for_each(|noise| noise.remember(to, &packet, &mut self.rng));
+        let during = |spans: &[Span]| spans.iter().any(|span| span.contains(now));
+        let leads =
+            |shred: &Shred| self.cluster.leader(shred.signed_header().slot).get() == self.node;
+        match &packet.body {
+            Body::Shred(route @ Route::Tree(_), shred) if leads(shred) => {
+                let slot = shred.signed_header().slot;
+                match self.equivocators.iter_mut().find(|cheat| cheat.slot() == slot) {
+                    Some(cheat) => cheat.pass(now, to, *route, shred, &mut self.outbox),
+                    None => self.outbox.send(to, packet),
+                }
+            }
+            body if during(&self.withholds) && carries_blocks(body) => {}
+            body if during(&self.garbles) && carries_blocks(body) => {
+                self.outbox.seal(
+                    to,
+                    match body {
+                        Body::Shred(route, shred) => {
+                            Body::Shred(*route, garbled(shred, &mut self.rng))
+                        }
+                        Body::Message(bytes) => Body::Message(flipped(bytes, &mut self.rng).into()),
+                    },
+                );
+            }
+            _ => self.outbox.send(to, packet),
+        }
+    }
+
+    /// Sends whatever is due. Early calls are harmless.
+    pub fn tick(&mut self, now: Micros) {
+        self.noises.iter_mut().for_each(|noise| noise.tick(now, &mut self.rng, &mut self.outbox));
+        self.equivocators.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
+        self.broken.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
+        self.usurpers.retain(|cheat| cheat.tick(now, &mut self.outbox));
+    }
+
+    /// When to call [`Self::tick`]; [`NEVER`] if there is no need. Any call may change it.
+    pub fn next_deadline(&self) -> Micros {
+        (self.noises.iter().map(Noise::next_deadline))
+            .chain(self.equivocators.iter().map(Equivocator::next_deadline))
+            .chain(self.broken.iter().map(BrokenBlock::next_deadline))
+            .chain(self.usurpers.iter().map(Usurper::next_deadline))
+            .fold(NEVER, Micros::min)
+    }
+
+    /// The next datagram to put on the link, and the node that it is for.
+    pub fn poll_send(&mut self) -> Option<(usize, Datagram)> {
+        self.outbox.sends.pop_front()
+    }
+
+    /// A slot whose cheat has now been sent in full.
+    pub fn poll_cheated(&mut self) -> Option<Slot> {
+        self.outbox.cheated.pop_front()
+    }
+}
+
+/// Whether `body` holds any part of a block. The other messages make a node look alive.
+fn carries_blocks(body: &Body) -> bool {
+    match body {
+        Body::Shred(..) => true,
+        Body::Message(bytes) => matches!(Message::parse(bytes), Ok(Message::Headers(..))),
+    }
+}
+
+/// A well-formed shred that differs from `shred` in one bit, anywhere.
+fn garbled(shred: &Shred, rng: &mut Rng) -> Shred {
+    loop {
+        if let Ok(garbled) = Shred::parse(&flipped(shred.as_bytes(), rng)) {
+            return garbled;
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Packets that nobody asked for, at a steady rate, to everyone: replays and floods.
+
+use std::sync::Arc;
+
+use kestrel_protocol::{
+    Body, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Nonce, Packet, RelayMapId, Request, Route,
+    ShredBitmap, Time, ValidatorIndex, WIRE_VERSION,
+};
+use kestrel_scenario::rng::{self, Rng};
+use kestrel_scenario::scenario::FaultKind;
+use kestrel_scenario::script::{Plan, PlannedFault};
+use kestrel_scenario::time::{MILLI, Micros, NEVER, SECOND, Span};
+use kestrel_shred::{SecretKey, Shred, Shredder, Slot, Unhashed};
+
+use crate::outbox::{Datagram, Outbox, flipped};
+
+/// How many packets a replayer keeps of its latest, and of all that it ever sent.
+const MEMORY: usize = 1024;
+
+/// A node that was frozen does not make up for more than this much lost time.
+const LONGEST_BURST: Micros = 20 * MILLI;
+
+pub(crate) struct Noise {
+    plan: Arc<Plan>,
+    node: usize,
+    span: Span,
+    pps: i64,
+    /// How many packets have fallen due since the span began.
+    spent: i64,
+    source: Source,
+}
+
+enum Source {
+    Replay(Replay),
+    Flood(Flood),
+}
+
+impl Noise {
+    pub fn new(
+        plan: &Arc<Plan>,
+        node: usize,
+        fault: &PlannedFault,
+        genesis: Time,
+        now: Micros,
+    ) -> Option<Self> {
+        let (pps, source) = match fault.kind {
+            FaultKind::Replay { pps } => (pps, Source::Replay(Replay::default())),
+            FaultKind::Flood { pps, outsider } => {
+                (pps, Source::Flood(Flood { outsider, genesis, forgery: None, forged: Vec::new() }))
+            }
+            _ => return None,
+        };
+        let span = Span::new(fault.span.from.max(now), fault.span.until);
+        Some(Self { plan: plan.clone(), node, span, pps: pps.into(), spent: 0, source })
+    }
+
+    /// Notes a packet that the honest node sent.
+    pub fn remember(&mut self, to: usize, packet: &Packet, rng: &mut Rng) {
+        if let Source::Replay(replay) = &mut self.source {
+            replay.remember(to, packet, rng);
+        }
+    }
+
+    pub fn tick(&mut self, now: Micros, rng: &mut Rng, out: &mut Outbox) {
+        let due_by = |at: Micros| (at.min(self.span.until) - self.span.from) * self.pps / SECOND;
+        for _ in self.spent.max(due_by(now - LONGEST_BURST))..due_by(now) {
+            let nodes = self.plan.world.nodes.len();
+            let to = (self.node + rng.usize(1..nodes)) % nodes;
+            match &mut self.source {
+                Source::Replay(replay) => replay.send(to, rng, out),
+                Source::Flood(flood) => flood.send(&self.plan, now, to, rng, out),
+            }
+        }
+        self.spent = self.spent.max(due_by(now));
+    }
+
+    /// Packets go in batches, at most one a millisecond.
+    pub fn next_deadline(&self) -> Micros {
+        let next = self.span.from + ((self.spent + 1) * SECOND + self.pps - 1) / self.pps;
+        if next > self.span.until { NEVER } else { next + (-next).rem_euclid(MILLI) }
+    }
+}
+
+/// What the node has sent, each packet with its receiver.
+#[derive(Default)]
+struct Replay {
+    seen: usize,
+    latest: Vec<(usize, Packet)>,
+    /// A uniform sample.
+    ever: Vec<(usize, Packet)>,
+}
+
+impl Replay {
+    fn remember(&mut self, to: usize, packet: &Packet, rng: &mut Rng) {
+        let places = [self.seen % MEMORY, rng.usize(..=self.seen)];
+        for (kept, place) in [&mut self.latest, &mut self.ever].into_iter().zip(places) {
+            if kept.len() < MEMORY {
+                kept.push((to, packet.clone()));
+            } else if let Some(old) = kept.get_mut(place) {
+                *old = (to, packet.clone());
+            }
+        }
+        self.seen += 1;
+    }
+
+    /// A shred is sealed anew for `to`. A message goes again as it was, to whom it went before.
+    fn send(&self, to: usize, rng: &mut Rng, out: &mut Outbox) {
+        let kept = if rng.bool() { &self.latest } else { &self.ever };
+        match rng.choice(kept) {
+            Some((_, Packet { body: body @ Body::Shred(..), .. })) => out.seal(to, body.clone()),
+            Some((to, packet)) => out.send(*to, packet.clone()),
+            None => {}
+        }
+    }
+}
+
+struct Flood {
+    outsider: bool,
+    genesis: Time,
+    /// A shred of the running slot, right in all but who signed it.
+    forgery: Option<Shred>,
+    /// Alterations of it that are ready to send.
+    forged: Vec<Shred>,
+}
+
+impl Flood {
+    fn send(&mut self, plan: &Plan, now: Micros, to: usize, rng: &mut Rng, out: &mut Outbox) {
+        let slot = Slot((now / plan.time_of(1.0)) as u64);
+        let body = match rng.u8(..3) {
+            0 => return out.sends.push_back((to, junk(rng))),
+            // Each names a different set, so no cache spares the receiver a signature check.
+            1 => Body::Shred(Route::Tree(RelayMapId::default()), self.forge(plan, slot, rng)),
+            _ => {
+                let nonce = Time(self.genesis.0 + now as u64 * 1_000 + rng.u64(..1_000_000));
+                Message::Request(Nonce::at(nonce), costly_ask(plan, slot, rng)).encode()
+            }
+        };
+        if self.outsider {
+            // Half of the time it claims to be the validator whose place it has.
+            let mut packet = out.authenticator.seal(ValidatorIndex(to as u32), body);
+            packet.tag = rng.u64(..);
+            packet.sender = if rng.bool() { packet.sender } else { KeyPrefix(rng.u64(..)) };
+            out.send(to, packet);
+        } else {
+            out.seal(to, body);
+        }
+    }
+
+    /// They are made in batches, or making them would starve the node that this one wraps.
+    fn forge(&mut self, plan: &Plan, slot: Slot, rng: &mut Rng) -> Shred {
+        while self.forged.is_empty() {
+            let model = self.forgery(plan, slot).as_bytes();
+            let altered = [(); Shred::BATCH].map(|()| flipped(model, rng));
+            let well_formed = Vec::from_iter(altered.iter().flat_map(|it| Unhashed::parse(it)));
+            Unhashed::hash_each(&well_formed, |shred| self.forged.push(shred));
+        }
+        self.forged.pop().expect("it is not empty")
+    }
+
+    fn forgery(&mut self, plan: &Plan, slot: Slot) -> &Shred {
+        self.forgery.take_if(|shred| shred.signed_header().slot != slot);
+        self.forgery.get_or_insert_with(|| {
+            let key = SecretKey::from_seed(rng::derive(plan.scenario.seed, "forger", 0));
+            let parent = plan.slot(slot).and_then(|planned| planned.parent);
+            let mut shredder = Shredder::new(plan.cluster, key, plan.settings.coding, slot, parent);
+            shredder.next_set(&vec![0; plan.settings.coding.set_bytes()]).shred(0).into()
+        })
+    }
+}
+
+/// Random bytes, half of the time after a first byte that looks right.
+fn junk(rng: &mut Rng) -> Datagram {
+    let mut bytes = vec![0; rng.usize(1..=MAX_DATAGRAM_BYTES)];
+    rng.fill(&mut bytes);
+    if rng.bool() {
+        bytes[0] = WIRE_VERSION;
+    }
+    Datagram::Raw(bytes.into())
+}
+
+/// A request for as much as one may ask, of a real block where there is one.
+fn costly_ask(plan: &Plan, running: Slot, rng: &mut Rng) -> Request {
+    let planned = &plan.slots[rng.usize(..plan.slots.len().min(running.0 as usize + 1))];
+    let (slot, set) = (planned.slot, planned.block().id.into());
+    match rng.u8(..4) {
+        0 => Request::Shreds { slot, set, held: ShredBitmap::default(), count: u8::MAX },
+        1 => Request::Headers { slot, set, oldest: Slot(0) },
+        2 => Request::Tail(slot),
+        _ => Request::Status { from: Slot(0), proofs: Vec::new() },
+    }
+}

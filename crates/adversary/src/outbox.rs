@@ -1,0 +1,58 @@
+//! The datagrams that a misbehaving node has ready to send.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kestrel_protocol::{Authenticator, Body, Packet, ValidatorIndex};
+use kestrel_scenario::rng::Rng;
+use kestrel_shred::Slot;
+
+/// What goes on the wire.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Datagram {
+    /// A well-formed packet.
+    Packet(Packet),
+    /// Any bytes at all.
+    Raw(Bytes),
+}
+
+impl Datagram {
+    /// The length of the UDP payload.
+    pub fn wire_len(&self) -> usize {
+        match self {
+            Self::Packet(packet) => packet.wire_len(),
+            Self::Raw(bytes) => bytes.len(),
+        }
+    }
+
+    /// The UDP payload.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        match self {
+            Self::Packet(packet) => packet.to_bytes(),
+            Self::Raw(bytes) => bytes.to_vec(),
+        }
+    }
+}
+
+/// What is ready for the runner, which drains it after every call.
+pub(crate) struct Outbox {
+    pub authenticator: Authenticator,
+    pub sends: VecDeque<(usize, Datagram)>,
+    pub cheated: VecDeque<Slot>,
+}
+
+impl Outbox {
+    pub fn seal(&mut self, to: usize, body: Body) {
+        self.send(to, self.authenticator.seal(ValidatorIndex(to as u32), body));
+    }
+
+    pub fn send(&mut self, to: usize, packet: Packet) {
+        self.sends.push_back((to, Datagram::Packet(packet)));
+    }
+}
+
+pub(crate) fn flipped(bytes: &[u8], rng: &mut Rng) -> Vec<u8> {
+    let mut flipped = bytes.to_vec();
+    flipped[rng.usize(..bytes.len())] ^= 1 << rng.u8(..8);
+    flipped
+}

@@ -1,0 +1,226 @@
+use std::collections::BTreeSet;
+
+use kestrel_protocol::{Nonce, RelayMapId, Time, Uncached, ValidatorIndex};
+use kestrel_scenario::scenario::Scenario;
+use kestrel_scenario::time::{MILLI, SECOND};
+use kestrel_shred::{CodedSet, EquivocationProof, SetId};
+
+use super::*;
+
+/// Five nodes and one slot of three sets, with one fault.
+struct Bench {
+    plan: Arc<Plan>,
+    cluster: Arc<Cluster>,
+    node: usize,
+    mischief: Mischief,
+}
+
+impl Bench {
+    fn new(fault: &str) -> Self {
+        Self::at(fault, |plan| plan.faults.first().map_or(plan.slots[0].leader, |it| it.nodes[0]))
+    }
+
+    /// At the leader, whoever else the faults pick.
+    fn led(faults: &str) -> Self {
+        Self::at(faults, |plan| plan.slots[0].leader)
+    }
+
+    fn at(fault: &str, node: impl Fn(&Plan) -> usize) -> Self {
+        let text =
+            format!("slots = 1\nvalidators.count = 5\nblocks.size = '300kB'\n[[fault]]\n{fault}");
+        let plan = Arc::new(Plan::new(Scenario::parse(&text).unwrap(), 1).unwrap());
+        let cluster = Arc::new(plan.offline_cluster(1_000_000).unwrap());
+        let node = node(&plan);
+        let mischief = Mischief::new(&plan, &cluster, node, &Uncached, -SECOND).unwrap();
+        Self { plan, cluster, node, mischief }
+    }
+
+    /// A fault on one node that does not lead.
+    fn bystander(kind: &str) -> Self {
+        Self::new(&format!("kind = '{kind}'\nfrom_slot = 0.001\ncount = 1"))
+    }
+
+    fn sets(&self, version: usize) -> Vec<CodedSet> {
+        let slot = &self.plan.slots[0];
+        self.plan.shredder(slot).sets(&self.plan.contents(slot, version)).collect()
+    }
+
+    fn peer(&self) -> usize {
+        (self.node + 1) % 5
+    }
+
+    /// Has the honest node send `body` to a peer.
+    fn pass(&mut self, body: Body) {
+        let packet =
+            self.mischief.outbox.authenticator.seal(ValidatorIndex(self.peer() as u32), body);
+        self.mischief.pass(MILLI, self.peer(), packet);
+    }
+
+    fn pass_block(&mut self) {
+        for shred in self.sets(self.plan.slots[0].finalized).iter().flat_map(CodedSet::shreds) {
+            self.pass(Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
+        }
+    }
+
+    /// All that goes out until `end`.
+    fn sent_until(&mut self, end: Micros) -> Vec<(usize, Datagram)> {
+        while self.mischief.next_deadline() <= end {
+            self.mischief.tick(self.mischief.next_deadline());
+        }
+        std::iter::from_fn(|| self.mischief.poll_send()).collect()
+    }
+
+    /// The bodies among them that their receivers would take as this node's.
+    fn authentic_until(&mut self, end: Micros) -> Vec<Body> {
+        let key = |node| Authenticator::new(&self.cluster, &self.plan.test_key(node));
+        let keys = Vec::from_iter((0..5).map(key));
+        let sent = self.sent_until(end).into_iter().filter_map(|(to, datagram)| {
+            let packet = Packet::parse(&datagram.to_bytes()).ok()?;
+            keys[to].open(&self.cluster, Time(0), &packet).map(|_| packet.body)
+        });
+        sent.collect()
+    }
+
+    fn shreds_until(&mut self, end: Micros) -> Vec<Shred> {
+        let shred = |body| if let Body::Shred(_, shred) = body { Some(shred) } else { None };
+        self.authentic_until(end).into_iter().filter_map(shred).collect()
+    }
+}
+
+fn ids(shreds: &[Shred]) -> BTreeSet<SetId> {
+    shreds.iter().map(|shred| shred.signed_header().id()).collect()
+}
+
+#[test]
+fn an_honest_node_gets_no_wrapper() {
+    let Bench { plan, cluster, node, .. } = Bench::bystander("withhold");
+    assert!(Mischief::new(&plan, &cluster, (node + 1) % 5, &Uncached, 0).is_none());
+}
+
+#[test]
+fn a_withholder_answers_probes_and_sends_no_shred() {
+    let mut bench = Bench::bystander("withhold");
+    bench.pass_block();
+    bench.pass(Message::Alive(Nonce(1), 0).encode());
+    assert_eq!(bench.authentic_until(SECOND), [Message::Alive(Nonce(1), 0).encode()]);
+}
+
+#[test]
+fn a_garbler_seals_shreds_that_the_leader_never_made() {
+    let mut bench = Bench::bystander("garble");
+    bench.pass_block();
+    let honest: Vec<Shred> =
+        bench.sets(0).iter().flat_map(CodedSet::shreds).map(Into::into).collect();
+    let sent = bench.shreds_until(SECOND);
+    assert_eq!(sent.len(), honest.len());
+    assert!(sent.iter().zip(&honest).all(|(sent, honest)| sent != honest));
+}
+
+#[test]
+fn a_replayer_resends_at_its_rate() {
+    let mut bench = Bench::new("kind = 'replay'\npps = 500\nfrom_slot = 0.0025\ncount = 1");
+    bench.pass_block();
+    let honest = bench.shreds_until(0);
+    let replayed = bench.shreds_until(SECOND + MILLI);
+    assert_eq!(replayed.len(), 500);
+    assert!(replayed.iter().all(|shred| honest.contains(shred)));
+}
+
+#[test]
+fn a_flood_is_authentic_only_from_an_insider() {
+    let flood = |outsider| {
+        Bench::new(&format!("kind = 'flood'\npps = 900\noutsider = {outsider}\ncount = 1"))
+    };
+    assert_eq!(flood(true).sent_until(SECOND).len(), 900);
+    assert_eq!(flood(true).authentic_until(SECOND), []);
+    let bodies = flood(false).authentic_until(SECOND);
+    let requests = bodies.iter().filter(|body| !carries_blocks(body)).count();
+    assert!((250..350).contains(&requests) && (250..350).contains(&(bodies.len() - requests)));
+}
+
+#[test]
+fn every_way_to_equivocate_sends_a_proof_and_says_when_it_is_done() {
+    for how in ["split", "tail", "interleave", "victim", "late"] {
+        for finalize in ["first", "last"] {
+            let mut bench = Bench::new(&format!(
+                "kind = 'equivocate'\nhow = '{how}'\nversions = 3\nfinalize = '{finalize}'"
+            ));
+            bench.pass_block();
+            let mut sent = bench.shreds_until(SECOND);
+            assert_eq!(bench.mischief.poll_cheated().is_none(), how == "late");
+            sent.extend(bench.shreds_until(3 * SECOND));
+            assert_eq!(bench.mischief.poll_cheated().is_some(), how == "late");
+
+            for version in 0..3 {
+                let ids = ids(&sent);
+                let mut sets = bench.sets(version).into_iter();
+                assert!(sets.any(|set| ids.contains(&set.header().id())), "{how} {version}");
+            }
+            let conflicts = |a: &Shred| {
+                sent.iter().any(|b| EquivocationProof::new(a.clone(), b.clone()).is_some())
+            };
+            assert!(sent.iter().any(conflicts), "{how}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_code_is_one_signed_chain_with_a_set_that_cannot_be_rebuilt() {
+    let mut bench = Bench::new("kind = 'bad-code'");
+    let sent = bench.shreds_until(SECOND);
+    assert_eq!(bench.mischief.poll_cheated(), Some(Slot(0)));
+    let leader = bench.plan.test_key(bench.node).public();
+    let sets = Vec::from_iter(sent.chunk_by(|a, b| a.signed_header() == b.signed_header()));
+    let rebuilds = |shreds: &&[Shred]| {
+        let header = shreds[0].signed_header().verify(bench.plan.cluster, &leader).unwrap();
+        let shreds = shreds.iter().filter_map(|shred| header.admit(shred.clone()));
+        CodedSet::rebuild(&header, &Vec::from_iter(shreds)).is_ok()
+    };
+    assert_eq!(Vec::from_iter(sets.iter().map(rebuilds)), [true, false, true]);
+    assert!(
+        sets.windows(2)
+            .all(|two| EquivocationProof::new(two[0][0].clone(), two[1][0].clone()).is_none())
+    );
+}
+
+#[test]
+fn a_truncated_block_has_no_last_set() {
+    let mut bench = Bench::new("kind = 'truncate'");
+    let sent = bench.shreds_until(SECOND);
+    assert_eq!(ids(&sent), BTreeSet::from([bench.sets(0)[0].header().id()]));
+    assert_eq!(bench.mischief.poll_cheated(), Some(Slot(0)));
+}
+
+#[test]
+fn a_tail_that_is_sent_again_is_sent_in_every_version_again() {
+    let mut bench = Bench::new("kind = 'equivocate'\nhow = 'tail'");
+    bench.pass_block();
+    let first = bench.shreds_until(0);
+    bench.pass_block();
+    assert_eq!(bench.shreds_until(0), first);
+}
+
+#[test]
+fn the_victim_is_sent_a_version_only_if_the_heads_that_got_it_are_mute() {
+    for how in ["split", "tail", "interleave", "late"] {
+        let cheat = format!("kind = 'equivocate'\nhow = '{how}'");
+        let head = Bench::new(&cheat).peer();
+        let soon = if how == "late" { 7 } else { 2 };
+        for (kind, is_mute) in [
+            ("'garble'", true),
+            ("'crash'", true),
+            ("'pause'", true),
+            ("'partition'\none_way = true", true),
+            (&format!("'pause'\nuntil_slot = {soon}"), false),
+            (&format!("'partition'\none_way = true\nuntil_slot = {soon}"), false),
+            ("'slow'", false),
+            ("'disk-full'", false),
+        ] {
+            let fault = format!("[[fault]]\nkind = {kind}\npick = 'nodes:{head}'");
+            let mut bench = Bench::led(&format!("{cheat}\n{fault}"));
+            bench.pass_block();
+            let sent = bench.sent_until(3 * SECOND);
+            assert_eq!(sent.iter().any(|&(to, _)| to != head), is_mute, "{how}, {kind}");
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What a node says about itself: that it is ready, and that a block does not exist.
+//!
+//! A fault may keep a node from knowing, and so make it say that it is not ready or cannot tell.
+//! No fault excuses a wrong answer. Only the simulator records these answers.
+
+use kestrel_scenario::record::{Mode, What};
+use kestrel_scenario::script::Plan;
+use kestrel_scenario::time::{self, Micros, NEVER, SECOND};
+use kestrel_shred::BlockRef;
+
+use crate::findings::Findings;
+use crate::history::{History, Run};
+use crate::report::Concern::{self, Answers};
+
+/// A node is far behind if it has not reached a block that consensus rooted this long ago.
+const FAR_BEHIND: Micros = 5 * SECOND;
+
+pub(crate) fn check(run: &Run, findings: &mut Findings) {
+    for (node, history) in run.histories() {
+        check_denials(node, history, findings);
+        check_claims_of_readiness(run.plan, node, history, findings);
+    }
+    if run.record.mode == Mode::Sim {
+        check_readiness_at_the_end(run, findings);
+    }
+}
+
+/// One finding for each node is enough, since a node that is behind denies block after block.
+fn check_denials(node: usize, history: &History, findings: &mut Findings) {
+    let denial = history.entries.iter().find_map(|&(at, what)| match *what {
+        What::Lacks { block, denied: true } => Some((at, block)),
+        _ => None,
+    });
+    if let Some((at, block)) = denial {
+        let why =
+            format!("said at {:.0} ms that this rooted block does not exist", time::to_ms(at));
+        findings.add(Answers, node, block.slot, why);
+    }
+}
+
+fn check_claims_of_readiness(plan: &Plan, node: usize, history: &History, findings: &mut Findings) {
+    let slot_of = |block: Option<BlockRef>| block.map(|block| block.slot);
+    for &(at, what) in &history.entries {
+        let What::Status { ready: true, tip } = *what else { continue };
+        let Some(root) = plan.root_at(at - FAR_BEHIND) else { continue };
+        // Consensus cannot name a root to a node that lacks the root's epoch.
+        if slot_of(tip) < Some(root.slot) && history.knows_epoch_of(plan, root.slot, at) {
+            let why = format!(
+                "said at {:.0} ms that it was ready, but had not reached this block, which had \
+                 been rooted for {} s",
+                time::to_ms(at),
+                FAR_BEHIND / SECOND,
+            );
+            return findings.add(Answers, node, root.slot, why);
+        }
+    }
+}
+
+fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
+    for node in run.plan.must_end_ready() {
+        let last = run.nodes[node].since(-NEVER).iter().rev().find_map(|(_, what)| match what {
+            What::Status { ready, tip } => Some((*ready, *tip)),
+            _ => None,
+        });
+        match last {
+            Some((true, _)) => {}
+            // It is right not to be ready, and `durability` finds that it has not caught up.
+            Some((false, tip)) if tip < run.plan.chain.last().copied() => {}
+            Some((false, _)) => {
+                let why = "was not ready at the end, though over two thirds of the stake was up";
+                findings.add(Answers, node, None, why);
+            }
+            None => findings.add(Concern::Run, node, None, "was never asked whether it was ready"),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What a run cost in bytes, processor time and memory, for each byte of block that was sent.
+
+use kestrel_scenario::record::{Counters, Mode};
+use kestrel_scenario::scenario::FaultKind;
+use kestrel_scenario::script::{Cheat, PlannedSlot};
+use kestrel_scenario::time::{NEVER, Span};
+
+use crate::history::Run;
+use crate::report::Costs;
+
+pub(crate) fn measure(run: &Run) -> Costs {
+    let block_bytes = block_bytes(run);
+
+    // A live node is one that no fault ever touched. If all were touched, all count.
+    let any_untouched = run.nodes.iter().any(|history| history.touches.is_empty());
+    let (mut all, mut live, mut live_count) = (Counters::default(), Counters::default(), 0.0);
+    let mut most_sent = 0;
+    for history in &run.nodes {
+        all += history.counters;
+        if history.touches.is_empty() || !any_untouched {
+            live += history.counters;
+            live_count += 1.0;
+        }
+        if !history.touched_by(Span::new(-NEVER, NEVER), FaultKind::is_dishonest) {
+            most_sent = most_sent.max(history.counters.bytes_sent);
+        }
+    }
+    let ratio = |part: u64, whole: f64| (whole > 0.0).then(|| part as f64 / whole);
+    let real = run.record.mode == Mode::Cluster;
+    let live_mb = live_count * block_bytes / 1e6;
+    Costs {
+        measured_loss: ratio(all.link_losses, all.link_packets as f64)
+            .filter(|_| !run.plan.scenario.network.external),
+        wire_bytes_per_block_byte: ratio(live.bytes_addressed, live_count * block_bytes),
+        dead_node_bytes_per_block_byte: ratio(all.bytes_to_dead, block_bytes_while_dead(run)),
+        max_egress_per_block_byte: ratio(most_sent, block_bytes),
+        cpu_ms_per_node_per_mb: ratio(live.cpu_us, 1e3 * live_mb).filter(|_| real),
+        max_rss_mb: real.then_some(all.max_rss_bytes as f64 / 1e6),
+        uninjected_drops: real.then_some(all.uninjected_drops),
+    }
+}
+
+/// The bytes of block that the network had to carry. Every cost is divided by this.
+pub(crate) fn block_bytes(run: &Run) -> f64 {
+    run.plan.slots.iter().map(|slot| broadcast_bytes(run, slot)).sum()
+}
+
+/// The bytes of one slot's block that left its leader and reached the network. A leader that is
+/// cut off still reports its block sent, but the block costs the other nodes nothing, unless they
+/// fetch it later.
+fn broadcast_bytes(run: &Run, slot: &PlannedSlot) -> f64 {
+    let span = run.plan.span_of(slot.slot);
+    let isolates = |kind| matches!(kind, FaultKind::Cut {} | FaultKind::Partition { .. });
+    let reached_the_rest = !run.nodes[slot.leader].touched_by(span, isolates)
+        || (run.nodes.iter().filter(|node| !node.touched_by(span, isolates)))
+            .any(|node| !node.said(slot.slot).completions.is_empty());
+    match slot.cheat {
+        _ if !run.was_sent(slot) || !reached_the_rest => 0.0,
+        Some(Cheat::Truncate) => slot.len as f64 / 2.0,
+        _ => slot.len as f64,
+    }
+}
+
+/// The sum, over the nodes, of the block bytes that were broadcast while the node was dead. A
+/// block counts for a node that was dead in the middle of its slot.
+fn block_bytes_while_dead(run: &Run) -> f64 {
+    let of_slot = |slot: &PlannedSlot| {
+        let span = run.plan.span_of(slot.slot);
+        let middle = span.from.midpoint(span.until);
+        let is_dead = |&node: &usize| {
+            let mut faults = run.plan.faults_of(node);
+            faults.any(|(_, fault)| fault.kind.silences_node() && fault.span.contains(middle))
+        };
+        broadcast_bytes(run, slot) * (0..run.nodes.len()).filter(is_dead).count() as f64
+    };
+    run.plan.slots.iter().map(of_slot).sum()
+}

@@ -1,0 +1,180 @@
+//! Durability: rooted blocks survive restarts, are never pruned, and reach every node in the end.
+
+use std::collections::BTreeSet;
+use std::iter::successors;
+
+use kestrel_scenario::digest::Digest;
+use kestrel_scenario::record::{Occasion, What};
+use kestrel_scenario::scenario::FaultKind;
+use kestrel_scenario::script::Plan;
+use kestrel_scenario::time::{Micros, NEVER, Span};
+use kestrel_shred::BlockRef;
+
+use crate::findings::Findings;
+use crate::history::{History, Run};
+use crate::report::Concern::{self, Durability};
+
+/// Whether `block` can never be rooted, once `root` is.
+pub(crate) fn has_lost(plan: &Plan, block: BlockRef, root: Option<BlockRef>) -> bool {
+    let Some(root) = root else { return false };
+    let mut ancestry = successors(Some(block), |block| plan.slot(block.slot)?.parent);
+    !plan.on_chain(block) && ancestry.find(|block| block.slot <= root.slot) != Some(root)
+}
+
+fn is_right(plan: &Plan, block: BlockRef, hash: Option<Digest>) -> bool {
+    plan.version(block).is_some_and(|version| Some(version.digest) == hash)
+}
+
+pub(crate) fn lost_rooted_blocks(run: &Run, findings: &mut Findings) -> usize {
+    let mut count = 0;
+    for (node, history) in run.histories() {
+        let mut disk_since = -NEVER;
+        for touch in &history.touches {
+            let Some(restarted) = touch.restarted else { continue };
+            if touch.kind.loses_data() {
+                disk_since = restarted;
+                continue;
+            }
+            let before = history.since(disk_since).iter().take_while(|&&(at, _)| at < restarted);
+            let mut owed = BTreeSet::new();
+            for (at, what) in before {
+                match **what {
+                    What::Complete { block, .. } if run.plan.on_chain(block) => {
+                        _ = owed.insert(block)
+                    }
+                    // One late epoch may take a slot from a leader to whom the next gives it back.
+                    What::Voided { block }
+                        if !history.knows_epoch_of(run.plan, block.slot, *at) =>
+                    {
+                        owed.remove(&block);
+                    }
+                    _ => {}
+                }
+            }
+            count += lost_at_restart(run.plan, node, history, restarted, owed, findings);
+        }
+    }
+    count
+}
+
+/// The first that is heard of each owed block must be a read that returns it.
+fn lost_at_restart(
+    plan: &Plan,
+    node: usize,
+    history: &History,
+    restarted: Micros,
+    mut owed: BTreeSet<BlockRef>,
+    findings: &mut Findings,
+) -> usize {
+    let later = history.touches.iter().filter(|touch| touch.span.from >= restarted);
+    let mut stops = later.filter(|touch| touch.kind.stops_node());
+    let next_crash = stops.clone().find(|touch| matches!(touch.kind, FaultKind::Crash { .. }));
+    let until = next_crash.map_or(NEVER, |touch| touch.span.from);
+    let mut count = 0;
+    for (_, what) in history.since(restarted).iter().take_while(|&&(at, _)| at < until) {
+        let (block, why) = match **what {
+            What::Read { block, hash, .. } if is_right(plan, block, hash) => (block, None),
+            What::Read { block, .. } => (block, Some("did not have it after a restart")),
+            What::Complete { block, .. } => (block, Some("had to fetch it again after a restart")),
+            _ => continue,
+        };
+        if let (true, Some(why)) = (owed.remove(&block), why) {
+            count += 1;
+            findings.add(Durability, node, block.slot, format!("completed the block, but {why}"));
+        }
+    }
+    if let (Some(block), None) = (owed.first(), stops.next()) {
+        let why = format!("{} rooted blocks were never read back after its restart", owed.len());
+        findings.add(Concern::Run, node, block.slot, why);
+    }
+    count
+}
+
+pub(crate) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
+    let mut count = 0;
+    for (node, history) in run.histories() {
+        let (mut told, mut rooted) = (None, None);
+        for &(at, what) in &history.entries {
+            // A node that was stopped may have moved its root without getting to say so.
+            let stopped = || history.touched_by(Span::new(-NEVER, at), FaultKind::stops_node);
+            let root = || if stopped() { told } else { rooted };
+            match *what {
+                What::SetRoot { root } => told = told.max(Some(root)),
+                What::Pruned { block } if run.plan.is_usurped(block) => {}
+                What::Pruned { block } if !has_lost(run.plan, block, root()) => {
+                    count += 1;
+                    let why = match run.plan.on_chain(block) {
+                        true => "pruned a block of the rooted chain",
+                        false => "pruned a fork before the root had passed it over",
+                    };
+                    findings.add(Durability, node, block.slot, why);
+                }
+                What::Rooted { root } if !run.plan.on_chain(root) || Some(root) > told => {
+                    findings.add(Durability, node, root.slot, "rooted a block unasked");
+                }
+                What::Rooted { root } => rooted = rooted.max(Some(root)),
+                _ => {}
+            }
+        }
+    }
+    count
+}
+
+/// What the nodes lacked of the rooted chain at the end, and why.
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    /// Blocks of the chain that their leaders never finished sending.
+    pub unsent_blocks: usize,
+    /// Nodes that lack a block of the chain.
+    pub nodes_behind: usize,
+    /// Those of them that lack a block which they had completed, on a disk that they kept.
+    pub nodes_that_lost_blocks: usize,
+    /// Those of them that lost nothing, and hold the chain up to its first unsent block.
+    pub nodes_stalled_by_leaders: usize,
+}
+
+pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
+    let plan = run.plan;
+    let (mut outcome, mut first_unsent) = (CatchUp::default(), None);
+    for slot in plan.chain.iter().filter_map(|block| plan.slot(block.slot)) {
+        if !run.was_sent(slot) {
+            outcome.unsent_blocks += 1;
+            first_unsent.get_or_insert(slot.slot);
+            let why = "consensus relied on this leader's block, but it was never sent whole";
+            findings.add(Durability, slot.leader, slot.slot, why);
+        }
+    }
+    for (node, history) in run.histories().filter(|&(node, _)| plan.must_catch_up(node)) {
+        let mut held = BTreeSet::new();
+        for (_, what) in &history.entries {
+            if let What::Read { block, hash, occasion: Occasion::Final } = **what {
+                _ = if is_right(plan, block, hash) {
+                    held.insert(block)
+                } else {
+                    held.remove(&block)
+                };
+            }
+        }
+        let mut lacking = plan.chain.iter().filter(|block| !held.contains(block));
+        let lost_one = lacking.clone().any(|&block| completed_on_last_disk(history, block));
+        if let Some(first) = lacking.next() {
+            outcome.nodes_behind += 1;
+            if lost_one {
+                outcome.nodes_that_lost_blocks += 1;
+            } else if first_unsent.is_some_and(|unsent| unsent <= first.slot) {
+                outcome.nodes_stalled_by_leaders += 1;
+            }
+            let why = format!("lacked this rooted block at the end, and {} more", lacking.count());
+            findings.add(Durability, node, first.slot, why);
+        }
+    }
+    outcome
+}
+
+/// Whether the node completed `block` after the last fault that took data from its disk.
+fn completed_on_last_disk(history: &History, block: BlockRef) -> bool {
+    let losses = history.touches.iter().filter(|touch| touch.kind.loses_data());
+    let disk_since = losses.map(|touch| touch.restarted.unwrap_or(NEVER)).max().unwrap_or(-NEVER);
+    let mut completions = history.said(block.slot).completions.iter();
+    completions.any(|done| done.block == block && done.at >= disk_since)
+}

@@ -1,0 +1,132 @@
+//! Equivocation: every honest node proves it in time, and no honest leader is accused.
+
+use std::collections::{BTreeMap, HashMap};
+
+use kestrel_scenario::digest::Digest;
+use kestrel_scenario::record::What;
+use kestrel_scenario::scenario::FaultKind;
+use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, PlannedSlot};
+use kestrel_scenario::time::{self, Micros, NEVER, Span};
+use kestrel_shred::{EquivocationProof, Slot};
+
+use crate::findings::Findings;
+use crate::history::Run;
+use crate::report::Concern::Equivocation;
+use crate::report::Equivocations;
+
+/// When each node first gave a valid proof for each slot.
+type Proved = BTreeMap<(Slot, usize), Micros>;
+
+pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
+    let mut counts = Equivocations::default();
+    let mut verdicts = HashMap::new();
+    let mut proved = Proved::new();
+    for (node, history) in run.histories() {
+        for &(at, what) in &history.entries {
+            let &What::Equivocation { slot, proof } = what else { continue };
+            match verdicts.entry((slot, proof)).or_insert_with(|| verify(run, slot, proof)) {
+                Ok(()) => _ = proved.entry((slot, node)).or_insert(at),
+                // A node that lacks the slot's epoch takes the former leader for the true one.
+                Err(_)
+                    if accuses_usurper(run, slot, proof)
+                        && !history.can_tell_usurper(run.plan, slot, at) => {}
+                Err(why) => {
+                    counts.false_reports += 1;
+                    findings.add(Equivocation, node, slot, why);
+                }
+            }
+        }
+    }
+    for slot in run.plan.slots.iter().filter(|slot| slot.equivocation().is_some()) {
+        let leader = &run.nodes[slot.leader];
+        let start = run.plan.span_of(slot.slot).from;
+        // The versions of a leader that was itself faulty may have reached nobody.
+        let sent = leader.said(slot.slot).cheated;
+        if let Some(sent) = sent.filter(|&sent| leader.untouched(Span::new(start, sent + ON_TIME)))
+        {
+            counts.slots += 1;
+            let waiting = Span::new(start, sent + ANSWER_TIME);
+            counts.unreported_pairs += unreported(run, slot, waiting, &proved, findings);
+        }
+    }
+    counts
+}
+
+fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
+    let bad = |cause: &dyn std::fmt::Display| format!("reported equivocation, but {cause}");
+    let planned = run.plan.slot(slot).ok_or_else(|| bad(&"the slot had no block"))?;
+    let bytes = run.record.proofs.get(&digest).ok_or_else(|| bad(&"no proof is on record"))?;
+    let proof = EquivocationProof::from_bytes(bytes).map_err(|error| bad(&error))?;
+    if proof.slot() != slot {
+        return Err(bad(&"the proof is for another slot"));
+    }
+    if accuses_usurper(run, slot, digest) {
+        return Err(bad(&"the slot's true leader signed neither version"));
+    }
+    let leader = run.plan.test_key(planned.leader).public();
+    proof.verify(run.plan.cluster, &leader).map_err(|error| bad(&error))?;
+    match planned.equivocation() {
+        Some(_) => Ok(()),
+        None => {
+            Err(format!("proved that node {}, told to sign once, signed twice", planned.leader))
+        }
+    }
+}
+
+/// Whether the proof shows that a former leader signed two versions of a slot that it usurped.
+pub(crate) fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
+    let proof =
+        run.record.proofs.get(&digest).and_then(|bytes| EquivocationProof::from_bytes(bytes).ok());
+    proof.zip(run.plan.usurped_slot(slot)).is_some_and(|(proof, usurped)| {
+        let usurper = run.plan.test_key(usurped.leader).public();
+        proof.slot() == slot && proof.verify(run.plan.cluster, &usurper).is_ok()
+    })
+}
+
+/// Whether some honest node that is up at the end has, or should have, a proof to pass on.
+///
+/// What the nodes report cannot settle this alone, or they could all escape by keeping quiet. So
+/// any of them will do if no fault kept the versions from meeting.
+fn has_witness(run: &Run, slot: &PlannedSlot, waiting: Span, proved: &Proved) -> bool {
+    let may_hide = |kind| {
+        !matches!(kind, FaultKind::DiskFull {} | FaultKind::Slow { link_mbit: 0, loss: 0.0, .. })
+    };
+    let in_plain_view = run.nodes.iter().all(|history| !history.touched_by(waiting, may_hide));
+    run.histories().filter(|&(node, _)| run.plan.must_catch_up(node)).any(|(node, history)| {
+        let knew =
+            proved.get(&(slot.slot, node)).copied().or(in_plain_view.then_some(waiting.from));
+        knew.is_some_and(|at| !history.touched_by(Span::new(at, NEVER), FaultKind::loses_data))
+    })
+}
+
+/// A node that a fault touched meanwhile has until the end of the run, if it is up by then and
+/// there is anyone to tell it.
+fn unreported(
+    run: &Run,
+    slot: &PlannedSlot,
+    waiting: Span,
+    proved: &Proved,
+    findings: &mut Findings,
+) -> usize {
+    let has_witness = has_witness(run, slot, waiting, proved);
+    let mut count = 0;
+    for (node, history) in run.histories() {
+        if node == slot.leader || history.touched_by(waiting, FaultKind::is_dishonest) {
+            continue;
+        }
+        let why = match (proved.get(&(slot.slot, node)), history.untouched(waiting)) {
+            (Some(&at), true) if at > waiting.until => {
+                let ms = time::to_ms(at - waiting.until);
+                format!("proved the equivocation {ms:.0} ms past its 3 s")
+            }
+            (None, true) => "never proved the equivocation".into(),
+            (None, false) if has_witness && run.plan.must_catch_up(node) => {
+                "was away for the equivocation, and had not learnt of it by the end".into()
+            }
+            _ => continue,
+        };
+        count += 1;
+        findings.add(Equivocation, node, slot.slot, why);
+    }
+    count
+}

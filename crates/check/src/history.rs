@@ -1,0 +1,217 @@
+//! A record sorted by node, with the times at which faults touched each one.
+
+use std::collections::BTreeMap;
+
+use kestrel_scenario::record::{Counters, Record, What};
+use kestrel_scenario::scenario::FaultKind;
+use kestrel_scenario::script::{Plan, PlannedFault, PlannedSlot, RESTART_TIME};
+use kestrel_scenario::time::{Micros, NEVER, Span};
+use kestrel_shred::{BlockRef, Slot};
+
+/// A record, ready for questions.
+pub(crate) struct Run<'a> {
+    pub record: &'a Record,
+    pub plan: &'a Plan,
+    pub nodes: Vec<History<'a>>,
+}
+
+/// All that happened to one node.
+#[derive(Default)]
+pub(crate) struct History<'a> {
+    /// In order of true time.
+    pub entries: Vec<(Micros, &'a What)>,
+    pub touches: Vec<Touch>,
+    pub counters: Counters,
+    slots: BTreeMap<Slot, Said>,
+}
+
+/// One fault's hold on one node.
+#[derive(Clone, Copy)]
+pub(crate) struct Touch {
+    pub kind: FaultKind,
+    pub span: Span,
+    /// For a crash, when the next process was started, if one was.
+    pub restarted: Option<Micros>,
+}
+
+/// When a node first said each thing about one slot.
+#[derive(Default)]
+pub(crate) struct Said {
+    pub completions: Vec<Completion>,
+    /// Each version that it reported connected.
+    pub connections: Vec<(Micros, BlockRef)>,
+    pub missing: Option<Micros>,
+    pub invalid: Option<Micros>,
+    pub sent: Option<Micros>,
+    pub cheated: Option<Micros>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Completion {
+    pub at: Micros,
+    pub block: BlockRef,
+    pub repaired: bool,
+    pub later_wave: bool,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(record: &'a Record) -> Self {
+        let plan = &*record.plan;
+        let mut nodes: Vec<History> = plan.world.nodes.iter().map(|_| History::default()).collect();
+        for part in &record.parts {
+            for entry in &part.entries {
+                if let Some(history) = nodes.get_mut(entry.node) {
+                    history.entries.push((entry.at - part.clock_offset.unwrap_or(0), &entry.what));
+                }
+            }
+        }
+        for (node, history) in nodes.iter_mut().enumerate() {
+            history.entries.sort_by_key(|&(at, _)| at);
+            history.touches = plan
+                .faults_of(node)
+                .map(|(index, fault)| history.touch(plan, node, index, fault))
+                .collect();
+            history.index(plan);
+        }
+        Self { record, plan, nodes }
+    }
+
+    /// Whether the leader of `slot` sent all that it was to send.
+    pub fn was_sent(&self, slot: &PlannedSlot) -> bool {
+        let said = self.nodes[slot.leader].said(slot.slot);
+        said.sent.or(said.cheated).is_some()
+    }
+
+    /// Each node's number and history.
+    pub fn histories(&self) -> impl Iterator<Item = (usize, &History<'a>)> {
+        self.nodes.iter().enumerate()
+    }
+}
+
+impl History<'_> {
+    fn index(&mut self, plan: &Plan) {
+        for &(at, what) in &self.entries {
+            let first = match *what {
+                // A node whose clock is ahead may call a slot missing before it has begun. That is
+                // no answer for the slot, and is not held against the node when the block comes.
+                What::Missing { slot }
+                    if at < plan.span_of(slot).from && self.has_wrong_clock(at) =>
+                {
+                    continue;
+                }
+                What::Missing { slot } => &mut self.slots.entry(slot).or_default().missing,
+                What::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
+                What::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
+                What::Cheated { slot } => &mut self.slots.entry(slot).or_default().cheated,
+                What::Complete { block, repaired, later_wave, .. } => {
+                    let said = self.slots.entry(block.slot).or_default();
+                    said.completions.push(Completion { at, block, repaired, later_wave });
+                    continue;
+                }
+                What::Connected { block } => {
+                    self.slots.entry(block.slot).or_default().connections.push((at, block));
+                    continue;
+                }
+                What::Counters(counters) => {
+                    self.counters += counters;
+                    continue;
+                }
+                _ => continue,
+            };
+            first.get_or_insert(at);
+        }
+    }
+
+    /// A fault ends when the record says so, and a crash when the API answers. If the fault kept an
+    /// epoch from the node, it lasts until that is stored. A runner or a node that is slow about any
+    /// of these is not excused for longer than a restart may take.
+    fn touch(&self, plan: &Plan, node: usize, index: usize, fault: &PlannedFault) -> Touch {
+        let (kind, reach) = (fault.kind, fault.reach());
+        let is_crash = matches!(kind, FaultKind::Crash { .. });
+        let (lifted, latest) = match fault.external_margin {
+            None => {
+                let lifted = self.first(reach.from, &What::FaultEnded { fault: index });
+                (lifted, (fault.span.until + RESTART_TIME).min(NEVER))
+            }
+            Some(margin) if is_crash => {
+                let soonest = (fault.span.until - margin).max(reach.from).max(0);
+                (self.first(soonest, &What::Up), reach.until)
+            }
+            Some(_) => (None, reach.until),
+        };
+        let over = if is_crash { lifted.and_then(|at| self.first(at, &What::Up)) } else { lifted };
+        let over = over.and_then(|at| {
+            let given = plan.epoch_to_give(node, fault.span.until).filter(|_| kind.disables_node());
+            let first_slot = given.map(|epoch| plan.epochs[epoch].first_slot);
+            match first_slot.filter(|&slot| !self.knows_epoch_of(plan, slot, at)) {
+                Some(first_slot) => self.first(at, &What::EpochAdded { first_slot }),
+                None => Some(at),
+            }
+        });
+        let span = Span::new(reach.from, over.unwrap_or(NEVER).min(latest));
+        Touch { kind, span, restarted: lifted.filter(|_| is_crash) }
+    }
+
+    /// The entries at or after `from`.
+    pub fn since(&self, from: Micros) -> &[(Micros, &What)] {
+        &self.entries[self.entries.partition_point(|&(at, _)| at < from)..]
+    }
+
+    /// When `what` first happened, at or after `from`.
+    pub fn first(&self, from: Micros, what: &What) -> Option<Micros> {
+        self.since(from).iter().find(|(_, entry)| *entry == what).map(|&(at, _)| at)
+    }
+
+    pub fn said(&self, slot: Slot) -> &Said {
+        static NOTHING: Said = Said {
+            completions: Vec::new(),
+            connections: Vec::new(),
+            missing: None,
+            invalid: None,
+            sent: None,
+            cheated: None,
+        };
+        self.slots.get(&slot).unwrap_or(&NOTHING)
+    }
+
+    /// The first time that it completed `block`.
+    pub fn completion(&self, block: BlockRef) -> Option<Completion> {
+        self.said(block.slot).completions.iter().copied().find(|it| it.block == block)
+    }
+
+    /// When it first reported `block` connected.
+    pub fn connected_at(&self, block: BlockRef) -> Option<Micros> {
+        let mut connections = self.said(block.slot).connections.iter();
+        connections.find(|&&(_, connected)| connected == block).map(|&(at, _)| at)
+    }
+
+    /// Whether the process that was running at `at` had the epoch that governs `slot`.
+    pub fn knows_epoch_of(&self, plan: &Plan, slot: Slot, at: Micros) -> bool {
+        let first_slot = plan.epochs[plan.epoch_number(slot)].first_slot;
+        let so_far = &self.entries[..self.entries.partition_point(|&(noted, _)| noted <= at)];
+        let mut this_life = so_far.iter().rev().take_while(|(_, what)| **what != What::Up);
+        first_slot == Slot(0)
+            || this_life.any(|(_, what)| **what == What::EpochAdded { first_slot })
+    }
+
+    /// Whether the process that was running at `at` knew that the previous epoch's leaders do not
+    /// lead `slot`: it had the slot's epoch, or the previous epoch and that names its last slot.
+    pub fn can_tell_usurper(&self, plan: &Plan, slot: Slot, at: Micros) -> bool {
+        let previous = &plan.epochs[plan.epoch_number(slot).saturating_sub(1)];
+        self.knows_epoch_of(plan, slot, at)
+            || (previous.last_slot.is_some() && self.knows_epoch_of(plan, previous.first_slot, at))
+    }
+
+    /// Whether a fault of a kind that `counts` touched it during `span`.
+    pub fn touched_by(&self, span: Span, counts: impl Fn(FaultKind) -> bool) -> bool {
+        self.touches.iter().any(|touch| touch.span.overlaps(span) && counts(touch.kind))
+    }
+
+    pub fn has_wrong_clock(&self, at: Micros) -> bool {
+        self.touched_by(Span::new(at, at + 1), FaultKind::steps_clock)
+    }
+
+    pub fn untouched(&self, span: Span) -> bool {
+        !self.touched_by(span, |_| true)
+    }
+}

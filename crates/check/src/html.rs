@@ -1,0 +1,218 @@
+//! The report as one web page that needs no network.
+//!
+//! This module gathers what the charts show; `web/report.js` draws them with ECharts. The data
+//! grows with nodes times slots, but what is drawn at once is bounded.
+
+use std::collections::BTreeMap;
+
+use kestrel_scenario::record::Record;
+use kestrel_scenario::script::{Cheat, PlannedSlot};
+use kestrel_scenario::time::{self, Micros, NEVER, Span};
+use kestrel_shred::{BlockRef, Slot};
+use serde::Serialize;
+
+use crate::history::Run;
+use crate::pairs::{self, Measured, Pair};
+use crate::{Concern, Report, costs};
+
+/// The points on a curve of waits, for each tenfold step into its tail.
+const POINTS_PER_DECADE: f64 = 60.0;
+
+/// The page for a record and the report that the checker made of it.
+pub fn page(record: &Record, report: &Report) -> String {
+    let json = serde_json::to_string(&Data::new(&Run::new(record), report));
+    // No text from a scenario or a node may end the script element.
+    let json = json.expect("the data is plain values").replace('<', "\\u003c");
+    format!(
+        include_str!("../web/report.html"),
+        style = include_str!("../web/report.css"),
+        library = include_str!("../web/echarts/echarts.min.js"),
+        script = include_str!("../web/report.js"),
+        data = json,
+    )
+}
+
+#[derive(Serialize)]
+struct Data<'a> {
+    report: &'a Report,
+    passed: bool,
+    caveats: BTreeMap<Concern, Option<String>>,
+    /// What each node's egress is divided by.
+    block_bytes: f64,
+    scenario: String,
+    waits: Vec<(f64, f64)>,
+    limit: Vec<(f64, f64)>,
+    nodes: Vec<Node<'a>>,
+    blocks: Vec<Block>,
+}
+
+#[derive(Serialize)]
+struct Node<'a> {
+    stake_share: f64,
+    city: &'a str,
+    bytes_sent: u64,
+    /// Each fault's kind, and the first and last slot that it touches.
+    faults: Vec<(&'static str, usize, usize)>,
+    /// One for each slot.
+    cells: Vec<Cell>,
+}
+
+/// How one node fared in one slot. Waits are in milliseconds after the last byte.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Cell {
+    Late(Micros),
+    Repaired(Micros),
+    Never,
+    Leader,
+    #[serde(untagged)]
+    OnTime(Micros),
+    #[serde(untagged)]
+    Unmeasured,
+}
+
+/// One version of one slot, in the fork tree.
+#[derive(Serialize)]
+struct Block {
+    slot: Slot,
+    id: String,
+    /// Its parent's place in the list.
+    parent: Option<usize>,
+    leader: usize,
+    len: usize,
+    fate: &'static str,
+    equivocated: bool,
+    completed_by: usize,
+}
+
+impl<'a> Data<'a> {
+    fn new(run: &Run<'a>, report: &'a Report) -> Self {
+        let measured = pairs::measure(run);
+        let pairs = || measured.iter().flat_map(|block| &block.pairs);
+        Self {
+            report,
+            passed: report.passed(),
+            caveats: Concern::PROMISES.map(|promise| (promise, report.caveat(promise))).into(),
+            block_bytes: costs::block_bytes(run),
+            scenario: run.plan.scenario.to_toml().unwrap_or_default(),
+            waits: curve(pairs().map(|pair| pair.after_last_byte.unwrap_or(NEVER)).collect()),
+            limit: curve(pairs().map(|pair| pair.direct).collect()),
+            nodes: nodes(run, &measured),
+            blocks: blocks(run),
+        }
+    }
+}
+
+/// Points of a time in milliseconds and the share of waits that last at least that long.
+fn curve(mut waits: Vec<Micros>) -> Vec<(f64, f64)> {
+    waits.sort_unstable_by(|a, b| b.cmp(a));
+    let count = waits.len() as f64;
+    let mut ranks: Vec<usize> = (0..)
+        .map(|step| (count / 10f64.powf(f64::from(step) / POINTS_PER_DECADE)) as usize)
+        .take_while(|&rank| rank > 0)
+        .collect();
+    ranks.dedup();
+    let finite = ranks.into_iter().filter(|rank| waits[rank - 1] < NEVER);
+    finite.map(|rank| (time::to_ms(waits[rank - 1]), rank as f64 / count)).collect()
+}
+
+fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
+    let (plan, world) = (run.plan, &run.plan.world);
+    let total_stake = world.total_stake() as f64;
+    let slot_of = |at: Micros| (at / plan.time_of(1.0)).clamp(0, plan.slots.len() as i64) as usize;
+    let slots = |span: Span| (slot_of(span.from), slot_of(span.until - 1));
+    let mut nodes: Vec<Node> = (world.nodes.iter().zip(&run.nodes))
+        .map(|(node, history)| Node {
+            stake_share: node.stake as f64 / total_stake,
+            city: &world.cities[node.city],
+            bytes_sent: history.counters.bytes_sent,
+            faults: (history.touches.iter().map(|touch| (touch.kind.name(), slots(touch.span))))
+                .map(|(kind, (first, last))| (kind, first, last))
+                .collect(),
+            cells: vec![Cell::Unmeasured; plan.slots.len()],
+        })
+        .collect();
+    for block in measured {
+        let slot = block.slot.slot.0 as usize;
+        nodes[block.slot.leader].cells[slot] = Cell::Leader;
+        for pair in &block.pairs {
+            nodes[pair.node].cells[slot] = cell(pair);
+        }
+    }
+    nodes
+}
+
+fn cell(pair: &Pair) -> Cell {
+    match pair.after_last_byte.map(|wait| wait / time::MILLI) {
+        None => Cell::Never,
+        Some(ms) if pair.on_time() => Cell::OnTime(ms),
+        Some(ms) if pair.repaired => Cell::Repaired(ms),
+        Some(ms) => Cell::Late(ms),
+    }
+}
+
+fn blocks(run: &Run) -> Vec<Block> {
+    let mut places: BTreeMap<BlockRef, usize> = BTreeMap::new();
+    let mut blocks = Vec::new();
+    for slot in &run.plan.slots {
+        for block in slot.versions.iter().map(|version| version.block) {
+            places.insert(block, blocks.len());
+            blocks.push(Block {
+                slot: slot.slot,
+                id: format!("{:.8}", block.id),
+                parent: slot.parent.and_then(|parent| places.get(&parent).copied()),
+                leader: slot.leader,
+                len: slot.len,
+                fate: fate(run, slot, block),
+                equivocated: slot.versions.len() > 1,
+                completed_by: run.nodes.iter().filter_map(|node| node.completion(block)).count(),
+            });
+        }
+    }
+    blocks
+}
+
+fn fate(run: &Run, slot: &PlannedSlot, block: BlockRef) -> &'static str {
+    match slot.cheat {
+        _ if !run.was_sent(slot) => "not sent",
+        Some(Cheat::BadCode | Cheat::Truncate) => "broken",
+        _ if run.plan.on_chain(block) => "rooted",
+        _ => "lost",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::{check, ideal};
+
+    fn data_in_page(scenario: &str) -> Value {
+        let record = ideal::record(scenario);
+        let page = page(&record, &check(&record));
+        let (_, data) = page.split_once(r#"<script id="data" type="application/json">"#).unwrap();
+        serde_json::from_str(data.split_once("</script>").unwrap().0).unwrap()
+    }
+
+    #[test]
+    fn text_from_a_scenario_cannot_break_out_of_the_page() {
+        let data = data_in_page("name = '</script><h1>'\nslots = 1\nblocks.size = '1kB'");
+        assert_eq!(data["report"]["name"], "</script><h1>");
+    }
+
+    #[test]
+    fn the_page_shows_waits_faults_and_forks() {
+        let data = data_in_page(
+            "slots = 4\nblocks.size = '1kB'\nnetwork.latency = '40ms'
+             fault = [{ kind = 'cut', pick = 'nodes:19', from_slot = 1, until_slot = 3 },
+                      { kind = 'fork', from_slot = 1, until_slot = 3 }]",
+        );
+        assert_eq!(data["waits"][0], json!([90.0, 1.0]));
+        assert_eq!(data["nodes"][19]["faults"], json!([["cut", 1, 2]]));
+        assert_eq!(data["nodes"][19]["cells"], json!([null, null, null, 90]));
+        let column = |key: &str| Value::from_iter((0..4).map(|i| data["blocks"][i][key].clone()));
+        assert_eq!(column("parent"), json!([null, 0, 0, 2]));
+        assert_eq!(column("fate"), json!(["rooted", "lost", "rooted", "rooted"]));
+    }
+}

@@ -1,0 +1,209 @@
+//! What is measured: each block of a fit leader, at each node that no fault touched.
+
+use kestrel_scenario::record::What;
+use kestrel_scenario::scenario::FaultKind;
+use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, PlannedSlot};
+use kestrel_scenario::time::{self, Micros, NEVER, Span};
+
+use crate::history::{History, Run};
+use crate::report::{BlockReport, Percentiles};
+
+/// The most loss, and the largest share of faulty nodes, that the timeliness promise covers.
+const MOST_LOSS: f64 = 0.15;
+const MOST_FAULTY: f64 = 0.1;
+
+/// How long a node may take to become ready once its clock is right again.
+const CLOCK_RECOVERY: Micros = 5 * time::SECOND;
+
+/// A block with at least one pair.
+pub(crate) struct Measured<'a> {
+    pub slot: &'a PlannedSlot,
+    /// `None` if the leader never finished sending.
+    pub last_shred: Option<Micros>,
+    pub within_bounds: bool,
+    pub pairs: Vec<Pair>,
+}
+
+/// One block at one node. A wait of `None` never ended.
+pub(crate) struct Pair {
+    pub node: usize,
+    pub after_last_byte: Option<Micros>,
+    pub after_last_shred: Option<Micros>,
+    /// From the last byte until the node reported the block connected.
+    pub connected: Option<Micros>,
+    pub direct: Micros,
+    pub repaired: bool,
+    pub later_wave: bool,
+    pub reported_missing: bool,
+}
+
+impl Pair {
+    pub fn on_time(&self) -> bool {
+        !self.repaired && self.after_last_shred.is_some_and(|wait| wait <= ON_TIME)
+    }
+
+    /// Like [`Self::on_time`], but timed from the last byte, so that a slow leader shows.
+    fn within_1s_of_last_byte(&self) -> bool {
+        !self.repaired && self.after_last_byte.is_some_and(|wait| wait <= ON_TIME)
+    }
+}
+
+pub(crate) fn measure<'a>(run: &Run<'a>) -> Vec<Measured<'a>> {
+    let honest = run.plan.slots.iter().filter(|slot| slot.cheat.is_none());
+    honest.filter_map(|slot| measure_block(run, slot)).collect()
+}
+
+fn measure_block<'a>(run: &Run, slot: &'a PlannedSlot) -> Option<Measured<'a>> {
+    let (plan, leader) = (run.plan, &run.nodes[slot.leader]);
+    let span = plan.span_of(slot.slot);
+    let last_shred = leader.said(slot.slot).sent;
+    let until = |wait| Span::new(span.from, last_shred.unwrap_or(span.until) + wait);
+    if !leader.untouched(until(ON_TIME)) || !is_caught_up(run, leader, slot) {
+        return None;
+    }
+    let live = run
+        .histories()
+        .filter(|(node, history)| *node != slot.leader && history.untouched(until(ANSWER_TIME)));
+    let pairs: Vec<_> = live
+        .map(|(node, history)| {
+            let done = history.completion(slot.block());
+            let connected_at = history.connected_at(slot.block());
+            Pair {
+                node,
+                after_last_byte: done.map(|done| done.at - plan.last_byte_at(slot)),
+                after_last_shred: done.zip(last_shred).map(|(done, sent)| done.at - sent),
+                connected: connected_at.map(|at| at - plan.last_byte_at(slot)),
+                direct: plan.world.one_way(slot.leader, node),
+                repaired: done.is_some_and(|done| done.repaired),
+                later_wave: done.is_some_and(|done| done.later_wave),
+                reported_missing: history.said(slot.slot).missing.is_some_and(|at| {
+                    // A node that has lost its disk since is right to say that it lacks the block.
+                    done.is_none_or(|done| {
+                        at < done.at
+                            || !history.touched_by(Span::new(done.at, at), FaultKind::loses_data)
+                    })
+                }),
+            }
+        })
+        .collect();
+    let within_bounds = is_within_bounds(run, until(ON_TIME));
+    (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs })
+}
+
+/// A leader is let off only if a fault set it back and it shows that it is still behind. It is
+/// never let off once consensus has allowed it the time to catch up.
+fn is_caught_up(run: &Run, leader: &History, slot: &PlannedSlot) -> bool {
+    let start = run.plan.span_of(slot.slot).from;
+    if leader.said(slot.slot).sent.is_some() || run.plan.on_chain(slot.block()) {
+        return true;
+    }
+    let root = run.plan.root_at(start);
+    let mut rooted = run.plan.chain.iter().take_while(|&&block| Some(block) <= root);
+    let holds_root = rooted.all(|&block| leader.completion(block).is_some_and(|it| it.at <= start));
+    leader.touches.iter().filter(|touch| touch.span.from < start).all(|touch| match touch.kind {
+        FaultKind::Crash { .. } => touch
+            .restarted
+            .and_then(|at| leader.first(at, &What::Ready))
+            .is_some_and(|at| at <= start),
+        FaultKind::Clock { .. } if start < touch.span.until + CLOCK_RECOVERY => {
+            holds_root && leader.first(touch.span.until, &What::Ready).is_some_and(|at| at <= start)
+        }
+        kind => !kind.disables_node() || holds_root,
+    })
+}
+
+/// Whether, at every instant of `span`, loss and faults were no worse than the promise allows.
+fn is_within_bounds(run: &Run, span: Span) -> bool {
+    let faulty_share = |at: Micros| {
+        let (now, epoch) = (Span::new(at, at + 1), run.plan.epoch_at(at));
+        let total_stake = epoch.stakes.iter().sum::<u64>() as f64;
+        let members = epoch.members().map(|node| (node, &run.nodes[node]));
+        let (mut others, mut withholders, mut their_stake) = (0.0, 0.0, 0.0);
+        for (node, history) in members.filter(|(_, history)| !history.untouched(now)) {
+            if history
+                .touched_by(now, |k| matches!(k, FaultKind::Withhold {} | FaultKind::Garble {}))
+            {
+                withholders += 1.0;
+                their_stake += epoch.stakes[node] as f64;
+            } else {
+                others += 1.0;
+            }
+        }
+        let count = epoch.members().count() as f64;
+        others / count + f64::max(withholders / count, their_stake / total_stake)
+    };
+    // The share rises only when a fault or an epoch begins.
+    let epochs = run.plan.epochs.iter().map(|epoch| run.plan.span_of(epoch.first_slot).from);
+    let beginnings = run.plan.faults.iter().map(|fault| fault.reach().from).chain(epochs);
+    let mut instants = beginnings.filter(|&at| span.contains(at)).chain([span.from]);
+    run.plan.worst_loss(span) <= MOST_LOSS
+        && instants.all(|at| faulty_share(at) <= MOST_FAULTY + 1e-9)
+}
+
+impl Measured<'_> {
+    pub fn late_pairs(&self) -> impl Iterator<Item = &Pair> {
+        self.pairs.iter().filter(|pair| !pair.on_time())
+    }
+
+    /// The share of the pairs that completed within 1 s of the last byte, without repair.
+    pub fn share_within_1s_of_last_byte(&self) -> f64 {
+        let prompt = self.pairs.iter().filter(|pair| pair.within_1s_of_last_byte());
+        prompt.count() as f64 / self.pairs.len() as f64
+    }
+
+    pub fn report(&self) -> BlockReport {
+        let pairs = self.pairs.len();
+        BlockReport {
+            slot: self.slot.slot,
+            leader: self.slot.leader,
+            size: self.slot.len,
+            pairs,
+            within_bounds: self.within_bounds,
+            on_time: (pairs - self.late_pairs().count()) as f64 / pairs as f64,
+            later_wave_pairs: self.pairs.iter().filter(|pair| pair.later_wave).count(),
+            p99_ms: percentiles(self.pairs.iter().map(|pair| pair.after_last_byte)).p99,
+        }
+    }
+
+    /// The wait until two thirds of the stake of the leader and the pairs' nodes had the block.
+    pub fn two_thirds_stake(&self, run: &Run) -> Option<Micros> {
+        let (plan, leader) = (run.plan, self.slot.leader);
+        let stakes = &plan.epochs[plan.epoch_number(self.slot.slot)].stakes;
+        let own = run.nodes[leader].completion(self.slot.block());
+        let own = (own.map(|done| done.at - plan.last_byte_at(self.slot)), leader);
+        let mut waits: Vec<_> = (self.pairs.iter().map(|pair| (pair.after_last_byte, pair.node)))
+            .chain([own])
+            .map(|(wait, node)| (wait, stakes[node]))
+            .collect();
+        waits.sort_by_key(|(wait, _)| wait.unwrap_or(NEVER));
+        let live: u64 = waits.iter().map(|(_, stake)| stake).sum();
+        let mut complete = 0;
+        let enough = waits.into_iter().find(|(_, stake)| {
+            complete += stake;
+            3 * complete >= 2 * live
+        });
+        enough?.0
+    }
+}
+
+pub(crate) fn worst_node_on_time(run: &Run, blocks: &[Measured]) -> f64 {
+    let mut tallies = vec![(0.0, 0.0); run.nodes.len()];
+    for pair in blocks.iter().flat_map(|block| &block.pairs) {
+        let (on_time, all) = &mut tallies[pair.node];
+        *on_time += f64::from(pair.on_time());
+        *all += 1.0;
+    }
+    let measured = tallies.into_iter().filter(|&(_, all)| all > 0.0);
+    measured.map(|(on_time, all)| on_time / all).reduce(f64::min).unwrap_or(0.0)
+}
+
+/// By nearest rank. A wait that never ended is longer than any other.
+pub(crate) fn percentiles(waits: impl Iterator<Item = Option<Micros>>) -> Percentiles {
+    let mut waits: Vec<Micros> = waits.map(|wait| wait.unwrap_or(NEVER)).collect();
+    waits.sort_unstable();
+    let at = |thousandths: usize| {
+        let wait = waits[(waits.len() * thousandths).div_ceil(1000).checked_sub(1)?];
+        (wait < NEVER).then(|| time::to_ms(wait))
+    };
+    Percentiles { p50: at(500), p99: at(990), p999: at(999), max: at(1000) }
+}

@@ -1,0 +1,278 @@
+//! The checker's verdict: as JSON for programs, as a summary for the terminal, and as a web page.
+//!
+//! `docs/scenarios.md` defines every figure. A figure is `None`, and `null` in JSON, where there
+//! was nothing to measure or where it lands on a pair that never completed.
+
+mod summary;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use kestrel_scenario::record::Mode;
+use kestrel_shred::Slot;
+use serde::Serialize;
+
+/// What a run showed. Its `Display` is the summary for the terminal.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    /// The scenario's name.
+    pub name: String,
+    /// The scenario's seed.
+    pub seed: u64,
+    /// What it ran on.
+    pub mode: Mode,
+    /// How many nodes there were.
+    pub nodes: usize,
+    /// How many slots there were.
+    pub slots: usize,
+    /// How many of them had a block with at least one pair.
+    pub blocks: usize,
+    /// How many of those blocks were within the bounds of the timeliness promise.
+    pub judged_blocks: usize,
+    /// How many pairs of a block and a node were measured.
+    pub pairs: usize,
+    /// From the last byte being due to the leader until the node completes the block.
+    pub after_last_byte_ms: Percentiles,
+    /// From the leader's last shred until the node completes the block.
+    pub after_last_shred_ms: Percentiles,
+    /// From the last byte until the node reports the block connected, which is when it can vote.
+    pub connected_ms: Percentiles,
+    /// The limit: one packet from the leader to the node.
+    pub direct_ms: Percentiles,
+    /// Over blocks: from the last byte until two thirds of the live stake has completed it.
+    pub two_thirds_stake_ms: Percentiles,
+    /// The least share of pairs on time, over blocks.
+    pub worst_block_on_time: f64,
+    /// Like `worst_block_on_time`, but timed from the last byte, so that a slow leader shows.
+    pub worst_block_within_1s_of_last_byte: f64,
+    /// The least share of pairs on time, over nodes.
+    pub worst_node_on_time: f64,
+    /// Pairs that were completed with the help of repair.
+    pub repaired: usize,
+    /// Pairs that the leader's first wave of shreds alone did not complete.
+    pub later_wave_pairs: usize,
+    /// Pairs whose node reported the slot missing.
+    pub reported_missing: usize,
+    /// Times that an honest node said nothing about a slot in time.
+    pub silent: usize,
+    /// Completions whose bytes no leader signed, or that later changed.
+    pub wrong_blocks: usize,
+    /// Completed, rooted blocks that were absent after a restart on a kept disk.
+    pub lost_rooted_blocks: usize,
+    /// Blocks dropped while they were rooted or could still become so.
+    pub unsafe_prunes: usize,
+    /// Honest nodes, up at the end, that lack a rooted block.
+    pub not_caught_up: usize,
+    /// Blocks that consensus relied on, but that their leaders never finished sending.
+    pub unsent_rooted_blocks: usize,
+    /// Whether any node lost or pruned a block that it had to keep. Falling behind is no loss.
+    pub data_lost: bool,
+    /// How cheating leaders were exposed.
+    pub equivocations: Equivocations,
+    /// What the run cost.
+    #[serde(flatten)]
+    pub costs: Costs,
+    /// Each measured block.
+    pub per_block: Vec<BlockReport>,
+    /// Which promises were shown to hold. None is, unless `whole`.
+    pub promises: Promises,
+    /// How each promise fared, in more detail than `promises`.
+    pub verdicts: BTreeMap<Concern, Verdict>,
+    /// Whether the run went by its plan and its record has no gaps.
+    pub whole: bool,
+    /// How far each host's clock is thought to have been ahead, where that was estimated.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub clock_offsets_ms: BTreeMap<usize, f64>,
+    /// The first few findings of each concern.
+    pub findings: Vec<Finding>,
+    /// How many there were in all.
+    pub finding_counts: BTreeMap<Concern, usize>,
+}
+
+/// A distribution of times, in milliseconds, by nearest rank.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub struct Percentiles {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub p999: Option<f64>,
+    pub max: Option<f64>,
+}
+
+/// How cheating leaders were exposed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Equivocations {
+    /// Slots of which several versions were sent.
+    pub slots: usize,
+    /// Times that an honest node did not prove one of them in time.
+    pub unreported_pairs: usize,
+    /// Reports with a bad proof, or against an honest leader.
+    pub false_reports: usize,
+}
+
+/// Traffic, processor time and memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Costs {
+    /// The share of packets that the links lost at random.
+    pub measured_loss: Option<f64>,
+    /// The mean of the bytes sent to a live node, lost ones too.
+    pub wire_bytes_per_block_byte: Option<f64>,
+    /// The mean of the bytes sent to a crashed, paused or cut-off node, for each byte of the blocks
+    /// that were broadcast meanwhile.
+    pub dead_node_bytes_per_block_byte: Option<f64>,
+    /// The bytes sent by the busiest honest node.
+    pub max_egress_per_block_byte: Option<f64>,
+    /// Real processes only: the mean of the live nodes' user and system time.
+    pub cpu_ms_per_node_per_mb: Option<f64>,
+    /// Real processes only: the most memory that any node had resident.
+    pub max_rss_mb: Option<f64>,
+    /// Real processes only: packets dropped by overflowing sockets and queues.
+    pub uninjected_drops: Option<u64>,
+}
+
+/// One measured block.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct BlockReport {
+    /// Its slot.
+    pub slot: Slot,
+    /// Its leader.
+    pub leader: usize,
+    /// Its length in bytes.
+    pub size: usize,
+    /// How many nodes it was measured at.
+    pub pairs: usize,
+    /// Whether loss and faults stayed within what the timeliness promise covers.
+    pub within_bounds: bool,
+    /// The share of its pairs that were on time.
+    pub on_time: f64,
+    /// How many of its pairs the first wave alone did not complete.
+    pub later_wave_pairs: usize,
+    /// The 99th percentile of the wait after the last byte.
+    pub p99_ms: Option<f64>,
+}
+
+/// The five promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Promises {
+    /// A completed block is exactly what its leader signed.
+    pub integrity: bool,
+    /// Every node proves every equivocation, and no honest leader is accused.
+    pub equivocation: bool,
+    /// Blocks arrive on time, and no node stays silent.
+    pub timeliness: bool,
+    /// A completed block never changes.
+    pub immutability: bool,
+    /// Rooted blocks are kept, through restarts too.
+    pub durability: bool,
+}
+
+/// How one promise fared in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// The run put the promise to the test, and nothing was found against it.
+    Held,
+    /// Nothing was found against timeliness, but no block was within the promise's bounds.
+    NotTested,
+    /// The run failed before it could show whether the promise holds.
+    Unproven,
+    /// The run shows that the promise does not hold.
+    Broken,
+}
+
+/// One thing that the checker saw go wrong.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    /// What it bears on.
+    pub concern: Concern,
+    /// The node, if it is about one.
+    pub node: Option<usize>,
+    /// The slot, if it is about one.
+    pub slot: Option<Slot>,
+    /// What happened.
+    pub why: String,
+}
+
+/// What a finding bears on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Concern {
+    /// The run strayed from its plan or its record has a gap, so it proves nothing.
+    Run,
+    /// It breaks [`Promises::integrity`].
+    Integrity,
+    /// It breaks [`Promises::equivocation`].
+    Equivocation,
+    /// It breaks [`Promises::timeliness`].
+    Timeliness,
+    /// It breaks [`Promises::immutability`].
+    Immutability,
+    /// It breaks [`Promises::durability`].
+    Durability,
+    /// A node was wrong about being ready, or denied that a rooted block exists. That is none of the
+    /// five promises, but it fails the run.
+    Answers,
+    /// It breaks nothing, but may explain something.
+    Note,
+}
+
+impl Concern {
+    /// The five promises, in the usual order.
+    pub const PROMISES: [Self; 5] = [
+        Self::Integrity,
+        Self::Equivocation,
+        Self::Timeliness,
+        Self::Immutability,
+        Self::Durability,
+    ];
+
+    /// Its name in reports.
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+impl Report {
+    /// Whether every promise held, and something was measured.
+    pub fn passed(&self) -> bool {
+        self.pairs > 0 && self.finding_counts.keys().all(|&concern| concern == Concern::Note)
+    }
+
+    /// 0 if the run [passed](Self::passed), and otherwise 1.
+    pub fn exit_code(&self) -> u8 {
+        u8::from(!self.passed())
+    }
+
+    /// What a reader must know beside a promise's verdict, so as not to take it for more, or for
+    /// worse, than it is.
+    pub fn caveat(&self, promise: Concern) -> Option<String> {
+        let Self { blocks, judged_blocks, unsent_rooted_blocks: unsent, .. } = *self;
+        match (promise, self.verdicts.get(&promise)?) {
+            (Concern::Timeliness, Verdict::NotTested) => {
+                Some("no block was within the promise's bounds on loss and faults".into())
+            }
+            (Concern::Timeliness, Verdict::Held) if judged_blocks < blocks => Some(format!(
+                "only {judged_blocks} of {blocks} blocks were within the promise's bounds"
+            )),
+            (Concern::Equivocation, Verdict::Held) if self.equivocations.slots == 0 => {
+                Some("no leader equivocated in this run".into())
+            }
+            (Concern::Durability, _) if self.data_lost => None,
+            (Concern::Durability, _) if unsent > 0 => Some(format!(
+                "no data was lost, but leaders never finished {unsent} of the blocks that \
+                 consensus relied on"
+            )),
+            (Concern::Durability, _) if self.not_caught_up > 0 => Some(format!(
+                "no data was lost, but {} of the nodes had not caught up by the end",
+                self.not_caught_up
+            )),
+            _ => None,
+        }
+    }
+
+    /// Writes the report as JSON.
+    pub fn write_json(&self, path: &Path) -> io::Result<()> {
+        std::fs::write(path, serde_json::to_string_pretty(self)? + "\n")
+    }
+}

@@ -1,0 +1,166 @@
+//! The report as a person reads it in a terminal.
+
+use std::fmt::{Display, Formatter, Result};
+
+use kestrel_scenario::record::Mode;
+
+use super::{Concern, Costs, Equivocations, Finding, Percentiles, Report, Verdict};
+
+/// The findings of one concern that the summary lists. The JSON report has more.
+const LISTED: usize = 5;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { name, seed, nodes, slots, blocks, judged_blocks, pairs, .. } = self;
+        let kind = if self.mode == Mode::Sim { "simulated nodes" } else { "node processes" };
+        writeln!(f, "{name} (seed {seed}): {nodes} {kind}, {slots} slots")?;
+        writeln!(f, "measured {blocks} blocks, {pairs} pairs of a block and a node")?;
+        writeln!(
+            f,
+            "{judged_blocks} of the blocks were within the bounds of the timeliness promise\n"
+        )?;
+        if *pairs > 0 {
+            self.write_waits(f)?;
+        }
+        self.write_figures(f)?;
+        self.write_findings(f)?;
+        let any_broken = self.verdicts.values().any(|&verdict| verdict == Verdict::Broken);
+        match (self.passed(), self.whole, pairs) {
+            (true, ..) if *judged_blocks == 0 => {
+                write!(f, "\nPASSED: four promises held, and timeliness was not tested")
+            }
+            (true, ..) => write!(f, "\nPASSED: all five promises held"),
+            (_, false, _) => write!(f, "\nFAILED: the run or its record is not whole"),
+            (_, _, 0) => write!(f, "\nFAILED: no pair was measured"),
+            _ if any_broken => write!(f, "\nFAILED: a promise was broken"),
+            _ if self.finding_counts.contains_key(&Concern::Answers) => {
+                write!(f, "\nFAILED: a node gave a wrong answer")
+            }
+            _ => write!(f, "\nFAILED: leaders did not finish their blocks"),
+        }
+    }
+}
+
+impl Report {
+    fn write_waits(&self, f: &mut Formatter<'_>) -> Result {
+        writeln!(f, "{:<26}{:>8}{:>8}{:>8}{:>8}", "wait in ms", "p50", "p99", "p99.9", "max")?;
+        for (label, Percentiles { p50, p99, p999, max }) in [
+            ("after the last byte", self.after_last_byte_ms),
+            ("after the last shred", self.after_last_shred_ms),
+            ("until connected", self.connected_ms),
+            ("for 2/3 of the stake", self.two_thirds_stake_ms),
+            ("the limit: one packet", self.direct_ms),
+        ] {
+            write!(f, "  {label:<24}")?;
+            for wait in [p50, p99, p999, max] {
+                write!(f, "{:>8}", wait.map_or("never".into(), |ms| format!("{ms:.0}")))?;
+            }
+            writeln!(f)?;
+        }
+        writeln!(
+            f,
+            "\non time       {} for the worst block, {} for the worst node",
+            percent(self.worst_block_on_time),
+            percent(self.worst_node_on_time),
+        )?;
+        let prompt = percent(self.worst_block_within_1s_of_last_byte);
+        writeln!(f, "              {prompt} for the worst block, when timed from its last byte")?;
+        let Self { later_wave_pairs, repaired, reported_missing, .. } = self;
+        writeln!(
+            f,
+            "fallbacks     {later_wave_pairs} pairs needed a later wave, {repaired} needed repair, \
+             {reported_missing} were reported missing"
+        )
+    }
+
+    fn write_figures(&self, f: &mut Formatter<'_>) -> Result {
+        let Costs { measured_loss, cpu_ms_per_node_per_mb, max_rss_mb, uninjected_drops, .. } =
+            self.costs;
+        let (wire, egress) =
+            (self.costs.wire_bytes_per_block_byte, self.costs.max_egress_per_block_byte);
+        let traffic = [
+            wire.map(|bytes| format!("{bytes:.2} bytes to a node for each block byte")),
+            (self.costs.dead_node_bytes_per_block_byte)
+                .map(|bytes| format!("{bytes:.2} to a dead node")),
+            egress.map(|bytes| format!("{bytes:.2} from the busiest")),
+            measured_loss.map(|loss| format!("{:.1}% lost", loss * 100.0)),
+        ];
+        let processes = [
+            cpu_ms_per_node_per_mb.map(|ms| format!("{ms:.1} ms of CPU for each MB")),
+            max_rss_mb.map(|mb| format!("at most {mb:.0} MB resident")),
+            uninjected_drops.map(|drops| format!("{drops} packets overflowed")),
+        ];
+        let offsets = self.clock_offsets_ms.values().copied();
+        let range = offsets.clone().reduce(f64::min).zip(offsets.reduce(f64::max));
+        let clocks = [range.map(|(least, most)| format!("hosts {least:.1} to {most:.1} ms ahead"))];
+        let Equivocations { slots, unreported_pairs, .. } = self.equivocations;
+        let cheats = [(slots > 0).then(|| {
+            format!("{slots} of the slots signed twice, {unreported_pairs} proofs late or absent")
+        })];
+        for (label, parts) in [
+            ("cheating", &cheats[..]),
+            ("traffic", &traffic),
+            ("processes", &processes),
+            ("clocks", &clocks),
+        ] {
+            let parts: Vec<&str> = parts.iter().flatten().map(String::as_str).collect();
+            if !parts.is_empty() {
+                writeln!(f, "{label:<14}{}", parts.join(", "))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_findings(&self, f: &mut Formatter<'_>) -> Result {
+        writeln!(f)?;
+        for (&promise, verdict) in &self.verdicts {
+            let verdict = match verdict {
+                Verdict::Held => "held",
+                Verdict::NotTested => "not tested",
+                Verdict::Unproven => "UNPROVEN",
+                Verdict::Broken => "BROKEN",
+            };
+            let caveat = self.caveat(promise).map(|text| format!(" ({text})")).unwrap_or_default();
+            writeln!(f, "{:<14}{verdict}{caveat}", promise.name())?;
+            self.list(promise, f)?;
+        }
+        for (concern, heading) in [
+            (Concern::Answers, "wrong answers"),
+            (Concern::Run, "gaps in the run"),
+            (Concern::Note, "notes"),
+        ] {
+            if self.finding_counts.contains_key(&concern) {
+                writeln!(f, "\n{heading}")?;
+                self.list(concern, f)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list(&self, concern: Concern, f: &mut Formatter<'_>) -> Result {
+        for finding in self.findings.iter().filter(|it| it.concern == concern).take(LISTED) {
+            writeln!(f, "  - {finding}")?;
+        }
+        match self.finding_counts.get(&concern) {
+            Some(&count) if count > LISTED => writeln!(f, "  - and {} more", count - LISTED),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Display for Finding {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        match (self.node, self.slot) {
+            (Some(node), Some(slot)) => write!(f, "node {node}, slot {slot}: ")?,
+            (Some(node), None) => write!(f, "node {node}: ")?,
+            (None, Some(slot)) => write!(f, "slot {slot}: ")?,
+            (None, None) => {}
+        }
+        f.write_str(&self.why)
+    }
+}
+
+/// Rounded down, so that only all of them read as 100%.
+fn percent(share: f64) -> String {
+    format!("{}%", (share * 10_000.0 + 1e-9).floor() / 100.0)
+}

@@ -1,0 +1,761 @@
+//! Each test spoils an ideal record in one way, and expects exactly the right promises to break.
+
+use kestrel_scenario::digest::Digest;
+use kestrel_scenario::record::{Entry, Mode, Occasion, Recorder, What};
+use kestrel_scenario::time::{MILLI, Micros, SECOND};
+use kestrel_shred::{BlockId, BlockRef, Slot};
+
+use super::ideal::{self, SENDING};
+use super::*;
+use crate::report::Concern;
+
+const QUIET: &str = "
+    slots = 30
+    validators = { count = 50, stake = 'equal' }
+    blocks.size = '1kB'
+    network.latency = '40ms'
+";
+
+fn quiet() -> Record {
+    ideal::record(QUIET)
+}
+
+fn with_fault(fault: &str) -> Record {
+    ideal::record(&format!("{QUIET}fault = [{fault}]"))
+}
+
+/// A node that leads no slot, so that spoiling its record has no side effects.
+fn bystander(record: &Record) -> usize {
+    (0..).find(|&node| record.plan.slots.iter().all(|slot| slot.leader != node)).unwrap()
+}
+
+/// The bystander suffers `fault`, given without its braces and pick.
+fn bystander_suffers(fault: &str) -> Record {
+    with_fault(&format!("{{ pick = 'nodes:{}', {fault} }}", bystander(&quiet())))
+}
+
+fn block(record: &Record, slot: usize) -> BlockRef {
+    record.plan.slots[slot].block()
+}
+
+fn add(record: &mut Record, at: Micros, what: What) {
+    let node = bystander(record);
+    record.parts[0].entries.push(Entry { at, node, what });
+}
+
+/// The bystander's first entry that `matches`.
+fn entry(record: &mut Record, matches: impl Fn(&What) -> bool) -> &mut Entry {
+    let node = bystander(record);
+    record.parts[0].entries.iter_mut().find(|it| it.node == node && matches(&it.what)).unwrap()
+}
+
+fn completes(slot: u64) -> impl Fn(&What) -> bool {
+    move |what| matches!(what, What::Complete { block, .. } if block.slot.0 == slot)
+}
+
+fn reads(why: Occasion) -> impl Fn(&What) -> bool {
+    move |what| matches!(what, What::Read { occasion, .. } if *occasion == why)
+}
+
+fn spoil_read(record: &mut Record, why: Occasion, returned: Option<Digest>) {
+    if let What::Read { hash, .. } = &mut entry(record, reads(why)).what {
+        *hash = returned;
+    }
+}
+
+/// Leaves something harmless in place of the bystander's first entry that `matches`.
+fn erase(record: &mut Record, matches: impl Fn(&What) -> bool) {
+    entry(record, matches).what = What::DiskFault;
+}
+
+#[track_caller]
+fn expect(record: &Record, broken: &[Concern]) -> Report {
+    let report = check(record);
+    let found = report.finding_counts.keys().copied().filter(|&it| it != Concern::Note);
+    assert_eq!(Vec::from_iter(found), broken, "{report}");
+    assert_eq!(report.exit_code(), u8::from(!broken.is_empty()), "{report}");
+    let promises = serde_json::to_value(report.promises).unwrap();
+    for promise in Concern::PROMISES {
+        let held = !broken.contains(&promise) && !broken.contains(&Concern::Run);
+        assert_eq!(promises[promise.name()], held);
+    }
+    report
+}
+
+#[test]
+fn an_ideal_run_passes_with_the_figures_that_it_was_made_with() {
+    let report = expect(&quiet(), &[]);
+    assert_eq!((report.blocks, report.pairs), (30, 30 * 49));
+    assert_eq!(report.direct_ms.p99, Some(40.0));
+    assert_eq!(report.after_last_shred_ms.p99, Some(80.0));
+    assert_eq!(report.after_last_byte_ms.p50, Some(90.0));
+    assert_eq!(report.two_thirds_stake_ms.max, Some(90.0));
+    assert_eq!((report.worst_block_on_time, report.worst_node_on_time), (1.0, 1.0));
+    assert_eq!(report.costs.measured_loss, Some(0.15));
+    assert_eq!(report.costs.wire_bytes_per_block_byte, Some(3.0));
+    assert_eq!(report.costs.max_egress_per_block_byte, Some(10.0));
+}
+
+#[test]
+fn a_run_without_a_pair_fails() {
+    let report = check(&with_fault("{ kind = 'crash', share = 1.0 }"));
+    assert_eq!((report.pairs, report.exit_code()), (0, 1));
+}
+
+mod integrity {
+    use super::*;
+
+    #[test]
+    fn bytes_that_the_leader_did_not_sign_break_it() {
+        let mut record = quiet();
+        spoil_read(&mut record, Occasion::Completed, Some(Digest::of(b"forged")));
+        let report = expect(&record, &[Concern::Integrity]);
+        assert_eq!(report.wrong_blocks, 1);
+        let named = format!("node {}, slot 0: returned bytes", bystander(&record));
+        assert!(report.to_string().contains(&named), "{report}");
+    }
+
+    #[test]
+    fn a_completion_without_the_bytes_breaks_it() {
+        let mut record = quiet();
+        spoil_read(&mut record, Occasion::Completed, None);
+        expect(&record, &[Concern::Integrity]);
+    }
+
+    #[test]
+    fn completing_an_unknown_or_broken_block_breaks_it() {
+        let honest = quiet();
+        let unknown = BlockRef { slot: Slot(3), id: BlockId([7; 32]) };
+        let truncated = with_fault("{ kind = 'truncate', from_slot = 3, until_slot = 4 }");
+        for (block, mut record) in [(unknown, honest), (block(&truncated, 3), truncated)] {
+            expect(&record, &[]);
+            let (parent, len) = (record.plan.slots[3].parent, record.plan.slots[3].len as u64);
+            add(
+                &mut record,
+                2 * SECOND,
+                What::Complete { block, parent, len, repaired: false, later_wave: false },
+            );
+            expect(&record, &[Concern::Integrity]);
+        }
+    }
+}
+
+mod immutability {
+    use super::*;
+
+    #[test]
+    fn a_block_that_changes_after_it_was_right_breaks_it() {
+        let mut record = quiet();
+        let (block, hash) = (block(&record, 0), Some(Digest::of(b"changed")));
+        add(&mut record, 5 * SECOND, What::Read { block, hash, occasion: Occasion::Completed });
+        assert_eq!(expect(&record, &[Concern::Immutability]).wrong_blocks, 1);
+    }
+}
+
+mod equivocation {
+    use super::*;
+
+    const CHEAT: &str = "{ kind = 'equivocate', from_slot = 2, until_slot = 3 }";
+
+    fn proves(what: &What) -> bool {
+        matches!(what, What::Equivocation { .. })
+    }
+
+    #[test]
+    fn a_proof_is_due_three_seconds_after_the_last_version() {
+        let mut record = with_fault(CHEAT);
+        entry(&mut record, proves).at = 1200 * MILLI + SENDING + 3 * SECOND;
+        assert_eq!(expect(&record, &[]).equivocations.slots, 1);
+        entry(&mut record, proves).at += 1;
+        assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.unreported_pairs, 1);
+        erase(&mut record, proves);
+        expect(&record, &[Concern::Equivocation]);
+    }
+
+    #[test]
+    fn a_node_that_was_away_must_learn_of_it_by_the_end() {
+        let away =
+            format!("{{ kind = 'cut', pick = 'nodes:{}', until_slot = 20 }}", bystander(&quiet()));
+        let mut record = with_fault(&format!("{CHEAT}, {away}"));
+        entry(&mut record, proves).at = 9 * SECOND;
+        expect(&record, &[]);
+        erase(&mut record, proves);
+        expect(&record, &[Concern::Equivocation]);
+    }
+
+    #[test]
+    fn what_no_honest_node_was_there_to_see_is_not_owed() {
+        let others = "{ kind = 'cut', from_slot = 2.001, until_slot = 20, share = 1.0 }";
+        let mut record = with_fault(&format!("{CHEAT}, {others}"));
+        erase(&mut record, proves);
+        expect(&record, &[Concern::Equivocation]);
+        record.parts[0].entries.retain(|entry| !proves(&entry.what));
+        expect(&record, &[]);
+    }
+
+    #[test]
+    fn nodes_that_could_all_hear_do_not_escape_by_all_keeping_quiet() {
+        for kind in ["kind = 'slow', delay_ms = 50", "kind = 'disk-full'"] {
+            let others = format!("{{ {kind}, from_slot = 2.001, until_slot = 20, share = 1.0 }}");
+            let mut record = with_fault(&format!("{CHEAT}, {others}"));
+            expect(&record, &[]);
+            record.parts[0].entries.retain(|entry| !proves(&entry.what));
+            expect(&record, &[Concern::Equivocation]);
+        }
+    }
+
+    #[test]
+    fn a_bad_proof_or_an_accused_honest_leader_breaks_it() {
+        let record = with_fault(CHEAT);
+        let (plan, slots) = (&record.plan, &record.plan.slots);
+        let wrong_signer = kestrel_scenario::script::PlannedSlot {
+            leader: bystander(&record),
+            ..slots[2].clone()
+        };
+        for (slot, proof) in [
+            (2, b"junk".to_vec()),
+            (2, ideal::proof(plan, &wrong_signer)),
+            (5, ideal::proof(plan, &slots[2])),
+            (5, ideal::proof(plan, &slots[5])),
+        ] {
+            let (mut record, digest) = (record.clone(), Digest::of(&proof));
+            record.proofs.insert(digest, proof);
+            add(&mut record, SECOND, What::Equivocation { slot: Slot(slot), proof: digest });
+            assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.false_reports, 1);
+        }
+    }
+}
+
+mod timeliness {
+    use super::*;
+
+    fn delay_slot_0(record: &mut Record, after_last_shred: Micros) {
+        entry(record, completes(0)).at = 400 * MILLI + SENDING + after_last_shred;
+    }
+
+    #[test]
+    fn a_block_is_due_one_second_after_its_last_shred() {
+        let mut record = quiet();
+        delay_slot_0(&mut record, SECOND);
+        expect(&record, &[]);
+        delay_slot_0(&mut record, SECOND + 1);
+        assert_eq!(expect(&record, &[Concern::Timeliness]).worst_block_on_time, 48.0 / 49.0);
+    }
+
+    #[test]
+    fn one_node_in_a_hundred_may_be_late() {
+        for (count, broken) in [(101, &[][..]), (100, &[Concern::Timeliness])] {
+            let mut record = ideal::record(&QUIET.replace("50", &count.to_string()));
+            delay_slot_0(&mut record, 2 * SECOND);
+            expect(&record, broken);
+        }
+    }
+
+    #[test]
+    fn a_repaired_block_is_never_on_time() {
+        let mut record = quiet();
+        if let What::Complete { repaired, .. } = &mut entry(&mut record, completes(0)).what {
+            *repaired = true;
+        }
+        assert_eq!(expect(&record, &[Concern::Timeliness]).repaired, 1);
+    }
+
+    #[test]
+    fn lateness_is_forgiven_only_beyond_the_promised_bounds() {
+        for (conditions, within) in [
+            ("network.loss = 0.15", true),
+            ("network.loss = 0.16", false),
+            ("fault = [{ kind = 'cut', pick = 'nodes:45-49' }]", true),
+            ("fault = [{ kind = 'cut', pick = 'nodes:44-49' }]", false),
+        ] {
+            let mut record = ideal::record(&format!("{QUIET}{conditions}"));
+            entry(&mut record, completes(1)).at += 2 * SECOND;
+            entry(&mut record, completes(0)).at += 2 * SECOND;
+            expect(&record, if within { &[Concern::Timeliness] } else { &[] });
+        }
+    }
+
+    #[test]
+    fn a_blocks_bounds_go_by_the_worst_loss_in_its_time_and_weather_touches_no_node() {
+        let pairs = check(&quiet()).pairs;
+        for (usual, weather, first_and_last) in [
+            (0.0, "loss = 0.16, until_slot = 0.5", [false, true]),
+            (0.0, "loss = 0.15, until_slot = 0.5", [true, true]),
+            (0.3, "loss = 0.1, from_slot = 0.5", [false, true]),
+            (0.3, "loss = 0.1, until_slot = 0.5", [false, false]),
+        ] {
+            let fault = format!("fault = [{{ kind = 'weather', {weather} }}]");
+            let report = check(&ideal::record(&format!("{QUIET}network.loss = {usual}\n{fault}")));
+            let blocks = [report.per_block.first(), report.per_block.last()];
+            assert_eq!(blocks.map(|it| it.unwrap().within_bounds), first_and_last, "{weather}");
+            assert_eq!(report.pairs, pairs);
+        }
+    }
+
+    #[test]
+    fn withholders_count_by_their_stake_and_the_crashed_do_not() {
+        for (kind, within) in [("withhold", false), ("garble", false), ("crash", true)] {
+            let fault = format!("fault = [{{ kind = '{kind}', pick = 'top-stake', count = 1 }}]");
+            let report = check(&ideal::record(&(QUIET.replace("equal", "mainnet") + &fault)));
+            assert!(report.per_block.iter().all(|block| block.within_bounds == within));
+        }
+    }
+
+    #[test]
+    fn a_fast_clock_excuses_calling_future_slots_missing_only_slowly_and_while_it_lasts() {
+        let fault = "kind = 'clock', step_ms = 3600000, until_slot = 2";
+        for (at, reports, broken) in [
+            (SECOND / 2, 2, &[][..]),
+            (SECOND / 2, 50, &[Concern::Timeliness]),
+            (2 * SECOND, 1, &[Concern::Timeliness]),
+        ] {
+            let mut record = bystander_suffers(fault);
+            for slot in (9000..9000 + reports).map(Slot) {
+                add(&mut record, at, What::Missing { slot });
+            }
+            expect(&record, broken);
+        }
+    }
+
+    #[test]
+    fn reporting_a_timely_block_missing_breaks_it() {
+        let mut record = quiet();
+        add(&mut record, 3 * SECOND, What::Missing { slot: Slot(0) });
+        assert_eq!(expect(&record, &[Concern::Timeliness]).reported_missing, 1);
+    }
+
+    #[test]
+    fn only_a_crash_or_a_pause_excuses_silence() {
+        for (kind, silent) in [("crash", 0), ("pause", 0), ("cut", 1), ("disk-full", 1)] {
+            let mut record = bystander_suffers(&format!("kind = '{kind}'"));
+            erase(&mut record, |what| matches!(what, What::Missing { .. }));
+            assert_eq!(expect(&record, &[Concern::Timeliness][..silent]).silent, silent);
+        }
+    }
+
+    #[test]
+    fn a_slow_restart_is_excused_for_one_second_only() {
+        let mut record = bystander_suffers("until_slot = 5");
+        let (node, entries) = (bystander(&record), &mut record.parts[0].entries);
+        entries.retain(|it| it.node != node || it.what != What::Up);
+        erase(&mut record, completes(7));
+        expect(&record, &[]);
+        erase(&mut record, completes(8));
+        expect(&record, &[Concern::Timeliness]);
+    }
+
+    #[test]
+    fn a_fit_leader_that_sends_nothing_makes_all_its_pairs_late() {
+        let mut record = quiet();
+        for entry in &mut record.parts[0].entries {
+            if completes(4)(&entry.what) || entry.what == (What::Sent { slot: Slot(4) }) {
+                entry.what = What::Missing { slot: Slot(4) };
+            }
+        }
+        let report = expect(&record, &[Concern::Timeliness, Concern::Durability]);
+        assert_eq!((report.per_block[4].pairs, report.per_block[4].on_time), (49, 0.0));
+        assert_eq!(
+            (report.after_last_byte_ms.p50, report.after_last_byte_ms.p99),
+            (Some(90.0), None)
+        );
+    }
+}
+
+mod durability {
+    use super::*;
+
+    #[test]
+    fn a_rooted_block_that_is_gone_after_a_restart_breaks_it_only_on_a_kept_disk() {
+        for (disk, lost) in [("kept", 1), ("empty", 0), ("old", 0), ("corrupt", 0)] {
+            let mut record =
+                bystander_suffers(&format!("from_slot = 10, until_slot = 12, disk = '{disk}'"));
+            expect(&record, &[]);
+            spoil_read(&mut record, Occasion::Restarted, None);
+            assert_eq!(expect(&record, &[Concern::Durability][..lost]).lost_rooted_blocks, lost);
+        }
+    }
+
+    #[test]
+    fn repair_does_not_hide_a_lost_block() {
+        let mut record = bystander_suffers("from_slot = 10, until_slot = 12");
+        let again = entry(&mut record, completes(0)).what.clone();
+        add(&mut record, 4850 * MILLI, again);
+        assert_eq!(expect(&record, &[Concern::Durability]).lost_rooted_blocks, 1);
+    }
+
+    #[test]
+    fn only_a_fork_that_the_root_has_passed_over_may_be_pruned() {
+        let record = with_fault("{ kind = 'fork', from_slot = 10, until_slot = 13 }");
+        let (loser, winner) = (block(&record, 10), block(&record, 12));
+        let &(passed, _) = record.plan.roots.iter().find(|(_, root)| *root == winner).unwrap();
+        let durable = passed + MILLI;
+        for (at, block, unsafe_prunes) in [
+            (durable + 1, loser, 0),
+            (durable - 1, loser, 1),
+            (passed - 1, loser, 1),
+            (passed + 9 * SECOND, winner, 1),
+        ] {
+            let mut record = record.clone();
+            add(&mut record, at, What::Pruned { block });
+            let report = expect(&record, &[Concern::Durability][..unsafe_prunes]);
+            assert_eq!(report.unsafe_prunes, unsafe_prunes);
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_not_shown_to_hold_the_chain_at_the_end_breaks_it() {
+        let (mut lacking, mut unread) = (quiet(), quiet());
+        spoil_read(&mut lacking, Occasion::Final, None);
+        erase(&mut unread, reads(Occasion::Final));
+        for record in [lacking, unread] {
+            assert_eq!(expect(&record, &[Concern::Durability]).not_caught_up, 1);
+        }
+    }
+}
+
+mod answers {
+    use super::*;
+
+    fn is_status(what: &What) -> bool {
+        matches!(what, What::Status { .. })
+    }
+
+    #[test]
+    fn a_node_may_be_unsure_of_a_rooted_block_but_never_deny_it() {
+        for (denied, broken) in [(false, &[][..]), (true, &[Concern::Answers])] {
+            let mut record = bystander_suffers("kind = 'cut', until_slot = 20");
+            let block = block(&record, 2);
+            add(&mut record, 4 * SECOND, What::Lacks { block, denied });
+            let report = expect(&record, broken);
+            assert_eq!(report.to_string().contains("FAILED: a node gave a wrong answer"), denied);
+        }
+    }
+
+    #[test]
+    fn a_node_is_not_ready_while_it_lacks_a_block_that_was_rooted_five_seconds_ago() {
+        let (rooted_at, root) = quiet().plan.roots[3];
+        let parent = quiet().plan.slot(root.slot).unwrap().parent;
+        for (after, ready, tip, wrong) in [
+            (5 * SECOND, true, parent, true),
+            (5 * SECOND, true, None, true),
+            (5 * SECOND - 1, true, parent, false),
+            (5 * SECOND, false, parent, false),
+            (5 * SECOND, true, Some(root), false),
+        ] {
+            let mut record = bystander_suffers("kind = 'cut', until_slot = 25");
+            add(&mut record, rooted_at + after, What::Status { ready, tip });
+            expect(&record, &[Concern::Answers][..usize::from(wrong)]);
+        }
+    }
+
+    #[test]
+    fn a_node_must_end_ready_if_over_two_thirds_of_the_stake_is_up() {
+        for (down, wrong) in [("34-49", true), ("33-49", false)] {
+            let mut record = with_fault(&format!("{{ from_slot = 20, pick = 'nodes:{down}' }}"));
+            expect(&record, &[]);
+            let tip = record.plan.chain.last().copied();
+            entry(&mut record, is_status).what = What::Status { ready: false, tip };
+            expect(&record, &[Concern::Answers][..usize::from(wrong)]);
+        }
+    }
+
+    #[test]
+    fn a_simulated_node_that_was_never_asked_proves_nothing() {
+        let mut record = quiet();
+        erase(&mut record, is_status);
+        expect(&record, &[Concern::Run]);
+    }
+
+    #[test]
+    fn a_paused_node_still_owes_an_answer_for_each_slot_that_it_slept_through() {
+        let mut record = bystander_suffers("kind = 'pause', from_slot = 2, until_slot = 20");
+        let is_missing = |what: &What| *what == What::Missing { slot: Slot(3) };
+        entry(&mut record, is_missing).at = 9 * SECOND;
+        expect(&record, &[]);
+        erase(&mut record, is_missing);
+        assert_eq!(expect(&record, &[Concern::Timeliness]).silent, 1);
+    }
+}
+
+mod epochs {
+    use super::*;
+
+    const BEFORE_THE_EPOCH_CAME: Micros = 7 * SECOND;
+    const AFTER_THE_EPOCH_CAME: Micros = 9 * SECOND;
+
+    /// An epoch starts at slot 10, which the bystander is given at 8 s. Former leaders usurp slots.
+    fn usurped(foretold: bool) -> Record {
+        let scenario = |late: usize| {
+            ideal::record(&format!(
+                "{QUIET}epoch = [{{ first_slot = 10, leave = 1, foretold = {foretold} }}]
+                 fault = [{{ kind = 'late-epoch', pick = 'nodes:{late}', until_slot = 20 }},
+                          {{ kind = 'usurp', versions = 2, pick = 'nodes:25-49' }}]"
+            ))
+        };
+        scenario(bystander(&scenario(0)))
+    }
+
+    #[test]
+    fn a_former_leaders_block_is_wrong_once_the_node_has_the_epoch() {
+        let record = usurped(false);
+        let forged = &record.plan.usurped[0];
+        let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
+        let hash = Some(forged.versions[0].digest);
+        for what in [
+            What::Complete { block, parent, len, repaired: false, later_wave: false },
+            What::Read { block, hash, occasion: Occasion::Usurped },
+            What::Status { ready: false, tip: Some(block) },
+        ] {
+            let mut record = record.clone();
+            add(&mut record, BEFORE_THE_EPOCH_CAME, what.clone());
+            add(&mut record, BEFORE_THE_EPOCH_CAME, What::Voided { block });
+            expect(&record, &[]);
+            add(&mut record, AFTER_THE_EPOCH_CAME, what);
+            assert_eq!(expect(&record, &[Concern::Integrity]).wrong_blocks, 1);
+        }
+    }
+
+    #[test]
+    fn a_former_leaders_block_must_be_voided_and_is_never_taken_beyond_a_named_last_slot() {
+        for (foretold, voided) in [(false, false), (true, true)] {
+            let mut record = usurped(foretold);
+            let forged = &record.plan.usurped[0];
+            let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
+            let completed =
+                What::Complete { block, parent, len, repaired: false, later_wave: false };
+            add(&mut record, BEFORE_THE_EPOCH_CAME, completed);
+            if voided {
+                add(&mut record, BEFORE_THE_EPOCH_CAME, What::Voided { block });
+            }
+            expect(&record, &[Concern::Integrity]);
+        }
+    }
+
+    #[test]
+    fn a_proof_against_a_former_leader_is_false_once_the_node_has_the_epoch() {
+        let mut record = usurped(false);
+        let forged = record.plan.usurped[0].clone();
+        let proof = ideal::proof(&record.plan, &forged);
+        let told = What::Equivocation { slot: forged.slot, proof: Digest::of(&proof) };
+        record.proofs.insert(Digest::of(&proof), proof);
+        add(&mut record, BEFORE_THE_EPOCH_CAME, told.clone());
+        assert!(expect(&record, &[Concern::Equivocation]).to_string().contains("never voided"));
+        add(&mut record, BEFORE_THE_EPOCH_CAME, What::ProofVoided { slot: forged.slot });
+        expect(&record, &[]);
+        add(&mut record, AFTER_THE_EPOCH_CAME, told);
+        assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.false_reports, 1);
+    }
+
+    #[test]
+    fn nodes_that_are_not_members_do_not_put_a_block_out_of_bounds() {
+        let record = ideal::record(&format!(
+            "{QUIET}epoch = [{{ first_slot = 15, join = 20, leave = 20 }}]"
+        ));
+        let report = expect(&record, &[]);
+        assert!(report.per_block.iter().all(|block| block.within_bounds));
+        assert_eq!(
+            [report.per_block.first(), report.per_block.last()].map(|it| it.unwrap().pairs),
+            [29, 29]
+        );
+    }
+
+    #[test]
+    fn a_joiner_must_fetch_the_blocks_from_before_it_joined() {
+        let mut record =
+            ideal::record(&format!("{QUIET}epoch = [{{ first_slot = 15, join = 1 }}]"));
+        let first = block(&record, 0);
+        record.parts[0].entries.retain(|it| {
+            it.node != 49 || !matches!(it.what, What::Read { block, .. } if block == first)
+        });
+        assert_eq!(expect(&record, &[Concern::Durability]).not_caught_up, 1);
+    }
+}
+
+mod completeness {
+    use super::*;
+
+    #[test]
+    fn a_death_or_a_fault_that_was_left_out_proves_nothing() {
+        let mut died = quiet();
+        add(&mut died, 30 * SECOND, What::Died { error: "signal 11".into() });
+        let mut spared = bystander_suffers("kind = 'cut'");
+        erase(&mut spared, |what| matches!(what, What::FaultBegan { .. }));
+        let mut honest = with_fault("{ kind = 'bad-code', until_slot = 1 }");
+        honest.parts[0].entries.retain(|it| !matches!(it.what, What::Cheated { .. }));
+        for record in [died, spared, honest] {
+            expect(&record, &[Concern::Run]);
+        }
+    }
+
+    /// Writes the records of two hosts, lets `spoil` change the second's text, and reads them.
+    fn two_hosts(fault: &str, spoil: impl Fn(String) -> String) -> Record {
+        let plan = ideal::plan(&format!("{QUIET}fault = [{fault}]"), 2);
+        let folder = tempfile::tempdir().unwrap();
+        let path = |host| folder.path().join(format!("{host}.jsonl"));
+        for host in 0..2 {
+            let recorder = Recorder::new(Mode::Cluster, plan.clone(), host).writing(&path(host));
+            ideal::act(&plan, host, recorder.unwrap()).finish(plan.deadline()).unwrap();
+        }
+        std::fs::write(path(1), spoil(std::fs::read_to_string(path(1)).unwrap())).unwrap();
+        Record::read(&[folder.path()]).unwrap()
+    }
+
+    fn tear(mut text: String) -> String {
+        text.truncate(text.len() - 5);
+        text
+    }
+
+    #[test]
+    fn the_records_of_several_hosts_merge_into_one_report() {
+        let cheat = "{ kind = 'equivocate', until_slot = 1 }";
+        let (merged, single) =
+            (expect(&two_hosts(cheat, |text| text), &[]), check(&with_fault(cheat)));
+        assert_eq!(
+            (merged.per_block, merged.equivocations),
+            (single.per_block, single.equivocations)
+        );
+    }
+
+    #[test]
+    fn a_record_that_is_missing_torn_or_short_of_a_line_proves_nothing() {
+        expect(&two_hosts("", tear), &[Concern::Run]);
+        expect(
+            &two_hosts("", |text| text.replacen("set_root", "set_r\0\0t", 1)),
+            &[Concern::Run, Concern::Durability],
+        );
+        let report = check(&two_hosts("", |_| String::new()));
+        assert!(!report.whole && report.to_string().contains("host 1 has no record"));
+    }
+
+    #[test]
+    fn a_host_that_the_scenario_kills_for_good_may_break_off() {
+        let killed = "{ pick = 'hosts:1', external = true, from_slot = 25";
+        let report = expect(&two_hosts(&format!("{killed} }}"), tear), &[]);
+        assert!(report.to_string().contains("host 1 has a record that is cut short"));
+        expect(&two_hosts(&format!("{killed}, until_slot = 28 }}"), tear), &[Concern::Run]);
+    }
+
+    #[test]
+    fn a_hosts_clock_offset_is_taken_off_its_times() {
+        let mut record = two_hosts("", |text| text);
+        record.parts[1].entries.iter_mut().for_each(|entry| entry.at += 2 * SECOND);
+        expect(&record, &[Concern::Timeliness]);
+        record.parts[1].clock_offset = Some(2 * SECOND);
+        assert_eq!(expect(&record, &[]).clock_offsets_ms[&1], 2000.0);
+    }
+}
+
+/// A report must not read better, or worse, than the run was.
+mod candour {
+    use super::*;
+
+    #[test]
+    fn timeliness_is_not_tested_when_no_block_was_within_bounds() {
+        let report = expect(&ideal::record(&format!("{QUIET}network.loss = 0.16")), &[]);
+        assert_eq!((report.blocks, report.judged_blocks), (30, 0));
+        let summary = report.to_string();
+        assert!(summary.contains("timeliness    not tested"), "{summary}");
+        assert!(!summary.contains("all five promises held"), "{summary}");
+    }
+
+    #[test]
+    fn the_summary_says_how_few_blocks_timeliness_held_for() {
+        let record = with_fault("{ kind = 'slow', delay_ms = 1, count = 10, from_slot = 5 }");
+        let report = expect(&record, &[]);
+        assert_eq!(report.judged_blocks, 2);
+        assert!(report.to_string().contains("timeliness    held (only 2 of"), "{report}");
+    }
+
+    #[test]
+    fn a_slow_leader_shows_when_blocks_are_timed_from_the_last_byte() {
+        let mut record = quiet();
+        assert_eq!(check(&record).worst_block_within_1s_of_last_byte, 1.0);
+        for entry in &mut record.parts[0].entries {
+            if completes(4)(&entry.what) || entry.what == (What::Sent { slot: Slot(4) }) {
+                entry.at += SECOND;
+            }
+        }
+        let report = expect(&record, &[]);
+        assert_eq!(report.worst_block_on_time, 1.0);
+        assert_eq!(report.worst_block_within_1s_of_last_byte, 0.0);
+    }
+
+    #[test]
+    fn a_block_that_waits_for_its_parent_shows_in_the_time_until_it_is_connected() {
+        let connects = |what: &What| matches!(what, What::Connected { .. });
+        let mut record = quiet();
+        entry(&mut record, connects).at += SECOND;
+        let report = check(&record);
+        assert_eq!(report.after_last_byte_ms.max, Some(90.0));
+        assert_eq!((report.connected_ms.p50, report.connected_ms.max), (Some(90.0), Some(1090.0)));
+        erase(&mut record, connects);
+        assert_eq!(check(&record).connected_ms.max, None);
+    }
+
+    #[test]
+    fn a_pair_that_needed_a_later_wave_is_counted_and_is_on_time() {
+        let mut record = quiet();
+        if let What::Complete { later_wave, .. } = &mut entry(&mut record, completes(3)).what {
+            *later_wave = true;
+        }
+        let report = expect(&record, &[]);
+        assert_eq!((report.later_wave_pairs, report.per_block[3].later_wave_pairs), (1, 1));
+        assert!(report.to_string().contains("1 pairs needed a later wave"), "{report}");
+    }
+
+    #[test]
+    fn a_block_that_a_cut_off_leader_sent_to_nobody_does_not_lower_the_costs() {
+        let record = with_fault("{ kind = 'cut', pick = 'leader', from_slot = 4, until_slot = 5 }");
+        // The ideal record charges each node three times the bytes of all 30 slots.
+        assert_eq!(check(&record).costs.wire_bytes_per_block_byte, Some(3.0 * 30.0 / 29.0));
+    }
+
+    #[test]
+    fn bytes_to_dead_nodes_are_divided_by_the_blocks_that_those_nodes_missed() {
+        assert_eq!(check(&quiet()).costs.dead_node_bytes_per_block_byte, None);
+        let mut record = bystander_suffers("from_slot = 10, until_slot = 20");
+        let counters =
+            kestrel_scenario::record::Counters { bytes_to_dead: 5_000, ..Default::default() };
+        add(&mut record, 0, What::Counters(counters));
+        assert_eq!(check(&record).costs.dead_node_bytes_per_block_byte, Some(0.5));
+    }
+
+    /// The leader of slot 4 is too slow to finish, so no node ever has that block.
+    fn with_unsent_block() -> Record {
+        let mut record = quiet();
+        for entry in &mut record.parts[0].entries {
+            match &mut entry.what {
+                What::Read { block, hash, occasion } if block.slot == Slot(4) => {
+                    (*hash, *occasion) = (None, Occasion::Final);
+                }
+                what if completes(4)(what) || *what == (What::Sent { slot: Slot(4) }) => {
+                    *what = What::Missing { slot: Slot(4) };
+                }
+                _ => {}
+            }
+        }
+        record
+    }
+
+    #[test]
+    fn a_leader_that_never_finishes_fails_the_run_but_is_not_called_a_loss_of_data() {
+        let report = expect(&with_unsent_block(), &[Concern::Timeliness, Concern::Durability]);
+        assert_eq!((report.unsent_rooted_blocks, report.not_caught_up), (1, 50));
+        assert!(
+            report.to_string().contains("durability    UNPROVEN (no data was lost"),
+            "{report}"
+        );
+    }
+
+    #[test]
+    fn a_slow_leader_does_not_hide_a_block_that_a_node_really_lost() {
+        let mut record = with_unsent_block();
+        let (block, at) = (block(&record, 9), record.plan.deadline());
+        add(&mut record, at, What::Read { block, hash: None, occasion: Occasion::Final });
+        let report = check(&record);
+        assert!(
+            report.data_lost && report.to_string().contains("durability    BROKEN\n"),
+            "{report}"
+        );
+    }
+}

@@ -1,0 +1,112 @@
+//! Timeliness: blocks arrive on time, and a node that lacks one says so.
+
+use kestrel_scenario::record::What;
+use kestrel_scenario::scenario::FaultKind;
+use kestrel_scenario::script::{ANSWER_TIME, Cheat, PlannedSlot};
+use kestrel_scenario::time::{self, NEVER, Span};
+use kestrel_shred::Slot;
+
+use crate::findings::Findings;
+use crate::history::Run;
+use crate::pairs::{Measured, Pair};
+use crate::report::Concern::Timeliness;
+
+/// Returns how often a node was silent.
+pub(crate) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> usize {
+    for block in blocks {
+        let (late, all) = (block.late_pairs().count(), block.pairs.len());
+        if block.within_bounds && late * 100 > all {
+            let why = format!("{late} of {all} nodes were not on time: {}", explain(block));
+            findings.add(Timeliness, None, block.slot.slot, why);
+        }
+    }
+    for block in blocks {
+        for pair in block.pairs.iter().filter(|pair| pair.on_time() && pair.reported_missing) {
+            let why = "was on time, and yet reported the slot missing";
+            findings.add(Timeliness, pair.node, block.slot.slot, why);
+        }
+    }
+    check_premature_reports(run, findings);
+    run.plan.slots.iter().map(|slot| silent_nodes(run, slot, findings)).sum()
+}
+
+/// A node whose clock is ahead may call slots missing before they begin, but only as fast as slots
+/// pass, and only until its clock is right again.
+fn check_premature_reports(run: &Run, findings: &mut Findings) {
+    let slot_len = run.plan.time_of(1.0);
+    for (node, history) in run.histories() {
+        let steps = Vec::from_iter(history.touches.iter().filter(|touch| touch.kind.steps_clock()));
+        if steps.is_empty() {
+            continue;
+        }
+        let skew = run.plan.world.nodes[node].clock_skew.max(0);
+        let premature = history.entries.iter().filter_map(|&(at, what)| match *what {
+            What::Missing { slot } if at + skew < run.plan.span_of(slot).from => Some((at, slot)),
+            _ => None,
+        });
+        let (excusable, others): (Vec<_>, Vec<_>) =
+            premature.partition(|&(at, _)| history.has_wrong_clock(at));
+        let wrong_for = |span: Span| span.until.min(run.plan.deadline()) - span.from;
+        let allowed: i64 = steps.iter().map(|touch| wrong_for(touch.span) / slot_len + 1).sum();
+        if let Some(&(_, slot)) = others.first().or(excusable.get(allowed as usize)) {
+            let count = excusable.len() + others.len();
+            let why = format!("called {count} slots missing before they had begun");
+            findings.add(Timeliness, node, slot, why);
+        }
+    }
+}
+
+fn explain(block: &Measured) -> String {
+    if block.last_shred.is_none() {
+        return format!("its leader, node {}, never finished sending it", block.slot.leader);
+    }
+    let example = |pair: &Pair| match pair.after_last_shred.map(time::to_ms) {
+        None => format!("node {} never completed it", pair.node),
+        Some(ms) if pair.repaired => format!("node {} needed repair ({ms:.0} ms)", pair.node),
+        Some(ms) => format!("node {} took {ms:.0} ms", pair.node),
+    };
+    block.late_pairs().take(3).map(example).collect::<Vec<_>>().join(", ")
+}
+
+/// A pause or a wrong clock puts a node's answer off, but does not let it off: the process lives on,
+/// and its client is still waiting to hear of the slot. A node whose clock has jumped over a slot
+/// may wait for the root to show that the slot really has passed.
+fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
+    let history = &run.nodes[node];
+    let step = history.touches.iter().find(|it| it.kind.steps_clock() && it.span.overlaps(waiting));
+    let since = step.map_or(waiting.from, |step| step.span.from.min(waiting.from));
+    let is_crash = |kind| matches!(kind, FaultKind::Crash { .. });
+    run.plan.must_catch_up(node)
+        && !history.touched_by(Span::new(since, NEVER), is_crash)
+        && (step.is_none() || run.plan.chain.last().is_some_and(|root| slot <= root.slot))
+}
+
+fn silent_nodes(run: &Run, slot: &PlannedSlot, findings: &mut Findings) -> usize {
+    let span = run.plan.span_of(slot.slot);
+    let leader = run.nodes[slot.leader].said(slot.slot);
+    let last_shred = leader.sent.or(leader.cheated).filter(|_| slot.cheat != Some(Cheat::Truncate));
+    let deadline = last_shred.unwrap_or(span.until) + ANSWER_TIME;
+    let mut silent = 0;
+    for (node, history) in run.histories() {
+        let said = history.said(slot.slot);
+        let completed = said.completions.first().map(|done| done.at);
+        let answered = [completed, said.missing, said.invalid].into_iter().flatten().min();
+        let waiting = Span::new(span.from, deadline);
+        let excused = history.touched_by(waiting, |kind| kind.stops_node() || kind.is_dishonest())
+            || history.touched_by(waiting, FaultKind::steps_clock)
+            || (node == slot.leader && slot.cheat.is_some());
+        let in_time = answered.is_some_and(|at| at <= deadline);
+        if in_time
+            || (excused && (answered.is_some() || !owes_late_answer(run, node, slot.slot, waiting)))
+        {
+            continue;
+        }
+        silent += 1;
+        let why = match answered.map(|at| time::to_ms(at - deadline)) {
+            Some(ms) => format!("was silent until {ms:.0} ms past its 3 s"),
+            None => "never completed the slot, nor reported it missing or invalid".into(),
+        };
+        findings.add(Timeliness, node, slot.slot, why);
+    }
+    silent
+}

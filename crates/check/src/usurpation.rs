@@ -1,0 +1,77 @@
+//! Blocks that a former leader signed for a slot that a new epoch gave to another validator.
+//!
+//! A node that lacks the new epoch cannot tell such a block from a true one, unless it knows that
+//! the old epoch has ended. Once it can tell, it must not take such a block, and must withdraw any
+//! that it took. The same goes for a proof against the former leader, whose validity
+//! [`equivocation`](crate::equivocation) judges.
+
+use std::collections::BTreeSet;
+
+use kestrel_scenario::record::What;
+
+use crate::equivocation::accuses_usurper;
+use crate::findings::Findings;
+use crate::history::{History, Run};
+use crate::report::Concern::{Equivocation, Integrity};
+
+/// Returns the number of wrong blocks. Each counts once at each node.
+pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
+    let mut wrong = BTreeSet::new();
+    for (node, history) in run.histories() {
+        check_withdrawals(run, node, history, findings);
+        for &(at, what) in &history.entries {
+            let (block, deed) = match *what {
+                What::Complete { block, .. } => (block, "completed"),
+                What::Read { block, hash: Some(_), .. } => (block, "returned"),
+                What::Status { tip: Some(block), .. } => (block, "gave as its tip"),
+                _ => continue,
+            };
+            if run.plan.is_usurped(block)
+                && history.can_tell_usurper(run.plan, block.slot, at)
+                && wrong.insert((node, block))
+            {
+                let why = format!("{deed} a block that the slot's true leader never signed");
+                findings.add(Integrity, node, block.slot, why);
+            }
+        }
+    }
+    wrong.len()
+}
+
+/// By the time that a process says an epoch is in force, it must have told its client to forget
+/// whatever it had reported from the usurpers of that epoch's slots.
+fn check_withdrawals(run: &Run, node: usize, history: &History, findings: &mut Findings) {
+    let plan = run.plan;
+    let (mut blocks, mut proofs) = (BTreeSet::new(), BTreeSet::new());
+    for (_, what) in &history.entries {
+        match **what {
+            What::Up => (blocks, proofs) = Default::default(),
+            What::Complete { block, .. } if plan.is_usurped(block) => _ = blocks.insert(block),
+            What::Voided { block } | What::Pruned { block } => _ = blocks.remove(&block),
+            What::Equivocation { slot, proof } if accuses_usurper(run, slot, proof) => {
+                proofs.insert(slot);
+            }
+            What::ProofVoided { slot } => _ = proofs.remove(&slot),
+            What::EpochAdded { first_slot } => {
+                let governs = |slot| plan.epoch_number(slot) == plan.epoch_number(first_slot);
+                for block in blocks.extract_if(.., |block| governs(block.slot)) {
+                    findings.add(
+                        Integrity,
+                        node,
+                        block.slot,
+                        "never voided a former leader's block",
+                    );
+                }
+                for slot in proofs.extract_if(.., |&slot| governs(slot)) {
+                    findings.add(
+                        Equivocation,
+                        node,
+                        slot,
+                        "never voided a proof against a former leader",
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+}

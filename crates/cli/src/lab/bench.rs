@@ -1,0 +1,67 @@
+//! `kestrel bench`: one node's real cost, beside its floor.
+
+use std::env::current_exe;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::value_parser;
+use kestrel_protocol::Settings;
+use kestrel_testnet::bench::{self, Options};
+
+use crate::Outcome;
+
+/// Measure one real node process among 2,000 validators, beside the least that it could cost
+///
+/// It takes about two minutes, and wants a quiet machine with 8 cores or more. It exits with 1 if
+/// the node fails to complete a block or to relay what it owes; a missed target is only shown.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print the figures as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// The number of validators
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u16).range(2..=20_000))]
+    nodes: u16,
+    /// The 8 MB blocks in each trial
+    #[arg(long, default_value_t = 25, value_parser = value_parser!(u64).range(1..=250))]
+    slots: u64,
+    /// Change a protocol setting, as in `sets_per_tree=4`
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+    /// Do not seek the highest block rate
+    #[arg(long)]
+    no_rate: bool,
+    /// A folder on the disk that is to be measured
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let settings = args.settings.join("\n").parse().context("--set takes KEY=VALUE, as in TOML")?;
+    let options = Options {
+        program: current_exe()?,
+        dir: std::path::absolute(args.dir)?,
+        validators: args.nodes.into(),
+        blocks: args.slots,
+        settings: Settings::from_table(settings)?,
+        seek_rate: !args.no_rate,
+    };
+    let figures = bench::run(&options, |step| eprintln!("measuring {step}"))?;
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&figures)?);
+    } else {
+        print!("\n{figures}");
+    }
+    Ok(if figures.right { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The node that `kestrel bench` starts.
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    config: PathBuf,
+}
+
+pub fn run_node(args: NodeArgs) -> Outcome {
+    Err(bench::become_node(&current_exe()?, &args.config).into())
+}

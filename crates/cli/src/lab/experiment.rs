@@ -1,0 +1,69 @@
+//! The arguments that the commands of the lab share: what to run, and where its report goes.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use kestrel_check::html;
+use kestrel_scenario::record::Record;
+use kestrel_scenario::scenario::{Overrides, Scenario, ScenarioError, Size};
+
+use crate::Outcome;
+
+#[derive(clap::Args)]
+pub struct ScenarioArgs {
+    /// The scenario file [default: 20 nodes, 25 blocks of 1 MB, no faults]
+    #[arg(long, value_name = "FILE")]
+    scenario: Option<PathBuf>,
+    /// Replaces the number of validators
+    #[arg(long, value_name = "N")]
+    nodes: Option<usize>,
+    /// Replaces the size of the blocks, as in 250kB or 8MB
+    #[arg(long, value_name = "SIZE")]
+    block_size: Option<Size>,
+    /// Replaces the number of slots
+    #[arg(long, value_name = "N")]
+    slots: Option<u64>,
+    /// Replaces the seed
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// Replaces any key of the scenario, as in network.link_mbit=2000; may be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+impl ScenarioArgs {
+    pub fn load(&self) -> Result<Scenario, ScenarioError> {
+        let Self { nodes, block_size, slots, seed, .. } = *self;
+        let scenario = self.scenario.as_deref().map(Scenario::load).transpose()?;
+        let scenario =
+            scenario.unwrap_or_default().with(Overrides { nodes, block_size, slots, seed })?;
+        self.set.iter().try_fold(scenario, |scenario, set| scenario.set(set))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ReportArgs {
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "OUT.json")]
+    report: Option<PathBuf>,
+    /// Draw the report as one self-contained web page
+    #[arg(long, value_name = "OUT.html")]
+    html: Option<PathBuf>,
+}
+
+impl ReportArgs {
+    /// Checks the record, prints the summary, and writes the reports that were asked for.
+    pub fn judge(&self, record: &Record) -> Outcome {
+        let report = kestrel_check::check(record);
+        println!("{report}");
+        if let Some(path) = &self.report {
+            report.write_json(path).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        if let Some(path) = &self.html {
+            std::fs::write(path, html::page(record, &report))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(ExitCode::from(report.exit_code()))
+    }
+}

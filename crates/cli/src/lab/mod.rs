@@ -1,0 +1,36 @@
+//! The subcommands that test and measure nodes. They are behind the default feature `lab`, so that an
+//! operator can build the command without the attackers, the simulator and the chart library.
+
+mod bench;
+mod cluster;
+mod experiment;
+mod report;
+mod sim;
+
+use crate::Outcome;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Cluster(cluster::Args),
+    Sim(sim::Args),
+    Bench(bench::Args),
+    Report(report::Args),
+    #[command(hide = true, name = kestrel_testnet::bench::NODE_COMMAND)]
+    BenchNode(bench::NodeArgs),
+    #[command(hide = true, name = kestrel_testnet::launcher::NODE_COMMAND)]
+    ClusterNode(cluster::NodeArgs),
+    #[command(hide = true, name = kestrel_testnet::launcher::JANITOR_COMMAND)]
+    ClusterJanitor(cluster::JanitorArgs),
+}
+
+pub fn run(command: Command) -> Outcome {
+    match command {
+        Command::Cluster(args) => cluster::run(args),
+        Command::Sim(args) => sim::run(args),
+        Command::Bench(args) => bench::run(args),
+        Command::Report(args) => report::run(args),
+        Command::BenchNode(args) => bench::run_node(args),
+        Command::ClusterNode(args) => cluster::run_node(args),
+        Command::ClusterJanitor(args) => cluster::run_janitor(args),
+    }
+}

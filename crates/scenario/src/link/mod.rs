@@ -1,0 +1,258 @@
+//! What the network does to packets: delay, loss, damage, finite capacity and partitions.
+//!
+//! The model is pure and seeded, and both modes share it. A runner makes one [`Network`], and a
+//! [`Link`] for each node. It calls [`Link::send`] for each datagram that leaves the node, and
+//! [`Link::receive`] for each [`Arrival`] as it reaches the other end. Whether two nodes can reach
+//! each other is decided when a packet is sent.
+
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+pub use self::queue::OVERHEAD_BYTES;
+use self::queue::Queue;
+use crate::record::Counters;
+use crate::rng::{self, Rng};
+use crate::scenario::{self, FaultKind};
+use crate::script::{Plan, Weather};
+use crate::time::{self, Micros, Span};
+
+/// Everything about the links that follows from the plan.
+#[derive(Debug)]
+pub struct Network {
+    plan: Arc<Plan>,
+    /// By node: the faults that act on its link.
+    troubles: Vec<Box<[Trouble]>>,
+    /// The `weather` faults, worst loss first, so that the worst prevails where they overlap.
+    spells: Vec<(Span, LossAfter)>,
+    usual_loss: LossAfter,
+    /// By node: when it is crashed, paused or cut off.
+    dead_spans: Vec<Box<[Span]>>,
+}
+
+/// The chance of losing a packet after one that got through, and after one that was lost.
+type LossAfter = [f64; 2];
+
+/// One fault on one node's link.
+#[derive(Clone, Copy, Debug)]
+struct Trouble {
+    /// Its place in [`Plan::faults`].
+    fault: usize,
+    kind: FaultKind,
+    span: Span,
+}
+
+/// What the faults add to the way from one node to another.
+#[derive(Clone, Copy, Debug, Default)]
+struct Detour {
+    delay: Micros,
+    loss: f64,
+}
+
+impl Network {
+    /// The links of `plan`. Faults that are applied from outside are left out.
+    pub fn new(plan: Arc<Plan>) -> Arc<Self> {
+        let troubles_of = |node| {
+            let injected = plan.faults_of(node).filter(|(_, f)| f.external_margin.is_none());
+            let troubles = injected.map(|(fault, f)| Trouble { fault, kind: f.kind, span: f.span });
+            troubles.filter(Trouble::acts_on_link).collect()
+        };
+        let mut spells: Vec<_> =
+            plan.weather_faults().filter(|(fault, _)| fault.external_margin.is_none()).collect();
+        spells.sort_by(|(_, a), (_, b)| b.loss.total_cmp(&a.loss));
+        let external = plan.scenario.network.external;
+        let dead_spans_of = |node| {
+            let faults = plan.faults_of(node).map(|(_, fault)| fault);
+            faults.filter(|fault| fault.kind.silences_node()).map(|fault| fault.span).collect()
+        };
+        Arc::new(Self {
+            dead_spans: (0..plan.world.nodes.len()).map(dead_spans_of).collect(),
+            troubles: (0..plan.world.nodes.len()).map(troubles_of).collect(),
+            spells: spells.into_iter().map(|(fault, it)| (fault.span, loss_after(it))).collect(),
+            usual_loss: if external { [0.0; 2] } else { loss_after(plan.usual_weather()) },
+            plan,
+        })
+    }
+
+    fn loss_after(&self, now: Micros) -> LossAfter {
+        let spell = self.spells.iter().find(|(span, _)| span.contains(now));
+        spell.map_or(self.usual_loss, |&(_, loss)| loss)
+    }
+
+    fn troubles(&self, node: usize, now: Micros) -> impl Iterator<Item = &Trouble> {
+        self.troubles[node].iter().filter(move |trouble| trouble.span.contains(now))
+    }
+
+    /// `None` if `from` cannot reach `to`.
+    fn detour(&self, from: usize, to: usize, now: Micros) -> Option<Detour> {
+        let mut detour = Detour::default();
+        for (end, other) in [(from, to), (to, from)] {
+            for trouble in self.troubles(end, now) {
+                match trouble.kind {
+                    FaultKind::Slow { delay_ms, loss, .. } => {
+                        detour.delay += time::from_ms(delay_ms);
+                        detour.loss += (1.0 - detour.loss) * loss;
+                    }
+                    FaultKind::Partition { one_way }
+                        if (one_way && end == to)
+                            || self.plan.faults[trouble.fault].picks(other) => {}
+                    _ => return None,
+                }
+            }
+        }
+        Some(detour)
+    }
+
+    /// The capacity of a node's link, each way; 0 is unlimited.
+    fn mbit(&self, node: usize, now: Micros) -> u32 {
+        let slowed = self.troubles(node, now).filter_map(|trouble| match trouble.kind {
+            FaultKind::Slow { link_mbit: mbit @ 1.., .. } => Some(mbit),
+            _ => None,
+        });
+        let external = self.plan.scenario.network.external;
+        slowed.min().unwrap_or(if external { 0 } else { self.plan.world.nodes[node].link_mbit })
+    }
+}
+
+impl Trouble {
+    fn acts_on_link(&self) -> bool {
+        use FaultKind::{Cut, Partition, Slow};
+        matches!(self.kind, Cut {} | Partition { .. } | Slow { .. })
+    }
+}
+
+/// A two-state chain with the weather's loss and mean run of losses. Runs are never made shorter
+/// than independent losses would give, so `loss_burst = 1` is independent loss.
+fn loss_after(Weather { loss, loss_burst }: Weather) -> LossAfter {
+    if loss == 0.0 {
+        // A run of losses that began in worse weather must not go on.
+        return [0.0; 2];
+    }
+    let again = (1.0 - 1.0 / loss_burst).max(loss);
+    let first = if again < 1.0 { loss * (1.0 - again) / (1.0 - loss) } else { 1.0 };
+    [first, again]
+}
+
+/// One copy of a datagram that reaches the far end of its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// When, before the receiver's own queue.
+    pub at: Micros,
+    /// What must be done to its bytes, if it is damaged on the way.
+    pub damage: Option<Damage>,
+}
+
+/// A few flipped bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Damage(u64);
+
+impl Damage {
+    /// Flips one to three bits of `datagram`.
+    pub fn apply(self, datagram: &mut [u8]) {
+        let mut rng = Rng::with_seed(self.0);
+        if !datagram.is_empty() {
+            for bit in 0..rng.u8(1..=3) {
+                datagram[rng.usize(..datagram.len())] ^= 1 << ((self.0 as u8 % 6) + bit);
+            }
+        }
+    }
+}
+
+/// One node's end of the network.
+#[derive(Debug)]
+pub struct Link {
+    network: Arc<Network>,
+    node: usize,
+    rng: Rng,
+    jitter: Micros,
+    lost_last: bool,
+    egress: Queue,
+    ingress: Queue,
+    counters: Counters,
+}
+
+impl Link {
+    /// The link of `node`.
+    pub fn new(network: Arc<Network>, node: usize) -> Self {
+        let rng = rng::stream(network.plan.scenario.seed, "link", node as u64);
+        let (egress, ingress) = (Queue::default(), Queue::default());
+        Self {
+            jitter: time::from_ms(network.plan.scenario.network.jitter_ms),
+            network,
+            node,
+            rng,
+            lost_last: false,
+            egress,
+            ingress,
+            counters: Counters::default(),
+        }
+    }
+
+    /// For a runner whose own timing adds up to `jitter`: the link then adds that much less.
+    pub fn beside_jitter(self, jitter: Micros) -> Self {
+        Self { jitter: (self.jitter - jitter).max(0), ..self }
+    }
+
+    /// Sends a datagram with `len` bytes of UDP payload, and gives the copies that arrive: none,
+    /// one or two.
+    #[inline]
+    pub fn send(
+        &mut self,
+        now: Micros,
+        to: usize,
+        len: usize,
+    ) -> impl ExactSizeIterator<Item = Arrival> + use<> {
+        self.counters.bytes_sent += len as u64;
+        if self.network.dead_spans[to].iter().any(|span| span.contains(now)) {
+            self.counters.bytes_to_dead += len as u64;
+        }
+        let (mut arrivals, mut copies) = ([Arrival { at: now, damage: None }; 2], 0);
+        if let Some(earliest) = self.travel(now, to, len) {
+            copies = 1 + usize::from(self.happens(|network| network.duplicate));
+            arrivals[..copies].fill_with(|| self.arrival(earliest));
+        }
+        arrivals.into_iter().take(copies)
+    }
+
+    /// Takes a datagram that arrived `at`, and says when the node gets it; `None` if the queue is
+    /// full. Arrivals must be given in about the order of their times.
+    pub fn receive(&mut self, at: Micros, len: usize) -> Option<Micros> {
+        self.ingress.pass(at, len, self.network.mbit(self.node, at))
+    }
+
+    /// What this link has sent and lost. Only the runner can add up the bytes addressed to a node.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// When the datagram arrives, before jitter.
+    fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
+        let left = self.egress.pass(now, len, self.network.mbit(self.node, now))?;
+        let detour = self.network.detour(self.node, to, now)?;
+        let loss = self.network.loss_after(now)[usize::from(self.lost_last)];
+        self.lost_last = loss > 0.0 && self.rng.f64() < loss;
+        let lost = self.lost_last || (detour.loss > 0.0 && self.rng.f64() < detour.loss);
+        self.counters.link_packets += 1;
+        self.counters.link_losses += u64::from(lost);
+        let plan = &self.network.plan;
+        let distance =
+            if plan.scenario.network.external { 0 } else { plan.world.one_way(self.node, to) };
+        (!lost).then_some(left + distance + detour.delay)
+    }
+
+    fn arrival(&mut self, earliest: Micros) -> Arrival {
+        let external = self.network.plan.scenario.network.external;
+        let jitter = if external { 0 } else { self.rng.i64(0..=self.jitter) };
+        let damaged = self.happens(|network| network.corrupt);
+        Arrival { at: earliest + jitter, damage: damaged.then(|| Damage(self.rng.u64(..))) }
+    }
+
+    /// Draws one of the `[network]` table's chances, unless a real network sees to them.
+    fn happens(&mut self, chance: impl FnOnce(&scenario::Network) -> f64) -> bool {
+        let network = &self.network.plan.scenario.network;
+        let chance = chance(network);
+        chance > 0.0 && !network.external && self.rng.f64() < chance
+    }
+}

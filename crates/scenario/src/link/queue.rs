@@ -1,0 +1,40 @@
+//! The drop-tail queue in front of one direction of a link.
+
+use crate::time::{MILLI, Micros};
+
+/// A packet that would wait longer than this is dropped.
+const LONGEST_WAIT: Micros = 100 * MILLI;
+
+/// The IPv4 and UDP headers, which take capacity too.
+pub const OVERHEAD_BYTES: usize = 28;
+
+/// Packets take about a microsecond on a fast link, so the queue keeps a finer time.
+const NANOS_IN_A_MICRO: i64 = 1_000;
+
+#[derive(Debug)]
+pub(super) struct Queue {
+    /// When all that is queued will have passed, in nanoseconds.
+    empty_at: i64,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        Self { empty_at: i64::MIN }
+    }
+}
+
+impl Queue {
+    /// When a datagram that comes `now` has passed a link of `mbit`; 0 is unlimited.
+    pub fn pass(&mut self, now: Micros, len: usize, mbit: u32) -> Option<Micros> {
+        if mbit == 0 {
+            return Some(now);
+        }
+        let start = self.empty_at.max(now * NANOS_IN_A_MICRO);
+        if start > (now + LONGEST_WAIT) * NANOS_IN_A_MICRO {
+            return None;
+        }
+        let bits = 8 * (len + OVERHEAD_BYTES) as u32;
+        self.empty_at = start + i64::from((bits * NANOS_IN_A_MICRO as u32).div_ceil(mbit));
+        Some(self.empty_at.div_euclid(NANOS_IN_A_MICRO))
+    }
+}

@@ -1,0 +1,247 @@
+//! A record as JSON lines.
+//!
+//! Each part is a `start` line with the plan, then entries and proofs, then an `end` line that
+//! counts the entries. A part that lacks its end, or has lost a line, reads back as cut short.
+//! A host that is started again appends a new part to its file.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry::Vacant;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kestrel_shred::Slot;
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Mode, Part, Record, What};
+use crate::digest::Digest;
+use crate::script::Plan;
+use crate::time::Micros;
+
+/// The version of this file format.
+const FORMAT: u32 = 1;
+
+/// Why records cannot be written or read.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum RecordError {
+    #[error("{0}: {1}")]
+    Io(PathBuf, io::Error),
+    #[error("{0}: the record has format {1}, but this program reads format {FORMAT}")]
+    Format(PathBuf, u32),
+    #[error("{0}: the record is of another run than the ones before it")]
+    OtherRun(PathBuf),
+    #[error("no event record was found")]
+    Nothing,
+}
+
+/// A line that is not an [`Entry`].
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "what", rename_all = "snake_case")]
+enum Frame {
+    Start { format: u32, mode: Mode, host: usize, genesis_unix_ms: Option<u64>, plan: Arc<Plan> },
+    Proof { bytes: Hex },
+    Clock { offset: Option<Micros> },
+    End { at: Micros, entries: usize },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hex(#[serde(with = "hex")] Vec<u8>);
+
+/// Collects one host's part of a record, and keeps a file in step with it if asked to.
+pub struct Recorder {
+    mode: Mode,
+    plan: Arc<Plan>,
+    genesis_unix_ms: Option<u64>,
+    part: Part,
+    proofs: BTreeMap<Digest, Vec<u8>>,
+    file: Option<(PathBuf, BufWriter<File>)>,
+    /// The first failed write. It stops the file but not the run, and is reported at the end.
+    failure: Option<RecordError>,
+}
+
+impl Recorder {
+    /// A record in memory only.
+    pub fn new(mode: Mode, plan: Arc<Plan>, host: usize) -> Self {
+        let part = Part { host, ..Part::default() };
+        let proofs = BTreeMap::new();
+        Self { mode, plan, genesis_unix_ms: None, part, proofs, file: None, failure: None }
+    }
+
+    /// Says when the run was made, so that its record is never merged with that of a repeat.
+    pub fn at_genesis(self, unix_ms: u64) -> Self {
+        Self { genesis_unix_ms: Some(unix_ms), ..self }
+    }
+
+    /// Also writes to `path`, replacing what is there. Call it before noting anything.
+    pub fn writing(self, path: &Path) -> Result<Self, RecordError> {
+        self.start(path, File::create(path))
+    }
+
+    /// Also writes to `path`, after the parts that this host wrote before it was stopped.
+    pub fn appending(self, path: &Path) -> Result<Self, RecordError> {
+        let file = File::options().create(true).append(true).open(path);
+        // The last line may be torn.
+        self.start(path, file.and_then(|mut file| file.write_all(b"\n").map(|()| file)))
+    }
+
+    fn start(mut self, path: &Path, file: io::Result<File>) -> Result<Self, RecordError> {
+        let file = file.map_err(|error| RecordError::Io(path.to_owned(), error))?;
+        self.file = Some((path.to_owned(), BufWriter::new(file)));
+        let (mode, host, plan) = (self.mode, self.part.host, self.plan.clone());
+        let genesis_unix_ms = self.genesis_unix_ms;
+        self.write(&Frame::Start { format: FORMAT, mode, host, genesis_unix_ms, plan });
+        self.sync();
+        self.failure.take().map_or(Ok(self), Err)
+    }
+
+    /// Notes one entry.
+    pub fn note(&mut self, at: Micros, node: usize, what: What) {
+        let entry = Entry { at, node, what };
+        self.write(&entry);
+        self.part.entries.push(entry);
+    }
+
+    /// Notes that a node reported an equivocation, with the proof as it is encoded for clients.
+    pub fn equivocation(&mut self, at: Micros, node: usize, slot: Slot, proof: &[u8]) {
+        let digest = Digest::of(proof);
+        if let Vacant(place) = self.proofs.entry(digest) {
+            place.insert(proof.to_vec());
+            self.write(&Frame::Proof { bytes: Hex(proof.to_vec()) });
+        }
+        self.note(at, node, What::Equivocation { slot, proof: digest });
+    }
+
+    /// Notes the latest estimate of [`Part::clock_offset`].
+    pub fn set_clock_offset(&mut self, offset: Option<Micros>) {
+        if std::mem::replace(&mut self.part.clock_offset, offset) != offset {
+            self.write(&Frame::Clock { offset });
+        }
+    }
+
+    /// The entries so far.
+    pub fn entries(&self) -> &[Entry] {
+        &self.part.entries
+    }
+
+    /// Makes the entries so far survive a power cut.
+    pub fn sync(&mut self) {
+        self.with_file(|file| {
+            file.flush()?;
+            // A pipe or a terminal cannot be synced, and need not be.
+            if file.get_ref().metadata()?.is_file() { file.get_ref().sync_data() } else { Ok(()) }
+        });
+    }
+
+    /// Marks the run as having ended at `at`, and not been cut short.
+    pub fn finish(mut self, at: Micros) -> Result<Record, RecordError> {
+        self.part.ended = Some(at);
+        self.write(&Frame::End { at, entries: self.part.entries.len() });
+        self.sync();
+        let Self { mode, plan, part, proofs, failure, .. } = self;
+        failure.map_or(Ok(Record { mode, plan, parts: vec![part], proofs }), Err)
+    }
+
+    fn write(&mut self, line: &impl Serialize) {
+        self.with_file(|file| {
+            serde_json::to_writer(&mut *file, line)?;
+            file.write_all(b"\n")
+        });
+    }
+
+    fn with_file(&mut self, act: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) {
+        if let Some((path, file)) = &mut self.file
+            && let Err(error) = act(file)
+        {
+            self.failure = Some(RecordError::Io(path.clone(), error));
+            self.file = None;
+        }
+    }
+}
+
+impl Record {
+    /// Reads and merges records: each path is a file, or a folder to search for `.jsonl` files.
+    ///
+    /// A part that is missing or cut short is no error here. The checker reports it.
+    pub fn read(paths: &[impl AsRef<Path>]) -> Result<Self, RecordError> {
+        let mut files = Vec::new();
+        for path in paths.iter().map(AsRef::as_ref) {
+            find_files(path, &mut files).map_err(|e| RecordError::Io(path.to_owned(), e))?;
+        }
+        files.sort();
+        files.dedup();
+        let (mut record, mut genesis) = (None, None);
+        for path in &files {
+            read_file(path, &mut record, &mut genesis)?;
+        }
+        record.ok_or(RecordError::Nothing)
+    }
+}
+
+fn find_files(path: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
+    if !path.is_dir() {
+        files.push(path.canonicalize()?);
+        return Ok(());
+    }
+    for child in path.read_dir()? {
+        let child = child?;
+        if child.file_type()?.is_dir() || child.path().extension().is_some_and(|e| e == "jsonl") {
+            find_files(&child.path(), files)?;
+        }
+    }
+    Ok(())
+}
+
+fn read_file(
+    path: &Path,
+    record: &mut Option<Record>,
+    genesis: &mut Option<u64>,
+) -> Result<(), RecordError> {
+    let failed = |error| RecordError::Io(path.to_owned(), error);
+    // Lines before this file's first start belong to no part.
+    let mut started = false;
+    for line in BufReader::new(File::open(path).map_err(failed)?).split(b'\n') {
+        let line = line.map_err(failed)?;
+        let part = record.as_mut().filter(|_| started).and_then(|record| record.parts.last_mut());
+        if let Ok(entry) = serde_json::from_slice(&line) {
+            if let Some(part) = part {
+                part.entries.push(entry);
+            }
+            continue;
+        }
+        match (serde_json::from_slice(&line), part) {
+            (Ok(Frame::Start { format, .. }), _) if format != FORMAT => {
+                return Err(RecordError::Format(path.to_owned(), format));
+            }
+            (Ok(Frame::Start { mode, host, genesis_unix_ms, plan, .. }), _) => {
+                let record = record.get_or_insert_with(|| Record {
+                    mode,
+                    plan: plan.clone(),
+                    parts: Vec::new(),
+                    proofs: BTreeMap::new(),
+                });
+                *genesis = genesis.or(genesis_unix_ms);
+                if (record.mode, *genesis) != (mode, genesis_unix_ms)
+                    || !record.plan.is_same_run(&plan)
+                {
+                    return Err(RecordError::OtherRun(path.to_owned()));
+                }
+                record.parts.push(Part { host, ..Part::default() });
+                started = true;
+            }
+            (Ok(Frame::Proof { bytes: Hex(bytes) }), _) => {
+                if let Some(record) = record {
+                    record.proofs.insert(Digest::of(&bytes), bytes);
+                }
+            }
+            (Ok(Frame::Clock { offset }), Some(part)) => part.clock_offset = offset,
+            (Ok(Frame::End { at, entries }), Some(part)) if entries == part.entries.len() => {
+                part.ended = Some(at);
+            }
+            // A damaged line leaves its part without an end, or with the wrong count.
+            _ => {}
+        }
+    }
+    Ok(())
+}

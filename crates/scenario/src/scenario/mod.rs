@@ -1,0 +1,298 @@
+//! The file that describes an experiment. `docs/scenarios.md` explains every key.
+//!
+//! Every key is optional, and an unknown key is an error that names it. A [`Scenario`] that came
+//! from [`Scenario::load`] or [`Scenario::parse`] is within range, and [`Scenario::to_toml`] gives
+//! a file that reads back equal.
+
+mod epoch;
+mod fault;
+mod set;
+#[cfg(test)]
+mod tests;
+mod values;
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use kestrel_protocol::{MAX_BLOCK_BYTES, Settings};
+use serde::{Deserialize, Serialize};
+
+pub use self::epoch::EpochChange;
+pub use self::fault::{Amount, Disk, Equivocation, Fault, FaultKind, Finalize, How};
+pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
+
+/// A cluster allows blocks of this size even if the scenario makes none so large.
+const LEAST_BLOCK_LIMIT: u64 = 8_000_000;
+
+/// Why a scenario cannot be run. Commands exit with 2 on any of these.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// The scenario, or a file that it names, is unreadable or malformed.
+    #[error("{}: {cause}", path.display())]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: String,
+    },
+    /// A key is unknown or its value is not allowed. The text names the key.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl ScenarioError {
+    pub(crate) fn file(path: &Path, cause: impl Display) -> Self {
+        Self::File { path: path.to_owned(), cause: cause.to_string() }
+    }
+}
+
+/// One experiment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// A label for reports.
+    pub name: String,
+    /// Fixes keys, stakes, the schedule, block contents and faults.
+    pub seed: u64,
+    /// How many slots have a block.
+    pub slots: u64,
+    /// The length of a slot.
+    pub slot_ms: u32,
+    /// The longest wait, after the last slot, for nodes to catch up.
+    pub settle_s: f64,
+    /// Who takes part.
+    pub validators: Validators,
+    /// What the leaders send.
+    pub blocks: Blocks,
+    /// What the links do to it.
+    pub network: Network,
+    /// Keys of the node's own protocol settings.
+    pub protocol: toml::Table,
+    /// How the validator set changes, in order of first slots.
+    #[serde(rename = "epoch", skip_serializing_if = "Vec::is_empty")]
+    pub epochs: Vec<EpochChange>,
+    /// What goes wrong, and when.
+    #[serde(rename = "fault", skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<Fault>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            name: "default".into(),
+            seed: 0,
+            slots: 25,
+            slot_ms: 400,
+            settle_s: 20.0,
+            validators: Validators::default(),
+            blocks: Blocks::default(),
+            network: Network::default(),
+            protocol: toml::Table::new(),
+            epochs: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+/// The `[validators]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Validators {
+    /// How many nodes there are.
+    pub count: usize,
+    /// How stake is spread over them.
+    pub stake: Stake,
+}
+
+impl Default for Validators {
+    fn default() -> Self {
+        Self { count: 20, stake: Stake::Mainnet }
+    }
+}
+
+/// The `[blocks]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Blocks {
+    /// Each slot's size is drawn from these.
+    pub size: Sizes,
+    /// How the leader is handed the bytes.
+    pub feed: Feed,
+    /// Slots by which the root trails the tip.
+    pub finalize_after: u64,
+}
+
+impl Default for Blocks {
+    fn default() -> Self {
+        Self { size: Sizes(vec![Size(1_000_000)]), feed: Feed::Stream, finalize_after: 4 }
+    }
+}
+
+/// How a leader is handed its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Feed {
+    /// Evenly over its slot.
+    Stream,
+    /// Whole, at the start of its slot.
+    Burst,
+}
+
+/// The `[network]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// One-way times between nodes.
+    pub latency: Latency,
+    /// A random extra delay of up to this much.
+    pub jitter_ms: f64,
+    /// The chance that a link loses a packet.
+    pub loss: f64,
+    /// The mean length of a run of lost packets, among all that one node sends.
+    pub loss_burst: f64,
+    /// The chance that a packet arrives twice.
+    pub duplicate: f64,
+    /// The chance that a packet arrives with flipped bits.
+    pub corrupt: f64,
+    /// Each node's capacity, each way; 0 is unlimited.
+    pub link_mbit: u32,
+    /// The same for the tenth of the nodes with most stake.
+    pub top_link_mbit: Option<u32>,
+    /// Each node's clock is off by up to this much.
+    pub clock_skew_ms: f64,
+    /// A real network does all of the above but the skew, so `cluster` injects none of it.
+    pub external: bool,
+    /// If given, host `i` and all its nodes stand in the city `sites[i % sites.len()]`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<String>,
+    /// How many hosts the simulator deals the nodes out to. `cluster` counts its `--hosts` instead.
+    pub hosts: usize,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self {
+            latency: Latency::World,
+            jitter_ms: 0.0,
+            loss: 0.0,
+            loss_burst: 1.0,
+            duplicate: 0.0,
+            corrupt: 0.0,
+            link_mbit: 0,
+            top_link_mbit: None,
+            clock_skew_ms: 0.0,
+            external: false,
+            sites: Vec::new(),
+            hosts: 1,
+        }
+    }
+}
+
+/// Values from the command line that replace the file's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// Replaces `validators.count`.
+    pub nodes: Option<usize>,
+    /// Replaces `blocks.size`.
+    pub block_size: Option<Size>,
+    /// Replaces `slots`.
+    pub slots: Option<u64>,
+    /// Replaces `seed`.
+    pub seed: Option<u64>,
+}
+
+impl Scenario {
+    /// Reads a scenario file. Paths in it are relative to the file.
+    pub fn load(path: &Path) -> Result<Self, ScenarioError> {
+        let text = std::fs::read_to_string(path).map_err(|e| ScenarioError::file(path, e))?;
+        let mut scenario = Self::parse(&text).map_err(|e| ScenarioError::file(path, e))?;
+        let path = std::path::absolute(path).map_err(|e| ScenarioError::file(path, e))?;
+        if let Stake::File(file) = &mut scenario.validators.stake {
+            *file = path.with_file_name(&*file);
+        }
+        if let Latency::File(file) = &mut scenario.network.latency {
+            *file = path.with_file_name(&*file);
+        }
+        Ok(scenario)
+    }
+
+    /// Reads a scenario's text. Paths in it are relative to the working directory.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self =
+            toml::from_str(text).map_err(|e| ScenarioError::Invalid(e.to_string()))?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// The scenario with the command line's values in place of its own.
+    pub fn with(mut self, overrides: Overrides) -> Result<Self, ScenarioError> {
+        self.validators.count = overrides.nodes.unwrap_or(self.validators.count);
+        self.slots = overrides.slots.unwrap_or(self.slots);
+        self.seed = overrides.seed.unwrap_or(self.seed);
+        if let Some(size) = overrides.block_size {
+            self.blocks.size = Sizes(vec![size]);
+        }
+        self.validate()?;
+        Ok(self)
+    }
+
+    /// A file that describes this scenario.
+    pub fn to_toml(&self) -> Result<String, ScenarioError> {
+        toml::to_string(self).map_err(|e| ScenarioError::Invalid(e.to_string()))
+    }
+
+    /// The largest block that the cluster allows.
+    pub fn max_block_len(&self) -> u64 {
+        self.blocks.size.0.iter().map(|size| size.0).fold(LEAST_BLOCK_LIMIT, u64::max)
+    }
+
+    /// The `[protocol]` table, as the nodes will read it.
+    pub fn settings(&self) -> Result<Settings, ScenarioError> {
+        Settings::from_table(self.protocol.clone())
+            .map_err(|e| ScenarioError::Invalid(e.to_string()))
+    }
+
+    /// Checks that every value is within its range.
+    pub fn validate(&self) -> Result<(), ScenarioError> {
+        self.settings()?;
+        self.check_ranges().map_err(ScenarioError::Invalid)
+    }
+
+    fn check_ranges(&self) -> Result<(), String> {
+        within("seed", self.seed, 0..=i64::MAX as u64)?;
+        within("slots", self.slots, 1..=1_000_000)?;
+        within("slot_ms", self.slot_ms, 10..=60_000)?;
+        within("settle_s", self.settle_s, 0.0..=86_400.0)?;
+        within("validators.count", self.validators.count, 2..=65_535)?;
+        within("blocks.finalize_after", self.blocks.finalize_after, 0..=1_000_000)?;
+        if self.blocks.size.0.is_empty() {
+            return Err("`blocks.size` is an empty list".into());
+        }
+        for size in &self.blocks.size.0 {
+            within("blocks.size", size.0, 0..=MAX_BLOCK_BYTES as u64)?;
+        }
+        let network = &self.network;
+        within("network.jitter_ms", network.jitter_ms, 0.0..=60_000.0)?;
+        within("network.loss", network.loss, 0.0..=1.0)?;
+        within("network.loss_burst", network.loss_burst, 1.0..=1e6)?;
+        within("network.duplicate", network.duplicate, 0.0..=1.0)?;
+        within("network.corrupt", network.corrupt, 0.0..=1.0)?;
+        within("network.clock_skew_ms", network.clock_skew_ms, 0.0..=60_000.0)?;
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.check_ranges().map_err(|cause| format!("fault {}: {cause}", index + 1))?;
+        }
+        self.check_epochs()
+    }
+}
+
+/// Checks that `value` is in `range`. The error names `key`, and gives the range.
+pub fn within<T>(key: &str, value: T, range: RangeInclusive<T>) -> Result<(), String>
+where
+    T: PartialOrd + Display,
+{
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(format!("`{key}` is {value}, but must be from {} to {}", range.start(), range.end()))
+}

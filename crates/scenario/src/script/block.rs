@@ -1,0 +1,181 @@
+//! What each leader is given to send: the bytes, their timing, and the ids that they will get.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use kestrel_shred::{BlockRef, Shredder, Slot};
+use serde::{Deserialize, Serialize};
+
+use super::{ANSWER_TIME, LATE_VERSION, Plan};
+use crate::digest::Digest;
+use crate::rng;
+use crate::scenario::{FaultKind, Feed, How};
+use crate::time::{Micros, Span};
+
+/// A streamed block is handed over in pieces of this size.
+const PIECE_BYTES: usize = 64 * 1024;
+/// The last bytes of each version but the first hold its number, so no two versions are alike.
+const MARK_BYTES: usize = 8;
+
+/// One slot's block.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlannedSlot {
+    /// The slot.
+    pub slot: Slot,
+    /// Its leader, who tries to publish whenever its process runs.
+    pub leader: usize,
+    /// The block to build on.
+    pub parent: Option<BlockRef>,
+    /// The length of every version.
+    pub len: usize,
+    /// How the leader misbehaves, if it does.
+    pub cheat: Option<Cheat>,
+    /// One version, unless the leader equivocates. Under the other cheats it is the block that an
+    /// honest leader would have made of the bytes, which nobody may complete.
+    pub versions: Vec<Version>,
+    /// Which of `versions` consensus would take, and the leader serves repair for.
+    pub finalized: usize,
+}
+
+/// One signed version of a slot. [`Plan::contents`] gives its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    /// Its slot and id.
+    pub block: BlockRef,
+    /// The hash of its bytes.
+    pub digest: Digest,
+}
+
+/// What a dishonest leader does with its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cheat {
+    /// It signs every one of [`PlannedSlot::versions`].
+    Equivocate {
+        /// Who gets which.
+        how: How,
+        /// The live honest node that gets the later versions under [`How::Victim`], or when no
+        /// head that gets them can pass them on.
+        victim: usize,
+    },
+    /// It signs recovery shreds that do not match the data.
+    BadCode,
+    /// It stops half way. The block has at least three sets.
+    Truncate,
+}
+
+impl PlannedSlot {
+    /// The version that consensus would take.
+    pub fn block(&self) -> BlockRef {
+        self.versions[self.finalized].block
+    }
+
+    /// How the leader equivocates, if it does.
+    pub fn equivocation(&self) -> Option<How> {
+        match self.cheat {
+            Some(Cheat::Equivocate { how, .. }) => Some(how),
+            _ => None,
+        }
+    }
+
+    /// Whether no node may ever complete this slot.
+    pub fn is_broken(&self) -> bool {
+        matches!(self.cheat, Some(Cheat::BadCode | Cheat::Truncate))
+    }
+}
+
+impl Plan {
+    /// The bytes of one version of a slot; version 0 for an honest leader.
+    pub fn contents(&self, slot: &PlannedSlot, version: usize) -> Bytes {
+        let stream = if slot.equivocation() == Some(How::Tail) { 0 } else { version as u64 };
+        let mut bytes = vec![0; slot.len];
+        rng::stream(self.scenario.seed, "contents", slot.slot.0 << 8 | stream).fill(&mut bytes);
+        if version > 0 {
+            bytes[slot.len - MARK_BYTES..].copy_from_slice(&(version as u64).to_le_bytes());
+        }
+        bytes.into()
+    }
+
+    /// A shredder with the leader's key, set for this slot and its parent.
+    pub fn shredder(&self, slot: &PlannedSlot) -> Shredder {
+        Shredder::new(
+            self.cluster,
+            self.test_key(slot.leader),
+            self.settings.coding,
+            slot.slot,
+            slot.parent,
+        )
+    }
+
+    /// When the leader is asked to publish: when the slot has started, by its own clock too.
+    /// Any sooner, and a fault that ends with the slot before could spoil a block that is measured.
+    pub fn publish_at(&self, slot: &PlannedSlot) -> Micros {
+        self.span_of(slot.slot).from - self.world.nodes[slot.leader].clock_skew.min(0)
+    }
+
+    /// When the block's last byte is due to the leader.
+    pub fn last_byte_at(&self, slot: &PlannedSlot) -> Micros {
+        match self.scenario.blocks.feed {
+            Feed::Stream => self.publish_at(slot) + self.time_of(1.0),
+            Feed::Burst => self.publish_at(slot),
+        }
+    }
+
+    /// When each piece of the block is due to the leader. There is at least one, perhaps empty,
+    /// and the last ends the block.
+    pub fn feed(&self, slot: &PlannedSlot) -> impl Iterator<Item = (Micros, Range<usize>)> + use<> {
+        let (first, last, len) = (self.publish_at(slot), self.last_byte_at(slot), slot.len);
+        (0..len.max(1)).step_by(PIECE_BYTES).map(move |from| {
+            let until = len.min(from + PIECE_BYTES);
+            let early = (last - first) * (len - until) as Micros / len.max(1) as Micros;
+            (last - early, from..until)
+        })
+    }
+
+    /// A generous guess at when the leader will have sent all its versions.
+    pub(super) fn sent_by(&self, slot: &PlannedSlot) -> Micros {
+        let full = self.settings.coding.full();
+        let coded_bits = 8 * slot.len * slot.versions.len().max(1) * full.total() / full.data();
+        let link_mbit = self.world.nodes[slot.leader].link_mbit as usize;
+        let sending = (coded_bits * 3 / 2).checked_div(link_mbit).unwrap_or(0) as Micros;
+        let late = if slot.equivocation() == Some(How::Late) { LATE_VERSION } else { 0 };
+        self.publish_at(slot) + self.time_of(1.0) + sending + late
+    }
+
+    /// The block's length: drawn from the scenario's sizes, but long enough for its cheat.
+    pub(super) fn draw_len(&self, slot: Slot, cheat: Option<FaultKind>) -> usize {
+        let sizes = &self.scenario.blocks.size.0;
+        let drawn = sizes[rng::stream(self.scenario.seed, "size", slot.0).usize(..sizes.len())];
+        let three_sets = 2 * self.settings.coding.set_bytes() + MARK_BYTES;
+        let least = match cheat {
+            Some(FaultKind::Truncate {}) => three_sets,
+            Some(FaultKind::Equivocate(with)) if with.how == How::Interleave => three_sets,
+            Some(FaultKind::Equivocate(with))
+                if matches!(with.how, How::Split | How::Late) && self.may_swallow_a_few(slot) =>
+            {
+                self.settings.coding.set_bytes()
+            }
+            Some(_) => MARK_BYTES,
+            None => 0,
+        };
+        least.max(drawn.0 as usize)
+    }
+
+    /// Whether the few shreds of a short version, each sent to one head only, could all be lost or
+    /// go to faulty nodes. Nobody could then prove anything.
+    fn may_swallow_a_few(&self, slot: Slot) -> bool {
+        let (network, span) = (&self.scenario.network, self.span_of(slot));
+        let span = Span::new(span.from, span.until + LATE_VERSION + ANSWER_TIME);
+        network.loss + network.corrupt > 0.2
+            || network.loss_burst > 1.0
+            || self.faults.iter().any(|fault| fault.reach().overlaps(span))
+    }
+
+    /// Shreds one version to learn its id.
+    pub(super) fn identify(&self, slot: &PlannedSlot, version: usize) -> Version {
+        let bytes = self.contents(slot, version);
+        let last = self.shredder(slot).sets(&bytes).last();
+        let block = last.and_then(|set| set.header().block()).expect("the last set names a block");
+        Version { block, digest: Digest::of(&bytes) }
+    }
+}

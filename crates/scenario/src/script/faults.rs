@@ -1,0 +1,150 @@
+//! Which nodes each fault picks, and when.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Plan, RESTART_TIME};
+use crate::rng;
+use crate::scenario::{Amount, Fault, FaultKind, Pick, ScenarioError};
+use crate::time::{self, Micros, NEVER, Span};
+use crate::world::World;
+
+/// A fault with its nodes and times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlannedFault {
+    /// What happens.
+    pub kind: FaultKind,
+    /// To whom, in ascending order.
+    pub nodes: Vec<usize>,
+    /// When. It ends at [`NEVER`] if it lasts to the end.
+    pub span: Span,
+    /// Set if it is applied from outside, within this much of `span`. A runner leaves it alone.
+    pub external_margin: Option<Micros>,
+}
+
+impl PlannedFault {
+    /// Whether it picks `node`.
+    pub fn picks(&self, node: usize) -> bool {
+        self.nodes.binary_search(&node).is_ok()
+    }
+
+    /// The longest time for which it may touch its nodes: its span, its margin, and a restart.
+    pub fn reach(&self) -> Span {
+        let margin = self.external_margin.unwrap_or(0);
+        let restart = if matches!(self.kind, FaultKind::Crash { .. }) { RESTART_TIME } else { 0 };
+        Span::new(self.span.from - margin, (self.span.until + margin + restart).min(NEVER))
+    }
+}
+
+impl Plan {
+    /// How many milliseconds the injected `clock` faults put the wall clock of `node` ahead, `at`
+    /// a time. The node's constant skew comes on top.
+    pub fn clock_step_ms(&self, node: usize, at: Micros) -> i64 {
+        let steps = self.faults_of(node).map(|(_, fault)| match fault.kind {
+            FaultKind::Clock { step_ms }
+                if fault.external_margin.is_none() && fault.span.contains(at) =>
+            {
+                step_ms
+            }
+            _ => 0,
+        });
+        steps.sum()
+    }
+}
+
+/// Plans every fault that does not act on leaders, earliest first, and picks its nodes.
+pub(super) fn pick(plan: &Plan, leaders: &[usize]) -> Result<Vec<PlannedFault>, ScenarioError> {
+    let mut faults: Vec<_> = plan.scenario.faults.iter().enumerate().collect();
+    faults.retain(|(_, fault)| !fault.kind.acts_on_leaders());
+    faults.sort_by(|(_, a), (_, b)| a.from_slot.total_cmp(&b.from_slot));
+    let mut planned: Vec<PlannedFault> = Vec::new();
+    for (index, fault) in faults {
+        let until = fault.until_slot.map_or(NEVER, |slot| plan.time_of(slot));
+        let span = Span::new(plan.time_of(fault.from_slot), until);
+        let leader = leaders.get(fault.from_slot as usize).copied();
+        let mut rng = rng::stream(plan.scenario.seed, "pick", index as u64);
+        let mut nodes = candidates(&fault.pick, &plan.world, leader, &mut rng)
+            .map_err(|cause| ScenarioError::Invalid(format!("fault {}: {cause}", index + 1)))?;
+
+        let named = matches!(fault.pick, Pick::Nodes(_) | Pick::Hosts(_));
+        if fault.from_slot.fract() != 0.0 && fault.pick != Pick::Leader && !named {
+            nodes.retain(|&node| Some(node) != leader);
+        }
+        // Whoever applies a fault from outside hits the nodes that they named, faulty or not.
+        if !(named && fault.external_margin_ms.is_some()) {
+            // A node must be able to boot on a wrong clock, so a crash and a clock fault that name
+            // their nodes may share them.
+            let boots_on_wrong_clock = |earlier: FaultKind| {
+                let kinds = [earlier, fault.kind];
+                named
+                    && kinds.iter().any(|kind| kind.steps_clock())
+                    && kinds.iter().any(|kind| matches!(kind, FaultKind::Crash { .. }))
+            };
+            let in_force = planned.iter().filter(|earlier| earlier.span.contains(span.from));
+            for earlier in in_force.filter(|earlier| !boots_on_wrong_clock(earlier.kind)) {
+                nodes.retain(|&node| !earlier.picks(node));
+            }
+        }
+        if !fault.kind.picks_nodes() {
+            nodes.clear();
+        }
+        take_amount(&mut nodes, fault, &plan.world);
+        nodes.sort_unstable();
+        nodes.dedup();
+        let external_margin = fault.external_margin_ms.map(time::from_ms);
+        planned.push(PlannedFault { kind: fault.kind, nodes, span, external_margin });
+    }
+    Ok(planned)
+}
+
+/// The nodes that a pick may take, in the order that it takes them.
+fn candidates(
+    pick: &Pick,
+    world: &World,
+    leader: Option<usize>,
+    rng: &mut rng::Rng,
+) -> Result<Vec<usize>, String> {
+    let mut nodes: Vec<usize> = (0..world.nodes.len()).collect();
+    let all_below = |list: &[usize], count: usize, what: &str| {
+        let beyond = list.iter().find(|&&index| index >= count);
+        beyond.map_or(Ok(()), |index| Err(format!("`pick` names {what} {index} of only {count}")))
+    };
+    match pick {
+        Pick::TopStake => {}
+        Pick::Random => rng.shuffle(&mut nodes),
+        Pick::Leader => nodes = Vec::from_iter(leader),
+        Pick::Region(region) => {
+            nodes.retain(|&node| world.nodes[node].region == Some(*region));
+            rng.shuffle(&mut nodes);
+        }
+        Pick::Nodes(list) => {
+            all_below(list, nodes.len(), "node")?;
+            nodes.clone_from(list);
+        }
+        Pick::Hosts(list) => {
+            all_below(list, world.hosts, "host")?;
+            nodes.retain(|&node| list.contains(&world.host_of(node)));
+        }
+    }
+    Ok(nodes)
+}
+
+fn take_amount(nodes: &mut Vec<usize>, fault: &Fault, world: &World) {
+    let open_ended = matches!(fault.pick, Pick::Random | Pick::TopStake);
+    match fault.amount.or(open_ended.then_some(Amount::Share(0.1))) {
+        _ if fault.pick == Pick::Leader => {}
+        None => {}
+        Some(Amount::Count(count)) => nodes.truncate(count),
+        Some(Amount::Share(share)) => {
+            nodes.truncate((share * world.nodes.len() as f64).round() as usize);
+        }
+        Some(Amount::Stake(share)) => {
+            let mut left = (share * world.total_stake() as f64) as u64;
+            nodes.retain(|&node| {
+                let stake = world.nodes[node].stake;
+                let fits = stake <= left;
+                left -= if fits { stake } else { 0 };
+                fits
+            });
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Everything that follows from a scenario's seed: nodes, faults, blocks and consensus.
+//!
+//! Every host computes the same [`Plan`] with no coordination, and then has each of its nodes
+//! follow its [agenda](Plan::agenda). Nothing in a plan reacts to the run. If a leader that the
+//! plan relies on fails to publish, the run still ends by its [deadline](Plan::deadline), and the
+//! checker reports the nodes that lack a rooted block.
+
+mod agenda;
+mod block;
+mod consensus;
+mod epochs;
+mod faults;
+#[cfg(test)]
+mod tests;
+mod validators;
+mod weather;
+
+use kestrel_protocol::Settings;
+use kestrel_shred::{BlockRef, ClusterId, SecretKey, Slot};
+use serde::{Deserialize, Serialize};
+
+pub use self::agenda::Cue;
+pub use self::block::{Cheat, PlannedSlot, Version};
+pub use self::epochs::PlannedEpoch;
+pub use self::faults::PlannedFault;
+pub use self::weather::Weather;
+use crate::rng;
+use crate::scenario::{Scenario, ScenarioError};
+use crate::time::{self, MILLI, Micros, NEVER, SECOND, Span};
+use crate::world::World;
+
+/// A block is on time this long after its last shred.
+pub const ON_TIME: Micros = SECOND;
+/// A node has this long after the last shred to complete a block or say why not.
+pub const ANSWER_TIME: Micros = 3 * SECOND;
+/// A crash touches a node for at most this long after it is started again.
+pub const RESTART_TIME: Micros = SECOND;
+/// How long after the first version of a slot a `late` one follows.
+pub const LATE_VERSION: Micros = 2 * SECOND;
+
+/// A whole run, worked out beforehand.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The scenario, overrides applied.
+    pub scenario: Scenario,
+    /// The nodes.
+    pub world: World,
+    /// The cluster's id.
+    pub cluster: ClusterId,
+    /// The protocol's settings.
+    pub settings: Settings,
+    /// The validator sets, in order. The first is the validator file's.
+    pub epochs: Vec<PlannedEpoch>,
+    /// The faults of nodes and of the network, earliest first. Those that act on leaders are in `slots`.
+    pub faults: Vec<PlannedFault>,
+    /// Each slot's block, from slot 0.
+    pub slots: Vec<PlannedSlot>,
+    /// The blocks that former leaders sign for slots that are no longer theirs, in order.
+    pub usurped: Vec<PlannedSlot>,
+    /// The blocks that end up rooted, oldest first.
+    pub chain: Vec<BlockRef>,
+    /// Each time that consensus moves the root, and where to. The last is the chain's tip.
+    pub roots: Vec<(Micros, BlockRef)>,
+}
+
+impl Plan {
+    /// Works out the run of `scenario` on `hosts` machines (1 for the simulator).
+    ///
+    /// It shreds every block once to learn its id, so its time grows with the bytes of the run.
+    pub fn new(scenario: Scenario, hosts: usize) -> Result<Self, ScenarioError> {
+        scenario.validate()?;
+        let world = World::new(&scenario, hosts)?;
+        let mut plan = Self {
+            epochs: epochs::validator_sets(&scenario, &world),
+            world,
+            cluster: ClusterId(rng::derive(scenario.seed, "cluster", 0)),
+            settings: scenario.settings()?,
+            faults: Vec::new(),
+            slots: Vec::new(),
+            usurped: Vec::new(),
+            chain: Vec::new(),
+            roots: Vec::new(),
+            scenario,
+        };
+        let leaders = plan.leaders()?;
+        plan.faults = faults::pick(&plan, &leaders)?;
+        plan.faults.extend(epochs::absences(&plan));
+        plan.faults.sort_by_key(|fault| fault.span.from);
+        consensus::play(&mut plan, &leaders);
+        plan.usurped = epochs::usurped_slots(&plan)?;
+        // A run does not wait for such a fault, so it must not excuse anyone.
+        let (script_end, deadline) = (plan.script_end(), plan.deadline());
+        plan.faults
+            .retain(|fault| fault.reach().from < script_end || fault.reach().until < deadline);
+        Ok(plan)
+    }
+
+    /// A node's key. **For tests only**: whoever knows the seed can sign with it.
+    pub fn test_key(&self, node: usize) -> SecretKey {
+        SecretKey::from_seed(rng::derive(self.scenario.seed, "key", node as u64))
+    }
+
+    /// The plan for `slot`, unless it is past the last.
+    pub fn slot(&self, slot: Slot) -> Option<&PlannedSlot> {
+        self.slots.get(usize::try_from(slot.0).ok()?)
+    }
+
+    /// The planned version that `block` names, if any.
+    pub fn version(&self, block: BlockRef) -> Option<&Version> {
+        self.slot(block.slot)?.versions.iter().find(|version| version.block == block)
+    }
+
+    /// Whether `block` ends up rooted.
+    pub fn on_chain(&self, block: BlockRef) -> bool {
+        self.chain.binary_search(&block).is_ok()
+    }
+
+    /// The time of a scenario's `from_slot` or `until_slot`.
+    pub fn time_of(&self, slot: f64) -> Micros {
+        time::from_ms(slot * f64::from(self.scenario.slot_ms))
+    }
+
+    /// When `slot` starts and ends.
+    pub fn span_of(&self, slot: Slot) -> Span {
+        let length = Micros::from(self.scenario.slot_ms) * MILLI;
+        Span::new(slot.0 as Micros * length, slot.next().0 as Micros * length)
+    }
+
+    /// The root that consensus has at `at`.
+    pub fn root_at(&self, at: Micros) -> Option<BlockRef> {
+        let moves = self.roots.partition_point(|&(moved, _)| moved <= at);
+        self.roots[..moves].last().map(|&(_, root)| root)
+    }
+
+    /// A run goes on at least until this time: every slot and root has had its time to be
+    /// answered, and every fault that will end has ended. After it, a run ends as soon as every
+    /// node that [must catch up](Self::must_catch_up) holds the [`chain`](Self::chain).
+    pub fn earliest_end(&self) -> Micros {
+        let recoveries = self.faults.iter().filter(|fault| !self.outlasts_run(fault));
+        let recovered = recoveries.map(|fault| fault.reach().until + ANSWER_TIME);
+        recovered.fold(self.script_end(), Micros::max).min(self.deadline())
+    }
+
+    /// A run ends at this time, whether or not the nodes have caught up.
+    pub fn deadline(&self) -> Micros {
+        self.script_end().max(self.settled())
+    }
+
+    fn settled(&self) -> Micros {
+        self.time_of(self.scenario.slots as f64) + time::from_ms(self.scenario.settle_s * 1000.0)
+    }
+
+    fn script_end(&self) -> Micros {
+        let answered = self.slots.iter().map(|slot| self.sent_by(slot) + ANSWER_TIME);
+        answered.chain(self.roots.last().map(|&(at, _)| at + ON_TIME)).max().unwrap_or(0)
+    }
+
+    /// Whether `fault` is still in force at the deadline.
+    pub fn outlasts_run(&self, fault: &PlannedFault) -> bool {
+        fault.reach().until >= self.deadline()
+    }
+
+    /// Whether `node` is honest throughout and up at the end, and so must hold the whole chain.
+    pub fn must_catch_up(&self, node: usize) -> bool {
+        let excuses = |fault: &PlannedFault| {
+            fault.kind.is_dishonest() || (fault.kind.disables_node() && self.outlasts_run(fault))
+        };
+        !self.faults_of(node).any(|(_, fault)| excuses(fault))
+            && !self.slots.iter().any(|slot| slot.leader == node && slot.cheat.is_some())
+    }
+
+    /// The nodes that must say at the end that they are ready: those that must catch up, provided
+    /// that they hold more than two thirds of the last epoch's stake between them.
+    pub fn must_end_ready(&self) -> Vec<usize> {
+        let mut nodes =
+            Vec::from_iter((0..self.world.nodes.len()).filter(|&it| self.must_catch_up(it)));
+        if self.epoch_at(NEVER).stake_share(|node| nodes.binary_search(&node).is_ok()) <= 2.0 / 3.0
+        {
+            nodes.clear();
+        }
+        nodes
+    }
+
+    /// The faults that pick `node`, each with its place in [`faults`](Self::faults).
+    pub fn faults_of(&self, node: usize) -> impl Iterator<Item = (usize, &PlannedFault)> {
+        self.faults.iter().enumerate().filter(move |(_, fault)| fault.picks(node))
+    }
+
+    /// Whether another host's plan is for this run. Only the paths of their files may differ.
+    pub fn is_same_run(&self, other: &Self) -> bool {
+        (&self.settings, &self.world, &self.faults, &self.slots, &self.roots)
+            == (&other.settings, &other.world, &other.faults, &other.slots, &other.roots)
+            && self.epochs == other.epochs
+    }
+}

@@ -1,0 +1,122 @@
+//! The nodes of a scenario: their stakes, places, links and clocks.
+//!
+//! A [`World`] follows from the scenario and the files that it names. Nodes are numbered from the
+//! most stake to the least.
+
+mod atlas;
+mod stake;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use self::atlas::Atlas;
+use crate::rng;
+use crate::scenario::{Region, Scenario, ScenarioError};
+use crate::time::{self, Micros};
+
+/// Every node, and the distances between them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct World {
+    /// The nodes, most stake first.
+    pub nodes: Vec<Node>,
+    /// The names of the places where they stand.
+    pub cities: Vec<String>,
+    /// How many machines share the nodes.
+    pub hosts: usize,
+    /// One-way times, by city and city.
+    one_way: Vec<Vec<Micros>>,
+}
+
+/// One validator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    /// Its stake, never 0.
+    pub stake: u64,
+    /// Its place in [`World::cities`].
+    pub city: usize,
+    /// Its region, if its city's is known.
+    pub region: Option<Region>,
+    /// Its link's capacity, each way; 0 is unlimited.
+    pub link_mbit: u32,
+    /// How far its clock is ahead of true time.
+    pub clock_skew: Micros,
+}
+
+impl World {
+    /// Makes the scenario's nodes, and deals them out to `hosts` machines.
+    pub fn new(scenario: &Scenario, hosts: usize) -> Result<Self, ScenarioError> {
+        let (count, network) = (scenario.validators.count, &scenario.network);
+        if !(1..=count).contains(&hosts) {
+            let cause = format!("{count} nodes cannot be spread over {hosts} hosts");
+            return Err(ScenarioError::Invalid(cause));
+        }
+        let holders = stake::holders(scenario)?;
+        let atlas = Atlas::new(&network.latency)?;
+        let mut rng = rng::stream(scenario.seed, "world", 0);
+        let mut spread = Spread(rng.f64());
+        let most_skew = time::from_ms(network.clock_skew_ms);
+        let mut nodes = Vec::with_capacity(count);
+        for (index, holder) in holders.into_iter().enumerate() {
+            let top = index < count.div_ceil(10);
+            let (city, region) = if network.sites.is_empty() {
+                atlas.place(&holder, top, spread.next())?
+            } else {
+                atlas.site(&network.sites[index % hosts % network.sites.len()])?
+            };
+            nodes.push(Node {
+                stake: holder.stake,
+                city,
+                region,
+                link_mbit: network.top_link_mbit.filter(|_| top).unwrap_or(network.link_mbit),
+                clock_skew: rng.i64(-most_skew..=most_skew),
+            });
+        }
+        Ok(Self { nodes, cities: atlas.cities, hosts, one_way: atlas.one_way })
+    }
+
+    /// The time that a packet takes from one node to another, before jitter and queues.
+    pub fn one_way(&self, from: usize, to: usize) -> Micros {
+        self.one_way[self.nodes[from].city][self.nodes[to].city]
+    }
+
+    /// The machine that runs `node`. Nodes are dealt out in turn, which spreads the stake.
+    pub fn host_of(&self, node: usize) -> usize {
+        node % self.hosts
+    }
+
+    /// The nodes that `host` runs.
+    pub fn nodes_on(&self, host: usize) -> impl Iterator<Item = usize> + use<> {
+        (host..self.nodes.len()).step_by(self.hosts)
+    }
+
+    /// The stake of all nodes.
+    pub fn total_stake(&self) -> u64 {
+        self.nodes.iter().map(|node| node.stake).sum()
+    }
+}
+
+/// Numbers that cover 0 to 1 more evenly than random ones do, so that even a small cluster has
+/// about the right share of its nodes in each region.
+struct Spread(f64);
+
+impl Spread {
+    fn next(&mut self) -> f64 {
+        const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
+        self.0 = (self.0 + GOLDEN_RATIO).fract();
+        self.0
+    }
+}
+
+/// The rows of a CSV file with a header line; there is at least one.
+fn read_csv<Row: DeserializeOwned>(path: &Path) -> Result<Vec<Row>, ScenarioError> {
+    let rows: Vec<Row> = csv::ReaderBuilder::new()
+        .trim(csv::Trim::All)
+        .from_path(path)
+        .and_then(|reader| reader.into_deserialize().collect())
+        .map_err(|error| ScenarioError::file(path, error))?;
+    if rows.is_empty() { Err(ScenarioError::file(path, "the file has no rows")) } else { Ok(rows) }
+}

@@ -1,0 +1,87 @@
+//! The time that a simulated node's [`Store`] takes, and what a crash does to work in progress.
+//!
+//! As in a real node, one thread applies the writes in order, with one sync for those that wait, and
+//! another answers queries in turn. The protocol bounds both queues.
+
+use std::collections::VecDeque;
+
+use kestrel_protocol::{Answer, Query, Write, WriteFailed};
+use kestrel_scenario::rng::Rng;
+
+use crate::memo::Meter;
+use crate::rates::{self, Nanos};
+use crate::store::Store;
+
+#[derive(Default)]
+pub(crate) struct Drive {
+    pub store: Store,
+    /// How many `disk-full` faults are in force.
+    pub full: usize,
+    /// Each write with when it starts and ends. It takes effect only at the end.
+    writes: VecDeque<(Nanos, Nanos, Write)>,
+    answers: VecDeque<(Nanos, Answer)>,
+}
+
+fn transfer(bytes: usize) -> Nanos {
+    rates::DISK_KIB * bytes.div_ceil(1024) as Nanos
+}
+
+impl Drive {
+    /// Queues a write behind those that are waiting.
+    pub fn write(&mut self, now: Nanos, write: Write) {
+        let busy_until = self.writes.back().map_or(now, |&(_, end, _)| end.max(now));
+        // A sync that has not begun yet covers this write too.
+        let shares_sync =
+            |(start, _, waiting): &(_, _, Write)| *start >= now && is_durable(waiting);
+        let cost = match &write {
+            Write::Set(set) => transfer(set.data().len()),
+            Write::Discard(_) => 0,
+            _ if self.writes.back().is_some_and(shares_sync) => 0,
+            _ => rates::SYNC,
+        };
+        self.writes.push_back((busy_until, busy_until + cost, write));
+    }
+
+    /// Answers a query from what the store holds now, and hands the answer over when it is paid for.
+    pub fn query(&mut self, now: Nanos, query: Query, meter: &Meter) {
+        let answer = query.answer(&mut self.store, meter);
+        let cost = rates::QUERY + transfer(self.store.take_bytes_read()) + meter.take();
+        let busy_until = self.answers.back().map_or(now, |&(end, _)| end.max(now));
+        self.answers.push_back((busy_until + cost, answer));
+    }
+
+    /// The next write that has finished by `now`.
+    pub fn poll_written(&mut self, now: Nanos) -> Option<(Write, Result<(), WriteFailed>)> {
+        let (.., write) = self.writes.pop_front_if(|(_, end, _)| *end <= now)?;
+        let result = self.apply(&write);
+        Some((write, result))
+    }
+
+    /// The next answer that is ready by `now`.
+    pub fn poll_answer(&mut self, now: Nanos) -> Option<Answer> {
+        self.answers.pop_front_if(|(end, _)| *end <= now).map(|(_, answer)| answer)
+    }
+
+    /// When the next write or answer is ready.
+    pub fn next_deadline(&self) -> Option<Nanos> {
+        let write = self.writes.front().map(|&(_, end, _)| end);
+        write.into_iter().chain(self.answers.front().map(|&(end, _)| end)).min()
+    }
+
+    /// The process is killed. Any number of the writes that it had queued may have got through.
+    pub fn crash(&mut self, rng: &mut Rng) {
+        let writes = std::mem::take(&mut self.writes);
+        for (.., write) in writes.iter().take(rng.usize(..=writes.len())) {
+            _ = self.apply(write);
+        }
+        self.answers.clear();
+    }
+
+    fn apply(&mut self, write: &Write) -> Result<(), WriteFailed> {
+        if self.full > 0 { Err(WriteFailed) } else { self.store.apply(write) }
+    }
+}
+
+fn is_durable(write: &Write) -> bool {
+    !matches!(write, Write::Set(_) | Write::Discard(_))
+}

@@ -1,0 +1,148 @@
+//! Draws small scenarios that mix every kind of fault.
+//!
+//! It leaves out only what the promises plainly do not cover, and what the checker cannot see:
+//!
+//! - The timeliness promise is for random loss of up to 15%. Damaged packets are lost too, so loss
+//!   and damage together stay within that, and losses come in runs only beyond it.
+//! - Links can carry the blocks, except during a `slow` fault. That always ends, since the checker
+//!   has a slow node catch up, and nothing is promised of a link that stays bad.
+//! - Clocks are within 100 ms of true time, and no packet takes over 200 ms on a healthy link.
+//! - Repair is on, and the code has at least as much parity as data.
+
+use kestrel_scenario::rng::{self, Rng};
+use kestrel_scenario::scenario::{
+    Amount, Blocks, Disk, Equivocation, Fault, FaultKind, Feed, Finalize, How, Latency, Network,
+    Pick, Region, Scenario, Size, Sizes, Stake, Validators,
+};
+use kestrel_scenario::time::MILLI;
+
+use super::choice::one_of;
+use super::upheavals;
+
+/// The scenario that `seed` stands for.
+pub fn draw(seed: u64) -> Scenario {
+    let rng = &mut rng::stream(seed, "explore", 0);
+    let slots = one_of(rng, &[4..=12, 8..=24, 8..=24, 20..=50]);
+    let slots = rng.u64(slots);
+    let count = one_of(rng, &[2..=9, 10..=20, 10..=20, 21..=40]);
+    let count = rng.usize(count);
+    let mut scenario = Scenario {
+        name: format!("explore-{seed}"),
+        seed,
+        slots,
+        slot_ms: one_of(rng, &[400, 400, 400, 200, 1000]),
+        settle_s: 60.0,
+        validators: Validators {
+            count,
+            stake: one_of(rng, &[Stake::Mainnet, Stake::Equal, Stake::Zipf(1.0), Stake::Zipf(2.0)]),
+        },
+        blocks: blocks(rng),
+        network: network(rng),
+        protocol: protocol(rng),
+        epochs: Vec::new(),
+        faults: (0..rng.usize(1..=6)).map(|_| fault(rng, slots, count)).collect(),
+    };
+    upheavals::add(&mut scenario);
+    scenario
+}
+
+fn blocks(rng: &mut Rng) -> Blocks {
+    // Among them are the edges of a shred and of a set.
+    let sizes = [0, 1, 1024, 3_000, 32_768, 50_000, 131_071, 131_072, 140_000, 400_000].map(Size);
+    let mut size = Sizes((0..rng.usize(1..=4)).map(|_| one_of(rng, &sizes)).collect());
+    size.0.extend((rng.u8(..25) == 0).then_some(Size(4_000_000)));
+    Blocks {
+        size,
+        feed: one_of(rng, &[Feed::Stream, Feed::Burst]),
+        finalize_after: one_of(rng, &[0, 1, 4, 4, 8]),
+    }
+}
+
+fn network(rng: &mut Rng) -> Network {
+    let (loss, corrupt, loss_burst) = one_of(
+        rng,
+        &[
+            (0.0, 0.0, 1.0),
+            (0.02, 0.01, 1.0),
+            (0.1, 0.05, 1.0),
+            (0.15, 0.0, 1.0),
+            (0.16, 0.01, 8.0),
+            (0.3, 0.0, 1.0),
+        ],
+    );
+    let fixed = Latency::Fixed(one_of(rng, &[0, 1, 40, 150]) * MILLI);
+    Network {
+        latency: one_of(rng, &[Latency::World, fixed]),
+        jitter_ms: one_of(rng, &[0.0, 5.0, 30.0]),
+        loss,
+        loss_burst,
+        duplicate: one_of(rng, &[0.0, 0.0, 0.02, 0.3]),
+        corrupt,
+        link_mbit: one_of(rng, &[0, 1000, 1000, 10_000]),
+        clock_skew_ms: one_of(rng, &[0.0, 0.0, 20.0, 100.0]),
+        ..Network::default()
+    }
+}
+
+/// Short sets give small blocks many sets, and a small fanout gives small clusters three layers.
+fn protocol(rng: &mut Rng) -> toml::Table {
+    toml::Table::from_iter([
+        ("fanout".into(), one_of(rng, &[2, 6, 200]).into()),
+        ("coding".into(), one_of(rng, &["128:128", "128:128", "32:96"]).into()),
+        ("sets_per_tree".into(), one_of(rng, &[1, 1, 1, 4]).into()),
+    ])
+}
+
+fn fault(rng: &mut Rng, slots: u64, nodes: usize) -> Fault {
+    let kind = kind(rng);
+    let mut from_slot = rng.u64(..slots) as f64;
+    if kind.acts_on_leaders() {
+        let longest = if matches!(kind, FaultKind::Fork { .. }) { 12 } else { 3 };
+        let until_slot = Some(from_slot + f64::from(rng.u8(1..=longest)));
+        let pick = Pick::default();
+        return Fault { kind, from_slot, until_slot, pick, amount: None, external_margin_ms: None };
+    }
+    from_slot += one_of(rng, &[0.0, 0.25, 0.5, 0.875]);
+    let length = one_of(rng, &[0.125, 0.5, 1.0, 2.5, 6.0, 12.0, 20.0]);
+    let region = Pick::Region(one_of(rng, &Region::ALL));
+    let (few, many) = (Amount::Count(nodes.div_ceil(20)), Amount::Count(rng.usize(1..=nodes)));
+    Fault {
+        kind,
+        from_slot,
+        until_slot: (rng.u8(..8) > 0 || matches!(kind, FaultKind::Slow { .. }))
+            .then_some(from_slot + length),
+        pick: one_of(rng, &[Pick::Random, Pick::Random, Pick::TopStake, Pick::Leader, region]),
+        amount: Some(one_of(rng, &[few, few, Amount::Share(0.1), Amount::Stake(0.3), many])),
+        external_margin_ms: None,
+    }
+}
+
+fn kind(rng: &mut Rng) -> FaultKind {
+    let hows = [How::Split, How::Tail, How::Interleave, How::Victim, How::Late];
+    match rng.u8(..19) {
+        0..4 => FaultKind::Crash {
+            disk: one_of(rng, &[Disk::Kept, Disk::Empty, Disk::Old, Disk::Corrupt]),
+        },
+        4 => FaultKind::Pause {},
+        5 => FaultKind::Cut {},
+        6 => FaultKind::Partition { one_way: rng.bool() },
+        7 => FaultKind::Slow {
+            delay_ms: one_of(rng, &[0.0, 100.0, 800.0]),
+            loss: one_of(rng, &[0.0, 0.2, 0.5]),
+            link_mbit: one_of(rng, &[0, 5, 100]),
+        },
+        8 => FaultKind::DiskFull {},
+        9 => FaultKind::Withhold {},
+        10 => FaultKind::Garble {},
+        11 => FaultKind::Replay { pps: one_of(rng, &[100, 2000]) },
+        12 => FaultKind::Flood { pps: one_of(rng, &[100, 2000]), outsider: rng.bool() },
+        13..16 => FaultKind::Equivocate(Equivocation {
+            versions: one_of(rng, &[2, 2, 3, 8]),
+            how: one_of(rng, &hows),
+            finalize: one_of(rng, &[Finalize::First, Finalize::Last]),
+        }),
+        16 => FaultKind::BadCode {},
+        17 => FaultKind::Truncate {},
+        _ => FaultKind::Fork { forks: one_of(rng, &[2, 3, 20]) },
+    }
+}

@@ -1,0 +1,83 @@
+//! A search for broken promises: many small random scenarios, each simulated and checked.
+//!
+//! A scenario fails if the checker finds anything against it, which includes a node that has not
+//! caught up once the faults are over. A failing scenario is cut down before it is reported.
+
+mod choice;
+mod draw;
+mod upheavals;
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::Mutex;
+
+use kestrel_check::check;
+use kestrel_check::report::{Concern, Finding};
+use kestrel_scenario::scenario::{Network, Scenario};
+
+pub use self::draw::draw;
+use crate::Options;
+
+/// A scenario in which a promise is broken.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// What [`draw`] gave, less whatever the failure does not need.
+    pub scenario: Scenario,
+    /// What the checker found in it.
+    pub findings: Vec<Finding>,
+}
+
+/// Tries the scenario of each seed, on `threads` threads, and gives the failures by seed.
+/// `progress` is called as each scenario ends.
+pub fn explore(
+    seeds: Range<u64>,
+    threads: NonZeroUsize,
+    progress: impl Fn(Option<&Failure>) + Sync,
+) -> Vec<Failure> {
+    let seeds = Mutex::new(seeds);
+    let work = || {
+        let taken = std::iter::from_fn(|| seeds.lock().expect("taking a seed cannot panic").next());
+        let tried = taken.map(|seed| failure(draw(seed)).map(shrink));
+        Vec::from_iter(tried.inspect(|failure| progress(failure.as_ref())).flatten())
+    };
+    let mut failures: Vec<Failure> = std::thread::scope(|scope| {
+        let workers = Vec::from_iter((0..threads.get()).map(|_| scope.spawn(work)));
+        workers.into_iter().flat_map(|it| it.join().expect("the simulator has a bug")).collect()
+    });
+    failures.sort_by_key(|failure| failure.scenario.seed);
+    failures
+}
+
+fn failure(scenario: Scenario) -> Option<Failure> {
+    let options = Options { threads: Some(NonZeroUsize::MIN), events: None };
+    let run = crate::run(scenario.clone(), &options, |_, _| {}).expect("drawn scenarios are valid");
+    let mut findings = check(&run.record).findings;
+    findings.retain(|finding| finding.concern != Concern::Note);
+    (!findings.is_empty()).then_some(Failure { scenario, findings })
+}
+
+/// Takes away one thing after another, as long as the same promise stays broken.
+fn shrink(mut smallest: Failure) -> Failure {
+    let concern = smallest.findings[0].concern;
+    let (faults, epochs) = (smallest.scenario.faults.len(), smallest.scenario.epochs.len());
+    let mut attempt = |simplify: &dyn Fn(&mut Scenario)| {
+        let mut simpler = smallest.scenario.clone();
+        simplify(&mut simpler);
+        if simpler != smallest.scenario
+            && simpler.validate().is_ok()
+            && let Some(failure) = failure(simpler)
+            && failure.findings[0].concern == concern
+        {
+            smallest = failure;
+        }
+    };
+    for fault in (0..faults).rev() {
+        attempt(&|scenario| _ = scenario.faults.remove(fault));
+    }
+    for epoch in (0..epochs).rev() {
+        attempt(&|scenario| _ = scenario.epochs.remove(epoch));
+    }
+    attempt(&|scenario| scenario.network = Network::default());
+    attempt(&|scenario| scenario.protocol.clear());
+    smallest
+}

@@ -1,0 +1,102 @@
+//! Adds to a drawn scenario what single faults seldom amount to: changes of the validator set,
+//! epochs that come late, clocks that step, and many nodes that restart at once.
+//!
+//! Each kind has a random stream of its own, so a new kind leaves the rest of every scenario as it
+//! was.
+
+use kestrel_scenario::rng::{self, Rng};
+use kestrel_scenario::scenario::{Amount, Disk, EpochChange, Fault, FaultKind, Pick, Scenario};
+
+use super::choice::one_of;
+
+/// Adds each kind of upheaval to some of the scenarios.
+pub(super) fn add(scenario: &mut Scenario) {
+    let mut sometimes = |name: &str, one_in: u8, add: fn(&mut Rng, &mut Scenario)| {
+        let rng = &mut rng::stream(scenario.seed, name, 0);
+        if rng.u8(..one_in) == 0 {
+            add(rng, scenario);
+        }
+    };
+    sometimes("explore epochs", 3, add_epochs);
+    sometimes("explore clock steps", 5, add_clock_step);
+    sometimes("explore mass restart", 5, add_mass_restart);
+}
+
+fn fault(kind: FaultKind, from_slot: f64, slots: f64, pick: Pick, count: usize) -> Fault {
+    let (until_slot, amount) = (Some(from_slot + slots), Some(Amount::Count(count)));
+    Fault { kind, from_slot, until_slot, pick, amount, external_margin_ms: None }
+}
+
+/// One to three epochs. Half of them reach some nodes late, and former leaders may exploit that.
+fn add_epochs(rng: &mut Rng, scenario: &mut Scenario) {
+    let nodes = scenario.validators.count;
+    let mut first_slots = Vec::from_iter((0..rng.usize(1..=3)).map(|_| rng.u64(1..scenario.slots)));
+    first_slots.sort_unstable();
+    first_slots.dedup();
+    for first_slot in first_slots {
+        let [join, leave] = [(); 2].map(|()| one_of(rng, &[0, 1, 1, nodes / 4]));
+        let (shuffle_stakes, foretold) = (rng.bool(), rng.u8(..3) == 0);
+        scenario.epochs.push(EpochChange { first_slot, join, leave, shuffle_stakes, foretold });
+        // A small cluster may be too small for that much change.
+        if scenario.validate().is_err() {
+            scenario.epochs.pop();
+        } else if rng.bool() {
+            add_late_epoch(rng, scenario, first_slot as f64);
+        }
+    }
+}
+
+fn add_late_epoch(rng: &mut Rng, scenario: &mut Scenario, first_slot: f64) {
+    let nodes = scenario.validators.count;
+    let before_notice = (first_slot - 3100.0 / f64::from(scenario.slot_ms)).max(0.0);
+    let slots_late = one_of(rng, &[0.0, 0.5, 2.0, 6.0, 20.0]);
+    if rng.bool() {
+        let usurp = FaultKind::Usurp { versions: rng.usize(1..=2) };
+        scenario.faults.push(fault(usurp, before_notice, 40.0, Pick::TopStake, nodes.div_ceil(10)));
+    }
+    let count = one_of(rng, &[1, 1, nodes.div_ceil(3), nodes]);
+    let slots = first_slot + slots_late - before_notice;
+    scenario.faults.push(fault(FaultKind::LateEpoch {}, before_notice, slots, Pick::Random, count));
+}
+
+/// Some clocks are wrong for a while, by a second or by years. A node may also boot on such a clock.
+fn add_clock_step(rng: &mut Rng, scenario: &mut Scenario) {
+    const HOUR_MS: i64 = 3_600_000;
+    let nodes = scenario.validators.count;
+    let size_ms = one_of(rng, &[1_000, 3_000, 20_000, HOUR_MS, 20_000 * HOUR_MS]);
+    let clock = FaultKind::Clock { step_ms: if rng.bool() { size_ms } else { -size_ms } };
+    let from_slot = rng.u64(..scenario.slots) as f64 + one_of(rng, &[0.0, 0.5]);
+    let slots = one_of(rng, &[0.5, 2.5, 5.0, 20.0]);
+    if rng.u8(..3) == 0 {
+        let node = Pick::Nodes(vec![rng.usize(..nodes)]);
+        let crash = FaultKind::Crash { disk: one_of(rng, &[Disk::Kept, Disk::Empty]) };
+        scenario.faults.push(fault(crash, from_slot, slots / 2.0, node.clone(), 1));
+        scenario.faults.push(fault(clock, from_slot, slots, node, 1));
+    } else {
+        let pick = one_of(rng, &[Pick::Random, Pick::TopStake, Pick::Leader]);
+        let count = one_of(rng, &[1, 1, nodes.div_ceil(3), nodes]);
+        scenario.faults.push(fault(clock, from_slot, slots, pick, count));
+    }
+}
+
+/// Up to all of the nodes are killed together and come back together, on any mix of disks.
+fn add_mass_restart(rng: &mut Rng, scenario: &mut Scenario) {
+    let nodes = scenario.validators.count;
+    let from_slot = rng.u64(..scenario.slots) as f64 + one_of(rng, &[0.0, 0.5]);
+    let slots = one_of(rng, &[0.125, 1.0, 6.0, 20.0]);
+    let count = one_of(rng, &[nodes.div_ceil(3), nodes / 2, nodes - 1, nodes]);
+    let pick = one_of(rng, &[Pick::Random, Pick::TopStake]);
+    let mut disks = [Disk::Kept, Disk::Old, Disk::Empty];
+    rng.shuffle(&mut disks);
+    let disks = &disks[..one_of(rng, &[1, 1, 2, 3])];
+    for (group, &disk) in disks.iter().enumerate() {
+        let count = (count + group) / disks.len();
+        scenario.faults.push(fault(
+            FaultKind::Crash { disk },
+            from_slot,
+            slots,
+            pick.clone(),
+            count,
+        ));
+    }
+}

@@ -1,0 +1,163 @@
+//! The simulator: every node's real protocol code, in virtual time.
+//!
+//! It acts out the same [`Plan`] as a cluster of processes does, over the same links and with the
+//! same mischief, and leaves the same [`Record`]. One scenario gives one record, on any number of
+//! threads.
+//!
+//! Time moves in steps of a millisecond, which is how often a busy real node drains its socket.
+//! Within a step no node can hear another, so all can run at once. Sends, arrivals and events keep
+//! finer times. Each node is charged for its CPU and its disk at the rates in `rates.rs`.
+
+mod client;
+mod context;
+mod disk;
+pub mod explore;
+mod machine;
+mod memo;
+mod probe;
+mod process;
+mod rates;
+mod shard;
+mod store;
+mod transit;
+mod worker_pool;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use kestrel_protocol::Counters;
+use kestrel_scenario::record::{Mode, Record, RecordError, Recorder};
+use kestrel_scenario::scenario::{Scenario, ScenarioError};
+use kestrel_scenario::script::Plan;
+use kestrel_scenario::time::{Micros, NEVER};
+
+use crate::client::Note;
+use crate::context::{STEP, Stage, step_at};
+use crate::machine::Outcome;
+use crate::shard::Shard;
+use crate::transit::Mailbox;
+
+/// Fewer nodes than this are not worth a thread.
+const NODES_FOR_A_THREAD: usize = 32;
+
+const UNPOISONED: &str = "a panic in a shard ends the run";
+
+/// How to run a simulation. Nothing here changes its outcome.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// The threads to use; `None` for one on each core, or fewer for a small cluster.
+    pub threads: Option<NonZeroUsize>,
+    /// A file to write the record to.
+    pub events: Option<PathBuf>,
+}
+
+/// Why a simulation could not be run.
+#[derive(Debug, thiserror::Error)]
+pub enum SimError {
+    /// The scenario is at fault.
+    #[error(transparent)]
+    Scenario(#[from] ScenarioError),
+    /// The record could not be written.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+}
+
+/// A finished simulation.
+#[derive(Debug)]
+pub struct Run {
+    /// What happened, for the checker.
+    pub record: Record,
+    /// The protocol's own counters by name, added up over the processes that ran at the end.
+    pub counters: BTreeMap<&'static str, u64>,
+}
+
+/// Simulates `scenario`. `progress` is told the virtual time, and the earliest that the run can end.
+///
+/// What the scenario leaves to a real network or to an outside hand is simulated like the rest.
+pub fn run(
+    mut scenario: Scenario,
+    options: &Options,
+    progress: impl Fn(Micros, Micros) + Sync,
+) -> Result<Run, SimError> {
+    scenario.network.external = false;
+    scenario.faults.iter_mut().for_each(|fault| fault.external_margin_ms = None);
+    let hosts = scenario.network.hosts;
+    let mut plan = Plan::new(scenario, hosts)?;
+    // The hosts have placed the nodes and the faults, and there is one record all the same.
+    plan.world.hosts = 1;
+    let stage = Arc::new(Stage::new(plan)?);
+    let mut recorder = Recorder::new(Mode::Sim, stage.plan.clone(), 0);
+    if let Some(path) = &options.events {
+        recorder = recorder.writing(path)?;
+    }
+    let nodes = stage.plan.world.nodes.len();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let worthwhile = cores.min(nodes.div_ceil(NODES_FOR_A_THREAD));
+    let threads = options.threads.map_or(worthwhile, usize::from).min(nodes);
+    let (end, shards) = play(&stage, threads, progress);
+
+    let (mut notes, mut counters) = (Vec::new(), BTreeMap::new());
+    for outcome in finish(shards, end) {
+        notes.extend(outcome.notes.into_iter().map(|(at, note)| (at, outcome.node, note)));
+        for (counter, count) in outcome.counters.iter().flat_map(Counters::iter) {
+            *counters.entry(counter.name()).or_default() += count;
+        }
+    }
+    notes.sort_by_key(|&(at, node, _)| (at, node));
+    for (at, node, note) in notes {
+        match note {
+            Note::Plain(what) => recorder.note(at, node, what),
+            Note::Equivocation(proof) => {
+                recorder.equivocation(at, node, proof.slot(), &proof.to_bytes());
+            }
+        }
+    }
+    Ok(Run { record: recorder.finish(end)?, counters })
+}
+
+/// Runs every step, and gives the time of the last.
+fn play(
+    stage: &Arc<Stage>,
+    threads: usize,
+    progress: impl Fn(Micros, Micros) + Sync,
+) -> (Micros, Vec<Shard>) {
+    // Spare shards even out the threads' work, but every pair of shards costs a little each step.
+    let count = if threads == 1 { 1 } else { (4 * threads).min(threads.max(64)) };
+    let shards =
+        Vec::from_iter((0..count).map(|index| Mutex::new(Shard::new(stage, index, count))));
+    let mailboxes = Vec::from_iter((0..count).map(|_| Mailbox::default()));
+    let (wanted, end, deadline) = (AtomicI64::new(NEVER), AtomicI64::new(0), stage.plan.deadline());
+    let work = |shard: usize, now| {
+        wanted.fetch_min(shards[shard].lock().expect(UNPOISONED).step(now, &mailboxes), Relaxed);
+    };
+    let next = |now| {
+        progress(now, stage.earliest_end);
+        end.store(now, Relaxed);
+        let limit = if now < stage.earliest_end { stage.earliest_end } else { deadline };
+        let settled = || shards.iter().all(|shard| shard.lock().expect(UNPOISONED).is_settled());
+        let over = now >= deadline || (now >= stage.earliest_end && settled());
+        (!over).then(|| step_at(wanted.swap(NEVER, Relaxed).min(limit)).max(now + STEP))
+    };
+    worker_pool::run(threads, count, stage.start, work, next);
+    let shards = shards.into_iter().map(|shard| shard.into_inner().expect(UNPOISONED));
+    (end.into_inner(), shards.collect())
+}
+
+/// Has every machine make its last reads, and frees it: on a thread for each shard, since there
+/// may be gigabytes to free.
+fn finish(shards: Vec<Shard>, end: Micros) -> Vec<Outcome> {
+    let mut addressed = vec![0; shards[0].outbox.bytes_addressed.len()];
+    for shard in &shards {
+        addressed.iter_mut().zip(&shard.outbox.bytes_addressed).for_each(|(sum, n)| *sum += n);
+    }
+    let finish = |shard: Shard| {
+        Vec::from_iter(shard.machines.into_iter().map(|machine| machine.finish(end, &addressed)))
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(shards.into_iter().map(|shard| scope.spawn(|| finish(shard))));
+        threads.into_iter().flat_map(|thread| thread.join().expect(UNPOISONED)).collect()
+    })
+}

@@ -1,0 +1,164 @@
+//! Pure work that is done once for all nodes, and charged to each that asks for it.
+//!
+//! No answer depends on who asked first, so sharing changes the simulator's speed and nothing else.
+//! The tables keep one entry for each set, relay map and block that a leader signed during the run.
+
+use std::hash::Hash;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, RwLock};
+
+use bytes::Bytes;
+use kestrel_protocol::{Cluster, Compute, PairKey, RelayMap, SlotTrees, Uncached};
+use kestrel_scenario::digest::Digest;
+use kestrel_shred::{
+    BadCode, BadSignature, ClusterId, CodedSet, MAX_SHREDS, Payload, PublicKey, SecretKey, Set,
+    SetId, Signature, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
+};
+use rustc_hash::FxHashMap;
+
+use crate::rates::{self, Nanos};
+
+const UNPOISONED: &str = "nothing panics while it holds a table";
+
+/// Values by key, each worked out once, by whichever thread asks first.
+struct Table<K, V>(RwLock<FxHashMap<K, Arc<OnceLock<V>>>>);
+
+impl<K, V> Default for Table<K, V> {
+    fn default() -> Self {
+        Self(RwLock::default())
+    }
+}
+
+impl<K: Eq + Hash, V: Clone> Table<K, V> {
+    fn known(&self, key: &K) -> Option<V> {
+        self.0.read().expect(UNPOISONED).get(key)?.get().cloned()
+    }
+
+    fn get(&self, key: K, work: impl FnOnce() -> V) -> V {
+        self.known(&key).unwrap_or_else(|| {
+            let cell = self.0.write().expect(UNPOISONED).entry(key).or_default().clone();
+            cell.get_or_init(work).clone()
+        })
+    }
+}
+
+/// Where some bytes lie in memory. While they are kept alive, it stands for their contents.
+type Address = (usize, usize);
+
+fn address(bytes: &Bytes) -> Address {
+    (bytes.as_ptr().addr(), bytes.len())
+}
+
+type Coded = Result<Arc<CodedSet>, BadCode>;
+
+/// What all the nodes of one run share.
+#[derive(Default)]
+pub(crate) struct Memo {
+    /// Good signatures only: there is no end to forged ones.
+    verified: Table<(SetId, Signature, PublicKey), VerifiedHeader>,
+    rebuilt: Table<(SetId, Signature), Coded>,
+    encoded: Table<(SetId, Address), (Bytes, Coded)>,
+    /// By the first slot of the epoch too, since a node may not have been given the latest.
+    slot_trees: Table<(Slot, Slot, RelayMap), Arc<SlotTrees>>,
+    pair_keys: Table<usize, Arc<[PairKey]>>,
+    digests: Table<Vec<Address>, (Arc<[Bytes]>, Digest)>,
+}
+
+impl Memo {
+    /// The hash of `pieces`, end to end. Nodes that hold the very same buffers share the work.
+    pub fn digest(&self, pieces: &[&Bytes]) -> Digest {
+        let hash = || {
+            let mut hasher = blake3::Hasher::new();
+            pieces.iter().for_each(|piece| _ = hasher.update(piece));
+            (pieces.iter().copied().cloned().collect(), hasher.finalize().into())
+        };
+        self.digests.get(pieces.iter().copied().map(address).collect(), hash).1
+    }
+}
+
+/// One node's way into the [`Memo`]. It adds up what the work would have cost that node.
+pub(crate) struct Meter {
+    memo: Arc<Memo>,
+    spent: AtomicI64,
+}
+
+impl Meter {
+    pub fn new(memo: Arc<Memo>) -> Self {
+        Self { memo, spent: AtomicI64::new(0) }
+    }
+
+    /// The cost of all work since the last call.
+    pub fn take(&self) -> Nanos {
+        self.spent.swap(0, Relaxed)
+    }
+
+    fn charge(&self, rate: Nanos, count: usize) {
+        self.spent.fetch_add(rate * count as Nanos, Relaxed);
+    }
+}
+
+impl Compute for Meter {
+    fn verify(
+        &self,
+        header: &SignedHeader,
+        cluster: ClusterId,
+        leader: &PublicKey,
+    ) -> Result<VerifiedHeader, BadSignature> {
+        self.charge(rates::VERIFY, 1);
+        let key = (header.id(), *header.signature(), *leader);
+        if let Some(verified) = self.memo.verified.known(&key) {
+            return Ok(verified);
+        }
+        let verified = Uncached.verify(header, cluster, leader)?;
+        Ok(self.memo.verified.get(key, || verified))
+    }
+
+    fn rebuild(
+        &self,
+        header: &VerifiedHeader,
+        shreds: &[VerifiedShred],
+    ) -> Result<Arc<CodedSet>, BadCode> {
+        self.charge(rates::REBUILD, header.shape.total());
+        // A remembered answer must not go to a node that could not have found it.
+        let mut held = [false; MAX_SHREDS];
+        for shred in &shreds[..header.shape.data()] {
+            assert_eq!(shred.signed_header().id(), header.id(), "versions are never combined");
+            let repeated = std::mem::replace(&mut held[usize::from(shred.index())], true);
+            assert!(!repeated, "a set is rebuilt from distinct shreds");
+        }
+        self.memo
+            .rebuilt
+            .get((header.id(), *header.signature()), || Uncached.rebuild(header, shreds))
+    }
+
+    fn rebuild_on_trust(
+        &self,
+        header: &VerifiedHeader,
+        checked: &[VerifiedShred],
+        unchecked: &[(u8, &Payload)],
+    ) -> Result<Arc<CodedSet>, BadCode> {
+        self.charge(rates::REBUILD, header.shape.total());
+        Uncached.rebuild_on_trust(header, checked, unchecked)
+    }
+
+    fn encode(&self, set: &Set) -> Result<Arc<CodedSet>, BadCode> {
+        self.charge(rates::ENCODE, set.header().shape.total());
+        let key = (set.header().id(), address(set.data()));
+        self.memo.encoded.get(key, || (set.data().clone(), Uncached.encode(set))).1
+    }
+
+    fn slot_trees(&self, cluster: &Cluster, slot: Slot, map: &RelayMap) -> Arc<SlotTrees> {
+        self.charge(rates::FOREST, cluster.keys().len());
+        let epoch = cluster.epoch(slot).spec().first_slot;
+        self.memo
+            .slot_trees
+            .get((epoch, slot, map.clone()), || Uncached.slot_trees(cluster, slot, map))
+    }
+
+    /// One stand-in key for every pair, which no simulated node takes advantage of. Every MAC is
+    /// still made and checked, but the keys stay in cache.
+    fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
+        self.charge(rates::PAIR_KEY, peers.len());
+        self.memo.pair_keys.get(peers.len(), || vec![PairKey::default(); peers.len()].into())
+    }
+}

@@ -1,0 +1,267 @@
+//! A simulated node's process: the real [`Protocol`], driven as the real node drives it.
+//!
+//! It works in turns. A turn takes all that is waiting, and then sends what came of it. The packet
+//! thread's clock moves on by the [cost](crate::rates) of each thing that it does, so whatever a
+//! turn sends leaves that much later, and a node that is asked too much falls behind and drops.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kestrel_adversary::{Datagram, Mischief};
+use kestrel_protocol::{Action, Body, Identity, Packet, Protocol, Recovered, Time, WallOffset};
+use kestrel_scenario::link::Link;
+use kestrel_scenario::record::What;
+use kestrel_scenario::rng;
+use kestrel_scenario::time::{Micros, NEVER};
+use kestrel_shred::PAYLOAD_BYTES;
+
+use crate::client::Client;
+use crate::context::{STEP, Stage};
+use crate::disk::Drive;
+use crate::memo::Meter;
+use crate::rates::{self, MICRO, Nanos};
+use crate::transit::{Letter, Outbox};
+
+/// A small cluster's nodes get bytes, and take shreds on trust as real ones do. A large one's share
+/// parsed shreds and rebuilt sets, or it would not fit one machine, and so check every shred.
+const MOST_NODES_GIVEN_BYTES: usize = 64;
+
+/// What a process uses, and outlives it.
+pub(crate) struct Surroundings {
+    pub node: usize,
+    pub link: Link,
+    pub drive: Drive,
+    pub client: Client,
+}
+
+pub(crate) struct Process {
+    protocol: Protocol,
+    meter: Arc<Meter>,
+    mischief: Option<Box<Mischief>>,
+    /// The node's monotonic time at genesis.
+    epoch: Nanos,
+    /// Where its wall clock stands. The protocol learns of a step in its next turn.
+    pub wall: WallOffset,
+    /// Datagrams that are passing the link's queue, and before them those in the socket.
+    inbox: VecDeque<(Micros, Datagram)>,
+    /// When the packet thread is free.
+    thread: Nanos,
+    /// When the send threads are.
+    senders: Nanos,
+    sent_this_turn: usize,
+}
+
+impl Process {
+    pub fn start(stage: &Stage, node: usize, now: Micros, from: Recovered) -> Result<Self, String> {
+        let (plan, cluster) = (&stage.plan, &stage.cluster);
+        let meter = Arc::new(Meter::new(stage.memo.clone()));
+        let mischief = Mischief::new(plan, cluster, node, &*meter, now).map(Box::new);
+        meter.take();
+        let epoch = cluster.clock().genesis.0 as Nanos + plan.world.nodes[node].clock_skew * MICRO;
+        let seed = rng::stream(plan.scenario.seed, "identity", node as u64).u64(..) ^ now as u64;
+        let identity = Identity { key: plan.test_key(node), seed };
+        let clock = Time((epoch + now * MICRO) as u64);
+        let wall = WallOffset::from_ms(plan.clock_step_ms(node, now));
+        let cluster = match wall {
+            WallOffset(0) => stage.first_cluster.clone(),
+            _ => Arc::new((*stage.first_cluster).clone().with_wall_offset(wall)),
+        };
+        let protocol = Protocol::new(cluster, identity, from, meter.clone(), clock)
+            .map_err(|error| error.to_string())?;
+        let thread = now * MICRO + rates::START + meter.take();
+        let inbox = VecDeque::new();
+        Ok(Self {
+            protocol,
+            meter,
+            mischief,
+            epoch,
+            wall,
+            inbox,
+            thread,
+            senders: thread,
+            sent_this_turn: 0,
+        })
+    }
+
+    /// The true time at which the packet thread is next free.
+    pub fn now(&self) -> Micros {
+        self.thread.div_euclid(MICRO)
+    }
+
+    fn clock(&self) -> Time {
+        Time((self.epoch + self.thread) as u64)
+    }
+
+    /// The true time and the node's own at which it would answer a call that comes `now`.
+    fn answering_at(&self, now: Micros) -> (Micros, Time) {
+        let at = self.thread.max(now * MICRO);
+        (at.div_euclid(MICRO), Time((self.epoch + at) as u64))
+    }
+
+    pub fn is_ready(&self, now: Micros) -> bool {
+        self.protocol.readiness(self.answering_at(now).1).is_ok()
+    }
+
+    /// Has the client ask the node where it stands.
+    pub fn probe(&self, now: Micros, with: &mut Surroundings) {
+        let (now, clock) = self.answering_at(now);
+        with.client.probe(now, clock, &self.protocol, &mut with.drive.store);
+    }
+
+    pub fn counters(&self) -> &kestrel_protocol::Counters {
+        self.protocol.counters()
+    }
+
+    /// Takes a datagram that came `now` and passes the link's queue `at`, if the socket has room.
+    pub fn enqueue(&mut self, at: Micros, now: Micros, datagram: Datagram) {
+        let full = self.inbox.get(rates::SOCKET_PACKETS - 1).is_some_and(|&(at, _)| at <= now);
+        if !full {
+            self.inbox.push_back((at, datagram));
+        }
+    }
+
+    /// When there will be something to do, and the thread is free to begin within a step.
+    pub fn next_deadline(&self, with: &Surroundings) -> Micros {
+        let up = |nanos: Nanos| (nanos + MICRO - 1).div_euclid(MICRO);
+        let own = self.protocol.next_deadline().0.min(1 << 62) as Nanos;
+        let deadlines = [
+            up(own - self.epoch),
+            self.inbox.front().map_or(NEVER, |&(at, _)| at),
+            with.drive.next_deadline().map_or(NEVER, up),
+            with.client.next_deadline(),
+            if with.drive.store.has_found_damage() { self.now() } else { NEVER },
+            self.mischief.as_ref().map_or(NEVER, |mischief| mischief.next_deadline()),
+        ];
+        deadlines.into_iter().fold(NEVER, Micros::min).max(self.now() - STEP + 1)
+    }
+
+    /// Takes a turn in the step that begins at `step`.
+    pub fn turn(&mut self, step: Micros, with: &mut Surroundings, out: &mut Outbox) {
+        self.thread = self.thread.max(step * MICRO);
+        self.sent_this_turn = 0;
+        let (now, clock) = (self.now(), self.clock());
+        self.protocol.set_wall_offset(clock, self.wall);
+        self.drain_socket(step, clock);
+        while let Some((write, result)) = with.drive.poll_written(self.thread) {
+            self.protocol.handle_write_result(clock, write, result);
+        }
+        while let Some(answer) = with.drive.poll_answer(self.thread) {
+            self.protocol.handle_answer(clock, answer);
+        }
+        for block in with.drive.store.take_damaged() {
+            self.protocol.handle_damage(clock, block);
+        }
+        let handed = with.client.call(now, clock, &mut self.protocol);
+        self.charge_for_shredding(handed);
+        if self.protocol.next_deadline() <= clock {
+            self.protocol.tick(clock);
+        }
+        self.transmit(with, out);
+        self.act(with);
+    }
+
+    fn drain_socket(&mut self, step: Micros, clock: Time) {
+        self.warm_cache(step);
+        let as_bytes = self.protocol.cluster().keys().len() <= MOST_NODES_GIVEN_BYTES;
+        while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
+            self.thread += rates::RECEIVE;
+            match datagram {
+                Datagram::Packet(packet) if !as_bytes => self.protocol.receive(clock, packet),
+                other => self.protocol.receive_datagrams(clock, &[&other.to_bytes()]),
+            }
+        }
+        if self.inbox.is_empty() {
+            // Starting again at the front of the buffer keeps it in cache.
+            self.inbox.clear();
+        }
+    }
+
+    /// Other cores made these shreds. Touching them all first lets the misses overlap.
+    fn warm_cache(&self, step: Micros) {
+        let due = self.inbox.iter().take_while(|(at, _)| *at <= step);
+        let touched = due.map(|(_, datagram)| match datagram {
+            Datagram::Packet(Packet { body: Body::Shred(_, shred), .. }) => {
+                let header = shred.signed_header();
+                shred.digest()[0] ^ header.id().0[0] ^ header.signature()[0] ^ header.slot.0 as u8
+            }
+            _ => 0,
+        });
+        std::hint::black_box(touched.fold(0, u8::wrapping_add));
+    }
+
+    /// A leader codes its block without going through the meter.
+    fn charge_for_shredding(&mut self, bytes: usize) {
+        if bytes > 0 {
+            let full = self.protocol.cluster().settings().coding.full();
+            self.thread +=
+                rates::ENCODE * (bytes / PAYLOAD_BYTES * full.total() / full.data()) as Nanos;
+        }
+    }
+
+    fn transmit(&mut self, with: &mut Surroundings, out: &mut Outbox) {
+        self.thread += self.meter.take();
+        let now = self.now();
+        let mut mischief = self.mischief.take();
+        while let Some(transmit) = self.protocol.poll_transmit() {
+            match &mut mischief {
+                Some(mischief) => mischief.pass(now, transmit.to.get(), transmit.packet),
+                None => self.send(transmit.to.get(), Datagram::Packet(transmit.packet), with, out),
+            }
+        }
+        if let Some(mischief) = &mut mischief {
+            mischief.tick(now);
+            while let Some((to, datagram)) = mischief.poll_send() {
+                self.send(to, datagram, with, out);
+            }
+            while let Some(slot) = mischief.poll_cheated() {
+                with.client.note(self.now(), What::Cheated { slot });
+            }
+        }
+        self.mischief = mischief;
+        self.thread += self.meter.take();
+    }
+
+    fn send(&mut self, to: usize, datagram: Datagram, with: &mut Surroundings, out: &mut Outbox) {
+        self.sent_this_turn += 1;
+        let left = if self.sent_this_turn <= rates::INLINE_SENDS {
+            self.thread += rates::SEND;
+            self.thread
+        } else if self.senders < self.thread + rates::SEND_BACKLOG {
+            self.senders = self.senders.max(self.thread) + rates::SEND / rates::SEND_THREADS;
+            self.senders
+        } else {
+            return;
+        };
+        let len = datagram.wire_len();
+        out.bytes_addressed[to] += len as u64;
+        let arrivals = with.link.send(left.div_euclid(MICRO), to, len);
+        for (mut datagram, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
+            if let Some(damage) = arrival.damage {
+                let mut bytes = datagram.to_bytes();
+                damage.apply(&mut bytes);
+                datagram = Datagram::Raw(bytes.into());
+            }
+            let (from, to, len) = (with.node as u16, to as u16, len as u16);
+            out.push(Letter { at: arrival.at, from, to, len, datagram });
+        }
+    }
+
+    fn act(&mut self, with: &mut Surroundings) {
+        while let Some(action) = self.protocol.poll_action() {
+            match action {
+                Action::Event(event) => with.client.hear(self.now(), event, &mut with.drive.store),
+                Action::Write(write) => with.drive.write(self.thread, write),
+                Action::Query(query) => with.drive.query(self.thread, query, &self.meter),
+            }
+        }
+    }
+}
+
+// A packet then never arrives in the step that sent it, however near its receiver is.
+const _: () = assert!(rates::SEND >= MICRO);
+
+#[test]
+fn the_readme_says_above_how_many_nodes_deferred_verification_is_skipped() {
+    let readme = Vec::from_iter(include_str!("../../../README.md").split_whitespace()).join(" ");
+    assert!(readme.contains(&format!("above {MOST_NODES_GIVEN_BYTES} nodes it verifies every")));
+}

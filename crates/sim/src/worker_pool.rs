@@ -1,0 +1,97 @@
+//! Threads that take every shard through one step, and then go on to the next step together.
+//!
+//! A step waits for its shards, not for the threads: each thread starts with the shards that it had
+//! last time, whose nodes are in its cache, and then takes whatever is left. So a thread that the
+//! system has set aside holds up only the shard in its hands, and idle threads soon sleep.
+
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Condvar, Mutex};
+use std::thread;
+
+use kestrel_scenario::time::Micros;
+
+/// How often a waiting thread offers its core to others before it sleeps. Most waits are shorter
+/// than waking up would take.
+const YIELDS: usize = 200;
+
+/// The step after the last.
+const OVER: Micros = Micros::MAX;
+
+const UNPOISONED: &str = "nothing panics while it holds the lock";
+
+struct Crew {
+    now: AtomicI64,
+    /// By shard: the latest step for which a thread has taken it.
+    taken: Vec<AtomicI64>,
+    unfinished: AtomicUsize,
+    bed: Mutex<()>,
+    bell: Condvar,
+}
+
+/// Calls `work(shard, now)` once for each shard at each step, starting at `first`. When all have
+/// returned, `next(now)` gives the following step, which must be later, or ends the run.
+pub(crate) fn run(
+    threads: usize,
+    shards: usize,
+    first: Micros,
+    work: impl Fn(usize, Micros) + Sync,
+    next: impl Fn(Micros) -> Option<Micros> + Sync,
+) {
+    let crew = Crew {
+        now: AtomicI64::new(first),
+        taken: (0..shards).map(|_| AtomicI64::new(Micros::MIN)).collect(),
+        unfinished: AtomicUsize::new(shards),
+        bed: Mutex::new(()),
+        bell: Condvar::new(),
+    };
+    let serve = |me: usize| {
+        let _dismissal = Dismissal(&crew);
+        let mut now = Micros::MIN;
+        while let Some(step) = crew.step_after(now) {
+            now = step;
+            let (own, others) = ((me..shards).step_by(threads), (0..shards).rev());
+            for shard in own.chain(others).filter(|&shard| crew.take(shard, now)) {
+                work(shard, now);
+                if crew.unfinished.fetch_sub(1, SeqCst) == 1 {
+                    crew.unfinished.store(shards, SeqCst);
+                    crew.begin(next(now).unwrap_or(OVER));
+                }
+            }
+        }
+    };
+    thread::scope(|scope| {
+        (1..threads).for_each(|me| _ = scope.spawn(move || serve(me)));
+        serve(0);
+    });
+}
+
+impl Crew {
+    fn take(&self, shard: usize, now: Micros) -> bool {
+        self.taken[shard].load(SeqCst) < now && self.taken[shard].fetch_max(now, SeqCst) < now
+    }
+
+    fn begin(&self, step: Micros) {
+        self.now.fetch_max(step, SeqCst);
+        // Whoever looked at `now` too early is asleep by the time that this lock is free.
+        drop(self.bed.lock());
+        self.bell.notify_all();
+    }
+
+    fn step_after(&self, last: Micros) -> Option<Micros> {
+        let unchanged = || self.now.load(SeqCst) == last;
+        (0..YIELDS).take_while(|_| unchanged()).for_each(|_| thread::yield_now());
+        if unchanged() {
+            drop(self.bell.wait_while(self.bed.lock().expect(UNPOISONED), |()| unchanged()));
+        }
+        Some(self.now.load(SeqCst)).filter(|&now| now != OVER)
+    }
+}
+
+/// Ends the run when a thread leaves, so that its panic cannot leave the others waiting.
+struct Dismissal<'a>(&'a Crew);
+
+impl Drop for Dismissal<'_> {
+    fn drop(&mut self) {
+        self.0.begin(OVER);
+    }
+}

@@ -1,0 +1,186 @@
+//! The real protocol under the simulator and the checker.
+
+use std::num::NonZeroUsize;
+
+use kestrel_check::check;
+use kestrel_check::report::Report;
+use kestrel_scenario::record::{Record, What};
+use kestrel_scenario::scenario::Scenario;
+use kestrel_sim::Options;
+use kestrel_sim::explore::{draw, explore};
+
+fn simulate(text: &str, threads: usize) -> Record {
+    let options = Options { threads: NonZeroUsize::new(threads), events: None };
+    kestrel_sim::run(Scenario::parse(text).unwrap(), &options, |_, _| {}).unwrap().record
+}
+
+fn report(text: &str) -> Report {
+    check(&simulate(text, 2))
+}
+
+fn p50(text: &str) -> f64 {
+    report(text).after_last_byte_ms.p50.unwrap()
+}
+
+const STORMY: &str = "
+    slots = 8
+    validators.count = 40
+    blocks.size = ['0B', '300kB']
+    network = { jitter_ms = 5, loss = 0.1, duplicate = 0.05, corrupt = 0.01, link_mbit = 200, clock_skew_ms = 20 }
+    protocol.fanout = 6
+    fault = [
+        { kind = 'crash', from_slot = 2.5, until_slot = 5, count = 2, disk = 'old' },
+        { kind = 'flood', from_slot = 1, count = 1, pps = 2000 },
+        { kind = 'equivocate', from_slot = 3, until_slot = 4 },
+    ]";
+
+#[test]
+fn one_seed_gives_one_record_on_any_number_of_threads() {
+    let alone = simulate(STORMY, 1).parts;
+    for threads in [2, 3, 8] {
+        assert!(simulate(STORMY, threads).parts == alone, "{threads} threads");
+    }
+    assert!(simulate(&format!("seed = 1\n{STORMY}"), 1).parts != alone);
+}
+
+#[test]
+fn no_block_is_faster_than_light_or_than_the_leaders_link() {
+    let base = "slots = 3\nslot_ms = 1000\nblocks = { size = '1MB', feed = 'burst' }\n";
+    assert!(p50(&format!("{base}network.latency = '100ms'")) > 100.0);
+    // A megabyte of data alone takes 80 ms at 100 Mbit/s.
+    assert!(p50(&format!("{base}network = {{ latency = '0ms', link_mbit = 100 }}")) > 80.0);
+}
+
+#[test]
+fn nodes_are_charged_for_their_work() {
+    let instant = |size| {
+        p50(&format!(
+            "slots = 2\nblocks = {{ size = '{size}', feed = 'burst' }}\nnetwork.latency = '0ms'"
+        ))
+    };
+    // Taking the data shreds of 4 MB from the socket is 5 ms of work by itself.
+    assert!(instant("0B") > 2.0 && instant("4MB") > instant("0B") + 5.0);
+}
+
+#[test]
+fn a_node_fetches_again_only_what_its_disk_lost() {
+    let refetched = |disk| {
+        let crash =
+            format!("{{ from_slot = 9, until_slot = 10, pick = 'nodes:7', disk = '{disk}' }}");
+        let record = simulate(&format!("slots = 6\nblocks.size = '9kB'\nfault = [{crash}]"), 2);
+        assert!(check(&record).passed(), "{}", check(&record));
+        let entries = record.parts[0].entries.iter().filter(|entry| entry.node == 7);
+        entries.filter(|entry| matches!(entry.what, What::Complete { .. })).count() - 6
+    };
+    assert_eq!(["kept", "corrupt", "old", "empty"].map(refetched), [0, 0, 2, 6]);
+}
+
+#[test]
+fn a_proof_that_was_stored_just_before_a_crash_is_still_told() {
+    for crash_ms in (20..36).step_by(2) {
+        let from_slot = f64::from(crash_ms) / 400.0;
+        let report = report(&format!(
+            "slots = 1\nblocks = {{ size = '1kB', feed = 'burst' }}\nnetwork.latency = '10ms'\n\
+             fault = [{{ kind = 'equivocate', how = 'tail' }},
+                      {{ from_slot = {from_slot}, until_slot = 2, share = 0.5 }}]"
+        ));
+        assert!(report.promises.equivocation, "{report}");
+    }
+}
+
+#[test]
+fn the_last_honest_node_must_prove_a_late_version_though_every_head_has_died() {
+    let mut record = simulate(
+        "seed = 105480\nslots = 10\nslot_ms = 200\nvalidators.count = 14
+         blocks = { size = '1kB', feed = 'burst', finalize_after = 0 }
+         fault = [{ from_slot = 9.5, pick = 'nodes:2-13' },
+                  { kind = 'equivocate', how = 'late', from_slot = 9 }]",
+        2,
+    );
+    assert!(check(&record).passed(), "{}", check(&record));
+    record.parts[0].entries.retain(|entry| !matches!(entry.what, What::Equivocation { .. }));
+    assert_eq!(check(&record).equivocations.unreported_pairs, 1);
+}
+
+#[test]
+fn a_design_that_cannot_keep_the_promise_is_seen_to_break_it() {
+    let report = report(
+        "slots = 3\nnetwork.loss = 0.15\n\
+         protocol = { coding = '32:8', fanout = 4, relay_rebuilt = false, repair = false }",
+    );
+    assert!(!report.promises.timeliness && report.promises.integrity && report.silent == 0);
+}
+
+#[test]
+fn joiners_catch_up_and_blocks_stay_on_time_across_changes_of_the_validator_set() {
+    let report = report(
+        "slots = 30\nblocks.size = '50kB'
+         epoch = [{ first_slot = 10, join = 4, leave = 3, shuffle_stakes = true },
+                  { first_slot = 20, join = 1, leave = 5 }]",
+    );
+    assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
+}
+
+#[test]
+fn a_node_whose_epoch_is_late_is_deceived_by_a_former_leader_only_until_the_epoch_comes() {
+    let record = simulate(
+        "slots = 20\nblocks.size = '9kB'
+         epoch = [{ first_slot = 8, shuffle_stakes = true }]
+         fault = [{ kind = 'usurp', versions = 2, pick = 'top-stake', count = 2 },
+                  { kind = 'late-epoch', pick = 'nodes:15', until_slot = 18 }]",
+        2,
+    );
+    let is_deceived = |what: &What| matches!(what, What::Complete { block, .. } if record.plan.is_usurped(*block));
+    assert!(record.parts[0].entries.iter().any(|it| it.node == 15 && is_deceived(&it.what)));
+    assert!(check(&record).passed(), "{}", check(&record));
+}
+
+#[test]
+fn a_node_that_wakes_far_behind_is_asked_and_neither_says_ready_nor_denies_a_rooted_block() {
+    let record = simulate(
+        "slots = 30\nblocks.size = '9kB'
+         fault = [{ kind = 'pause', pick = 'nodes:15', from_slot = 2, until_slot = 28 }]",
+        2,
+    );
+    let entries = &record.parts[0].entries;
+    assert!(entries.iter().any(|it| it.node == 15 && matches!(it.what, What::Lacks { .. })));
+    assert!(check(&record).passed(), "{}", check(&record));
+}
+
+#[test]
+fn a_drawn_scenario_reads_back_from_its_file() {
+    for scenario in (0..200).map(draw) {
+        assert_eq!(Scenario::parse(&scenario.to_toml().unwrap()).unwrap(), scenario);
+    }
+}
+
+#[test]
+fn the_promises_hold_in_three_hundred_random_scenarios() {
+    let failures = explore(0..300, std::thread::available_parallelism().unwrap(), |_| {});
+    let first_findings = failures.iter().map(|it| (it.scenario.seed, it.findings[0].to_string()));
+    assert_eq!(Vec::from_iter(first_findings), []);
+}
+
+#[test]
+fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
+    for step_ms in [3_600_000, -3_600_000, 20_000, -20_000, 2_000, -2_000] {
+        let text = format!(
+            "slots = 40
+            validators = {{ count = 20, stake = 'equal' }}
+            blocks.size = '20kB'
+            fault = [
+                {{ kind = 'clock', step_ms = {step_ms}, pick = 'nodes:3,4', from_slot = 8, until_slot = 18 }},
+                {{ kind = 'crash', pick = 'nodes:4', from_slot = 9, until_slot = 10 }},
+            ]"
+        );
+        let record = simulate(&text, 2);
+        let report = check(&record);
+        assert!(report.passed(), "step {step_ms}: {:?}", report.findings);
+        assert_eq!(report.worst_node_on_time, 1.0);
+        // A clock that is far out must really have kept the node from the blocks of that time.
+        let needed_repair = record.parts[0].entries.iter().any(|entry| {
+            entry.node == 3 && matches!(entry.what, What::Complete { repaired: true, .. })
+        });
+        assert!(needed_repair || i64::abs(step_ms) < 20_000);
+    }
+}

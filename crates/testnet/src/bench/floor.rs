@@ -1,0 +1,184 @@
+//! The floor: what no node could do without, with nothing around it.
+//!
+//! Packets are received at their real pace. Everything else runs in tight loops with warm caches,
+//! straight on the libraries, which no node can match: the floor errs on the low side.
+
+use std::hash::Hasher;
+use std::hint::black_box;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use std::{io, thread};
+
+use blake3::IncrementCounter;
+use blake3::platform::Platform;
+use commonware_cryptography::reed_solomon::{Decoder, Encoder};
+use kestrel_node::net::{BATCH, GsoBatch, Inbox, Socket};
+use kestrel_node::store::{Access, Disk, OsDisk};
+use kestrel_protocol::ENVELOPE_BYTES;
+use kestrel_shred::{PAYLOAD_BYTES, Shape, Shred};
+use serde::Serialize;
+use siphasher::sip::SipHasher24;
+
+use super::generator::{self, Played};
+use super::peers::Peers;
+use super::stage::Stage;
+use super::{BLOCK_BYTES, cpu_ms};
+
+/// The floor's parts, in CPU ms for each block.
+#[derive(Clone, Debug, Serialize)]
+pub struct Floor {
+    /// `recvmmsg`, once a millisecond.
+    pub receive_ms: f64,
+    /// `sendmmsg` in full batches, without GSO.
+    pub send_ms: f64,
+    /// Rebuilding every set from half of its shreds.
+    pub coding_ms: f64,
+    /// Each Merkle tree once, and a MAC for each packet in or out.
+    pub hashing_ms: f64,
+    /// A signature check for each set.
+    pub signatures_ms: f64,
+    /// Direct appends, and one sync.
+    pub write_ms: f64,
+}
+
+impl Floor {
+    /// The whole floor.
+    pub fn total_ms(&self) -> f64 {
+        let Self { receive_ms, send_ms, coding_ms, hashing_ms, signatures_ms, write_ms } = self;
+        receive_ms + send_ms + coding_ms + hashing_ms + signatures_ms + write_ms
+    }
+
+    /// Measures the floor for the node of `stage` over `slots` blocks.
+    pub(super) fn measure(
+        stage: &Stage,
+        peers: &Peers,
+        slots: u64,
+        dir: &Path,
+    ) -> io::Result<Self> {
+        let socket = Socket::bind(stage.address, 32 << 20, false)?;
+        let (played, receive_ms) = receive(stage, &socket, slots)?;
+        let rule = stage.cluster.settings().coding;
+        let (shape, sets) = (rule.full(), played.len() * BLOCK_BYTES / rule.set_bytes());
+
+        let datagram = vec![0; ENVELOPE_BYTES + Shred::len_in_set_of(shape.total())];
+        let children = played.iter().flat_map(|slot| &slot.duties).flat_map(|duty| &duty.children);
+        let batches = Vec::from_iter(children.map(|child| GsoBatch {
+            to: stage.cast.validators[child.get()].address,
+            bytes: &datagram,
+            datagram_len: datagram.len(),
+        }));
+        let packets = batches.len() + played.iter().map(|slot| slot.packets).sum::<usize>();
+        let ((sent, send_ms), _) = peers.listen(stage, || cpu_ms(|| send(&socket, &batches)));
+        let (written, write_ms) = write(dir, played.len());
+        sent.and(written)?;
+
+        let blocks = played.len() as f64;
+        Ok(Self {
+            receive_ms: receive_ms / blocks,
+            send_ms: send_ms / blocks,
+            coding_ms: decode(shape, sets).map_err(io::Error::other)? / blocks,
+            hashing_ms: hash(shape, sets, packets) / blocks,
+            signatures_ms: verify(stage, sets) / blocks,
+            write_ms: write_ms / blocks,
+        })
+    }
+}
+
+fn receive(stage: &Stage, socket: &Socket, slots: u64) -> io::Result<(Vec<Played>, f64)> {
+    let done = AtomicBool::new(false);
+    let drain = || {
+        let mut inbox = Inbox::default();
+        while !done.load(Relaxed) {
+            socket.receive(&mut inbox);
+            if !inbox.is_full() {
+                thread::sleep(Duration::from_millis(1));
+            }
+        }
+    };
+    thread::scope(|scope| {
+        let receiver = scope.spawn(|| {
+            thread::sleep(stage.cluster.clock().genesis - super::stage::now());
+            cpu_ms(drain).1
+        });
+        let played = generator::play(stage, slots, false);
+        done.store(true, Relaxed);
+        Ok((played?, receiver.join().expect("no panics")))
+    })
+}
+
+fn send(socket: &Socket, mut batches: &[GsoBatch]) -> io::Result<()> {
+    while !batches.is_empty() {
+        batches = &batches[socket.send(&batches[..batches.len().min(BATCH)])?..];
+    }
+    Ok(())
+}
+
+fn decode(shape: Shape, sets: usize) -> Result<f64, commonware_cryptography::reed_solomon::Error> {
+    let (data, recovery) = (shape.data(), shape.recovery());
+    let mut shreds = Vec::from_iter((0..data).map(|i| vec![i as u8; PAYLOAD_BYTES]));
+    let mut encoder = Encoder::new(data, recovery, PAYLOAD_BYTES)?;
+    shreds.iter().try_for_each(|shred| encoder.add_original_shard(shred))?;
+    shreds.extend(encoder.encode()?.recovery_iter().map(<[u8]>::to_vec));
+    let mut held = Vec::from_iter(shreds.iter().enumerate());
+    fastrand::Rng::with_seed(0).shuffle(&mut held);
+
+    let mut decoder = Decoder::new(data, recovery, PAYLOAD_BYTES)?;
+    let decode_one = |_| {
+        for &(index, shred) in &held[..data] {
+            match index.checked_sub(data) {
+                None => decoder.add_original_shard(index, shred)?,
+                Some(index) => decoder.add_recovery_shard(index, shred)?,
+            }
+        }
+        decoder.decode_with_recovery().map(|rebuilt| drop(black_box(rebuilt)))
+    };
+    let (decoded, ms) = cpu_ms(|| (0..sets).try_for_each(decode_one));
+    decoded.map(|()| ms)
+}
+
+fn hash(shape: Shape, sets: usize, packets: usize) -> f64 {
+    fn hash_each<const N: usize>(inputs: &[[u8; N]], out: &mut [u8]) {
+        let inputs = Vec::from_iter(inputs);
+        Platform::detect().hash_many(&inputs, &[1; 8], 0, IncrementCounter::No, 0, 1, 2, out);
+        black_box(out);
+    }
+    let (leaves, nodes) = (vec![[1; PAYLOAD_BYTES]; shape.total()], vec![[1; 64]; shape.total()]);
+    let mut out = vec![0; 32 * shape.total()];
+    let all = || {
+        for _ in 0..sets {
+            hash_each(&leaves, &mut out);
+            hash_each(&nodes, &mut out);
+        }
+        for _ in 0..packets {
+            let mut mac = SipHasher24::new_with_key(black_box(&[1; 16]));
+            mac.write(black_box(&[1; 42]));
+            black_box(mac.finish());
+        }
+    };
+    cpu_ms(all).1
+}
+
+fn verify(stage: &Stage, sets: usize) -> f64 {
+    let (key, message) = (&stage.cast.keys[0], [1; 80]);
+    let (public, signature) = (key.public(), key.sign(&message));
+    cpu_ms(|| (0..sets).all(|_| public.verify(black_box(&message), &signature).is_ok())).1
+}
+
+fn write(dir: &Path, blocks: usize) -> (io::Result<()>, f64) {
+    const PAGE: usize = 4096;
+    const APPEND: usize = 1 << 20;
+    let room = vec![1; APPEND + PAGE];
+    let aligned = &room[room.as_ptr().align_offset(PAGE)..][..APPEND];
+    let write_one = |block: usize| {
+        let file = OsDisk.open(&dir.join(format!("floor-{block}")), Access::Write)?;
+        for offset in (0..BLOCK_BYTES).step_by(APPEND) {
+            let len = (BLOCK_BYTES - offset).next_multiple_of(PAGE).min(APPEND);
+            file.write_at(&aligned[..len], offset as u64)?;
+        }
+        file.sync()
+    };
+    let (written, ms) = cpu_ms(|| (0..blocks).try_for_each(write_one));
+    let remove = |block| std::fs::remove_file(dir.join(format!("floor-{block}")));
+    (written.and_then(|()| (0..blocks).try_for_each(remove)), ms)
+}

@@ -1,0 +1,257 @@
+//! One trial: a real `kestrel node` process is played some slots, and all that it does is checked.
+//!
+//! A client follows its events and moves its root meanwhile, as a ledger would.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+use std::{io, thread};
+
+use kestrel_api::client::Event;
+use kestrel_api::{Address, Client, Target};
+use kestrel_protocol::Time;
+use kestrel_shred::{BlockRef, Slot};
+use rayon::slice::ParallelSliceMut;
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use super::generator::{self, Played};
+use super::peers::{Heard, Peers, Relayed};
+use super::stage::{Stage, now};
+use crate::process::Process;
+
+/// The slots by which the root trails the tip.
+const ROOT_LAG: u64 = 4;
+
+/// How long after the last slot the node may take to complete its blocks, and to finish sending.
+const PATIENCE: Duration = Duration::from_secs(1);
+const SETTLE: Duration = Duration::from_millis(100);
+
+/// Some waits, in ms.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub struct Waits {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl Waits {
+    fn of(mut waits: Vec<Duration>) -> Self {
+        waits.par_sort_unstable();
+        let at = |share: f64| {
+            let rank = (share * waits.len() as f64).ceil() as usize;
+            waits.get(rank.saturating_sub(1)).map_or(0.0, |wait| wait.as_secs_f64() * 1e3)
+        };
+        Self { p50: at(0.5), p99: at(0.99), max: at(1.0) }
+    }
+}
+
+/// What came of one trial.
+#[derive(Clone, Debug, Serialize)]
+pub struct Trial {
+    /// The node's CPU time for each block, user and system, over all its threads.
+    pub cpu_ms: f64,
+    /// Its peak memory.
+    pub max_rss_mb: f64,
+    /// The packets that it was sent for each block.
+    pub packets_in: usize,
+    /// The shreds that it relayed for each block.
+    pub packets_out: usize,
+    /// The shreds that it served for each block.
+    pub served: usize,
+    /// From a shred being sent to it until a child has that shred.
+    pub relay_ms: Waits,
+    /// From the last packet that a block needed until the client is told that it is complete.
+    pub complete_ms: Waits,
+    /// The blocks that it did not complete in time, or that read back wrong.
+    pub failed_blocks: usize,
+    /// The shreds that it owed to a child, and that never got there.
+    pub unrelayed: usize,
+    /// The datagrams that it sent and did not owe: twice, to the wrong peer, or altered.
+    pub wrong_packets: usize,
+    /// The most that the generator fell behind. If this is large, the machine was too busy.
+    pub generator_lag_ms: f64,
+}
+
+impl Trial {
+    /// Whether the node did all its work, and nothing else.
+    pub fn is_right(&self) -> bool {
+        self.failed_blocks + self.unrelayed + self.wrong_packets == 0
+    }
+}
+
+/// What the client saw.
+struct Seen {
+    completions: BTreeMap<BlockRef, Time>,
+    hashes: BTreeMap<BlockRef, blake3::Hash>,
+    cpu_us: u64,
+    max_rss_bytes: u64,
+}
+
+/// What a trial is run with.
+pub(super) struct Rig<'a> {
+    pub program: &'a Path,
+    pub dir: &'a Path,
+    pub peers: &'a Peers,
+}
+
+impl Rig<'_> {
+    /// Plays `slots` slots at a fresh node, with repair requests or without.
+    pub fn trial(&self, stage: &Stage, slots: u64, requests: bool) -> io::Result<Trial> {
+        let dir = tempfile::Builder::new().prefix("").tempdir_in(self.dir)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let ((played, seen), heard) = self.peers.listen(stage, || {
+            thread::scope(|scope| {
+                let generator = scope.spawn(|| generator::play(stage, slots, requests));
+                let seen = runtime.block_on(self.watch(stage, slots, dir.path()));
+                (generator.join().expect("no panics"), seen)
+            })
+        });
+        Ok(judge(&played?, &seen?, heard))
+    }
+
+    async fn watch(&self, stage: &Stage<'_>, slots: u64, dir: &Path) -> io::Result<Seen> {
+        let (process, client) = self.start(stage, dir).await?;
+        let usage = || process.usage().ok_or_else(|| io::Error::other("the node has died"));
+        let (clock, mut completions) = (stage.cluster.clock(), BTreeMap::new());
+        sleep(clock.genesis - now()).await;
+        let before = usage()?;
+        let limit = clock.start(Slot(slots)) + PATIENCE - now();
+        if let Ok(Err(status)) = timeout(limit, follow(&client, slots, &mut completions)).await {
+            return Err(io::Error::other(status));
+        }
+        sleep(SETTLE).await;
+        let after = usage()?;
+
+        let mut hashes = BTreeMap::new();
+        for &block in completions.keys() {
+            let reader =
+                client.block(block.slot, Some(block.id)).await.map_err(io::Error::other)?;
+            hashes.insert(block, blake3::hash(&reader.read_to_end().await.unwrap_or_default()));
+        }
+        process.kill().await;
+        let (cpu_us, max_rss_bytes) = (after.cpu_us - before.cpu_us, after.max_rss_bytes);
+        Ok(Seen { completions, hashes, cpu_us, max_rss_bytes })
+    }
+
+    async fn start(&self, stage: &Stage<'_>, dir: &Path) -> io::Result<(Process, Client)> {
+        let (config, log) = (dir.join("node.toml"), dir.join("log"));
+        let api = Address::Unix(dir.join("api"));
+        let key = &stage.cast.keys[stage.node.get()];
+        kestrel_node::write_key_file(&dir.join("key"), key).map_err(io::Error::other)?;
+        let validators = toml::to_string(&stage.file).map_err(io::Error::other)?;
+        std::fs::write(dir.join("validators.toml"), validators)?;
+        let settings = toml::toml! {
+            key_file = "key"
+            validator_file = "validators.toml"
+            data_dir = "data"
+            api.listen = ["unix:api"]
+        };
+        std::fs::write(&config, settings.to_string())?;
+
+        let args = [super::NODE_COMMAND.as_ref(), config.as_os_str()];
+        let (mut process, _output) = Process::start(self.program, &args, &log)?;
+        loop {
+            if let Ok(client) = Client::connect(&Target::new(&api)).await {
+                return Ok((process, client));
+            }
+            if timeout(Duration::from_millis(20), process.exited()).await.is_ok() {
+                let log = std::fs::read_to_string(&log)?;
+                return Err(io::Error::other(format!("the node did not start: {log}")));
+            }
+        }
+    }
+}
+
+/// Notes when each block is complete, and moves the root along behind.
+async fn follow(
+    client: &Client,
+    slots: u64,
+    completions: &mut BTreeMap<BlockRef, Time>,
+) -> Result<(), kestrel_api::Status> {
+    let mut events = client.subscribe(Some(Slot(0))).await?;
+    while (completions.len() as u64) < slots {
+        let Event::Complete { info, .. } = events.next().await?.event else { continue };
+        completions.insert(info.block, now());
+        let is_final = |block: &&BlockRef| block.slot.0 + ROOT_LAG == info.block.slot.0;
+        if let Some(&root) = completions.keys().find(is_final) {
+            let client = client.clone();
+            tokio::spawn(async move { client.set_root(root).await });
+        }
+    }
+    Ok(())
+}
+
+fn judge(played: &[Played], seen: &Seen, mut heard: Heard) -> Trial {
+    heard.relayed.par_sort_unstable();
+    let (mut relay_waits, mut owed, mut delivered) = (Vec::new(), 0, 0);
+    for duty in played.iter().flat_map(|slot| &slot.duties) {
+        let first = heard.relayed.partition_point(|relayed| relayed.shred < duty.shred);
+        let rest = &heard.relayed[first..];
+        let copies = &rest[..rest.iter().take_while(|relayed| relayed.shred == duty.shred).count()];
+        owed += duty.children.len();
+        for &child in &duty.children {
+            let Ok(found) = copies.binary_search_by_key(&child, |copy| copy.to) else { continue };
+            let Relayed { at, .. } = copies[found];
+            delivered += 1;
+            // A shred that the node rebuilt before it arrived says nothing about relaying.
+            relay_waits.extend(duty.sent.filter(|&sent| sent <= at).map(|sent| at - sent));
+        }
+    }
+    let wait = |slot: &Played| Some(*seen.completions.get(&slot.block)? - slot.last_needed);
+    let is_held = |slot: &&Played| seen.hashes.get(&slot.block) == Some(&slot.hash);
+    let lag = played.iter().map(|slot| slot.lateness).max().unwrap_or_default();
+    let blocks = played.len();
+    Trial {
+        cpu_ms: seen.cpu_us as f64 / 1e3 / blocks as f64,
+        max_rss_mb: seen.max_rss_bytes as f64 / 1e6,
+        packets_in: played.iter().map(|slot| slot.packets).sum::<usize>() / blocks,
+        packets_out: delivered / blocks,
+        served: heard.served / blocks,
+        relay_ms: Waits::of(relay_waits),
+        complete_ms: Waits::of(played.iter().filter_map(wait).collect()),
+        failed_blocks: blocks - played.iter().filter(is_held).count(),
+        unrelayed: owed - delivered,
+        wrong_packets: heard.relayed.len() - delivered + heard.bad,
+        generator_lag_ms: lag.as_secs_f64() * 1e3,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_protocol::ValidatorIndex;
+
+    use super::*;
+    use crate::bench::generator::Duty;
+
+    /// Judges a node that owed shred 7 to validators 1 and 2, sent `relayed`, and stored `stored`.
+    fn judged(relayed: &[(u64, u32)], stored: &[u8]) -> [usize; 3] {
+        let block = BlockRef { slot: Slot(0), id: Default::default() };
+        let children = vec![ValidatorIndex(1), ValidatorIndex(2)];
+        let played = Played {
+            block,
+            hash: blake3::hash(b"block"),
+            packets: 1,
+            duties: vec![Duty { shred: 7, children, sent: None }],
+            last_needed: Time(0),
+            lateness: Duration::ZERO,
+        };
+        let hashes = [(block, blake3::hash(stored))].into();
+        let seen = Seen { completions: BTreeMap::new(), hashes, cpu_us: 0, max_rss_bytes: 0 };
+        let heard = |&(shred, to)| Relayed { shred, to: ValidatorIndex(to), at: Time(0) };
+        let heard = Heard { relayed: relayed.iter().map(heard).collect(), ..Heard::default() };
+        let trial = judge(&[played], &seen, heard);
+        [trial.failed_blocks, trial.unrelayed, trial.wrong_packets]
+    }
+
+    #[test]
+    fn a_node_is_right_only_if_it_stores_the_block_and_relays_exactly_what_it_owes() {
+        assert_eq!(judged(&[(7, 2), (7, 1)], b"block"), [0, 0, 0]);
+        assert_eq!(judged(&[(7, 2), (7, 1)], b"other"), [1, 0, 0]);
+        assert_eq!(judged(&[(7, 1)], b"block"), [0, 1, 0]);
+        assert_eq!(judged(&[(7, 1), (7, 2), (7, 2)], b"block"), [0, 0, 1]);
+        assert_eq!(judged(&[(7, 1), (7, 3)], b"block"), [0, 1, 1]);
+        assert_eq!(judged(&[(7, 1), (8, 2)], b"block"), [0, 1, 1]);
+    }
+}

@@ -1,0 +1,172 @@
+//! Stands between a node and its socket, and plays the network and the node's mischief.
+//!
+//! A packet from the node passes its [`Mischief`], if it has any, and then its [`Link`]. It waits
+//! out its delay here at the sender, and then really crosses the kernel. So a node that is killed
+//! or frozen takes its packets in flight with it, which is harsher than a real network.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use kestrel_adversary::{Datagram, Mischief};
+use kestrel_node::{Hook, Wire};
+use kestrel_protocol::{Cluster, Time, Transmit, Uncached, ValidatorIndex};
+use kestrel_scenario::link::{Link, Network};
+use kestrel_scenario::script::Plan;
+use kestrel_scenario::time::{self, Micros, NEVER};
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::{Note, Tally};
+
+/// Packets that are being delayed until one time.
+#[derive(Default)]
+struct Held {
+    leaving: Vec<(ValidatorIndex, Datagram)>,
+    arriving: Vec<Vec<u8>>,
+}
+
+pub(super) struct Rig {
+    link: Link,
+    mischief: Option<Mischief>,
+    /// By the time of their release. It holds what the node sends during the longest delay.
+    held: BTreeMap<Micros, Held>,
+    /// Former values of that map, whose memory is used again.
+    emptied: Vec<Held>,
+    /// Those times are rounded up to a multiple of this, so that one wake-up serves many packets.
+    /// The rounding stands in for up to half of the scenario's jitter.
+    grain: Micros,
+    /// The node's monotonic time at genesis, in microseconds. No fault moves it.
+    genesis: Micros,
+    tally: Arc<Mutex<Tally>>,
+    /// To whom each packet since the last tick was sent, and its length.
+    untallied: Vec<(usize, usize)>,
+    notes: UnboundedSender<Note>,
+}
+
+impl Rig {
+    /// The rig of `node`.
+    pub fn new(
+        plan: &Arc<Plan>,
+        cluster: &Cluster,
+        node: usize,
+        now: Micros,
+        tally: Arc<Mutex<Tally>>,
+        notes: UnboundedSender<Note>,
+    ) -> Self {
+        tally.lock().expect("no holder panics").addressed = vec![0; plan.world.nodes.len()];
+        let grain = time::from_ms((plan.scenario.network.jitter_ms / 2.0).clamp(1.0, 2.5));
+        Self {
+            link: Link::new(Network::new(plan.clone()), node).beside_jitter(grain),
+            grain,
+            mischief: Mischief::new(plan, &Arc::new(cluster.clone()), node, &Uncached, now),
+            held: BTreeMap::new(),
+            emptied: Vec::new(),
+            genesis: (cluster.clock().genesis.0 / 1_000) as Micros,
+            tally,
+            untallied: Vec::new(),
+            notes,
+        }
+    }
+
+    fn now(&self, wire: &Wire) -> Micros {
+        (wire.now().0 / 1_000) as Micros - self.genesis
+    }
+
+    fn send(&mut self, wire: &mut Wire, to: usize, datagram: Datagram) {
+        let (now, len, peer) = (self.now(wire), datagram.wire_len(), ValidatorIndex(to as u32));
+        let arrivals = self.link.send(now, to, len);
+        let copies = std::iter::repeat_n(datagram, arrivals.len());
+        for (arrival, mut copy) in arrivals.zip(copies) {
+            if let Some(damage) = arrival.damage {
+                let mut bytes = copy.to_bytes();
+                damage.apply(&mut bytes);
+                copy = Datagram::Raw(bytes.into());
+            }
+            if arrival.at <= now {
+                release(wire, peer, copy);
+            } else {
+                self.held_until(arrival.at).leaving.push((peer, copy));
+            }
+        }
+        self.untallied.push((to, len));
+    }
+
+    /// A lock for each packet would cost a tenth of what the node itself spends on sending it.
+    fn update_tally(&mut self) {
+        let mut tally = self.tally.lock().expect("no holder panics");
+        tally.counters = self.link.counters();
+        self.untallied.drain(..).for_each(|(to, len)| tally.addressed[to] += len as u64);
+    }
+
+    fn held_until(&mut self, at: Micros) -> &mut Held {
+        self.held
+            .entry(at + (-at).rem_euclid(self.grain))
+            .or_insert_with(|| self.emptied.pop().unwrap_or_default())
+    }
+
+    fn drain_mischief(&mut self, wire: &mut Wire) {
+        while let Some((to, datagram)) = self.mischief.as_mut().and_then(Mischief::poll_send) {
+            self.send(wire, to, datagram);
+        }
+        while let Some(slot) = self.mischief.as_mut().and_then(Mischief::poll_cheated) {
+            // Nobody listens only once the process is ending.
+            let _ = self.notes.send(Note::Cheated(slot));
+        }
+    }
+}
+
+fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Datagram) {
+    match datagram {
+        Datagram::Packet(packet) => wire.send(Transmit { to, packet, is_bulk: false }),
+        Datagram::Raw(bytes) => wire.send_raw(to, bytes),
+    }
+}
+
+impl Hook for Rig {
+    fn outgoing(&mut self, wire: &mut Wire, Transmit { to, packet, .. }: Transmit) {
+        let now = self.now(wire);
+        match &mut self.mischief {
+            Some(mischief) => mischief.pass(now, to.get(), packet),
+            None => return self.send(wire, to.get(), Datagram::Packet(packet)),
+        }
+        self.drain_mischief(wire);
+    }
+
+    fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
+        let (now, mut due) = (self.now(wire), Vec::with_capacity(datagrams.len()));
+        for &datagram in datagrams {
+            match self.link.receive(now, datagram.len()) {
+                Some(at) if at <= now => due.push(datagram),
+                Some(at) => self.held_until(at).arriving.push(datagram.to_vec()),
+                None => {}
+            }
+        }
+        wire.deliver(&due);
+    }
+
+    fn tick(&mut self, wire: &mut Wire) {
+        let now = self.now(wire);
+        while let Some(due) = self.held.first_entry().filter(|first| *first.key() <= now) {
+            let mut held = due.remove();
+            held.leaving.drain(..).for_each(|(to, datagram)| release(wire, to, datagram));
+            wire.deliver(&Vec::from_iter(held.arriving.iter().map(Vec::as_slice)));
+            held.arriving.clear();
+            self.emptied.push(held);
+        }
+        if let Some(mischief) = &mut self.mischief {
+            mischief.tick(now);
+            self.drain_mischief(wire);
+        }
+        self.update_tally();
+    }
+
+    fn next_deadline(&self) -> Time {
+        if !self.untallied.is_empty() {
+            return Time(0);
+        }
+        let held = self.held.keys().next().copied().unwrap_or(NEVER);
+        match held.min(self.mischief.as_ref().map_or(NEVER, Mischief::next_deadline)) {
+            NEVER.. => Time::NEVER,
+            at => Time((at + self.genesis) as u64 * 1_000),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! One node's process: the ordinary node and its API, with the scenario wrapped around them.
+//!
+//! The wrapping uses the seams that any user of the node library has: a hook on the wire, a disk,
+//! and a clock offset. It follows the plan by the clock, so the launcher gives it no orders. What
+//! only the wrapping knows, it prints as [`Note`]s, one to a line.
+
+mod disk;
+mod link_hook;
+
+use std::io::Write;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use kestrel_api::server::{Options, Server};
+use kestrel_node::{Config, Node};
+use kestrel_scenario::record::Counters;
+use kestrel_scenario::script::Plan;
+use kestrel_scenario::time::MILLI;
+use kestrel_shred::Slot;
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+
+use self::disk::FillingDisk;
+use self::link_hook::Rig;
+use super::clock::Clock;
+use crate::process;
+use crate::process::cores;
+use crate::scratch::Layout;
+
+/// The cores that a node has to itself at the usual turn, and the most that turns are stretched by.
+const CORES_PER_NODE: usize = 4;
+const MOST_CROWDING: usize = 16;
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// What a node's process tells the launcher.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Note {
+    /// The API is open.
+    Listening,
+    /// The node has sent the last of its cheat.
+    Cheated(Slot),
+    /// The answer to SIGUSR1.
+    Tally(Tally),
+}
+
+/// What a process has counted since it started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Tally {
+    pub counters: Counters,
+    /// The bytes that it sent to each node, lost ones too.
+    pub addressed: Vec<u64>,
+}
+
+/// Runs node number `node` of the run in `folder`, until it is killed.
+pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
+    process::die_with_launcher()?;
+    let layout = Layout(folder.to_owned());
+    let plan: Arc<Plan> = serde_json::from_slice(&std::fs::read(layout.plan())?)?;
+    let cluster = kestrel_node::read_validator_file(&layout.validators())?;
+    let clock = Clock::new(cluster.clock().genesis.0 / 1_000_000);
+
+    let (notes, to_print) = mpsc::unbounded_channel();
+    let tally = Arc::<Mutex<Tally>>::default();
+    let skew_ms = plan.world.nodes[node].clock_skew / MILLI;
+    let rig = Rig::new(&plan, &cluster, node, clock.now(), tally.clone(), notes);
+    let mut config = Config::new(cluster, plan.test_key(node), layout.data(node));
+    config.hook = Some(Box::new(rig));
+    config.disk = Some(Arc::new(FillingDisk::new(&plan, node, clock)));
+    let steps = plan.clone();
+    config.clock_offset = Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
+    config.turn *= crowding(&plan, node);
+    if plan.world.nodes[node].link_mbit > 0 {
+        // Junk must take its share of the link, so the rig has to see it.
+        config.flood_filter_threads = 0;
+    }
+    let api = Options { listen: vec![layout.api(node)], ..Options::default() };
+    let node = Node::start(config)?;
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let server = Server::bind(&api).await?;
+        tokio::select! {
+            () = server.serve(node.clone()) => Err("the node has stopped".into()),
+            failed = inform(&node, &tally, to_print) => failed,
+        }
+    })
+}
+
+/// How many times longer than usual the turns of `node` are. Waking costs more than a few packets
+/// do, and a core cannot wake dozens of processes every millisecond.
+fn crowding(plan: &Plan, node: usize) -> u32 {
+    let neighbours = plan.world.nodes_on(plan.world.host_of(node)).count();
+    (neighbours * CORES_PER_NODE / cores()).clamp(1, MOST_CROWDING) as u32
+}
+
+/// Keeps the launcher informed. `notes` gets at most one for each slot of the plan.
+async fn inform(
+    node: &Node,
+    tally: &Mutex<Tally>,
+    mut notes: mpsc::UnboundedReceiver<Note>,
+) -> Result<(), Failure> {
+    let mut asked = signal(SignalKind::user_defined1())?;
+    let mut note = Note::Listening;
+    loop {
+        writeln!(std::io::stdout(), "{}", serde_json::to_string(&note)?)?;
+        note = tokio::select! {
+            Some(note) = notes.recv() => note,
+            _ = asked.recv() => {
+                let network = node.stats().await?.network;
+                let mut tally = tally.lock().expect("no holder panics").clone();
+                tally.counters.uninjected_drops = network.socket_drops + network.send_drops;
+                Note::Tally(tally)
+            }
+        };
+    }
+}

@@ -1,0 +1,302 @@
+//! The stand-in consensus at one node: a client of its public API that notes all that passes.
+//!
+//! Times are taken here, as an event arrives, and hashes here, from bytes that came back. Nothing
+//! in the record rests on the node's own clock or hashes.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_api::client::{Event, Subscription, TimedEvent};
+use kestrel_api::{Client, Code, Status, Target};
+use kestrel_protocol::Time;
+use kestrel_scenario::digest::Digest;
+use kestrel_scenario::record::{Entry, Occasion, What};
+use kestrel_scenario::script::PlannedFault;
+use kestrel_scenario::time::{MILLI, Micros};
+use kestrel_shred::{BlockRef, Slot};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use super::run::Run;
+
+/// The pause before something that failed is tried again.
+const RETRY: Duration = Duration::from_millis(50);
+
+/// A node that takes longer than this to give a block is not answering.
+const READ_TIME: Duration = Duration::from_secs(30);
+
+/// How long after its slot a block counts as a sign of trouble.
+const LATE: Micros = 300 * MILLI;
+
+/// An event, without the details that a replay may have forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fact {
+    Complete(BlockRef),
+    Connected(BlockRef),
+    Rooted(BlockRef),
+    Pruned(BlockRef),
+    Missing(Slot),
+    Invalid(Slot),
+    Equivocation(Slot),
+    Sent(Slot),
+}
+
+impl Fact {
+    fn of(what: &What) -> Option<Self> {
+        Some(match *what {
+            What::Complete { block, .. } => Self::Complete(block),
+            What::Connected { block } => Self::Connected(block),
+            What::Rooted { root } => Self::Rooted(root),
+            What::Pruned { block } => Self::Pruned(block),
+            What::Missing { slot } => Self::Missing(slot),
+            What::Invalid { slot } => Self::Invalid(slot),
+            What::Equivocation { slot, .. } => Self::Equivocation(slot),
+            What::Sent { slot } => Self::Sent(slot),
+            _ => return None,
+        })
+    }
+}
+
+/// What a node has said, and when it last did. It outlives the node's processes, and holds a few
+/// entries for each slot.
+#[derive(Debug, Default)]
+pub(super) struct Heard {
+    facts: BTreeMap<Fact, Micros>,
+    /// What it said before this was about a disk that it no longer has.
+    disk_since: Option<Micros>,
+}
+
+impl Heard {
+    /// What an earlier launcher of this host noted of a node.
+    pub fn recall<'a>(entries: impl Iterator<Item = &'a Entry>) -> Self {
+        let facts = entries.filter_map(|entry| Some((Fact::of(&entry.what)?, entry.at)));
+        Self { facts: facts.collect(), disk_since: None }
+    }
+
+    pub fn lose_disk(&mut self, at: Micros) {
+        self.disk_since = Some(at);
+    }
+
+    pub fn has_completed(&self, block: BlockRef) -> bool {
+        self.stands(Fact::Complete(block))
+    }
+
+    pub fn has_rooted(&self, block: BlockRef) -> bool {
+        self.stands(Fact::Rooted(block))
+    }
+
+    fn stands(&self, fact: Fact) -> bool {
+        self.facts.get(&fact).is_some_and(|&at| Some(at) >= self.disk_since)
+    }
+
+    /// Takes a fact, and says whether it is an event that the record lacks.
+    fn take(&mut self, fact: Fact, timed: &TimedEvent, at: Micros) -> bool {
+        let stood = self.stands(fact);
+        let known = self.facts.insert(fact, at).is_some();
+        match timed {
+            TimedEvent { replayed: false, .. } => true,
+            // With no time, it says only what the disk holds now, or lacks.
+            TimedEvent { at: Time(0), .. } => !known && !matches!(fact, Fact::Missing(_)),
+            _ => !stood,
+        }
+    }
+}
+
+/// The client of one process of one node.
+#[derive(Clone)]
+pub(super) struct Consensus {
+    run: Arc<Run>,
+    node: usize,
+    calls: Client,
+    /// A connection and threads of its own, so that no event waits behind a block.
+    reads: Client,
+}
+
+impl Consensus {
+    pub async fn connect(run: &Arc<Run>, node: usize) -> Result<Self, Status> {
+        let target = Target::new(run.layout.api(node));
+        let calls = Client::connect(&target).await?;
+        let reads = run.readers.spawn(async move { Client::connect(&target).await });
+        let reads = reads.await.map_err(|error| Status::cancelled(error.to_string()))??;
+        Ok(Self { run: run.clone(), node, calls, reads })
+    }
+
+    /// Hands the leader its block, piece by piece as the plan has it.
+    pub async fn publish(self, slot: Slot) {
+        let Self { run, node, calls, .. } = &self;
+        let planned = run.plan.slot(slot).expect("cues come from the plan");
+        run.note(*node, What::Publish { slot, parent: planned.parent, len: planned.len as u64 });
+        let mut publisher = calls.begin_block(slot, planned.parent);
+        let (plan, copy) = (run.plan.clone(), planned.clone());
+        let making = tokio::task::spawn_blocking(move || plan.contents(&copy, copy.finalized));
+        let Ok(bytes) = making.await else { return };
+        let published = async {
+            for (due, piece) in run.plan.feed(planned) {
+                run.clock.sleep_until(due).await;
+                publisher.append(bytes.slice(piece)).await?;
+            }
+            publisher.finish().await
+        };
+        if let Err(status) = published.await {
+            run.note(*node, What::PublishFailed { slot, error: status.message().into() });
+        }
+    }
+
+    /// Tells the node the root.
+    pub fn set_root(self, root: BlockRef) -> impl Future<Output = ()> {
+        self.run.note(self.node, What::SetRoot { root });
+        async move {
+            // Any other failure is made good by the next root, or shows as a node that lags.
+            if self.calls.set_root(root).await.is_err_and(|e| e.code() == Code::FailedPrecondition)
+            {
+                self.run.note(self.node, What::RootRefused { root });
+            }
+        }
+    }
+
+    /// Notes the node's events, and reads back each block that it completes, for ever.
+    pub async fn follow(self, heard: Arc<watch::Sender<Heard>>) {
+        // It holds at most every version of every slot.
+        let (completed, mut unread) = mpsc::unbounded_channel();
+        let listen = async {
+            loop {
+                if let Ok(events) = self.calls.subscribe(Some(Slot(0))).await {
+                    self.listen(events, &heard, &completed).await;
+                }
+                sleep(RETRY).await;
+            }
+        };
+        let read_back = async {
+            while let Some(block) = unread.recv().await {
+                self.read_once(block, Occasion::Completed).await;
+            }
+        };
+        tokio::join!(listen, read_back);
+    }
+
+    async fn listen(
+        &self,
+        mut events: Subscription,
+        heard: &watch::Sender<Heard>,
+        completed: &mpsc::UnboundedSender<BlockRef>,
+    ) {
+        while let Ok(timed) = events.next().await {
+            let Some((what, proof)) = describe(timed.event.clone()) else { continue };
+            let at = self.run.clock.now();
+            let mut is_news = true;
+            if let Some(fact) = Fact::of(&what) {
+                heard.send_modify(|heard| is_news = heard.take(fact, &timed, at));
+            }
+            if !is_news {
+                continue;
+            }
+            if let What::Complete { block, .. } = what
+                && !self.leaves_for_the_end(block, at)
+            {
+                completed.send(block).expect("the reader lasts as long as the listener");
+            }
+            self.run.scribe.note(Entry { at, node: self.node, what }, proof);
+        }
+    }
+
+    /// A late block means a busy disk, which all nodes here share. Reading it now would make that
+    /// worse, so it is left to the last reading, if that is sure to cover it.
+    fn leaves_for_the_end(&self, block: BlockRef, completed: Micros) -> bool {
+        let plan = &self.run.plan;
+        let will_lose = |(_, fault): (_, &PlannedFault)| {
+            fault.kind.loses_data() && completed < fault.reach().until
+        };
+        completed > plan.span_of(block.slot).until + LATE
+            && plan.on_chain(block)
+            && plan.must_catch_up(self.node)
+            && !plan.faults_of(self.node).any(will_lose)
+    }
+
+    /// Reads blocks that the node has completed, once each.
+    pub async fn read_each(self, blocks: Vec<BlockRef>, occasion: Occasion) {
+        for block in blocks {
+            self.read_once(block, occasion).await;
+        }
+    }
+
+    /// Reads the whole chain. Until the deadline, the node may still fetch what it lacks.
+    pub async fn read_final(&self) {
+        for &block in &self.run.plan.chain {
+            let hash = loop {
+                match self.read(block).await {
+                    Some(Some(hash)) => break Some(hash),
+                    _ if self.run.clock.now() < self.run.plan.deadline() => sleep(RETRY).await,
+                    Some(None) => break None,
+                    None => return,
+                }
+            };
+            self.run.note(self.node, What::Read { block, hash, occasion: Occasion::Final });
+        }
+    }
+
+    async fn read_once(&self, block: BlockRef, occasion: Occasion) {
+        if let Some(hash) = self.read(block).await {
+            self.run.note(self.node, What::Read { block, hash, occasion });
+        }
+    }
+
+    /// `Some(None)` if the node says that it cannot give the block; `None` if it says nothing.
+    async fn read(&self, block: BlockRef) -> Option<Option<Digest>> {
+        let client = self.reads.clone();
+        let reading = self.run.readers.spawn(timeout(READ_TIME, async move {
+            let mut reader = client.block(block.slot, Some(block.id)).await?;
+            let mut hasher = blake3::Hasher::new();
+            while let Some(bytes) = reader.next().await? {
+                hasher.update(&bytes);
+            }
+            Ok::<Digest, Status>(hasher.finalize().into())
+        }));
+        match reading.await.ok()?.ok()? {
+            Ok(hash) => Some(Some(hash)),
+            // Only a status that the connection made up has a cause.
+            Err(status) if status.source().is_some() => None,
+            Err(status) => {
+                let lacks = [Code::NotFound, Code::Unavailable, Code::DataLoss];
+                lacks.contains(&status.code()).then_some(None)
+            }
+        }
+    }
+}
+
+/// An event as the record has it, and the proof that comes with it.
+fn describe(event: Event) -> Option<(What, Option<Vec<u8>>)> {
+    let what = match event {
+        Event::Equivocation(proof) => {
+            let bytes = proof.to_bytes();
+            let what = What::Equivocation { slot: proof.slot(), proof: Digest::of(&bytes) };
+            return Some((what, Some(bytes)));
+        }
+        Event::Complete { info, repaired, later_wave } => What::Complete {
+            block: info.block,
+            parent: info.parent,
+            len: info.len.into(),
+            repaired,
+            later_wave,
+        },
+        Event::Connected(block) => What::Connected { block },
+        Event::Missing(slot) => What::Missing { slot },
+        Event::Invalid(slot) => What::Invalid { slot },
+        Event::Rooted(root) => What::Rooted { root },
+        Event::RootRefused(root) => What::RootRefused { root },
+        Event::Pruned(block) => What::Pruned { block },
+        Event::Sent(block) => What::Sent { slot: block.slot },
+        Event::Ready => What::Ready,
+        Event::DiskFault => What::DiskFault,
+        Event::Voided(block) => What::Voided { block },
+        Event::ProofVoided(slot) => What::ProofVoided { slot },
+        // The call that published says why it failed.
+        Event::PublishFailed(..)
+        | Event::NotReady(_)
+        | Event::EpochAdded(_)
+        | Event::DiskRecovered => return None,
+        _ => return None,
+    };
+    Some((what, None))
+}

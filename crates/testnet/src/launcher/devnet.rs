@@ -1,0 +1,182 @@
+//! Keeps a cluster alive after its scenario, for people to play with.
+//!
+//! There is no plan here, so this consensus goes by what it hears. Each leader is given a small
+//! block on top of the latest one that was sent, unless somebody else has begun to publish in that
+//! slot: then their block is waited for, and built on. The root trails the tip.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use kestrel_api::client::Event;
+use kestrel_api::{Client, Code, Target};
+use kestrel_protocol::{BlockInfo, Cluster};
+use kestrel_scenario::time::{self, Micros, SECOND, Span};
+use kestrel_shred::{BlockRef, Slot};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::run::Run;
+
+/// How long into each slot a user has to begin a block of their own.
+const USERS_FIRST: Micros = SECOND / 10;
+
+/// How long after its slot's start a block is shown.
+const SHOW_AFTER: Micros = 3 * SECOND / 2;
+
+/// How long after its slot's start a block is rooted. A user's block may build on any later one.
+const ROOT_AFTER: Micros = 6 * SECOND;
+
+/// How long a node has to answer a call, or a user to finish a block.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A block that some node has completed.
+struct Seen {
+    info: BlockInfo,
+    nodes: usize,
+    /// From the first node completing it, which is its leader, until the latest.
+    spread: Span,
+}
+
+struct Devnet<'a> {
+    run: &'a Run,
+    cluster: Cluster,
+    clients: BTreeMap<usize, Client>,
+    /// The blocks above the root.
+    blocks: BTreeMap<Slot, Seen>,
+    tip: Option<BlockRef>,
+    next_shown: Slot,
+    footer: ProgressBar,
+}
+
+/// Runs the devnet on the nodes in `pids` for ever.
+pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()> {
+    let cluster = kestrel_node::read_validator_file(&run.layout.validators());
+    let cluster = cluster.map_err(io::Error::other)?;
+    let (completions, mut heard) = mpsc::channel(1024);
+    let (mut tasks, mut clients) = (JoinSet::new(), BTreeMap::new());
+    for &node in pids.keys() {
+        if let Ok(client) = Client::connect(&Target::new(run.layout.api(node))).await {
+            tasks.spawn(listen(client.clone(), run.clock, completions.clone()));
+            clients.insert(node, client);
+        }
+    }
+    let footer = pin(commands(run, &pids).unwrap_or_default());
+    let (tip, next_shown) = (run.plan.chain.last().copied(), next_slot(run));
+    let mut devnet =
+        Devnet { run, cluster, clients, blocks: BTreeMap::new(), tip, next_shown, footer };
+    // The slot of a user's block that is being waited for.
+    let mut awaited = None;
+    loop {
+        let slot = next_slot(run);
+        let start = run.plan.span_of(slot).from;
+        loop {
+            tokio::select! {
+                Some((info, at)) = heard.recv() => devnet.count(info, at),
+                () = run.clock.sleep_until(start + USERS_FIRST) => break,
+            }
+        }
+        awaited =
+            awaited.filter(|&(slot, until)| !devnet.blocks.contains_key(&slot) && start < until);
+        if awaited.is_none() && devnet.publish(slot).await == Err(Code::AlreadyExists) {
+            awaited = Some((slot, start + PATIENCE.as_micros() as Micros));
+        }
+        devnet.show(start - SHOW_AFTER);
+        while tasks.try_join_next().is_some() {}
+        devnet.move_root(start - ROOT_AFTER, &mut tasks);
+    }
+}
+
+fn next_slot(run: &Run) -> Slot {
+    Slot((run.clock.now() / run.plan.time_of(1.0)) as u64).next()
+}
+
+async fn listen(client: Client, clock: super::clock::Clock, to: mpsc::Sender<(BlockInfo, Micros)>) {
+    let Ok(mut events) = client.subscribe(None).await else { return };
+    while let Ok(notice) = events.next().await {
+        if let Event::Complete { info, .. } = notice.event
+            && to.send((info, clock.now())).await.is_err()
+        {
+            return;
+        }
+    }
+}
+
+/// What to type in another terminal; `None` if no node is running.
+fn commands(run: &Run, pids: &BTreeMap<usize, u32>) -> Option<String> {
+    let ((&first, _), (last, pid)) = pids.first_key_value().zip(pids.last_key_value())?;
+    let watched = *pids.keys().nth(pids.len() / 2)?;
+    let (kestrel, api) = (run.program.display(), |node| run.layout.api(node));
+    let lines = [
+        format!("\nThe devnet is running with {} nodes, and keys for tests only.", pids.len()),
+        "In another terminal:\n".into(),
+        format!("  {kestrel} publish --api {} FILE", api(first)),
+        format!("  {kestrel} watch --api {}", api(watched)),
+        format!("  {kestrel} get --api {} SLOT", api(watched)),
+        format!("  kill {pid}  # node {last}"),
+        "\nCtrl-C stops it and removes its data.".into(),
+    ];
+    Some(lines.join("\n"))
+}
+
+/// Keeps `text` at the foot of a terminal, or the slots would scroll it away within seconds.
+/// Anywhere else it is printed once.
+fn pin(text: String) -> ProgressBar {
+    let footer = ProgressBar::with_draw_target(None, ProgressDrawTarget::stdout());
+    if footer.is_hidden() {
+        println!("{text}\n");
+    }
+    footer.set_style(ProgressStyle::with_template("{msg}").expect("the template is valid"));
+    footer.set_message(text);
+    footer
+}
+
+impl Devnet<'_> {
+    fn count(&mut self, info: BlockInfo, at: Micros) {
+        let seen = self.blocks.entry(info.block.slot).or_insert(Seen {
+            info,
+            nodes: 0,
+            spread: Span::new(at, at),
+        });
+        (seen.nodes, seen.spread.until) = (seen.nodes + 1, at);
+        self.tip = self.tip.max(Some(info.block));
+    }
+
+    async fn publish(&mut self, slot: Slot) -> Result<(), Code> {
+        let leader = self.clients.get(&self.cluster.leader(slot).get()).ok_or(Code::Unavailable)?;
+        let bytes = format!("The devnet's own block for slot {}.\n", slot.0);
+        let published = timeout(PATIENCE, leader.publish(slot, self.tip, bytes)).await;
+        self.tip = Some(published.map_err(|_| Code::Unavailable)?.map_err(|status| status.code())?);
+        Ok(())
+    }
+
+    /// Prints a line for each slot that started by `until`.
+    fn show(&mut self, until: Micros) {
+        while self.run.plan.span_of(self.next_shown).from <= until {
+            let slot = self.next_shown;
+            let fate = self.blocks.get(&slot).map_or("skipped".into(), |seen| {
+                let ms = time::to_ms(seen.spread.until - seen.spread.from);
+                let (len, nodes, all) = (seen.info.len, seen.nodes, self.clients.len());
+                format!("{len:>8} bytes on {nodes} of {all} nodes in {ms:.0} ms")
+            });
+            let leader = self.cluster.leader(slot).get();
+            self.footer.suspend(|| println!("slot {:<6} leader {leader:<4} {fate}", slot.0));
+            self.next_shown = slot.next();
+        }
+    }
+
+    /// Roots the tip's latest ancestor that started by `until`.
+    fn move_root(&mut self, until: Micros, tasks: &mut JoinSet<()>) {
+        let parent = |block: &BlockRef| self.blocks.get(&block.slot)?.info.parent;
+        let old = |block: &BlockRef| self.run.plan.span_of(block.slot).from <= until;
+        let Some(root) = std::iter::successors(self.tip, parent).find(old) else { return };
+        self.blocks = self.blocks.split_off(&root.slot.next());
+        for client in self.clients.values() {
+            let client = client.clone();
+            // A node that was killed misses its roots, which is as it should be.
+            tasks.spawn(async move { drop(timeout(PATIENCE, client.set_root(root)).await) });
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! A run from start to finish, on this host.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_scenario::record::{Mode, Record, Recorder};
+use kestrel_scenario::script::Plan;
+use kestrel_scenario::time::{MILLI, Micros};
+use tokio::net::UdpSocket;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::task::JoinSet;
+
+use super::addresses::{Addresses, binding};
+use super::clock::{Clock, Offsets, unix_now};
+use super::consensus::Heard;
+use super::preflight::Resources;
+use super::progress::Progress;
+use super::record_writer::{Desk, Finished, Scribe};
+use super::run::Run;
+use super::supervisor::Minder;
+use super::{ClusterError, Options, devnet};
+use crate::process::cores;
+use crate::scratch::Scratch;
+
+/// Every node must be up this long before genesis, so that the first leader can take its view.
+const WARM_UP: Micros = 800 * MILLI;
+
+/// How often the time allowed for starting is doubled, before the launcher gives up.
+const START_ATTEMPTS: u32 = 5;
+
+const TEST_KEYS_ONLY: &str =
+    "# FOR TESTS ONLY: these keys follow from a scenario's seed, so anyone can sign with them.\n";
+
+/// This host's nodes, started. Dropping it kills them and removes their data.
+pub struct Cluster {
+    minders: Vec<Minder>,
+    run: Arc<Run>,
+    /// When this launcher took up the plan.
+    joined: Micros,
+    record: Option<Finished>,
+    interrupts: Interrupts,
+    // Dropped in this order: the tasks, which own processes, and then the folder.
+    runtime: Runtime,
+    _readers: Runtime,
+    _scratch: Scratch,
+}
+
+/// Checks that the machine can carry its share of `plan`, and starts those nodes.
+pub fn launch(plan: Arc<Plan>, options: &Options) -> Result<Cluster, ClusterError> {
+    if plan.epochs.len() > 1 {
+        return Err(ClusterError::Epochs);
+    }
+    let Some(share) = &options.share else { return launch_alone(&plan, options) };
+    let addresses = Addresses::resolve(&share.hosts)?;
+    let mut cluster = Cluster::prepare(&plan, options, &addresses, share.genesis_unix_ms)?;
+    // A node that cannot start is in the record, and the others go on.
+    match cluster.start() {
+        Err(ClusterError::Io(error)) => eprintln!("{error}"),
+        started => started?,
+    }
+    Ok(cluster)
+}
+
+/// Genesis is in the validator file, so it must be chosen before any node starts.
+fn launch_alone(plan: &Arc<Plan>, options: &Options) -> Result<Cluster, ClusterError> {
+    let nodes = plan.world.nodes.len() as u32;
+    // Most of a node's start goes on agreeing on a key with every other.
+    let work = (Duration::from_millis(50) + Duration::from_micros(120) * nodes) * nodes;
+    let mut allowed = Duration::from_millis(400) + work / cores() as u32;
+    for _ in 0..START_ATTEMPTS {
+        let genesis = unix_now() + allowed + Duration::from_micros(WARM_UP as u64);
+        let genesis = genesis.as_millis() as u64;
+        let mut cluster = Cluster::prepare(plan, options, &Addresses::local(), genesis)?;
+        cluster.start()?;
+        let late = cluster.run.clock.now() + WARM_UP;
+        if late <= 0 {
+            return Ok(cluster);
+        }
+        allowed = 2 * (allowed + Duration::from_micros(late as u64));
+        eprintln!("the nodes were slow to start; starting again, and allowing {allowed:.1?}");
+    }
+    Err(io::Error::other("this machine is too busy to start the nodes in time").into())
+}
+
+impl Cluster {
+    /// Sets up all but the nodes' processes.
+    fn prepare(
+        plan: &Arc<Plan>,
+        options: &Options,
+        addresses: &Addresses,
+        genesis_unix_ms: u64,
+    ) -> Result<Self, ClusterError> {
+        let (runtime, readers) = runtimes()?;
+        let interrupts = runtime.block_on(async { Interrupts::new() })?;
+        let host = options.share.as_ref().map_or(0, |share| share.index);
+        let clock = Clock::new(genesis_unix_ms);
+        let rejoins = options.share.is_some() && clock.now() >= 0;
+        let scratch = make_folder(plan, options, genesis_unix_ms, rejoins)?;
+        addresses.check(&plan.world)?;
+        let layout = scratch.layout();
+        let file = plan.validator_file(genesis_unix_ms, |node| addresses.of(&plan.world, node));
+        let file = toml::to_string(&file).map_err(io::Error::other)?;
+        std::fs::write(layout.validators(), TEST_KEYS_ONLY.to_owned() + &file)?;
+        std::fs::write(layout.plan(), serde_json::to_vec(plan).map_err(io::Error::other)?)?;
+
+        let recorder = Recorder::new(Mode::Cluster, plan.clone(), host).at_genesis(genesis_unix_ms);
+        let (recorder, earlier) = match &options.events {
+            Some(path) if rejoins => (recorder.appending(path)?, Some(Record::read(&[path])?)),
+            Some(path) => (recorder.writing(path)?, None),
+            None => (recorder, None),
+        };
+        let probing = options.share.as_ref().map(|_| probe(&runtime, addresses, host, clock));
+        let (progress, offsets) = (Progress::new(plan.clone()), probing.transpose()?);
+        let (scribe, record) = Scribe::start(Desk { recorder, progress, clock, offsets });
+        let (plan, program) = (plan.clone(), options.program.clone());
+        let run = Run { plan, program, layout, clock, scribe, readers: readers.handle().clone() };
+        let run = Arc::new(run);
+        let earlier = || earlier.iter().flat_map(|record| &record.parts).flat_map(|p| &p.entries);
+        let minders = run.plan.world.nodes_on(host).map(|node| {
+            Minder::new(run.clone(), node, Heard::recall(earlier().filter(|e| e.node == node)))
+        });
+        Ok(Self {
+            minders: minders.collect(),
+            joined: if rejoins { clock.now() } else { Micros::MIN },
+            run,
+            record: Some(record),
+            interrupts,
+            runtime,
+            _readers: readers,
+            _scratch: scratch,
+        })
+    }
+
+    fn start(&mut self) -> Result<(), ClusterError> {
+        self.each(async |mut minder| (minder.start().await, minder))
+    }
+
+    /// Plays the plan to its end, and returns this host's record. The nodes are still running.
+    pub fn play(&mut self) -> Result<Record, ClusterError> {
+        let joined = self.joined;
+        self.each(move |mut minder| async move { (minder.play(joined).await, minder) })?;
+        if self.run.plan.world.hosts > 1 {
+            // Nodes elsewhere may need these until the deadline.
+            let lingering = self.run.clock.sleep_until(self.run.plan.deadline());
+            self.runtime.block_on(self.interrupts.unless(lingering))?;
+        }
+        self.each(async |mut minder| {
+            minder.account().await;
+            (Ok(()), minder)
+        })?;
+        self.run.scribe.end();
+        let record = self.record.take().and_then(|scribe| scribe.join().ok()?);
+        Ok(record.ok_or_else(|| io::Error::other("the record was lost"))??)
+    }
+
+    /// Keeps the nodes that are still up running as a devnet, until the user interrupts it.
+    pub fn keep(mut self) -> Result<(), ClusterError> {
+        let pids = self.minders.iter().enumerate();
+        let pids = pids.filter_map(|(node, minder)| Some((node, minder.pid()?))).collect();
+        self.minders.iter_mut().for_each(Minder::hang_up);
+        let devnet = self.interrupts.unless(devnet::keep(&self.run, pids));
+        Ok(self.runtime.block_on(devnet).unwrap_or(Ok(()))?)
+    }
+
+    /// Takes every minder through one phase, side by side, and returns the first failure.
+    fn each<F>(&mut self, phase: impl Fn(Minder) -> F) -> Result<(), ClusterError>
+    where
+        F: Future<Output = (io::Result<()>, Minder)> + Send + 'static,
+    {
+        let _context = self.runtime.enter();
+        let tasks = JoinSet::from_iter(self.minders.drain(..).map(phase));
+        let done = self.runtime.block_on(self.interrupts.unless(tasks.join_all()))?;
+        let (outcomes, minders): (Vec<_>, _) = done.into_iter().unzip();
+        self.minders = minders;
+        self.minders.sort_by_key(Minder::node);
+        Ok(outcomes.into_iter().collect::<io::Result<()>>()?)
+    }
+}
+
+impl Drop for Cluster {
+    /// Waits until the processes are gone, so that their ports are free and their files still.
+    fn drop(&mut self) {
+        let _context = self.runtime.enter();
+        let kills = self.minders.drain(..).map(async |mut minder| minder.kill().await);
+        self.runtime.block_on(JoinSet::from_iter(kills).join_all());
+    }
+}
+
+fn make_folder(
+    plan: &Plan,
+    options: &Options,
+    genesis_unix_ms: u64,
+    rejoins: bool,
+) -> Result<Scratch, ClusterError> {
+    let data = std::path::absolute(&options.data)?;
+    let in_data = |error: io::Error| in_folder(&data, &error);
+    std::fs::create_dir_all(&data).map_err(in_data)?;
+    let free = Resources::free(&data).map_err(in_data)?;
+    let host = options.share.as_ref().map_or(0, |share| share.index);
+    // A host that rejoins has used up much of what it needs already.
+    if !rejoins {
+        free.cover(Resources::needed(plan, host))?;
+    }
+    let scratch = match options.share {
+        Some(_) => Scratch::resumable(&data, genesis_unix_ms, host),
+        None => Scratch::temporary(&data, &options.program),
+    };
+    Ok(scratch.map_err(in_data)?)
+}
+
+fn in_folder(folder: &Path, error: &io::Error) -> io::Error {
+    io::Error::other(format!("{}: {error}", folder.display()))
+}
+
+/// Starts to exchange clock probes with the other hosts.
+fn probe(
+    runtime: &Runtime,
+    Addresses(hosts): &Addresses,
+    me: usize,
+    clock: Clock,
+) -> io::Result<Arc<Offsets>> {
+    let socket = runtime.block_on(UdpSocket::bind(binding(hosts[me])));
+    let socket = socket.map_err(|error| io::Error::other(format!("{}: {error}", hosts[me])))?;
+    let offsets = Arc::new(Offsets::new(hosts.len()));
+    let (shared, hosts) = (offsets.clone(), hosts.clone());
+    runtime.spawn(async move { shared.probe(socket, &hosts, me, clock).await });
+    Ok(offsets)
+}
+
+/// One runtime for all that is timed, and one for reading blocks back.
+fn runtimes() -> io::Result<(Runtime, Runtime)> {
+    let timed = Builder::new_multi_thread().worker_threads(cores().min(4)).enable_all().build()?;
+    let readers = Builder::new_multi_thread()
+        .worker_threads(cores().div_ceil(4))
+        .thread_name("read-back")
+        .enable_all()
+        .build()?;
+    Ok((timed, readers))
+}
+
+/// The signals that end a run early.
+struct Interrupts([Signal; 2]);
+
+impl Interrupts {
+    fn new() -> io::Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    async fn unless<T>(&mut self, work: impl Future<Output = T>) -> Result<T, ClusterError> {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            done = work => Ok(done),
+            _ = interrupt.recv() => Err(ClusterError::Interrupted),
+            _ = terminate.recv() => Err(ClusterError::Interrupted),
+        }
+    }
+}

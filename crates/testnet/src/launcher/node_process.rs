@@ -1,0 +1,187 @@
+//! One process of one node, from its start to its death, with the calls that are open to it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_api::Status;
+use kestrel_scenario::record::{Counters, What};
+use rustix::process::Signal;
+use tokio::io::{BufReader, Lines};
+use tokio::process::ChildStdout;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::child::{Note, Tally};
+use super::consensus::Consensus;
+use super::run::Run;
+use crate::process::Process;
+
+/// The hidden subcommand of `kestrel` that calls [`run_node`](super::run_node). Its arguments are
+/// the run's folder and the node's number.
+pub const NODE_COMMAND: &str = "cluster-node";
+
+/// How long a fault is put off so that the process can say what it has counted.
+const TALLY_TIME: Duration = Duration::from_millis(30);
+
+/// How long it has for that once the run is over.
+const LAST_TALLY_TIME: Duration = Duration::from_secs(5);
+
+/// Something that the process's minder must act on.
+pub(super) enum News {
+    Listening,
+    /// It ended unasked, and this is why.
+    Died(String),
+}
+
+pub(super) struct Life {
+    run: Arc<Run>,
+    node: usize,
+    process: Process,
+    notes: Lines<BufReader<ChildStdout>>,
+    consensus: Option<Consensus>,
+    calls: JoinSet<()>,
+    paused: bool,
+    tally: Tally,
+    /// The CPU time that counts, once it no longer grows.
+    cpu_us: Option<u64>,
+}
+
+/// Wakes a frozen process when dropped.
+pub(super) struct Frozen<'a>(&'a Life);
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        if !self.0.paused {
+            self.0.process.signal(Signal::CONT);
+        }
+    }
+}
+
+impl Life {
+    pub fn begin(run: &Arc<Run>, node: usize) -> io::Result<Self> {
+        let number = node.to_string();
+        let args = [NODE_COMMAND.as_ref(), run.layout.0.as_os_str(), number.as_ref()];
+        let (process, notes) = Process::start(&run.program, &args, &run.layout.log(node))?;
+        Ok(Self {
+            run: run.clone(),
+            node,
+            process,
+            notes,
+            consensus: None,
+            calls: JoinSet::new(),
+            paused: false,
+            tally: Tally::default(),
+            cpu_us: None,
+        })
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.process.id()
+    }
+
+    /// The next news. Cancel-safe.
+    pub async fn news(&mut self) -> News {
+        while let Some(note) = self.next_note().await {
+            if matches!(note, Note::Listening) {
+                return News::Listening;
+            }
+        }
+        let status = self.process.exited().await.map_or_else(|e| e.to_string(), |s| s.to_string());
+        let log = std::fs::read_to_string(self.run.layout.log(self.node)).unwrap_or_default();
+        let last_words = Vec::from_iter(log.lines().rev().take(3));
+        News::Died(last_words.iter().rev().fold(status, |text, line| text + "\n  " + line))
+    }
+
+    /// Reads a note, and deals with it unless it is news. `None` once the process has ended.
+    async fn next_note(&mut self) -> Option<Note> {
+        let note = serde_json::from_str(&self.notes.next_line().await.ok()??).ok()?;
+        match &note {
+            Note::Listening => {}
+            Note::Cheated(slot) => self.run.note(self.node, What::Cheated { slot: *slot }),
+            Note::Tally(tally) => self.tally.clone_from(tally),
+        }
+        Some(note)
+    }
+
+    pub async fn connect(&mut self) -> Result<(), Status> {
+        self.consensus = Some(Consensus::connect(&self.run, self.node).await?);
+        Ok(())
+    }
+
+    /// The client, once connected.
+    pub fn consensus(&self) -> Option<Consensus> {
+        self.consensus.clone()
+    }
+
+    /// Makes a call that ends with the process at the latest. Before it is connected, does nothing.
+    pub fn call<F>(&mut self, call: impl FnOnce(Consensus) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        while self.calls.try_join_next().is_some() {}
+        if let Some(consensus) = self.consensus() {
+            self.calls.spawn(call(consensus));
+        }
+    }
+
+    pub async fn pause(&mut self) {
+        self.take_tally().await;
+        self.process.signal(Signal::STOP);
+        self.paused = true;
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.paused
+    }
+
+    pub fn resume(&mut self) {
+        self.process.signal(Signal::CONT);
+        self.paused = false;
+    }
+
+    /// Stops the process for a moment, and returns once none of its threads can be writing.
+    pub async fn freeze(&self) -> Frozen<'_> {
+        self.process.signal(Signal::STOP);
+        while !self.process.is_still() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        Frozen(self)
+    }
+
+    pub fn stop_counting_cpu(&mut self) {
+        self.cpu_us = self.process.usage().map(|usage| usage.cpu_us);
+    }
+
+    pub fn hang_up(&mut self) {
+        self.calls.abort_all();
+    }
+
+    pub async fn kill(self) {
+        self.process.kill().await;
+    }
+
+    /// Notes what the process has cost.
+    pub async fn account(&mut self) {
+        self.take_tally().await;
+        let usage = self.process.usage().unwrap_or_default();
+        let cpu_us = self.cpu_us.unwrap_or(usage.cpu_us);
+        let counters =
+            Counters { cpu_us, max_rss_bytes: usage.max_rss_bytes, ..self.tally.counters };
+        self.run.note(self.node, What::Counters(counters));
+        self.run.scribe.add_addressed(std::mem::take(&mut self.tally.addressed));
+    }
+
+    async fn take_tally(&mut self) {
+        // The signal would kill a process that has yet to say that it is listening.
+        if self.paused || self.consensus.is_none() {
+            return;
+        }
+        self.process.signal(Signal::USR1);
+        let limit = if self.cpu_us.is_some() { LAST_TALLY_TIME } else { TALLY_TIME };
+        let answer =
+            async { while !matches!(self.next_note().await, None | Some(Note::Tally(_))) {} };
+        // Without an answer, its last tally stands.
+        let _ = timeout(limit, answer).await;
+    }
+}

@@ -1,0 +1,74 @@
+//! Shows a run as it goes, on standard error: a bar on a terminal, and plain lines elsewhere.
+
+use std::sync::Arc;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use kestrel_scenario::record::{Entry, What};
+use kestrel_scenario::script::Plan;
+use kestrel_scenario::time::{Micros, SECOND};
+
+/// How often a plain line is printed.
+const LINE_EVERY: Micros = 2 * SECOND;
+
+pub(super) struct Progress {
+    plan: Arc<Plan>,
+    bar: ProgressBar,
+    next_line: Micros,
+    started: usize,
+    completed: usize,
+    repaired: usize,
+    missing: usize,
+}
+
+impl Progress {
+    pub fn new(plan: Arc<Plan>) -> Self {
+        let style = ProgressStyle::with_template("{bar:24} {wide_msg}").expect("a valid template");
+        let bar = ProgressBar::new(plan.scenario.slots).with_style(style);
+        let next_line = Micros::MIN;
+        Self { plan, bar, next_line, started: 0, completed: 0, repaired: 0, missing: 0 }
+    }
+
+    pub fn count(&mut self, Entry { at, node, what }: &Entry) {
+        match what {
+            What::Up => self.started += 1,
+            What::Complete { repaired, .. } => {
+                self.completed += 1;
+                self.repaired += usize::from(*repaired);
+            }
+            What::Missing { slot } if self.plan.slot(*slot).is_some() => self.missing += 1,
+            What::Died { error } if *at >= 0 => self.say(&format!("node {node} died: {error}")),
+            What::PublishFailed { slot, error } => {
+                self.say(&format!("node {node} could not publish slot {}: {error}", slot.0));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn show(&mut self, now: Micros) {
+        let Self { started, completed, repaired, missing, .. } = *self;
+        let (slot, slots) = (now.div_euclid(self.plan.time_of(1.0)), self.plan.scenario.slots);
+        let counts = format!("{completed} complete, {repaired} by repair, {missing} missing");
+        let text = match u64::try_from(slot) {
+            Err(_) => format!("starting: {started} nodes up"),
+            Ok(slot) if slot < slots => format!("slot {slot} of {slots}: {counts}"),
+            Ok(_) => format!("settling and reading back: {counts}"),
+        };
+        if !self.bar.is_hidden() {
+            self.bar.set_position(slot.max(0) as u64);
+            self.bar.set_message(text);
+        } else if now >= self.next_line {
+            self.next_line = now + LINE_EVERY;
+            self.say(&text);
+        }
+    }
+
+    fn say(&self, line: &str) {
+        self.bar.suspend(|| eprintln!("{line}"));
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}

@@ -1,0 +1,118 @@
+//! The launcher's child processes: starting, freezing and killing them, and what they cost.
+//!
+//! A child cannot outlive the launcher. It asks the kernel, in [`die_with_launcher`], to kill it
+//! when the launcher goes, which works on a frozen process and needs nothing from the launcher.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::process::{ExitStatus, Stdio};
+
+use rustix::process::{Pid, Signal};
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout, Command};
+
+/// Tells a child which process it must not outlive.
+const LAUNCHER_PID: &str = "KESTREL_LAUNCHER_PID";
+
+/// A running child. Dropping it kills it.
+pub(crate) struct Process {
+    child: Child,
+}
+
+/// What a process has used since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usage {
+    /// User and system time.
+    pub cpu_us: u64,
+    /// Peak resident memory.
+    pub max_rss_bytes: u64,
+}
+
+impl Process {
+    /// Starts `program`, with its errors appended to `log`. Returns the lines that it prints.
+    ///
+    /// The kernel ties the child's life to the calling *thread*, so call this only on a thread
+    /// that lasts as long as the run.
+    pub fn start(
+        program: &Path,
+        args: &[&OsStr],
+        log: &Path,
+    ) -> io::Result<(Self, Lines<BufReader<ChildStdout>>)> {
+        let mut child = Command::new(program)
+            .args(args)
+            .env(LAUNCHER_PID, std::process::id().to_string())
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(File::options().create(true).append(true).open(log)?)
+            // Ctrl-C is for the launcher alone, or it would see its nodes die for no reason.
+            .process_group(0)
+            .kill_on_drop(true)
+            .spawn()?;
+        let output = child.stdout.take().expect("stdout is piped");
+        Ok((Self { child }, BufReader::new(output).lines()))
+    }
+
+    /// The process's id, until it has been seen to exit.
+    pub fn id(&self) -> Option<u32> {
+        self.child.id()
+    }
+
+    /// Sends a signal, unless the process is gone.
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.id().and_then(|id| Pid::from_raw(id as i32)) {
+            // Until it is waited for, the id is still this child's, so the call cannot go astray.
+            let _ = rustix::process::kill_process(pid, signal);
+        }
+    }
+
+    /// Waits for the process to end.
+    pub async fn exited(&mut self) -> io::Result<ExitStatus> {
+        self.child.wait().await
+    }
+
+    /// Kills the process, and waits until its sockets and its data folder are free.
+    pub async fn kill(mut self) {
+        // It fails only if the process has ended already.
+        let _ = self.child.kill().await;
+    }
+
+    /// Whether every thread is stopped or gone.
+    pub fn is_still(&self) -> bool {
+        let threads = self.inspect().and_then(|process| process.tasks().ok());
+        let mut states = threads.into_iter().flatten().filter_map(|task| task.ok()?.stat().ok());
+        states.all(|stat| matches!(stat.state, 'T' | 't' | 'Z' | 'X'))
+    }
+
+    /// What the process has used, as the kernel counts it; `None` once it has ended.
+    pub fn usage(&self) -> Option<Usage> {
+        let process = self.inspect()?;
+        let stat = process.stat().ok()?;
+        Some(Usage {
+            cpu_us: (stat.utime + stat.stime) * 1_000_000 / procfs::ticks_per_second(),
+            max_rss_bytes: process.status().ok()?.vmhwm? * 1024,
+        })
+    }
+
+    fn inspect(&self) -> Option<procfs::process::Process> {
+        procfs::process::Process::new(self.id()? as i32).ok()
+    }
+}
+
+/// Called by a child before anything else: has the kernel kill it when the launcher ends.
+pub(crate) fn die_with_launcher() -> io::Result<()> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    // The launcher may have ended before the request was made.
+    let parent = std::os::unix::process::parent_id().to_string();
+    if std::env::var(LAUNCHER_PID).is_ok_and(|launcher| launcher == parent) {
+        Ok(())
+    } else {
+        Err(io::Error::other("this command is for `kestrel cluster` to run, and it is not running"))
+    }
+}
+
+/// The number of cores that this process may use.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,143 @@
+//! The folder that holds a run's files, and the janitor that sees to it that none are left.
+//!
+//! A launcher that is killed cannot clean up. So it first starts a janitor: a process of its own
+//! group that does nothing but read a pipe. However the launcher ends, the pipe closes, and the
+//! janitor removes the folder.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use kestrel_api::Address;
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+
+/// The hidden subcommand of `kestrel` that calls [`janitor`]. Its argument is the run's folder.
+pub const JANITOR_COMMAND: &str = "cluster-janitor";
+
+/// Every run's folder is named so, and the janitor removes no other.
+const PREFIX: &str = "kestrel-run-";
+
+/// A Unix socket's path has at most 107 bytes, and this leaves room for its name.
+const LONGEST_PATH: usize = 90;
+
+/// Where things are in a run's folder.
+#[derive(Clone, Debug)]
+pub(crate) struct Layout(pub PathBuf);
+
+impl Layout {
+    pub fn plan(&self) -> PathBuf {
+        self.0.join("plan.json")
+    }
+
+    pub fn validators(&self) -> PathBuf {
+        self.0.join("validators.toml")
+    }
+
+    pub fn data(&self, node: usize) -> PathBuf {
+        self.0.join(format!("{node}.data"))
+    }
+
+    /// The copy of a node's data that it gets back after a crash with an old disk.
+    pub fn old_data(&self, node: usize) -> PathBuf {
+        self.0.join(format!("{node}.old"))
+    }
+
+    pub fn log(&self, node: usize) -> PathBuf {
+        self.0.join(format!("{node}.log"))
+    }
+
+    pub fn api(&self, node: usize) -> Address {
+        Address::Unix(self.0.join(format!("{node}.sock")))
+    }
+}
+
+/// A run's folder. Dropping it removes it.
+pub(crate) struct Scratch {
+    path: PathBuf,
+    janitor: Option<Child>,
+    /// The folder itself, locked.
+    handle: File,
+}
+
+impl Scratch {
+    /// A new folder in `parent`, which is removed even if this process is killed.
+    pub fn temporary(parent: &Path, program: &Path) -> io::Result<Self> {
+        let unique = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos();
+        let path = parent.join(format!("{PREFIX}{}-{unique:x}", std::process::id()));
+        let janitor = Command::new(program)
+            .arg(JANITOR_COMMAND)
+            .arg(&path)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .process_group(0)
+            .spawn()?;
+        Self::open(path, Some(janitor))
+    }
+
+    /// The folder in `parent` of one host's share of a run. If this process is killed, the folder
+    /// stays for the one that is started in its place.
+    pub fn resumable(parent: &Path, genesis_unix_ms: u64, host: usize) -> io::Result<Self> {
+        Self::open(parent.join(format!("{PREFIX}{genesis_unix_ms}-host{host}")), None)
+    }
+
+    fn open(path: PathBuf, janitor: Option<Child>) -> io::Result<Self> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        let handle = File::open(&path)?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another launcher is running this host"),
+            TryLockError::Error(error) => error,
+        })?;
+        // Has ext4 keep the nodes' folders apart, so that they do not queue for one group of inodes.
+        // Other file systems refuse, and need nothing of the kind.
+        let _ =
+            ioctl_getflags(&handle).and_then(|old| ioctl_setflags(&handle, old | IFlags::TOPDIR));
+        Ok(Self { path, janitor, handle })
+    }
+
+    /// Where things are in it, by paths that hold while this process lives.
+    pub fn layout(&self) -> Layout {
+        if self.path.as_os_str().len() <= LONGEST_PATH {
+            return Layout(self.path.clone());
+        }
+        Layout(format!("/proc/{}/fd/{}", std::process::id(), self.handle.as_raw_fd()).into())
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if let Err(error) = remove(&self.path) {
+            eprintln!("cannot remove {}: {error}", self.path.display());
+        }
+        if let Some(janitor) = &mut self.janitor {
+            // This closes its pipe. It finds nothing to do.
+            let _ = janitor.wait();
+        }
+    }
+}
+
+/// The janitor's whole life: waits until its input closes, then removes the run's `folder`.
+pub fn janitor(folder: &Path) -> io::Result<()> {
+    if !folder.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX)) {
+        return Err(io::Error::other(format!("{} is not a run's folder", folder.display())));
+    }
+    io::copy(&mut io::stdin(), &mut io::sink())?;
+    remove(folder)
+}
+
+/// Removes a folder in which dying nodes may still be creating files.
+fn remove(folder: &Path) -> io::Result<()> {
+    for _ in 0..100 {
+        match fs::remove_dir_all(folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {}
+            outcome => return outcome,
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    Err(io::ErrorKind::DirectoryNotEmpty.into())
+}
