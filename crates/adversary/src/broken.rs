@@ -6,26 +6,30 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kestrel_protocol::{Body, Cluster, RelayMap, RelayMapId, Route, SlotTrees};
-use kestrel_scenario::script::{Cheat, Plan, PlannedSlot};
+use kestrel_scenario::script::{Cheat, Script, ScriptedSlot};
 use kestrel_scenario::time::{Micros, NEVER};
 use kestrel_shred::{CodedSet, Header, PAYLOAD_BYTES, Shred};
 
 use crate::outbox::Outbox;
 
 pub(crate) struct BrokenBlock {
-    plan: Arc<Plan>,
+    script: Arc<Script>,
     cluster: Arc<Cluster>,
-    planned: PlannedSlot,
+    scripted: ScriptedSlot,
     /// Each shred with its time and its head, in order; `None` until the slot starts.
     unsent: Option<VecDeque<(Micros, usize, Shred)>>,
 }
 
 impl BrokenBlock {
-    pub fn new(plan: &Arc<Plan>, cluster: &Arc<Cluster>, planned: &PlannedSlot) -> Option<Self> {
-        planned.is_broken().then(|| Self {
-            plan: plan.clone(),
+    pub fn new(
+        script: &Arc<Script>,
+        cluster: &Arc<Cluster>,
+        scripted: &ScriptedSlot,
+    ) -> Option<Self> {
+        scripted.is_broken().then(|| Self {
+            script: script.clone(),
             cluster: cluster.clone(),
-            planned: planned.clone(),
+            scripted: scripted.clone(),
             unsent: None,
         })
     }
@@ -40,7 +44,7 @@ impl BrokenBlock {
             out.seal(head, Body::Shred(Route::Tree(RelayMapId::default()), shred));
         }
         let done = unsent.is_empty();
-        out.cheated.extend(done.then_some(self.planned.slot));
+        out.cheated.extend(done.then_some(self.scripted.slot));
         self.unsent = Some(unsent);
         !done
     }
@@ -48,22 +52,22 @@ impl BrokenBlock {
     pub fn next_deadline(&self) -> Micros {
         match &self.unsent {
             Some(unsent) => unsent.front().map_or(NEVER, |&(at, ..)| at),
-            None => self.plan.publish_at(&self.planned),
+            None => self.script.publish_at(&self.scripted),
         }
     }
 
     /// Spreads the shreds evenly over the slot, each to the head of its tree.
     fn schedule(&self) -> VecDeque<(Micros, usize, Shred)> {
-        let bytes = self.plan.contents(&self.planned, 0);
-        let mut sets: Vec<_> = self.plan.shredder(&self.planned).sets(&bytes).collect();
+        let bytes = self.script.contents(&self.scripted, 0);
+        let mut sets: Vec<_> = self.script.shredder(&self.scripted).sets(&bytes).collect();
         let whole: usize = sets.iter().map(|set| set.header().shape.total()).sum();
         let half = sets.len() / 2;
-        match self.planned.cheat {
+        match self.scripted.cheat {
             Some(Cheat::Truncate) => sets.truncate(half),
             _ => self.spoil(&mut sets[half..]),
         }
-        let slot_trees = SlotTrees::new(&self.cluster, self.planned.slot, &RelayMap::default());
-        let (start, slot_len) = (self.plan.publish_at(&self.planned), self.plan.time_of(1.0));
+        let slot_trees = SlotTrees::new(&self.cluster, self.scripted.slot, &RelayMap::default());
+        let (start, slot_len) = (self.script.publish_at(&self.scripted), self.script.time_of(1.0));
         let timed = |(sent, shred): (Micros, Shred)| {
             let head = slot_trees.tree(shred.signed_header().number, shred.index()).head();
             (start + slot_len * sent / whole as Micros, head.get(), shred)
@@ -73,7 +77,7 @@ impl BrokenBlock {
 
     /// Alters one recovery shred of the first of `sets`, and signs them all again as one chain.
     fn spoil(&self, sets: &mut [CodedSet]) {
-        let key = self.plan.test_key(self.planned.leader);
+        let key = self.script.test_key(self.scripted.leader);
         let mut previous = sets[0].header().previous;
         for (place, set) in sets.iter_mut().enumerate() {
             let mut payloads = set.payloads();
@@ -81,7 +85,7 @@ impl BrokenBlock {
                 payloads[set.header().shape.data() * PAYLOAD_BYTES] ^= 1;
             }
             let header = Header { previous, ..**set.header() };
-            *set = CodedSet::sign(header, payloads, self.plan.cluster, &key);
+            *set = CodedSet::sign(header, payloads, self.script.cluster, &key);
             previous = set.header().id();
         }
     }

@@ -10,8 +10,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kestrel_protocol::{Body, Route};
-use kestrel_scenario::scenario::{FaultKind, How};
-use kestrel_scenario::script::{ANSWER_TIME, Cheat, LATE_VERSION, ON_TIME, Plan, PlannedSlot};
+use kestrel_scenario::scenario::{EquivocationStyle, FaultKind};
+use kestrel_scenario::script::{ANSWER_TIME, Cheat, LATE_VERSION, ON_TIME, Script, ScriptedSlot};
 use kestrel_scenario::time::{Micros, Span};
 use kestrel_shred::{CodedSet, SetId, Shred, Slot};
 
@@ -30,37 +30,37 @@ struct Version {
 }
 
 pub(crate) struct Equivocator {
-    plan: Arc<Plan>,
-    planned: PlannedSlot,
-    how: How,
+    script: Arc<Script>,
+    scripted: ScriptedSlot,
+    how: EquivocationStyle,
     victim: usize,
     /// They are made when the first shred passes.
     versions: Vec<Version>,
     /// The places that the node has yet to send for the first time.
     unsent: BTreeSet<Place>,
-    /// What the later versions owe under [`How::Late`], in order: at most one entry for each place.
+    /// What the later versions owe under [`EquivocationStyle::Late`], in order: at most one entry for each place.
     postponed: VecDeque<(Micros, usize, Route, Place)>,
     /// When the node can have no more to send.
     over_at: Micros,
 }
 
 impl Equivocator {
-    pub fn new(plan: &Arc<Plan>, planned: &PlannedSlot) -> Option<Self> {
-        let Some(Cheat::Equivocate { how, victim }) = planned.cheat else { return None };
+    pub fn new(script: &Arc<Script>, scripted: &ScriptedSlot) -> Option<Self> {
+        let Some(Cheat::Equivocate { how, victim }) = scripted.cheat else { return None };
         Some(Self {
-            plan: plan.clone(),
-            planned: planned.clone(),
+            script: script.clone(),
+            scripted: scripted.clone(),
             how,
             victim,
             versions: Vec::new(),
             unsent: BTreeSet::new(),
             postponed: VecDeque::new(),
-            over_at: plan.span_of(planned.slot).until + 2 * ANSWER_TIME,
+            over_at: script.span_of(scripted.slot).until + 2 * ANSWER_TIME,
         })
     }
 
     pub fn slot(&self) -> Slot {
-        self.planned.slot
+        self.scripted.slot
     }
 
     /// Takes a tree shred of the slot, on its way from the node to its `head`.
@@ -78,21 +78,25 @@ impl Equivocator {
         let place @ (number, index) = (shred.signed_header().number, shred.index());
         let versions = self.versions.len();
         let version = match self.how {
-            How::Split => usize::from(index) % versions,
-            How::Interleave => usize::from(number) % versions,
-            How::Tail | How::Victim | How::Late => 0,
+            EquivocationStyle::Split => usize::from(index) % versions,
+            EquivocationStyle::Interleave => usize::from(number) % versions,
+            EquivocationStyle::Tail | EquivocationStyle::Victim | EquivocationStyle::Late => 0,
         };
         self.send(now, head, version, (route, place), Some(shred), out);
         let is_first = self.unsent.remove(&place);
         match self.how {
             // Also when it is sent again, since the first heads may all have been dead.
-            How::Tail => self.send_later_versions(now, head, (route, place), Some(shred), out),
+            EquivocationStyle::Tail => {
+                self.send_later_versions(now, head, (route, place), Some(shred), out)
+            }
             _ if !is_first => {}
-            How::Split | How::Interleave => {}
-            How::Victim => {
+            EquivocationStyle::Split | EquivocationStyle::Interleave => {}
+            EquivocationStyle::Victim => {
                 self.send_later_versions(now, self.victim, (route, place), Some(shred), out)
             }
-            How::Late => self.postponed.push_back((now + LATE_VERSION, head, route, place)),
+            EquivocationStyle::Late => {
+                self.postponed.push_back((now + LATE_VERSION, head, route, place))
+            }
         }
         if is_first {
             self.finish_if_done(now, route, out);
@@ -113,12 +117,12 @@ impl Equivocator {
     }
 
     fn shred_every_version(&mut self) {
-        for version in 0..self.planned.versions.len() {
-            let bytes = self.plan.contents(&self.planned, version);
-            let is_passed =
-                version == self.planned.finalized && (self.how != How::Late || version == 0);
+        for version in 0..self.scripted.versions.len() {
+            let bytes = self.script.contents(&self.scripted, version);
+            let is_passed = version == self.scripted.finalized
+                && (self.how != EquivocationStyle::Late || version == 0);
             let (mut ids, mut sets) = (Vec::new(), Vec::new());
-            for set in self.plan.shredder(&self.planned).sets(&bytes) {
+            for set in self.script.shredder(&self.scripted).sets(&bytes) {
                 let header = set.header();
                 self.unsent.extend(header.shape.indices().map(|index| (header.number, index)));
                 ids.push(header.id());
@@ -155,7 +159,7 @@ impl Equivocator {
         out: &mut Outbox,
     ) {
         let version = &mut self.versions[version];
-        version.is_out = version.is_out || !is_mute(&self.plan, to, now);
+        version.is_out = version.is_out || !is_mute(&self.script, to, now);
         let kept = version.sets.get(usize::from(number));
         let shred = kept.map(|set| set.shred(index).into()).or_else(|| own.cloned());
         out.seal(to, Body::Shred(route, shred.expect("a version is kept unless it is passing")));
@@ -165,7 +169,7 @@ impl Equivocator {
         if !self.unsent.is_empty() || !self.postponed.is_empty() {
             return;
         }
-        if !is_mute(&self.plan, self.victim, now) {
+        if !is_mute(&self.script, self.victim, now) {
             let hidden = self.versions.iter().filter(|version| !version.is_out);
             let lacking = 2usize.saturating_sub(self.versions.len() - hidden.clone().count());
             // The last set alone may be short enough for one run of losses to take it.
@@ -179,10 +183,10 @@ impl Equivocator {
 }
 
 /// Whether a fault may keep `node` from passing on what it is sent `now`.
-fn is_mute(plan: &Plan, node: usize, now: Micros) -> bool {
+fn is_mute(script: &Script, node: usize, now: Micros) -> bool {
     use FaultKind::{Absent, Crash, Cut, Garble, LateEpoch, Partition, Pause, Withhold};
     let soon = Span::new(now, now + ON_TIME);
-    plan.faults_of(node).any(|(_, fault)| match fault.kind {
+    script.faults_of(node).any(|(_, fault)| match fault.kind {
         // The node still gets what it is sent, so it can speak up if the fault is soon over.
         Pause {} | Partition { one_way: true } => fault.reach().contains(soon.until),
         Crash { .. } | Cut {} | Partition { .. } | Withhold {} | Garble {} => {

@@ -1,13 +1,13 @@
 //! Misbehaving nodes, made by wrapping an honest one from outside.
 //!
-//! A [`Mischief`] sees each packet that its node sends, and drops it, alters it or lets it pass.
+//! A [`Adversary`] sees each packet that its node sends, and drops it, alters it or lets it pass.
 //! It also sends packets of its own. It is pure and seeded, and both modes share it. A runner
 //!
-//! - hands every packet from the node to [`Mischief::pass`],
-//! - calls [`Mischief::tick`] at [`Mischief::next_deadline`],
-//! - sends whatever [`Mischief::poll_send`] gives, and notes [`Mischief::poll_cheated`],
+//! - hands every packet from the node to [`Adversary::pass`],
+//! - calls [`Adversary::tick`] at [`Adversary::next_deadline`],
+//! - sends whatever [`Adversary::poll_send`] gives, and notes [`Adversary::poll_cheated`],
 //! - and has the node publish a slot's finalized version as usual, unless the slot
-//!   [is broken](kestrel_scenario::script::PlannedSlot::is_broken): then the node is not asked to publish.
+//!   [is broken](kestrel_scenario::script::ScriptedSlot::is_broken): then the node is not asked to publish.
 //!
 //! Times are true times, not the node's.
 
@@ -25,7 +25,7 @@ use std::sync::Arc;
 use kestrel_protocol::{Authenticator, Body, Cluster, Compute, Message, Packet, Route};
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::{Shred, Slot};
 
@@ -36,8 +36,8 @@ pub use crate::outbox::Datagram;
 use crate::outbox::{Outbox, flipped};
 use crate::usurp::Usurper;
 
-/// All the misbehaviour that the plan has for one node.
-pub struct Mischief {
+/// All the misbehaviour that the script has for one node.
+pub struct Adversary {
     cluster: Arc<Cluster>,
     node: usize,
     rng: Rng,
@@ -50,41 +50,41 @@ pub struct Mischief {
     outbox: Outbox,
 }
 
-impl Mischief {
+impl Adversary {
     /// The wrapper for `node`, whose process starts `now`; `None` if it is honest throughout.
     pub fn new(
-        plan: &Arc<Plan>,
+        script: &Arc<Script>,
         cluster: &Arc<Cluster>,
         node: usize,
         compute: &dyn Compute,
         now: Micros,
     ) -> Option<Self> {
-        let faults = || plan.faults_of(node).filter(|(_, fault)| fault.kind.is_dishonest());
+        let faults = || script.faults_of(node).filter(|(_, fault)| fault.kind.is_dishonest());
         let cheats =
-            || plan.slots.iter().filter(|slot| slot.leader == node && slot.cheat.is_some());
+            || script.slots.iter().filter(|slot| slot.leader == node && slot.cheat.is_some());
         if faults().next().is_none() && cheats().next().is_none() {
             return None;
         }
         let spans = |kind| faults().filter(move |(_, f)| f.kind == kind).map(|(_, f)| f.span);
-        let to_come = || cheats().filter(|slot| plan.publish_at(slot) >= now);
+        let to_come = || cheats().filter(|slot| script.publish_at(slot) >= now);
         let genesis = cluster.clock().genesis;
-        let own = plan.test_key(node);
+        let own = script.test_key(node);
         let pair_keys = compute.pair_keys(cluster.id(), &own, cluster.keys());
         let authenticator = Authenticator::with_keys(&own.public(), pair_keys);
         Some(Self {
             cluster: cluster.clone(),
             node,
-            rng: rng::stream(plan.scenario.seed, "mischief", node as u64),
+            rng: rng::stream(script.scenario.seed, "mischief", node as u64),
             withholds: spans(FaultKind::Withhold {}).collect(),
             garbles: spans(FaultKind::Garble {}).collect(),
             noises: faults()
-                .filter_map(|(_, fault)| Noise::new(plan, node, fault, genesis, now))
+                .filter_map(|(_, fault)| Noise::new(script, node, fault, genesis, now))
                 .collect(),
-            equivocators: to_come().filter_map(|slot| Equivocator::new(plan, slot)).collect(),
-            broken: to_come().filter_map(|slot| BrokenBlock::new(plan, cluster, slot)).collect(),
-            usurpers: (plan.usurped.iter())
-                .filter(|slot| slot.leader == node && plan.publish_at(slot) >= now)
-                .map(|slot| Usurper::new(plan, slot))
+            equivocators: to_come().filter_map(|slot| Equivocator::new(script, slot)).collect(),
+            broken: to_come().filter_map(|slot| BrokenBlock::new(script, cluster, slot)).collect(),
+            usurpers: (script.usurped.iter())
+                .filter(|slot| slot.leader == node && script.publish_at(slot) >= now)
+                .map(|slot| Usurper::new(script, slot))
                 .collect(),
             outbox: Outbox { authenticator, sends: VecDeque::new(), cheated: VecDeque::new() },
         })

@@ -8,7 +8,7 @@ use kestrel_protocol::{
 };
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{Plan, PlannedFault};
+use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{MILLI, Micros, NEVER, SECOND, Span};
 use kestrel_shred::{SecretKey, Shred, Shredder, Slot, Unhashed};
 
@@ -21,7 +21,7 @@ const MEMORY: usize = 1024;
 const LONGEST_BURST: Micros = 20 * MILLI;
 
 pub(crate) struct Noise {
-    plan: Arc<Plan>,
+    script: Arc<Script>,
     node: usize,
     span: Span,
     pps: i64,
@@ -37,9 +37,9 @@ enum Source {
 
 impl Noise {
     pub fn new(
-        plan: &Arc<Plan>,
+        script: &Arc<Script>,
         node: usize,
-        fault: &PlannedFault,
+        fault: &ScriptedFault,
         genesis: Time,
         now: Micros,
     ) -> Option<Self> {
@@ -51,7 +51,7 @@ impl Noise {
             _ => return None,
         };
         let span = Span::new(fault.span.from.max(now), fault.span.until);
-        Some(Self { plan: plan.clone(), node, span, pps: pps.into(), spent: 0, source })
+        Some(Self { script: script.clone(), node, span, pps: pps.into(), spent: 0, source })
     }
 
     /// Notes a packet that the honest node sent.
@@ -64,11 +64,11 @@ impl Noise {
     pub fn tick(&mut self, now: Micros, rng: &mut Rng, out: &mut Outbox) {
         let due_by = |at: Micros| (at.min(self.span.until) - self.span.from) * self.pps / SECOND;
         for _ in self.spent.max(due_by(now - LONGEST_BURST))..due_by(now) {
-            let nodes = self.plan.world.nodes.len();
+            let nodes = self.script.world.nodes.len();
             let to = (self.node + rng.usize(1..nodes)) % nodes;
             match &mut self.source {
                 Source::Replay(replay) => replay.send(to, rng, out),
-                Source::Flood(flood) => flood.send(&self.plan, now, to, rng, out),
+                Source::Flood(flood) => flood.send(&self.script, now, to, rng, out),
             }
         }
         self.spent = self.spent.max(due_by(now));
@@ -124,15 +124,15 @@ struct Flood {
 }
 
 impl Flood {
-    fn send(&mut self, plan: &Plan, now: Micros, to: usize, rng: &mut Rng, out: &mut Outbox) {
-        let slot = Slot((now / plan.time_of(1.0)) as u64);
+    fn send(&mut self, script: &Script, now: Micros, to: usize, rng: &mut Rng, out: &mut Outbox) {
+        let slot = Slot((now / script.time_of(1.0)) as u64);
         let body = match rng.u8(..3) {
             0 => return out.sends.push_back((to, junk(rng))),
             // Each names a different set, so no cache spares the receiver a signature check.
-            1 => Body::Shred(Route::Tree(RelayMapId::default()), self.forge(plan, slot, rng)),
+            1 => Body::Shred(Route::Tree(RelayMapId::default()), self.forge(script, slot, rng)),
             _ => {
                 let nonce = Time(self.genesis.0 + now as u64 * 1_000 + rng.u64(..1_000_000));
-                Message::Request(Nonce::at(nonce), costly_ask(plan, slot, rng)).encode()
+                Message::Request(Nonce::at(nonce), costly_ask(script, slot, rng)).encode()
             }
         };
         if self.outsider {
@@ -147,9 +147,9 @@ impl Flood {
     }
 
     /// They are made in batches, or making them would starve the node that this one wraps.
-    fn forge(&mut self, plan: &Plan, slot: Slot, rng: &mut Rng) -> Shred {
+    fn forge(&mut self, script: &Script, slot: Slot, rng: &mut Rng) -> Shred {
         while self.forged.is_empty() {
-            let model = self.forgery(plan, slot).as_bytes();
+            let model = self.forgery(script, slot).as_bytes();
             let altered = [(); Shred::BATCH].map(|()| flipped(model, rng));
             let well_formed = Vec::from_iter(altered.iter().flat_map(|it| Unhashed::parse(it)));
             Unhashed::hash_each(&well_formed, |shred| self.forged.push(shred));
@@ -157,13 +157,14 @@ impl Flood {
         self.forged.pop().expect("it is not empty")
     }
 
-    fn forgery(&mut self, plan: &Plan, slot: Slot) -> &Shred {
+    fn forgery(&mut self, script: &Script, slot: Slot) -> &Shred {
         self.forgery.take_if(|shred| shred.signed_header().slot != slot);
         self.forgery.get_or_insert_with(|| {
-            let key = SecretKey::from_seed(rng::derive(plan.scenario.seed, "forger", 0));
-            let parent = plan.slot(slot).and_then(|planned| planned.parent);
-            let mut shredder = Shredder::new(plan.cluster, key, plan.settings.coding, slot, parent);
-            shredder.next_set(&vec![0; plan.settings.coding.set_bytes()]).shred(0).into()
+            let key = SecretKey::from_seed(rng::derive(script.scenario.seed, "forger", 0));
+            let parent = script.slot(slot).and_then(|scripted| scripted.parent);
+            let mut shredder =
+                Shredder::new(script.cluster, key, script.settings.coding, slot, parent);
+            shredder.next_set(&vec![0; script.settings.coding.set_bytes()]).shred(0).into()
         })
     }
 }
@@ -179,9 +180,9 @@ fn junk(rng: &mut Rng) -> Datagram {
 }
 
 /// A request for as much as one may ask, of a real block where there is one.
-fn costly_ask(plan: &Plan, running: Slot, rng: &mut Rng) -> Request {
-    let planned = &plan.slots[rng.usize(..plan.slots.len().min(running.0 as usize + 1))];
-    let (slot, set) = (planned.slot, planned.block().id.into());
+fn costly_ask(script: &Script, running: Slot, rng: &mut Rng) -> Request {
+    let scripted = &script.slots[rng.usize(..script.slots.len().min(running.0 as usize + 1))];
+    let (slot, set) = (scripted.slot, scripted.block().id.into());
     match rng.u8(..4) {
         0 => Request::Shreds { slot, set, held: ShredBitmap::default(), count: u8::MAX },
         1 => Request::Headers { slot, set, oldest: Slot(0) },

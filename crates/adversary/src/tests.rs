@@ -9,30 +9,32 @@ use super::*;
 
 /// Five nodes and one slot of three sets, with one fault.
 struct Bench {
-    plan: Arc<Plan>,
+    script: Arc<Script>,
     cluster: Arc<Cluster>,
     node: usize,
-    mischief: Mischief,
+    adversary: Adversary,
 }
 
 impl Bench {
     fn new(fault: &str) -> Self {
-        Self::at(fault, |plan| plan.faults.first().map_or(plan.slots[0].leader, |it| it.nodes[0]))
+        Self::at(fault, |script| {
+            script.faults.first().map_or(script.slots[0].leader, |it| it.nodes[0])
+        })
     }
 
     /// At the leader, whoever else the faults pick.
     fn led(faults: &str) -> Self {
-        Self::at(faults, |plan| plan.slots[0].leader)
+        Self::at(faults, |script| script.slots[0].leader)
     }
 
-    fn at(fault: &str, node: impl Fn(&Plan) -> usize) -> Self {
+    fn at(fault: &str, node: impl Fn(&Script) -> usize) -> Self {
         let text =
             format!("slots = 1\nvalidators.count = 5\nblocks.size = '300kB'\n[[fault]]\n{fault}");
-        let plan = Arc::new(Plan::new(Scenario::parse(&text).unwrap(), 1).unwrap());
-        let cluster = Arc::new(plan.offline_cluster(1_000_000).unwrap());
-        let node = node(&plan);
-        let mischief = Mischief::new(&plan, &cluster, node, &Uncached, -SECOND).unwrap();
-        Self { plan, cluster, node, mischief }
+        let script = Arc::new(Script::new(Scenario::parse(&text).unwrap(), 1).unwrap());
+        let cluster = Arc::new(script.offline_cluster(1_000_000).unwrap());
+        let node = node(&script);
+        let adversary = Adversary::new(&script, &cluster, node, &Uncached, -SECOND).unwrap();
+        Self { script, cluster, node, adversary }
     }
 
     /// A fault on one node that does not lead.
@@ -41,8 +43,8 @@ impl Bench {
     }
 
     fn sets(&self, version: usize) -> Vec<CodedSet> {
-        let slot = &self.plan.slots[0];
-        self.plan.shredder(slot).sets(&self.plan.contents(slot, version)).collect()
+        let slot = &self.script.slots[0];
+        self.script.shredder(slot).sets(&self.script.contents(slot, version)).collect()
     }
 
     fn peer(&self) -> usize {
@@ -52,27 +54,27 @@ impl Bench {
     /// Has the honest node send `body` to a peer.
     fn pass(&mut self, body: Body) {
         let packet =
-            self.mischief.outbox.authenticator.seal(ValidatorIndex(self.peer() as u32), body);
-        self.mischief.pass(MILLI, self.peer(), packet);
+            self.adversary.outbox.authenticator.seal(ValidatorIndex(self.peer() as u32), body);
+        self.adversary.pass(MILLI, self.peer(), packet);
     }
 
     fn pass_block(&mut self) {
-        for shred in self.sets(self.plan.slots[0].finalized).iter().flat_map(CodedSet::shreds) {
+        for shred in self.sets(self.script.slots[0].finalized).iter().flat_map(CodedSet::shreds) {
             self.pass(Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
         }
     }
 
     /// All that goes out until `end`.
     fn sent_until(&mut self, end: Micros) -> Vec<(usize, Datagram)> {
-        while self.mischief.next_deadline() <= end {
-            self.mischief.tick(self.mischief.next_deadline());
+        while self.adversary.next_deadline() <= end {
+            self.adversary.tick(self.adversary.next_deadline());
         }
-        std::iter::from_fn(|| self.mischief.poll_send()).collect()
+        std::iter::from_fn(|| self.adversary.poll_send()).collect()
     }
 
     /// The bodies among them that their receivers would take as this node's.
     fn authentic_until(&mut self, end: Micros) -> Vec<Body> {
-        let key = |node| Authenticator::new(&self.cluster, &self.plan.test_key(node));
+        let key = |node| Authenticator::new(&self.cluster, &self.script.test_key(node));
         let keys = Vec::from_iter((0..5).map(key));
         let sent = self.sent_until(end).into_iter().filter_map(|(to, datagram)| {
             let packet = Packet::parse(&datagram.to_bytes()).ok()?;
@@ -93,8 +95,8 @@ fn ids(shreds: &[Shred]) -> BTreeSet<SetId> {
 
 #[test]
 fn an_honest_node_gets_no_wrapper() {
-    let Bench { plan, cluster, node, .. } = Bench::bystander("withhold");
-    assert!(Mischief::new(&plan, &cluster, (node + 1) % 5, &Uncached, 0).is_none());
+    let Bench { script, cluster, node, .. } = Bench::bystander("withhold");
+    assert!(Adversary::new(&script, &cluster, (node + 1) % 5, &Uncached, 0).is_none());
 }
 
 #[test]
@@ -147,9 +149,9 @@ fn every_way_to_equivocate_sends_a_proof_and_says_when_it_is_done() {
             ));
             bench.pass_block();
             let mut sent = bench.shreds_until(SECOND);
-            assert_eq!(bench.mischief.poll_cheated().is_none(), how == "late");
+            assert_eq!(bench.adversary.poll_cheated().is_none(), how == "late");
             sent.extend(bench.shreds_until(3 * SECOND));
-            assert_eq!(bench.mischief.poll_cheated().is_some(), how == "late");
+            assert_eq!(bench.adversary.poll_cheated().is_some(), how == "late");
 
             for version in 0..3 {
                 let ids = ids(&sent);
@@ -168,11 +170,11 @@ fn every_way_to_equivocate_sends_a_proof_and_says_when_it_is_done() {
 fn a_bad_code_is_one_signed_chain_with_a_set_that_cannot_be_rebuilt() {
     let mut bench = Bench::new("kind = 'bad-code'");
     let sent = bench.shreds_until(SECOND);
-    assert_eq!(bench.mischief.poll_cheated(), Some(Slot(0)));
-    let leader = bench.plan.test_key(bench.node).public();
+    assert_eq!(bench.adversary.poll_cheated(), Some(Slot(0)));
+    let leader = bench.script.test_key(bench.node).public();
     let sets = Vec::from_iter(sent.chunk_by(|a, b| a.signed_header() == b.signed_header()));
     let rebuilds = |shreds: &&[Shred]| {
-        let header = shreds[0].signed_header().verify(bench.plan.cluster, &leader).unwrap();
+        let header = shreds[0].signed_header().verify(bench.script.cluster, &leader).unwrap();
         let shreds = shreds.iter().filter_map(|shred| header.admit(shred.clone()));
         CodedSet::rebuild(&header, &Vec::from_iter(shreds)).is_ok()
     };
@@ -188,7 +190,7 @@ fn a_truncated_block_has_no_last_set() {
     let mut bench = Bench::new("kind = 'truncate'");
     let sent = bench.shreds_until(SECOND);
     assert_eq!(ids(&sent), BTreeSet::from([bench.sets(0)[0].header().id()]));
-    assert_eq!(bench.mischief.poll_cheated(), Some(Slot(0)));
+    assert_eq!(bench.adversary.poll_cheated(), Some(Slot(0)));
 }
 
 #[test]

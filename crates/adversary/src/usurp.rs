@@ -6,19 +6,19 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{Body, RelayMapId, Route};
-use kestrel_scenario::script::{Plan, PlannedSlot};
+use kestrel_scenario::script::{Script, ScriptedSlot};
 use kestrel_scenario::time::Micros;
 
 use crate::outbox::Outbox;
 
 pub(crate) struct Usurper {
-    plan: Arc<Plan>,
-    planned: PlannedSlot,
+    script: Arc<Script>,
+    scripted: ScriptedSlot,
 }
 
 impl Usurper {
-    pub fn new(plan: &Arc<Plan>, planned: &PlannedSlot) -> Self {
-        Self { plan: plan.clone(), planned: planned.clone() }
+    pub fn new(script: &Arc<Script>, scripted: &ScriptedSlot) -> Self {
+        Self { script: script.clone(), scripted: scripted.clone() }
     }
 
     /// Sends the block once its slot has started, and says whether that is still to come.
@@ -26,13 +26,13 @@ impl Usurper {
         if now < self.next_deadline() {
             return true;
         }
-        for version in 0..self.planned.versions.len() {
-            let bytes = self.plan.contents(&self.planned, version);
-            for set in self.plan.shredder(&self.planned).sets(&bytes) {
+        for version in 0..self.scripted.versions.len() {
+            let bytes = self.script.contents(&self.scripted, version);
+            for set in self.script.shredder(&self.scripted).sets(&bytes) {
                 for shred in set.shreds() {
                     let body = Body::Shred(Route::Tree(RelayMapId::default()), shred.into());
                     let others =
-                        (0..self.plan.world.nodes.len()).filter(|&n| n != self.planned.leader);
+                        (0..self.script.world.nodes.len()).filter(|&n| n != self.scripted.leader);
                     others.for_each(|node| out.seal(node, body.clone()));
                 }
             }
@@ -41,6 +41,6 @@ impl Usurper {
     }
 
     pub fn next_deadline(&self) -> Micros {
-        self.plan.publish_at(&self.planned)
+        self.script.publish_at(&self.scripted)
     }
 }

@@ -3,8 +3,8 @@
 //! A fault may keep a node from knowing, and so make it say that it is not ready or cannot tell.
 //! No fault excuses a wrong answer. Only the simulator records these answers.
 
-use kestrel_scenario::record::{Mode, What};
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::record::{Mode, RecordEvent};
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, Micros, NEVER, SECOND};
 use kestrel_shred::BlockRef;
 
@@ -18,7 +18,7 @@ const FAR_BEHIND: Micros = 5 * SECOND;
 pub(crate) fn check(run: &Run, findings: &mut Findings) {
     for (node, history) in run.histories() {
         check_denials(node, history, findings);
-        check_claims_of_readiness(run.plan, node, history, findings);
+        check_claims_of_readiness(run.script, node, history, findings);
     }
     if run.record.mode == Mode::Sim {
         check_readiness_at_the_end(run, findings);
@@ -27,8 +27,8 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) {
 
 /// One finding for each node is enough, since a node that is behind denies block after block.
 fn check_denials(node: usize, history: &History, findings: &mut Findings) {
-    let denial = history.entries.iter().find_map(|&(at, what)| match *what {
-        What::Lacks { block, denied: true } => Some((at, block)),
+    let denial = history.entries.iter().find_map(|&(at, event)| match *event {
+        RecordEvent::Lacks { block, denied: true } => Some((at, block)),
         _ => None,
     });
     if let Some((at, block)) = denial {
@@ -38,13 +38,18 @@ fn check_denials(node: usize, history: &History, findings: &mut Findings) {
     }
 }
 
-fn check_claims_of_readiness(plan: &Plan, node: usize, history: &History, findings: &mut Findings) {
+fn check_claims_of_readiness(
+    script: &Script,
+    node: usize,
+    history: &History,
+    findings: &mut Findings,
+) {
     let slot_of = |block: Option<BlockRef>| block.map(|block| block.slot);
-    for &(at, what) in &history.entries {
-        let What::Status { ready: true, tip } = *what else { continue };
-        let Some(root) = plan.root_at(at - FAR_BEHIND) else { continue };
+    for &(at, event) in &history.entries {
+        let RecordEvent::Status { ready: true, tip } = *event else { continue };
+        let Some(root) = script.root_at(at - FAR_BEHIND) else { continue };
         // Consensus cannot name a root to a node that lacks the root's epoch.
-        if slot_of(tip) < Some(root.slot) && history.knows_epoch_of(plan, root.slot, at) {
+        if slot_of(tip) < Some(root.slot) && history.knows_epoch_of(script, root.slot, at) {
             let why = format!(
                 "said at {:.0} ms that it was ready, but had not reached this block, which had \
                  been rooted for {} s",
@@ -57,15 +62,15 @@ fn check_claims_of_readiness(plan: &Plan, node: usize, history: &History, findin
 }
 
 fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
-    for node in run.plan.must_end_ready() {
-        let last = run.nodes[node].since(-NEVER).iter().rev().find_map(|(_, what)| match what {
-            What::Status { ready, tip } => Some((*ready, *tip)),
+    for node in run.script.must_end_ready() {
+        let last = run.nodes[node].since(-NEVER).iter().rev().find_map(|(_, event)| match event {
+            RecordEvent::Status { ready, tip } => Some((*ready, *tip)),
             _ => None,
         });
         match last {
             Some((true, _)) => {}
             // It is right not to be ready, and `durability` finds that it has not caught up.
-            Some((false, tip)) if tip < run.plan.chain.last().copied() => {}
+            Some((false, tip)) if tip < run.script.chain.last().copied() => {}
             Some((false, _)) => {
                 let why = "was not ready at the end, though over two thirds of the stake was up";
                 findings.add(Answers, node, None, why);

@@ -1,8 +1,8 @@
-//! Whether a run went by its plan and its record is all there. If not, it proves nothing.
+//! Whether a run went by its script and its record is all there. If not, it proves nothing.
 
-use kestrel_scenario::record::{Part, What};
+use kestrel_scenario::record::{Part, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{LATE_VERSION, ON_TIME, Plan};
+use kestrel_scenario::script::{LATE_VERSION, ON_TIME, Script};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 
 use crate::findings::Findings;
@@ -10,24 +10,24 @@ use crate::history::Run;
 use crate::report::Concern::{self, Note};
 
 pub(crate) fn check(run: &Run, findings: &mut Findings) {
-    for host in 0..run.plan.world.hosts {
+    for host in 0..run.script.world.hosts {
         check_host(run, host, findings);
     }
     check_faults(run, findings);
     check_cheats(run, findings);
     for (node, history) in run.histories() {
-        for (_, what) in &history.entries {
-            match what {
-                What::Died { error } => {
+        for (_, event) in &history.entries {
+            match event {
+                RecordEvent::Died { error } => {
                     findings.add(Concern::Run, node, None, format!("died unasked: {error}"));
                 }
-                What::PublishFailed { slot, error } => {
+                RecordEvent::PublishFailed { slot, error } => {
                     findings.add(Note, node, *slot, format!("could not publish: {error}"));
                 }
-                What::EpochRefused { first_slot, error } => {
+                RecordEvent::EpochRefused { first_slot, error } => {
                     findings.add(Note, node, *first_slot, format!("refused the epoch: {error}"));
                 }
-                What::RootRefused { root } => {
+                RecordEvent::RootRefused { root } => {
                     findings.add(Note, node, root.slot, "refused the root")
                 }
                 _ => {}
@@ -39,7 +39,7 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) {
 /// A host's record may break off only where the scenario says that the host is killed.
 fn check_host(run: &Run, host: usize, findings: &mut Findings) {
     let parts: Vec<&Part> = run.record.parts.iter().filter(|part| part.host == host).collect();
-    let deaths = deaths(run.plan, host);
+    let deaths = deaths(run.script, host);
     let mut gap =
         |concern, why: &str| findings.add(concern, None, None, format!("host {host} {why}"));
     let cut_short = parts.iter().filter(|part| part.ended.is_none());
@@ -51,7 +51,7 @@ fn check_host(run: &Run, host: usize, findings: &mut Findings) {
             None => gap(Concern::Run, &stops),
         }
     }
-    let stays_dead = deaths.iter().any(|death| death.until >= run.plan.deadline());
+    let stays_dead = deaths.iter().any(|death| death.until >= run.script.deadline());
     match parts.iter().filter(|part| part.ended.is_some()).count() {
         0 if parts.is_empty() => gap(Concern::Run, "has no record"),
         0 if !stays_dead && parts.len() <= deaths.len() => {
@@ -63,25 +63,25 @@ fn check_host(run: &Run, host: usize, findings: &mut Findings) {
 }
 
 /// The declared outside crashes that take all of a host's nodes.
-fn deaths(plan: &Plan, host: usize) -> Vec<Span> {
-    (plan.faults.iter())
+fn deaths(script: &Script, host: usize) -> Vec<Span> {
+    (script.faults.iter())
         .filter(|fault| fault.external_margin.is_some())
         .filter(|fault| matches!(fault.kind, FaultKind::Crash { .. }))
-        .filter(|fault| plan.world.nodes_on(host).all(|node| fault.picks(node)))
+        .filter(|fault| script.world.nodes_on(host).all(|node| fault.picks(node)))
         .map(|fault| fault.reach())
         .collect()
 }
 
 /// A fault that was never applied would excuse its nodes for nothing.
 fn check_faults(run: &Run, findings: &mut Findings) {
-    let plan = run.plan;
-    let injected = plan.faults.iter().enumerate().filter(|(_, f)| f.external_margin.is_none());
-    for (index, fault) in injected.filter(|(_, fault)| fault.span.from < plan.earliest_end()) {
+    let script = run.script;
+    let injected = script.faults.iter().enumerate().filter(|(_, f)| f.external_margin.is_none());
+    for (index, fault) in injected.filter(|(_, fault)| fault.span.from < script.earliest_end()) {
         for &node in &fault.nodes {
             let host_is_dead = |at: Micros| {
-                deaths(plan, plan.world.host_of(node)).iter().any(|death| death.contains(at))
+                deaths(script, script.world.host_of(node)).iter().any(|death| death.contains(at))
             };
-            let began = run.nodes[node].first(-NEVER, &What::FaultBegan { fault: index });
+            let began = run.nodes[node].first(-NEVER, &RecordEvent::FaultBegan { fault: index });
             if began.is_none() && !host_is_dead(fault.span.from) {
                 let why = format!("its `{}` fault was never applied", fault.kind.name());
                 findings.add(Concern::Run, node, None, why);
@@ -92,11 +92,12 @@ fn check_faults(run: &Run, findings: &mut Findings) {
 
 /// Likewise a cheat, unless a fault may have kept its leader from it.
 fn check_cheats(run: &Run, findings: &mut Findings) {
-    for slot in run.plan.slots.iter().filter(|slot| slot.cheat.is_some()) {
+    for slot in run.script.slots.iter().filter(|slot| slot.cheat.is_some()) {
         let leader = &run.nodes[slot.leader];
-        let so_far = Span::new(-NEVER, run.plan.span_of(slot.slot).until + LATE_VERSION + ON_TIME);
-        let able = leader.untouched(so_far) || run.plan.on_chain(slot.block());
-        if able && leader.said(slot.slot).cheated.is_none() {
+        let so_far =
+            Span::new(-NEVER, run.script.span_of(slot.slot).until + LATE_VERSION + ON_TIME);
+        let able = leader.untouched(so_far) || run.script.on_chain(slot.block());
+        if able && leader.in_slot(slot.slot).cheated.is_none() {
             findings.add(
                 Concern::Run,
                 slot.leader,

@@ -2,7 +2,7 @@
 
 use kestrel_scenario::record::{Counters, Mode};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{Cheat, PlannedSlot};
+use kestrel_scenario::script::{Cheat, ScriptedSlot};
 use kestrel_scenario::time::{NEVER, Span};
 
 use crate::history::Run;
@@ -30,7 +30,7 @@ pub(crate) fn measure(run: &Run) -> Costs {
     let live_mb = live_count * block_bytes / 1e6;
     Costs {
         measured_loss: ratio(all.link_losses, all.link_packets as f64)
-            .filter(|_| !run.plan.scenario.network.external),
+            .filter(|_| !run.script.scenario.network.external),
         wire_bytes_per_block_byte: ratio(live.bytes_addressed, live_count * block_bytes),
         dead_node_bytes_per_block_byte: ratio(all.bytes_to_dead, block_bytes_while_dead(run)),
         max_egress_per_block_byte: ratio(most_sent, block_bytes),
@@ -42,18 +42,18 @@ pub(crate) fn measure(run: &Run) -> Costs {
 
 /// The bytes of block that the network had to carry. Every cost is divided by this.
 pub(crate) fn block_bytes(run: &Run) -> f64 {
-    run.plan.slots.iter().map(|slot| broadcast_bytes(run, slot)).sum()
+    run.script.slots.iter().map(|slot| broadcast_bytes(run, slot)).sum()
 }
 
 /// The bytes of one slot's block that left its leader and reached the network. A leader that is
 /// cut off still reports its block sent, but the block costs the other nodes nothing, unless they
 /// fetch it later.
-fn broadcast_bytes(run: &Run, slot: &PlannedSlot) -> f64 {
-    let span = run.plan.span_of(slot.slot);
+fn broadcast_bytes(run: &Run, slot: &ScriptedSlot) -> f64 {
+    let span = run.script.span_of(slot.slot);
     let isolates = |kind| matches!(kind, FaultKind::Cut {} | FaultKind::Partition { .. });
     let reached_the_rest = !run.nodes[slot.leader].touched_by(span, isolates)
         || (run.nodes.iter().filter(|node| !node.touched_by(span, isolates)))
-            .any(|node| !node.said(slot.slot).completions.is_empty());
+            .any(|node| !node.in_slot(slot.slot).completions.is_empty());
     match slot.cheat {
         _ if !run.was_sent(slot) || !reached_the_rest => 0.0,
         Some(Cheat::Truncate) => slot.len as f64 / 2.0,
@@ -64,14 +64,14 @@ fn broadcast_bytes(run: &Run, slot: &PlannedSlot) -> f64 {
 /// The sum, over the nodes, of the block bytes that were broadcast while the node was dead. A
 /// block counts for a node that was dead in the middle of its slot.
 fn block_bytes_while_dead(run: &Run) -> f64 {
-    let of_slot = |slot: &PlannedSlot| {
-        let span = run.plan.span_of(slot.slot);
+    let of_slot = |slot: &ScriptedSlot| {
+        let span = run.script.span_of(slot.slot);
         let middle = span.from.midpoint(span.until);
         let is_dead = |&node: &usize| {
-            let mut faults = run.plan.faults_of(node);
+            let mut faults = run.script.faults_of(node);
             faults.any(|(_, fault)| fault.kind.silences_node() && fault.span.contains(middle))
         };
         broadcast_bytes(run, slot) * (0..run.nodes.len()).filter(is_dead).count() as f64
     };
-    run.plan.slots.iter().map(of_slot).sum()
+    run.script.slots.iter().map(of_slot).sum()
 }

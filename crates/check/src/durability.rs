@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::iter::successors;
 
 use kestrel_scenario::digest::Digest;
-use kestrel_scenario::record::{Occasion, What};
+use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::BlockRef;
 
@@ -15,14 +15,14 @@ use crate::history::{History, Run};
 use crate::report::Concern::{self, Durability};
 
 /// Whether `block` can never be rooted, once `root` is.
-pub(crate) fn has_lost(plan: &Plan, block: BlockRef, root: Option<BlockRef>) -> bool {
+pub(crate) fn has_lost(script: &Script, block: BlockRef, root: Option<BlockRef>) -> bool {
     let Some(root) = root else { return false };
-    let mut ancestry = successors(Some(block), |block| plan.slot(block.slot)?.parent);
-    !plan.on_chain(block) && ancestry.find(|block| block.slot <= root.slot) != Some(root)
+    let mut ancestry = successors(Some(block), |block| script.slot(block.slot)?.parent);
+    !script.on_chain(block) && ancestry.find(|block| block.slot <= root.slot) != Some(root)
 }
 
-fn is_right(plan: &Plan, block: BlockRef, hash: Option<Digest>) -> bool {
-    plan.version(block).is_some_and(|version| Some(version.digest) == hash)
+fn is_right(script: &Script, block: BlockRef, hash: Option<Digest>) -> bool {
+    script.version(block).is_some_and(|version| Some(version.digest) == hash)
 }
 
 pub(crate) fn lost_rooted_blocks(run: &Run, findings: &mut Findings) -> usize {
@@ -37,21 +37,21 @@ pub(crate) fn lost_rooted_blocks(run: &Run, findings: &mut Findings) -> usize {
             }
             let before = history.since(disk_since).iter().take_while(|&&(at, _)| at < restarted);
             let mut owed = BTreeSet::new();
-            for (at, what) in before {
-                match **what {
-                    What::Complete { block, .. } if run.plan.on_chain(block) => {
+            for (at, event) in before {
+                match **event {
+                    RecordEvent::Complete { block, .. } if run.script.on_chain(block) => {
                         _ = owed.insert(block)
                     }
                     // One late epoch may take a slot from a leader to whom the next gives it back.
-                    What::Voided { block }
-                        if !history.knows_epoch_of(run.plan, block.slot, *at) =>
+                    RecordEvent::Voided { block }
+                        if !history.knows_epoch_of(run.script, block.slot, *at) =>
                     {
                         owed.remove(&block);
                     }
                     _ => {}
                 }
             }
-            count += lost_at_restart(run.plan, node, history, restarted, owed, findings);
+            count += lost_at_restart(run.script, node, history, restarted, owed, findings);
         }
     }
     count
@@ -59,7 +59,7 @@ pub(crate) fn lost_rooted_blocks(run: &Run, findings: &mut Findings) -> usize {
 
 /// The first that is heard of each owed block must be a read that returns it.
 fn lost_at_restart(
-    plan: &Plan,
+    script: &Script,
     node: usize,
     history: &History,
     restarted: Micros,
@@ -71,11 +71,13 @@ fn lost_at_restart(
     let next_crash = stops.clone().find(|touch| matches!(touch.kind, FaultKind::Crash { .. }));
     let until = next_crash.map_or(NEVER, |touch| touch.span.from);
     let mut count = 0;
-    for (_, what) in history.since(restarted).iter().take_while(|&&(at, _)| at < until) {
-        let (block, why) = match **what {
-            What::Read { block, hash, .. } if is_right(plan, block, hash) => (block, None),
-            What::Read { block, .. } => (block, Some("did not have it after a restart")),
-            What::Complete { block, .. } => (block, Some("had to fetch it again after a restart")),
+    for (_, event) in history.since(restarted).iter().take_while(|&&(at, _)| at < until) {
+        let (block, why) = match **event {
+            RecordEvent::Read { block, hash, .. } if is_right(script, block, hash) => (block, None),
+            RecordEvent::Read { block, .. } => (block, Some("did not have it after a restart")),
+            RecordEvent::Complete { block, .. } => {
+                (block, Some("had to fetch it again after a restart"))
+            }
             _ => continue,
         };
         if let (true, Some(why)) = (owed.remove(&block), why) {
@@ -94,25 +96,25 @@ pub(crate) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
     let mut count = 0;
     for (node, history) in run.histories() {
         let (mut told, mut rooted) = (None, None);
-        for &(at, what) in &history.entries {
+        for &(at, event) in &history.entries {
             // A node that was stopped may have moved its root without getting to say so.
             let stopped = || history.touched_by(Span::new(-NEVER, at), FaultKind::stops_node);
             let root = || if stopped() { told } else { rooted };
-            match *what {
-                What::SetRoot { root } => told = told.max(Some(root)),
-                What::Pruned { block } if run.plan.is_usurped(block) => {}
-                What::Pruned { block } if !has_lost(run.plan, block, root()) => {
+            match *event {
+                RecordEvent::SetRoot { root } => told = told.max(Some(root)),
+                RecordEvent::Pruned { block } if run.script.is_usurped(block) => {}
+                RecordEvent::Pruned { block } if !has_lost(run.script, block, root()) => {
                     count += 1;
-                    let why = match run.plan.on_chain(block) {
+                    let why = match run.script.on_chain(block) {
                         true => "pruned a block of the rooted chain",
                         false => "pruned a fork before the root had passed it over",
                     };
                     findings.add(Durability, node, block.slot, why);
                 }
-                What::Rooted { root } if !run.plan.on_chain(root) || Some(root) > told => {
+                RecordEvent::Rooted { root } if !run.script.on_chain(root) || Some(root) > told => {
                     findings.add(Durability, node, root.slot, "rooted a block unasked");
                 }
-                What::Rooted { root } => rooted = rooted.max(Some(root)),
+                RecordEvent::Rooted { root } => rooted = rooted.max(Some(root)),
                 _ => {}
             }
         }
@@ -134,9 +136,9 @@ pub(crate) struct CatchUp {
 }
 
 pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
-    let plan = run.plan;
+    let script = run.script;
     let (mut outcome, mut first_unsent) = (CatchUp::default(), None);
-    for slot in plan.chain.iter().filter_map(|block| plan.slot(block.slot)) {
+    for slot in script.chain.iter().filter_map(|block| script.slot(block.slot)) {
         if !run.was_sent(slot) {
             outcome.unsent_blocks += 1;
             first_unsent.get_or_insert(slot.slot);
@@ -144,18 +146,18 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
             findings.add(Durability, slot.leader, slot.slot, why);
         }
     }
-    for (node, history) in run.histories().filter(|&(node, _)| plan.must_catch_up(node)) {
+    for (node, history) in run.histories().filter(|&(node, _)| script.must_catch_up(node)) {
         let mut held = BTreeSet::new();
-        for (_, what) in &history.entries {
-            if let What::Read { block, hash, occasion: Occasion::Final } = **what {
-                _ = if is_right(plan, block, hash) {
+        for (_, event) in &history.entries {
+            if let RecordEvent::Read { block, hash, occasion: ReadReason::Final } = **event {
+                _ = if is_right(script, block, hash) {
                     held.insert(block)
                 } else {
                     held.remove(&block)
                 };
             }
         }
-        let mut lacking = plan.chain.iter().filter(|block| !held.contains(block));
+        let mut lacking = script.chain.iter().filter(|block| !held.contains(block));
         let lost_one = lacking.clone().any(|&block| completed_on_last_disk(history, block));
         if let Some(first) = lacking.next() {
             outcome.nodes_behind += 1;
@@ -175,6 +177,6 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
 fn completed_on_last_disk(history: &History, block: BlockRef) -> bool {
     let losses = history.touches.iter().filter(|touch| touch.kind.loses_data());
     let disk_since = losses.map(|touch| touch.restarted.unwrap_or(NEVER)).max().unwrap_or(-NEVER);
-    let mut completions = history.said(block.slot).completions.iter();
+    let mut completions = history.in_slot(block.slot).completions.iter();
     completions.any(|done| done.block == block && done.at >= disk_since)
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use kestrel_scenario::digest::Digest;
-use kestrel_scenario::record::What;
+use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, PlannedSlot};
+use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 use kestrel_shred::{EquivocationProof, Slot};
 
@@ -22,14 +22,14 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
     let mut verdicts = HashMap::new();
     let mut proved = Proved::new();
     for (node, history) in run.histories() {
-        for &(at, what) in &history.entries {
-            let &What::Equivocation { slot, proof } = what else { continue };
+        for &(at, event) in &history.entries {
+            let &RecordEvent::Equivocation { slot, proof } = event else { continue };
             match verdicts.entry((slot, proof)).or_insert_with(|| verify(run, slot, proof)) {
                 Ok(()) => _ = proved.entry((slot, node)).or_insert(at),
                 // A node that lacks the slot's epoch takes the former leader for the true one.
                 Err(_)
                     if accuses_usurper(run, slot, proof)
-                        && !history.can_tell_usurper(run.plan, slot, at) => {}
+                        && !history.can_tell_usurper(run.script, slot, at) => {}
                 Err(why) => {
                     counts.false_reports += 1;
                     findings.add(Equivocation, node, slot, why);
@@ -37,11 +37,11 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
             }
         }
     }
-    for slot in run.plan.slots.iter().filter(|slot| slot.equivocation().is_some()) {
+    for slot in run.script.slots.iter().filter(|slot| slot.equivocation().is_some()) {
         let leader = &run.nodes[slot.leader];
-        let start = run.plan.span_of(slot.slot).from;
+        let start = run.script.span_of(slot.slot).from;
         // The versions of a leader that was itself faulty may have reached nobody.
-        let sent = leader.said(slot.slot).cheated;
+        let sent = leader.in_slot(slot.slot).cheated;
         if let Some(sent) = sent.filter(|&sent| leader.untouched(Span::new(start, sent + ON_TIME)))
         {
             counts.slots += 1;
@@ -54,7 +54,7 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
 
 fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
     let bad = |cause: &dyn std::fmt::Display| format!("reported equivocation, but {cause}");
-    let planned = run.plan.slot(slot).ok_or_else(|| bad(&"the slot had no block"))?;
+    let scripted = run.script.slot(slot).ok_or_else(|| bad(&"the slot had no block"))?;
     let bytes = run.record.proofs.get(&digest).ok_or_else(|| bad(&"no proof is on record"))?;
     let proof = EquivocationProof::from_bytes(bytes).map_err(|error| bad(&error))?;
     if proof.slot() != slot {
@@ -63,12 +63,12 @@ fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
     if accuses_usurper(run, slot, digest) {
         return Err(bad(&"the slot's true leader signed neither version"));
     }
-    let leader = run.plan.test_key(planned.leader).public();
-    proof.verify(run.plan.cluster, &leader).map_err(|error| bad(&error))?;
-    match planned.equivocation() {
+    let leader = run.script.test_key(scripted.leader).public();
+    proof.verify(run.script.cluster, &leader).map_err(|error| bad(&error))?;
+    match scripted.equivocation() {
         Some(_) => Ok(()),
         None => {
-            Err(format!("proved that node {}, told to sign once, signed twice", planned.leader))
+            Err(format!("proved that node {}, told to sign once, signed twice", scripted.leader))
         }
     }
 }
@@ -77,9 +77,9 @@ fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
 pub(crate) fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
     let proof =
         run.record.proofs.get(&digest).and_then(|bytes| EquivocationProof::from_bytes(bytes).ok());
-    proof.zip(run.plan.usurped_slot(slot)).is_some_and(|(proof, usurped)| {
-        let usurper = run.plan.test_key(usurped.leader).public();
-        proof.slot() == slot && proof.verify(run.plan.cluster, &usurper).is_ok()
+    proof.zip(run.script.usurped_slot(slot)).is_some_and(|(proof, usurped)| {
+        let usurper = run.script.test_key(usurped.leader).public();
+        proof.slot() == slot && proof.verify(run.script.cluster, &usurper).is_ok()
     })
 }
 
@@ -87,12 +87,12 @@ pub(crate) fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
 ///
 /// What the nodes report cannot settle this alone, or they could all escape by keeping quiet. So
 /// any of them will do if no fault kept the versions from meeting.
-fn has_witness(run: &Run, slot: &PlannedSlot, waiting: Span, proved: &Proved) -> bool {
+fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -> bool {
     let may_hide = |kind| {
         !matches!(kind, FaultKind::DiskFull {} | FaultKind::Slow { link_mbit: 0, loss: 0.0, .. })
     };
     let in_plain_view = run.nodes.iter().all(|history| !history.touched_by(waiting, may_hide));
-    run.histories().filter(|&(node, _)| run.plan.must_catch_up(node)).any(|(node, history)| {
+    run.histories().filter(|&(node, _)| run.script.must_catch_up(node)).any(|(node, history)| {
         let knew =
             proved.get(&(slot.slot, node)).copied().or(in_plain_view.then_some(waiting.from));
         knew.is_some_and(|at| !history.touched_by(Span::new(at, NEVER), FaultKind::loses_data))
@@ -103,7 +103,7 @@ fn has_witness(run: &Run, slot: &PlannedSlot, waiting: Span, proved: &Proved) ->
 /// there is anyone to tell it.
 fn unreported(
     run: &Run,
-    slot: &PlannedSlot,
+    slot: &ScriptedSlot,
     waiting: Span,
     proved: &Proved,
     findings: &mut Findings,
@@ -120,7 +120,7 @@ fn unreported(
                 format!("proved the equivocation {ms:.0} ms past its 3 s")
             }
             (None, true) => "never proved the equivocation".into(),
-            (None, false) if has_witness && run.plan.must_catch_up(node) => {
+            (None, false) if has_witness && run.script.must_catch_up(node) => {
                 "was away for the equivocation, and had not learnt of it by the end".into()
             }
             _ => continue,

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_scenario::record::{Counters, Record, What};
+use kestrel_scenario::record::{Counters, Record, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{Plan, PlannedFault, PlannedSlot, RESTART_TIME};
+use kestrel_scenario::script::{RESTART_TIME, Script, ScriptedFault, ScriptedSlot};
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::{BlockRef, Slot};
 
 /// A record, ready for questions.
 pub(crate) struct Run<'a> {
     pub record: &'a Record,
-    pub plan: &'a Plan,
+    pub script: &'a Script,
     pub nodes: Vec<History<'a>>,
 }
 
@@ -19,10 +19,10 @@ pub(crate) struct Run<'a> {
 #[derive(Default)]
 pub(crate) struct History<'a> {
     /// In order of true time.
-    pub entries: Vec<(Micros, &'a What)>,
+    pub entries: Vec<(Micros, &'a RecordEvent)>,
     pub touches: Vec<Touch>,
     pub counters: Counters,
-    slots: BTreeMap<Slot, Said>,
+    slots: BTreeMap<Slot, SlotEvents>,
 }
 
 /// One fault's hold on one node.
@@ -36,7 +36,7 @@ pub(crate) struct Touch {
 
 /// When a node first said each thing about one slot.
 #[derive(Default)]
-pub(crate) struct Said {
+pub(crate) struct SlotEvents {
     pub completions: Vec<Completion>,
     /// Each version that it reported connected.
     pub connections: Vec<(Micros, BlockRef)>,
@@ -56,30 +56,31 @@ pub(crate) struct Completion {
 
 impl<'a> Run<'a> {
     pub fn new(record: &'a Record) -> Self {
-        let plan = &*record.plan;
-        let mut nodes: Vec<History> = plan.world.nodes.iter().map(|_| History::default()).collect();
+        let script = &*record.script;
+        let mut nodes: Vec<History> =
+            script.world.nodes.iter().map(|_| History::default()).collect();
         for part in &record.parts {
             for entry in &part.entries {
                 if let Some(history) = nodes.get_mut(entry.node) {
-                    history.entries.push((entry.at - part.clock_offset.unwrap_or(0), &entry.what));
+                    history.entries.push((entry.at - part.clock_offset.unwrap_or(0), &entry.event));
                 }
             }
         }
         for (node, history) in nodes.iter_mut().enumerate() {
             history.entries.sort_by_key(|&(at, _)| at);
-            history.touches = plan
+            history.touches = script
                 .faults_of(node)
-                .map(|(index, fault)| history.touch(plan, node, index, fault))
+                .map(|(index, fault)| history.touch(script, node, index, fault))
                 .collect();
-            history.index(plan);
+            history.index(script);
         }
-        Self { record, plan, nodes }
+        Self { record, script, nodes }
     }
 
     /// Whether the leader of `slot` sent all that it was to send.
-    pub fn was_sent(&self, slot: &PlannedSlot) -> bool {
-        let said = self.nodes[slot.leader].said(slot.slot);
-        said.sent.or(said.cheated).is_some()
+    pub fn was_sent(&self, slot: &ScriptedSlot) -> bool {
+        let in_slot = self.nodes[slot.leader].in_slot(slot.slot);
+        in_slot.sent.or(in_slot.cheated).is_some()
     }
 
     /// Each node's number and history.
@@ -89,30 +90,30 @@ impl<'a> Run<'a> {
 }
 
 impl History<'_> {
-    fn index(&mut self, plan: &Plan) {
-        for &(at, what) in &self.entries {
-            let first = match *what {
+    fn index(&mut self, script: &Script) {
+        for &(at, event) in &self.entries {
+            let first = match *event {
                 // A node whose clock is ahead may call a slot missing before it has begun. That is
                 // no answer for the slot, and is not held against the node when the block comes.
-                What::Missing { slot }
-                    if at < plan.span_of(slot).from && self.has_wrong_clock(at) =>
+                RecordEvent::Missing { slot }
+                    if at < script.span_of(slot).from && self.has_wrong_clock(at) =>
                 {
                     continue;
                 }
-                What::Missing { slot } => &mut self.slots.entry(slot).or_default().missing,
-                What::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
-                What::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
-                What::Cheated { slot } => &mut self.slots.entry(slot).or_default().cheated,
-                What::Complete { block, repaired, later_wave, .. } => {
-                    let said = self.slots.entry(block.slot).or_default();
-                    said.completions.push(Completion { at, block, repaired, later_wave });
+                RecordEvent::Missing { slot } => &mut self.slots.entry(slot).or_default().missing,
+                RecordEvent::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
+                RecordEvent::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
+                RecordEvent::Cheated { slot } => &mut self.slots.entry(slot).or_default().cheated,
+                RecordEvent::Complete { block, repaired, later_wave, .. } => {
+                    let in_slot = self.slots.entry(block.slot).or_default();
+                    in_slot.completions.push(Completion { at, block, repaired, later_wave });
                     continue;
                 }
-                What::Connected { block } => {
+                RecordEvent::Connected { block } => {
                     self.slots.entry(block.slot).or_default().connections.push((at, block));
                     continue;
                 }
-                What::Counters(counters) => {
+                RecordEvent::Counters(counters) => {
                     self.counters += counters;
                     continue;
                 }
@@ -125,26 +126,28 @@ impl History<'_> {
     /// A fault ends when the record says so, and a crash when the API answers. If the fault kept an
     /// epoch from the node, it lasts until that is stored. A runner or a node that is slow about any
     /// of these is not excused for longer than a restart may take.
-    fn touch(&self, plan: &Plan, node: usize, index: usize, fault: &PlannedFault) -> Touch {
+    fn touch(&self, script: &Script, node: usize, index: usize, fault: &ScriptedFault) -> Touch {
         let (kind, reach) = (fault.kind, fault.reach());
         let is_crash = matches!(kind, FaultKind::Crash { .. });
         let (lifted, latest) = match fault.external_margin {
             None => {
-                let lifted = self.first(reach.from, &What::FaultEnded { fault: index });
+                let lifted = self.first(reach.from, &RecordEvent::FaultEnded { fault: index });
                 (lifted, (fault.span.until + RESTART_TIME).min(NEVER))
             }
             Some(margin) if is_crash => {
                 let soonest = (fault.span.until - margin).max(reach.from).max(0);
-                (self.first(soonest, &What::Up), reach.until)
+                (self.first(soonest, &RecordEvent::Up), reach.until)
             }
             Some(_) => (None, reach.until),
         };
-        let over = if is_crash { lifted.and_then(|at| self.first(at, &What::Up)) } else { lifted };
+        let over =
+            if is_crash { lifted.and_then(|at| self.first(at, &RecordEvent::Up)) } else { lifted };
         let over = over.and_then(|at| {
-            let given = plan.epoch_to_give(node, fault.span.until).filter(|_| kind.disables_node());
-            let first_slot = given.map(|epoch| plan.epochs[epoch].first_slot);
-            match first_slot.filter(|&slot| !self.knows_epoch_of(plan, slot, at)) {
-                Some(first_slot) => self.first(at, &What::EpochAdded { first_slot }),
+            let given =
+                script.epoch_to_give(node, fault.span.until).filter(|_| kind.disables_node());
+            let first_slot = given.map(|epoch| script.epochs[epoch].first_slot);
+            match first_slot.filter(|&slot| !self.knows_epoch_of(script, slot, at)) {
+                Some(first_slot) => self.first(at, &RecordEvent::EpochAdded { first_slot }),
                 None => Some(at),
             }
         });
@@ -153,17 +156,17 @@ impl History<'_> {
     }
 
     /// The entries at or after `from`.
-    pub fn since(&self, from: Micros) -> &[(Micros, &What)] {
+    pub fn since(&self, from: Micros) -> &[(Micros, &RecordEvent)] {
         &self.entries[self.entries.partition_point(|&(at, _)| at < from)..]
     }
 
-    /// When `what` first happened, at or after `from`.
-    pub fn first(&self, from: Micros, what: &What) -> Option<Micros> {
-        self.since(from).iter().find(|(_, entry)| *entry == what).map(|&(at, _)| at)
+    /// When `event` first happened, at or after `from`.
+    pub fn first(&self, from: Micros, event: &RecordEvent) -> Option<Micros> {
+        self.since(from).iter().find(|(_, entry)| *entry == event).map(|&(at, _)| at)
     }
 
-    pub fn said(&self, slot: Slot) -> &Said {
-        static NOTHING: Said = Said {
+    pub fn in_slot(&self, slot: Slot) -> &SlotEvents {
+        static NOTHING: SlotEvents = SlotEvents {
             completions: Vec::new(),
             connections: Vec::new(),
             missing: None,
@@ -176,30 +179,31 @@ impl History<'_> {
 
     /// The first time that it completed `block`.
     pub fn completion(&self, block: BlockRef) -> Option<Completion> {
-        self.said(block.slot).completions.iter().copied().find(|it| it.block == block)
+        self.in_slot(block.slot).completions.iter().copied().find(|it| it.block == block)
     }
 
     /// When it first reported `block` connected.
     pub fn connected_at(&self, block: BlockRef) -> Option<Micros> {
-        let mut connections = self.said(block.slot).connections.iter();
+        let mut connections = self.in_slot(block.slot).connections.iter();
         connections.find(|&&(_, connected)| connected == block).map(|&(at, _)| at)
     }
 
     /// Whether the process that was running at `at` had the epoch that governs `slot`.
-    pub fn knows_epoch_of(&self, plan: &Plan, slot: Slot, at: Micros) -> bool {
-        let first_slot = plan.epochs[plan.epoch_number(slot)].first_slot;
+    pub fn knows_epoch_of(&self, script: &Script, slot: Slot, at: Micros) -> bool {
+        let first_slot = script.epochs[script.epoch_number(slot)].first_slot;
         let so_far = &self.entries[..self.entries.partition_point(|&(noted, _)| noted <= at)];
-        let mut this_life = so_far.iter().rev().take_while(|(_, what)| **what != What::Up);
+        let mut this_life = so_far.iter().rev().take_while(|(_, event)| **event != RecordEvent::Up);
         first_slot == Slot(0)
-            || this_life.any(|(_, what)| **what == What::EpochAdded { first_slot })
+            || this_life.any(|(_, event)| **event == RecordEvent::EpochAdded { first_slot })
     }
 
     /// Whether the process that was running at `at` knew that the previous epoch's leaders do not
     /// lead `slot`: it had the slot's epoch, or the previous epoch and that names its last slot.
-    pub fn can_tell_usurper(&self, plan: &Plan, slot: Slot, at: Micros) -> bool {
-        let previous = &plan.epochs[plan.epoch_number(slot).saturating_sub(1)];
-        self.knows_epoch_of(plan, slot, at)
-            || (previous.last_slot.is_some() && self.knows_epoch_of(plan, previous.first_slot, at))
+    pub fn can_tell_usurper(&self, script: &Script, slot: Slot, at: Micros) -> bool {
+        let previous = &script.epochs[script.epoch_number(slot).saturating_sub(1)];
+        self.knows_epoch_of(script, slot, at)
+            || (previous.last_slot.is_some()
+                && self.knows_epoch_of(script, previous.first_slot, at))
     }
 
     /// Whether a fault of a kind that `counts` touched it during `span`.

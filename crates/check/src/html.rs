@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_scenario::record::Record;
-use kestrel_scenario::script::{Cheat, PlannedSlot};
+use kestrel_scenario::script::{Cheat, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 use kestrel_shred::{BlockRef, Slot};
 use serde::Serialize;
@@ -94,7 +94,7 @@ impl<'a> Data<'a> {
             passed: report.passed(),
             caveats: Concern::PROMISES.map(|promise| (promise, report.caveat(promise))).into(),
             block_bytes: costs::block_bytes(run),
-            scenario: run.plan.scenario.to_toml().unwrap_or_default(),
+            scenario: run.script.scenario.to_toml().unwrap_or_default(),
             waits: curve(pairs().map(|pair| pair.after_last_byte.unwrap_or(NEVER)).collect()),
             limit: curve(pairs().map(|pair| pair.direct).collect()),
             nodes: nodes(run, &measured),
@@ -117,9 +117,10 @@ fn curve(mut waits: Vec<Micros>) -> Vec<(f64, f64)> {
 }
 
 fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
-    let (plan, world) = (run.plan, &run.plan.world);
+    let (script, world) = (run.script, &run.script.world);
     let total_stake = world.total_stake() as f64;
-    let slot_of = |at: Micros| (at / plan.time_of(1.0)).clamp(0, plan.slots.len() as i64) as usize;
+    let slot_of =
+        |at: Micros| (at / script.time_of(1.0)).clamp(0, script.slots.len() as i64) as usize;
     let slots = |span: Span| (slot_of(span.from), slot_of(span.until - 1));
     let mut nodes: Vec<Node> = (world.nodes.iter().zip(&run.nodes))
         .map(|(node, history)| Node {
@@ -129,7 +130,7 @@ fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
             faults: (history.touches.iter().map(|touch| (touch.kind.name(), slots(touch.span))))
                 .map(|(kind, (first, last))| (kind, first, last))
                 .collect(),
-            cells: vec![Cell::Unmeasured; plan.slots.len()],
+            cells: vec![Cell::Unmeasured; script.slots.len()],
         })
         .collect();
     for block in measured {
@@ -154,7 +155,7 @@ fn cell(pair: &Pair) -> Cell {
 fn blocks(run: &Run) -> Vec<Block> {
     let mut places: BTreeMap<BlockRef, usize> = BTreeMap::new();
     let mut blocks = Vec::new();
-    for slot in &run.plan.slots {
+    for slot in &run.script.slots {
         for block in slot.versions.iter().map(|version| version.block) {
             places.insert(block, blocks.len());
             blocks.push(Block {
@@ -172,11 +173,11 @@ fn blocks(run: &Run) -> Vec<Block> {
     blocks
 }
 
-fn fate(run: &Run, slot: &PlannedSlot, block: BlockRef) -> &'static str {
+fn fate(run: &Run, slot: &ScriptedSlot, block: BlockRef) -> &'static str {
     match slot.cheat {
         _ if !run.was_sent(slot) => "not sent",
         Some(Cheat::BadCode | Cheat::Truncate) => "broken",
-        _ if run.plan.on_chain(block) => "rooted",
+        _ if run.script.on_chain(block) => "rooted",
         _ => "lost",
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_scenario::digest::Digest;
-use kestrel_scenario::record::{Occasion, What};
+use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::BlockRef;
 
@@ -16,39 +16,41 @@ use crate::report::Concern;
 
 /// Returns the number of wrong blocks. Each counts once at each node.
 pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
-    run.histories().map(|(node, history)| check_node(run.plan, node, history, findings)).sum()
+    run.histories().map(|(node, history)| check_node(run.script, node, history, findings)).sum()
 }
 
-fn check_node(plan: &Plan, node: usize, history: &History, findings: &mut Findings) -> usize {
+fn check_node(script: &Script, node: usize, history: &History, findings: &mut Findings) -> usize {
     let mut unread: BTreeMap<BlockRef, Micros> = BTreeMap::new();
     let (mut right, mut wrong) = (BTreeSet::new(), BTreeSet::new());
     let mut root = None;
-    for &(at, what) in &history.entries {
-        let (block, flaw) = match *what {
-            What::SetRoot { root: told } => {
+    for &(at, event) in &history.entries {
+        let (block, flaw) = match *event {
+            RecordEvent::SetRoot { root: told } => {
                 root = root.max(Some(told));
                 continue;
             }
             // `usurpation` judges these.
-            What::Complete { block, .. } | What::Read { block, .. } if plan.is_usurped(block) => {
+            RecordEvent::Complete { block, .. } | RecordEvent::Read { block, .. }
+                if script.is_usurped(block) =>
+            {
                 continue;
             }
-            What::Complete { block, parent, len, .. } => {
+            RecordEvent::Complete { block, parent, len, .. } => {
                 if !right.contains(&block) {
                     unread.insert(block, at);
                 }
-                (block, flaw_in_claim(plan, block, parent, len))
+                (block, flaw_in_claim(script, block, parent, len))
             }
-            What::Read { block, hash: Some(hash), .. } => {
+            RecordEvent::Read { block, hash: Some(hash), .. } => {
                 unread.remove(&block);
-                let flaw = flaw_in_bytes(plan, block, hash);
+                let flaw = flaw_in_bytes(script, block, hash);
                 right.extend(flaw.is_none().then_some(block));
                 (block, flaw)
             }
-            What::Read { block, hash: None, occasion: Occasion::Completed } => {
+            RecordEvent::Read { block, hash: None, occasion: ReadReason::Completed } => {
                 let completed = unread.remove(&block).unwrap_or(at);
                 let gone = history.touched_by(Span::new(completed, at + 1), FaultKind::loses_data)
-                    || has_lost(plan, block, root);
+                    || has_lost(script, block, root);
                 (block, (!gone).then_some("reported the block complete, but does not have it"))
             }
             _ => continue,
@@ -65,7 +67,7 @@ fn check_node(plan: &Plan, node: usize, history: &History, findings: &mut Findin
     // A node may stop, and a loser be pruned, before a read gets to it.
     for (block, at) in unread {
         let stopped = history.touched_by(Span::new(at, NEVER), FaultKind::stops_node);
-        if !stopped && !has_lost(plan, block, root) && !wrong.contains(&block) {
+        if !stopped && !has_lost(script, block, root) && !wrong.contains(&block) {
             findings.add(Concern::Run, node, block.slot, "the completed block was never read back");
         }
     }
@@ -73,13 +75,13 @@ fn check_node(plan: &Plan, node: usize, history: &History, findings: &mut Findin
 }
 
 fn flaw_in_claim(
-    plan: &Plan,
+    script: &Script,
     block: BlockRef,
     parent: Option<BlockRef>,
     len: u64,
 ) -> Option<&'static str> {
-    match plan.slot(block.slot).zip(plan.version(block)) {
-        _ if plan.slot(block.slot).is_some_and(|slot| slot.is_broken()) => {
+    match script.slot(block.slot).zip(script.version(block)) {
+        _ if script.slot(block.slot).is_some_and(|slot| slot.is_broken()) => {
             Some("completed a block that its leader had truncated or coded badly")
         }
         None => Some("completed a block that no leader signed"),
@@ -90,7 +92,7 @@ fn flaw_in_claim(
     }
 }
 
-fn flaw_in_bytes(plan: &Plan, block: BlockRef, hash: Digest) -> Option<&'static str> {
-    let signed = plan.version(block).is_some_and(|version| version.digest == hash);
+fn flaw_in_bytes(script: &Script, block: BlockRef, hash: Digest) -> Option<&'static str> {
+    let signed = script.version(block).is_some_and(|version| version.digest == hash);
     (!signed).then_some("returned bytes that the leader did not sign")
 }

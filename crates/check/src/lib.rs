@@ -55,11 +55,11 @@ pub fn check(record: &Record) -> Report {
     let offsets = record.parts.iter().filter_map(|part| Some((part.host, part.clock_offset?)));
     findings.kept.sort_by_key(|finding| finding.concern);
     Report {
-        name: run.plan.scenario.name.clone(),
-        seed: run.plan.scenario.seed,
+        name: run.script.scenario.name.clone(),
+        seed: run.script.scenario.seed,
         mode: record.mode,
         nodes: run.nodes.len(),
-        slots: run.plan.slots.len(),
+        slots: run.script.slots.len(),
         blocks: blocks.len(),
         judged_blocks,
         pairs: pairs().count(),

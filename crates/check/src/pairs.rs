@@ -1,8 +1,8 @@
 //! What is measured: each block of a fit leader, at each node that no fault touched.
 
-use kestrel_scenario::record::What;
+use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, PlannedSlot};
+use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 
 use crate::history::{History, Run};
@@ -17,7 +17,7 @@ const CLOCK_RECOVERY: Micros = 5 * time::SECOND;
 
 /// A block with at least one pair.
 pub(crate) struct Measured<'a> {
-    pub slot: &'a PlannedSlot,
+    pub slot: &'a ScriptedSlot,
     /// `None` if the leader never finished sending.
     pub last_shred: Option<Micros>,
     pub within_bounds: bool,
@@ -49,14 +49,14 @@ impl Pair {
 }
 
 pub(crate) fn measure<'a>(run: &Run<'a>) -> Vec<Measured<'a>> {
-    let honest = run.plan.slots.iter().filter(|slot| slot.cheat.is_none());
+    let honest = run.script.slots.iter().filter(|slot| slot.cheat.is_none());
     honest.filter_map(|slot| measure_block(run, slot)).collect()
 }
 
-fn measure_block<'a>(run: &Run, slot: &'a PlannedSlot) -> Option<Measured<'a>> {
-    let (plan, leader) = (run.plan, &run.nodes[slot.leader]);
-    let span = plan.span_of(slot.slot);
-    let last_shred = leader.said(slot.slot).sent;
+fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> {
+    let (script, leader) = (run.script, &run.nodes[slot.leader]);
+    let span = script.span_of(slot.slot);
+    let last_shred = leader.in_slot(slot.slot).sent;
     let until = |wait| Span::new(span.from, last_shred.unwrap_or(span.until) + wait);
     if !leader.untouched(until(ON_TIME)) || !is_caught_up(run, leader, slot) {
         return None;
@@ -70,13 +70,13 @@ fn measure_block<'a>(run: &Run, slot: &'a PlannedSlot) -> Option<Measured<'a>> {
             let connected_at = history.connected_at(slot.block());
             Pair {
                 node,
-                after_last_byte: done.map(|done| done.at - plan.last_byte_at(slot)),
+                after_last_byte: done.map(|done| done.at - script.last_byte_at(slot)),
                 after_last_shred: done.zip(last_shred).map(|(done, sent)| done.at - sent),
-                connected: connected_at.map(|at| at - plan.last_byte_at(slot)),
-                direct: plan.world.one_way(slot.leader, node),
+                connected: connected_at.map(|at| at - script.last_byte_at(slot)),
+                direct: script.world.one_way(slot.leader, node),
                 repaired: done.is_some_and(|done| done.repaired),
                 later_wave: done.is_some_and(|done| done.later_wave),
-                reported_missing: history.said(slot.slot).missing.is_some_and(|at| {
+                reported_missing: history.in_slot(slot.slot).missing.is_some_and(|at| {
                     // A node that has lost its disk since is right to say that it lacks the block.
                     done.is_none_or(|done| {
                         at < done.at
@@ -92,21 +92,22 @@ fn measure_block<'a>(run: &Run, slot: &'a PlannedSlot) -> Option<Measured<'a>> {
 
 /// A leader is let off only if a fault set it back and it shows that it is still behind. It is
 /// never let off once consensus has allowed it the time to catch up.
-fn is_caught_up(run: &Run, leader: &History, slot: &PlannedSlot) -> bool {
-    let start = run.plan.span_of(slot.slot).from;
-    if leader.said(slot.slot).sent.is_some() || run.plan.on_chain(slot.block()) {
+fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
+    let start = run.script.span_of(slot.slot).from;
+    if leader.in_slot(slot.slot).sent.is_some() || run.script.on_chain(slot.block()) {
         return true;
     }
-    let root = run.plan.root_at(start);
-    let mut rooted = run.plan.chain.iter().take_while(|&&block| Some(block) <= root);
+    let root = run.script.root_at(start);
+    let mut rooted = run.script.chain.iter().take_while(|&&block| Some(block) <= root);
     let holds_root = rooted.all(|&block| leader.completion(block).is_some_and(|it| it.at <= start));
     leader.touches.iter().filter(|touch| touch.span.from < start).all(|touch| match touch.kind {
         FaultKind::Crash { .. } => touch
             .restarted
-            .and_then(|at| leader.first(at, &What::Ready))
+            .and_then(|at| leader.first(at, &RecordEvent::Ready))
             .is_some_and(|at| at <= start),
         FaultKind::Clock { .. } if start < touch.span.until + CLOCK_RECOVERY => {
-            holds_root && leader.first(touch.span.until, &What::Ready).is_some_and(|at| at <= start)
+            holds_root
+                && leader.first(touch.span.until, &RecordEvent::Ready).is_some_and(|at| at <= start)
         }
         kind => !kind.disables_node() || holds_root,
     })
@@ -115,7 +116,7 @@ fn is_caught_up(run: &Run, leader: &History, slot: &PlannedSlot) -> bool {
 /// Whether, at every instant of `span`, loss and faults were no worse than the promise allows.
 fn is_within_bounds(run: &Run, span: Span) -> bool {
     let faulty_share = |at: Micros| {
-        let (now, epoch) = (Span::new(at, at + 1), run.plan.epoch_at(at));
+        let (now, epoch) = (Span::new(at, at + 1), run.script.epoch_at(at));
         let total_stake = epoch.stakes.iter().sum::<u64>() as f64;
         let members = epoch.members().map(|node| (node, &run.nodes[node]));
         let (mut others, mut withholders, mut their_stake) = (0.0, 0.0, 0.0);
@@ -133,10 +134,10 @@ fn is_within_bounds(run: &Run, span: Span) -> bool {
         others / count + f64::max(withholders / count, their_stake / total_stake)
     };
     // The share rises only when a fault or an epoch begins.
-    let epochs = run.plan.epochs.iter().map(|epoch| run.plan.span_of(epoch.first_slot).from);
-    let beginnings = run.plan.faults.iter().map(|fault| fault.reach().from).chain(epochs);
+    let epochs = run.script.epochs.iter().map(|epoch| run.script.span_of(epoch.first_slot).from);
+    let beginnings = run.script.faults.iter().map(|fault| fault.reach().from).chain(epochs);
     let mut instants = beginnings.filter(|&at| span.contains(at)).chain([span.from]);
-    run.plan.worst_loss(span) <= MOST_LOSS
+    run.script.worst_loss(span) <= MOST_LOSS
         && instants.all(|at| faulty_share(at) <= MOST_FAULTY + 1e-9)
 }
 
@@ -167,10 +168,10 @@ impl Measured<'_> {
 
     /// The wait until two thirds of the stake of the leader and the pairs' nodes had the block.
     pub fn two_thirds_stake(&self, run: &Run) -> Option<Micros> {
-        let (plan, leader) = (run.plan, self.slot.leader);
-        let stakes = &plan.epochs[plan.epoch_number(self.slot.slot)].stakes;
+        let (script, leader) = (run.script, self.slot.leader);
+        let stakes = &script.epochs[script.epoch_number(self.slot.slot)].stakes;
         let own = run.nodes[leader].completion(self.slot.block());
-        let own = (own.map(|done| done.at - plan.last_byte_at(self.slot)), leader);
+        let own = (own.map(|done| done.at - script.last_byte_at(self.slot)), leader);
         let mut waits: Vec<_> = (self.pairs.iter().map(|pair| (pair.after_last_byte, pair.node)))
             .chain([own])
             .map(|(wait, node)| (wait, stakes[node]))

@@ -1,7 +1,7 @@
 //! Each test spoils an ideal record in one way, and expects exactly the right promises to break.
 
 use kestrel_scenario::digest::Digest;
-use kestrel_scenario::record::{Entry, Mode, Occasion, Recorder, What};
+use kestrel_scenario::record::{Entry, Mode, ReadReason, RecordEvent, Recorder};
 use kestrel_scenario::time::{MILLI, Micros, SECOND};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
@@ -26,7 +26,7 @@ fn with_fault(fault: &str) -> Record {
 
 /// A node that leads no slot, so that spoiling its record has no side effects.
 fn bystander(record: &Record) -> usize {
-    (0..).find(|&node| record.plan.slots.iter().all(|slot| slot.leader != node)).unwrap()
+    (0..).find(|&node| record.script.slots.iter().all(|slot| slot.leader != node)).unwrap()
 }
 
 /// The bystander suffers `fault`, given without its braces and pick.
@@ -35,37 +35,37 @@ fn bystander_suffers(fault: &str) -> Record {
 }
 
 fn block(record: &Record, slot: usize) -> BlockRef {
-    record.plan.slots[slot].block()
+    record.script.slots[slot].block()
 }
 
-fn add(record: &mut Record, at: Micros, what: What) {
+fn add(record: &mut Record, at: Micros, event: RecordEvent) {
     let node = bystander(record);
-    record.parts[0].entries.push(Entry { at, node, what });
+    record.parts[0].entries.push(Entry { at, node, event });
 }
 
 /// The bystander's first entry that `matches`.
-fn entry(record: &mut Record, matches: impl Fn(&What) -> bool) -> &mut Entry {
+fn entry(record: &mut Record, matches: impl Fn(&RecordEvent) -> bool) -> &mut Entry {
     let node = bystander(record);
-    record.parts[0].entries.iter_mut().find(|it| it.node == node && matches(&it.what)).unwrap()
+    record.parts[0].entries.iter_mut().find(|it| it.node == node && matches(&it.event)).unwrap()
 }
 
-fn completes(slot: u64) -> impl Fn(&What) -> bool {
-    move |what| matches!(what, What::Complete { block, .. } if block.slot.0 == slot)
+fn completes(slot: u64) -> impl Fn(&RecordEvent) -> bool {
+    move |event| matches!(event, RecordEvent::Complete { block, .. } if block.slot.0 == slot)
 }
 
-fn reads(why: Occasion) -> impl Fn(&What) -> bool {
-    move |what| matches!(what, What::Read { occasion, .. } if *occasion == why)
+fn reads(why: ReadReason) -> impl Fn(&RecordEvent) -> bool {
+    move |event| matches!(event, RecordEvent::Read { occasion, .. } if *occasion == why)
 }
 
-fn spoil_read(record: &mut Record, why: Occasion, returned: Option<Digest>) {
-    if let What::Read { hash, .. } = &mut entry(record, reads(why)).what {
+fn spoil_read(record: &mut Record, why: ReadReason, returned: Option<Digest>) {
+    if let RecordEvent::Read { hash, .. } = &mut entry(record, reads(why)).event {
         *hash = returned;
     }
 }
 
 /// Leaves something harmless in place of the bystander's first entry that `matches`.
-fn erase(record: &mut Record, matches: impl Fn(&What) -> bool) {
-    entry(record, matches).what = What::DiskFault;
+fn erase(record: &mut Record, matches: impl Fn(&RecordEvent) -> bool) {
+    entry(record, matches).event = RecordEvent::DiskFault;
 }
 
 #[track_caller]
@@ -108,7 +108,7 @@ mod integrity {
     #[test]
     fn bytes_that_the_leader_did_not_sign_break_it() {
         let mut record = quiet();
-        spoil_read(&mut record, Occasion::Completed, Some(Digest::of(b"forged")));
+        spoil_read(&mut record, ReadReason::Completed, Some(Digest::of(b"forged")));
         let report = expect(&record, &[Concern::Integrity]);
         assert_eq!(report.wrong_blocks, 1);
         let named = format!("node {}, slot 0: returned bytes", bystander(&record));
@@ -118,7 +118,7 @@ mod integrity {
     #[test]
     fn a_completion_without_the_bytes_breaks_it() {
         let mut record = quiet();
-        spoil_read(&mut record, Occasion::Completed, None);
+        spoil_read(&mut record, ReadReason::Completed, None);
         expect(&record, &[Concern::Integrity]);
     }
 
@@ -129,11 +129,11 @@ mod integrity {
         let truncated = with_fault("{ kind = 'truncate', from_slot = 3, until_slot = 4 }");
         for (block, mut record) in [(unknown, honest), (block(&truncated, 3), truncated)] {
             expect(&record, &[]);
-            let (parent, len) = (record.plan.slots[3].parent, record.plan.slots[3].len as u64);
+            let (parent, len) = (record.script.slots[3].parent, record.script.slots[3].len as u64);
             add(
                 &mut record,
                 2 * SECOND,
-                What::Complete { block, parent, len, repaired: false, later_wave: false },
+                RecordEvent::Complete { block, parent, len, repaired: false, later_wave: false },
             );
             expect(&record, &[Concern::Integrity]);
         }
@@ -147,7 +147,11 @@ mod immutability {
     fn a_block_that_changes_after_it_was_right_breaks_it() {
         let mut record = quiet();
         let (block, hash) = (block(&record, 0), Some(Digest::of(b"changed")));
-        add(&mut record, 5 * SECOND, What::Read { block, hash, occasion: Occasion::Completed });
+        add(
+            &mut record,
+            5 * SECOND,
+            RecordEvent::Read { block, hash, occasion: ReadReason::Completed },
+        );
         assert_eq!(expect(&record, &[Concern::Immutability]).wrong_blocks, 1);
     }
 }
@@ -157,8 +161,8 @@ mod equivocation {
 
     const CHEAT: &str = "{ kind = 'equivocate', from_slot = 2, until_slot = 3 }";
 
-    fn proves(what: &What) -> bool {
-        matches!(what, What::Equivocation { .. })
+    fn proves(event: &RecordEvent) -> bool {
+        matches!(event, RecordEvent::Equivocation { .. })
     }
 
     #[test]
@@ -189,7 +193,7 @@ mod equivocation {
         let mut record = with_fault(&format!("{CHEAT}, {others}"));
         erase(&mut record, proves);
         expect(&record, &[Concern::Equivocation]);
-        record.parts[0].entries.retain(|entry| !proves(&entry.what));
+        record.parts[0].entries.retain(|entry| !proves(&entry.event));
         expect(&record, &[]);
     }
 
@@ -199,7 +203,7 @@ mod equivocation {
             let others = format!("{{ {kind}, from_slot = 2.001, until_slot = 20, share = 1.0 }}");
             let mut record = with_fault(&format!("{CHEAT}, {others}"));
             expect(&record, &[]);
-            record.parts[0].entries.retain(|entry| !proves(&entry.what));
+            record.parts[0].entries.retain(|entry| !proves(&entry.event));
             expect(&record, &[Concern::Equivocation]);
         }
     }
@@ -207,20 +211,20 @@ mod equivocation {
     #[test]
     fn a_bad_proof_or_an_accused_honest_leader_breaks_it() {
         let record = with_fault(CHEAT);
-        let (plan, slots) = (&record.plan, &record.plan.slots);
-        let wrong_signer = kestrel_scenario::script::PlannedSlot {
+        let (script, slots) = (&record.script, &record.script.slots);
+        let wrong_signer = kestrel_scenario::script::ScriptedSlot {
             leader: bystander(&record),
             ..slots[2].clone()
         };
         for (slot, proof) in [
             (2, b"junk".to_vec()),
-            (2, ideal::proof(plan, &wrong_signer)),
-            (5, ideal::proof(plan, &slots[2])),
-            (5, ideal::proof(plan, &slots[5])),
+            (2, ideal::proof(script, &wrong_signer)),
+            (5, ideal::proof(script, &slots[2])),
+            (5, ideal::proof(script, &slots[5])),
         ] {
             let (mut record, digest) = (record.clone(), Digest::of(&proof));
             record.proofs.insert(digest, proof);
-            add(&mut record, SECOND, What::Equivocation { slot: Slot(slot), proof: digest });
+            add(&mut record, SECOND, RecordEvent::Equivocation { slot: Slot(slot), proof: digest });
             assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.false_reports, 1);
         }
     }
@@ -254,7 +258,8 @@ mod timeliness {
     #[test]
     fn a_repaired_block_is_never_on_time() {
         let mut record = quiet();
-        if let What::Complete { repaired, .. } = &mut entry(&mut record, completes(0)).what {
+        if let RecordEvent::Complete { repaired, .. } = &mut entry(&mut record, completes(0)).event
+        {
             *repaired = true;
         }
         assert_eq!(expect(&record, &[Concern::Timeliness]).repaired, 1);
@@ -311,7 +316,7 @@ mod timeliness {
         ] {
             let mut record = bystander_suffers(fault);
             for slot in (9000..9000 + reports).map(Slot) {
-                add(&mut record, at, What::Missing { slot });
+                add(&mut record, at, RecordEvent::Missing { slot });
             }
             expect(&record, broken);
         }
@@ -320,7 +325,7 @@ mod timeliness {
     #[test]
     fn reporting_a_timely_block_missing_breaks_it() {
         let mut record = quiet();
-        add(&mut record, 3 * SECOND, What::Missing { slot: Slot(0) });
+        add(&mut record, 3 * SECOND, RecordEvent::Missing { slot: Slot(0) });
         assert_eq!(expect(&record, &[Concern::Timeliness]).reported_missing, 1);
     }
 
@@ -328,7 +333,7 @@ mod timeliness {
     fn only_a_crash_or_a_pause_excuses_silence() {
         for (kind, silent) in [("crash", 0), ("pause", 0), ("cut", 1), ("disk-full", 1)] {
             let mut record = bystander_suffers(&format!("kind = '{kind}'"));
-            erase(&mut record, |what| matches!(what, What::Missing { .. }));
+            erase(&mut record, |event| matches!(event, RecordEvent::Missing { .. }));
             assert_eq!(expect(&record, &[Concern::Timeliness][..silent]).silent, silent);
         }
     }
@@ -337,7 +342,7 @@ mod timeliness {
     fn a_slow_restart_is_excused_for_one_second_only() {
         let mut record = bystander_suffers("until_slot = 5");
         let (node, entries) = (bystander(&record), &mut record.parts[0].entries);
-        entries.retain(|it| it.node != node || it.what != What::Up);
+        entries.retain(|it| it.node != node || it.event != RecordEvent::Up);
         erase(&mut record, completes(7));
         expect(&record, &[]);
         erase(&mut record, completes(8));
@@ -348,8 +353,8 @@ mod timeliness {
     fn a_fit_leader_that_sends_nothing_makes_all_its_pairs_late() {
         let mut record = quiet();
         for entry in &mut record.parts[0].entries {
-            if completes(4)(&entry.what) || entry.what == (What::Sent { slot: Slot(4) }) {
-                entry.what = What::Missing { slot: Slot(4) };
+            if completes(4)(&entry.event) || entry.event == (RecordEvent::Sent { slot: Slot(4) }) {
+                entry.event = RecordEvent::Missing { slot: Slot(4) };
             }
         }
         let report = expect(&record, &[Concern::Timeliness, Concern::Durability]);
@@ -370,7 +375,7 @@ mod durability {
             let mut record =
                 bystander_suffers(&format!("from_slot = 10, until_slot = 12, disk = '{disk}'"));
             expect(&record, &[]);
-            spoil_read(&mut record, Occasion::Restarted, None);
+            spoil_read(&mut record, ReadReason::Restarted, None);
             assert_eq!(expect(&record, &[Concern::Durability][..lost]).lost_rooted_blocks, lost);
         }
     }
@@ -378,7 +383,7 @@ mod durability {
     #[test]
     fn repair_does_not_hide_a_lost_block() {
         let mut record = bystander_suffers("from_slot = 10, until_slot = 12");
-        let again = entry(&mut record, completes(0)).what.clone();
+        let again = entry(&mut record, completes(0)).event.clone();
         add(&mut record, 4850 * MILLI, again);
         assert_eq!(expect(&record, &[Concern::Durability]).lost_rooted_blocks, 1);
     }
@@ -387,7 +392,7 @@ mod durability {
     fn only_a_fork_that_the_root_has_passed_over_may_be_pruned() {
         let record = with_fault("{ kind = 'fork', from_slot = 10, until_slot = 13 }");
         let (loser, winner) = (block(&record, 10), block(&record, 12));
-        let &(passed, _) = record.plan.roots.iter().find(|(_, root)| *root == winner).unwrap();
+        let &(passed, _) = record.script.roots.iter().find(|(_, root)| *root == winner).unwrap();
         let durable = passed + MILLI;
         for (at, block, unsafe_prunes) in [
             (durable + 1, loser, 0),
@@ -396,7 +401,7 @@ mod durability {
             (passed + 9 * SECOND, winner, 1),
         ] {
             let mut record = record.clone();
-            add(&mut record, at, What::Pruned { block });
+            add(&mut record, at, RecordEvent::Pruned { block });
             let report = expect(&record, &[Concern::Durability][..unsafe_prunes]);
             assert_eq!(report.unsafe_prunes, unsafe_prunes);
         }
@@ -405,8 +410,8 @@ mod durability {
     #[test]
     fn a_node_that_is_not_shown_to_hold_the_chain_at_the_end_breaks_it() {
         let (mut lacking, mut unread) = (quiet(), quiet());
-        spoil_read(&mut lacking, Occasion::Final, None);
-        erase(&mut unread, reads(Occasion::Final));
+        spoil_read(&mut lacking, ReadReason::Final, None);
+        erase(&mut unread, reads(ReadReason::Final));
         for record in [lacking, unread] {
             assert_eq!(expect(&record, &[Concern::Durability]).not_caught_up, 1);
         }
@@ -416,8 +421,8 @@ mod durability {
 mod answers {
     use super::*;
 
-    fn is_status(what: &What) -> bool {
-        matches!(what, What::Status { .. })
+    fn is_status(event: &RecordEvent) -> bool {
+        matches!(event, RecordEvent::Status { .. })
     }
 
     #[test]
@@ -425,7 +430,7 @@ mod answers {
         for (denied, broken) in [(false, &[][..]), (true, &[Concern::Answers])] {
             let mut record = bystander_suffers("kind = 'cut', until_slot = 20");
             let block = block(&record, 2);
-            add(&mut record, 4 * SECOND, What::Lacks { block, denied });
+            add(&mut record, 4 * SECOND, RecordEvent::Lacks { block, denied });
             let report = expect(&record, broken);
             assert_eq!(report.to_string().contains("FAILED: a node gave a wrong answer"), denied);
         }
@@ -433,8 +438,8 @@ mod answers {
 
     #[test]
     fn a_node_is_not_ready_while_it_lacks_a_block_that_was_rooted_five_seconds_ago() {
-        let (rooted_at, root) = quiet().plan.roots[3];
-        let parent = quiet().plan.slot(root.slot).unwrap().parent;
+        let (rooted_at, root) = quiet().script.roots[3];
+        let parent = quiet().script.slot(root.slot).unwrap().parent;
         for (after, ready, tip, wrong) in [
             (5 * SECOND, true, parent, true),
             (5 * SECOND, true, None, true),
@@ -443,7 +448,7 @@ mod answers {
             (5 * SECOND, true, Some(root), false),
         ] {
             let mut record = bystander_suffers("kind = 'cut', until_slot = 25");
-            add(&mut record, rooted_at + after, What::Status { ready, tip });
+            add(&mut record, rooted_at + after, RecordEvent::Status { ready, tip });
             expect(&record, &[Concern::Answers][..usize::from(wrong)]);
         }
     }
@@ -453,8 +458,8 @@ mod answers {
         for (down, wrong) in [("34-49", true), ("33-49", false)] {
             let mut record = with_fault(&format!("{{ from_slot = 20, pick = 'nodes:{down}' }}"));
             expect(&record, &[]);
-            let tip = record.plan.chain.last().copied();
-            entry(&mut record, is_status).what = What::Status { ready: false, tip };
+            let tip = record.script.chain.last().copied();
+            entry(&mut record, is_status).event = RecordEvent::Status { ready: false, tip };
             expect(&record, &[Concern::Answers][..usize::from(wrong)]);
         }
     }
@@ -469,7 +474,7 @@ mod answers {
     #[test]
     fn a_paused_node_still_owes_an_answer_for_each_slot_that_it_slept_through() {
         let mut record = bystander_suffers("kind = 'pause', from_slot = 2, until_slot = 20");
-        let is_missing = |what: &What| *what == What::Missing { slot: Slot(3) };
+        let is_missing = |event: &RecordEvent| *event == RecordEvent::Missing { slot: Slot(3) };
         entry(&mut record, is_missing).at = 9 * SECOND;
         expect(&record, &[]);
         erase(&mut record, is_missing);
@@ -498,19 +503,19 @@ mod epochs {
     #[test]
     fn a_former_leaders_block_is_wrong_once_the_node_has_the_epoch() {
         let record = usurped(false);
-        let forged = &record.plan.usurped[0];
+        let forged = &record.script.usurped[0];
         let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
         let hash = Some(forged.versions[0].digest);
-        for what in [
-            What::Complete { block, parent, len, repaired: false, later_wave: false },
-            What::Read { block, hash, occasion: Occasion::Usurped },
-            What::Status { ready: false, tip: Some(block) },
+        for event in [
+            RecordEvent::Complete { block, parent, len, repaired: false, later_wave: false },
+            RecordEvent::Read { block, hash, occasion: ReadReason::Usurped },
+            RecordEvent::Status { ready: false, tip: Some(block) },
         ] {
             let mut record = record.clone();
-            add(&mut record, BEFORE_THE_EPOCH_CAME, what.clone());
-            add(&mut record, BEFORE_THE_EPOCH_CAME, What::Voided { block });
+            add(&mut record, BEFORE_THE_EPOCH_CAME, event.clone());
+            add(&mut record, BEFORE_THE_EPOCH_CAME, RecordEvent::Voided { block });
             expect(&record, &[]);
-            add(&mut record, AFTER_THE_EPOCH_CAME, what);
+            add(&mut record, AFTER_THE_EPOCH_CAME, event);
             assert_eq!(expect(&record, &[Concern::Integrity]).wrong_blocks, 1);
         }
     }
@@ -519,13 +524,13 @@ mod epochs {
     fn a_former_leaders_block_must_be_voided_and_is_never_taken_beyond_a_named_last_slot() {
         for (foretold, voided) in [(false, false), (true, true)] {
             let mut record = usurped(foretold);
-            let forged = &record.plan.usurped[0];
+            let forged = &record.script.usurped[0];
             let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
             let completed =
-                What::Complete { block, parent, len, repaired: false, later_wave: false };
+                RecordEvent::Complete { block, parent, len, repaired: false, later_wave: false };
             add(&mut record, BEFORE_THE_EPOCH_CAME, completed);
             if voided {
-                add(&mut record, BEFORE_THE_EPOCH_CAME, What::Voided { block });
+                add(&mut record, BEFORE_THE_EPOCH_CAME, RecordEvent::Voided { block });
             }
             expect(&record, &[Concern::Integrity]);
         }
@@ -534,13 +539,13 @@ mod epochs {
     #[test]
     fn a_proof_against_a_former_leader_is_false_once_the_node_has_the_epoch() {
         let mut record = usurped(false);
-        let forged = record.plan.usurped[0].clone();
-        let proof = ideal::proof(&record.plan, &forged);
-        let told = What::Equivocation { slot: forged.slot, proof: Digest::of(&proof) };
+        let forged = record.script.usurped[0].clone();
+        let proof = ideal::proof(&record.script, &forged);
+        let told = RecordEvent::Equivocation { slot: forged.slot, proof: Digest::of(&proof) };
         record.proofs.insert(Digest::of(&proof), proof);
         add(&mut record, BEFORE_THE_EPOCH_CAME, told.clone());
         assert!(expect(&record, &[Concern::Equivocation]).to_string().contains("never voided"));
-        add(&mut record, BEFORE_THE_EPOCH_CAME, What::ProofVoided { slot: forged.slot });
+        add(&mut record, BEFORE_THE_EPOCH_CAME, RecordEvent::ProofVoided { slot: forged.slot });
         expect(&record, &[]);
         add(&mut record, AFTER_THE_EPOCH_CAME, told);
         assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.false_reports, 1);
@@ -565,7 +570,7 @@ mod epochs {
             ideal::record(&format!("{QUIET}epoch = [{{ first_slot = 15, join = 1 }}]"));
         let first = block(&record, 0);
         record.parts[0].entries.retain(|it| {
-            it.node != 49 || !matches!(it.what, What::Read { block, .. } if block == first)
+            it.node != 49 || !matches!(it.event, RecordEvent::Read { block, .. } if block == first)
         });
         assert_eq!(expect(&record, &[Concern::Durability]).not_caught_up, 1);
     }
@@ -577,11 +582,11 @@ mod completeness {
     #[test]
     fn a_death_or_a_fault_that_was_left_out_proves_nothing() {
         let mut died = quiet();
-        add(&mut died, 30 * SECOND, What::Died { error: "signal 11".into() });
+        add(&mut died, 30 * SECOND, RecordEvent::Died { error: "signal 11".into() });
         let mut spared = bystander_suffers("kind = 'cut'");
-        erase(&mut spared, |what| matches!(what, What::FaultBegan { .. }));
+        erase(&mut spared, |event| matches!(event, RecordEvent::FaultBegan { .. }));
         let mut honest = with_fault("{ kind = 'bad-code', until_slot = 1 }");
-        honest.parts[0].entries.retain(|it| !matches!(it.what, What::Cheated { .. }));
+        honest.parts[0].entries.retain(|it| !matches!(it.event, RecordEvent::Cheated { .. }));
         for record in [died, spared, honest] {
             expect(&record, &[Concern::Run]);
         }
@@ -589,12 +594,12 @@ mod completeness {
 
     /// Writes the records of two hosts, lets `spoil` change the second's text, and reads them.
     fn two_hosts(fault: &str, spoil: impl Fn(String) -> String) -> Record {
-        let plan = ideal::plan(&format!("{QUIET}fault = [{fault}]"), 2);
+        let script = ideal::script(&format!("{QUIET}fault = [{fault}]"), 2);
         let folder = tempfile::tempdir().unwrap();
         let path = |host| folder.path().join(format!("{host}.jsonl"));
         for host in 0..2 {
-            let recorder = Recorder::new(Mode::Cluster, plan.clone(), host).writing(&path(host));
-            ideal::act(&plan, host, recorder.unwrap()).finish(plan.deadline()).unwrap();
+            let recorder = Recorder::new(Mode::Cluster, script.clone(), host).writing(&path(host));
+            ideal::act(&script, host, recorder.unwrap()).finish(script.deadline()).unwrap();
         }
         std::fs::write(path(1), spoil(std::fs::read_to_string(path(1)).unwrap())).unwrap();
         Record::read(&[folder.path()]).unwrap()
@@ -671,7 +676,7 @@ mod candour {
         let mut record = quiet();
         assert_eq!(check(&record).worst_block_within_1s_of_last_byte, 1.0);
         for entry in &mut record.parts[0].entries {
-            if completes(4)(&entry.what) || entry.what == (What::Sent { slot: Slot(4) }) {
+            if completes(4)(&entry.event) || entry.event == (RecordEvent::Sent { slot: Slot(4) }) {
                 entry.at += SECOND;
             }
         }
@@ -682,7 +687,7 @@ mod candour {
 
     #[test]
     fn a_block_that_waits_for_its_parent_shows_in_the_time_until_it_is_connected() {
-        let connects = |what: &What| matches!(what, What::Connected { .. });
+        let connects = |event: &RecordEvent| matches!(event, RecordEvent::Connected { .. });
         let mut record = quiet();
         entry(&mut record, connects).at += SECOND;
         let report = check(&record);
@@ -695,7 +700,9 @@ mod candour {
     #[test]
     fn a_pair_that_needed_a_later_wave_is_counted_and_is_on_time() {
         let mut record = quiet();
-        if let What::Complete { later_wave, .. } = &mut entry(&mut record, completes(3)).what {
+        if let RecordEvent::Complete { later_wave, .. } =
+            &mut entry(&mut record, completes(3)).event
+        {
             *later_wave = true;
         }
         let report = expect(&record, &[]);
@@ -716,7 +723,7 @@ mod candour {
         let mut record = bystander_suffers("from_slot = 10, until_slot = 20");
         let counters =
             kestrel_scenario::record::Counters { bytes_to_dead: 5_000, ..Default::default() };
-        add(&mut record, 0, What::Counters(counters));
+        add(&mut record, 0, RecordEvent::Counters(counters));
         assert_eq!(check(&record).costs.dead_node_bytes_per_block_byte, Some(0.5));
     }
 
@@ -724,12 +731,12 @@ mod candour {
     fn with_unsent_block() -> Record {
         let mut record = quiet();
         for entry in &mut record.parts[0].entries {
-            match &mut entry.what {
-                What::Read { block, hash, occasion } if block.slot == Slot(4) => {
-                    (*hash, *occasion) = (None, Occasion::Final);
+            match &mut entry.event {
+                RecordEvent::Read { block, hash, occasion } if block.slot == Slot(4) => {
+                    (*hash, *occasion) = (None, ReadReason::Final);
                 }
-                what if completes(4)(what) || *what == (What::Sent { slot: Slot(4) }) => {
-                    *what = What::Missing { slot: Slot(4) };
+                event if completes(4)(event) || *event == (RecordEvent::Sent { slot: Slot(4) }) => {
+                    *event = RecordEvent::Missing { slot: Slot(4) };
                 }
                 _ => {}
             }
@@ -750,8 +757,8 @@ mod candour {
     #[test]
     fn a_slow_leader_does_not_hide_a_block_that_a_node_really_lost() {
         let mut record = with_unsent_block();
-        let (block, at) = (block(&record, 9), record.plan.deadline());
-        add(&mut record, at, What::Read { block, hash: None, occasion: Occasion::Final });
+        let (block, at) = (block(&record, 9), record.script.deadline());
+        add(&mut record, at, RecordEvent::Read { block, hash: None, occasion: ReadReason::Final });
         let report = check(&record);
         assert!(
             report.data_lost && report.to_string().contains("durability    BROKEN\n"),

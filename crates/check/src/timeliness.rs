@@ -1,8 +1,8 @@
 //! Timeliness: blocks arrive on time, and a node that lacks one says so.
 
-use kestrel_scenario::record::What;
+use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{ANSWER_TIME, Cheat, PlannedSlot};
+use kestrel_scenario::script::{ANSWER_TIME, Cheat, ScriptedSlot};
 use kestrel_scenario::time::{self, NEVER, Span};
 use kestrel_shred::Slot;
 
@@ -27,26 +27,28 @@ pub(crate) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> 
         }
     }
     check_premature_reports(run, findings);
-    run.plan.slots.iter().map(|slot| silent_nodes(run, slot, findings)).sum()
+    run.script.slots.iter().map(|slot| silent_nodes(run, slot, findings)).sum()
 }
 
 /// A node whose clock is ahead may call slots missing before they begin, but only as fast as slots
 /// pass, and only until its clock is right again.
 fn check_premature_reports(run: &Run, findings: &mut Findings) {
-    let slot_len = run.plan.time_of(1.0);
+    let slot_len = run.script.time_of(1.0);
     for (node, history) in run.histories() {
         let steps = Vec::from_iter(history.touches.iter().filter(|touch| touch.kind.steps_clock()));
         if steps.is_empty() {
             continue;
         }
-        let skew = run.plan.world.nodes[node].clock_skew.max(0);
-        let premature = history.entries.iter().filter_map(|&(at, what)| match *what {
-            What::Missing { slot } if at + skew < run.plan.span_of(slot).from => Some((at, slot)),
+        let skew = run.script.world.nodes[node].clock_skew.max(0);
+        let premature = history.entries.iter().filter_map(|&(at, event)| match *event {
+            RecordEvent::Missing { slot } if at + skew < run.script.span_of(slot).from => {
+                Some((at, slot))
+            }
             _ => None,
         });
         let (excusable, others): (Vec<_>, Vec<_>) =
             premature.partition(|&(at, _)| history.has_wrong_clock(at));
-        let wrong_for = |span: Span| span.until.min(run.plan.deadline()) - span.from;
+        let wrong_for = |span: Span| span.until.min(run.script.deadline()) - span.from;
         let allowed: i64 = steps.iter().map(|touch| wrong_for(touch.span) / slot_len + 1).sum();
         if let Some(&(_, slot)) = others.first().or(excusable.get(allowed as usize)) {
             let count = excusable.len() + others.len();
@@ -76,21 +78,21 @@ fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
     let step = history.touches.iter().find(|it| it.kind.steps_clock() && it.span.overlaps(waiting));
     let since = step.map_or(waiting.from, |step| step.span.from.min(waiting.from));
     let is_crash = |kind| matches!(kind, FaultKind::Crash { .. });
-    run.plan.must_catch_up(node)
+    run.script.must_catch_up(node)
         && !history.touched_by(Span::new(since, NEVER), is_crash)
-        && (step.is_none() || run.plan.chain.last().is_some_and(|root| slot <= root.slot))
+        && (step.is_none() || run.script.chain.last().is_some_and(|root| slot <= root.slot))
 }
 
-fn silent_nodes(run: &Run, slot: &PlannedSlot, findings: &mut Findings) -> usize {
-    let span = run.plan.span_of(slot.slot);
-    let leader = run.nodes[slot.leader].said(slot.slot);
+fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usize {
+    let span = run.script.span_of(slot.slot);
+    let leader = run.nodes[slot.leader].in_slot(slot.slot);
     let last_shred = leader.sent.or(leader.cheated).filter(|_| slot.cheat != Some(Cheat::Truncate));
     let deadline = last_shred.unwrap_or(span.until) + ANSWER_TIME;
     let mut silent = 0;
     for (node, history) in run.histories() {
-        let said = history.said(slot.slot);
-        let completed = said.completions.first().map(|done| done.at);
-        let answered = [completed, said.missing, said.invalid].into_iter().flatten().min();
+        let in_slot = history.in_slot(slot.slot);
+        let completed = in_slot.completions.first().map(|done| done.at);
+        let answered = [completed, in_slot.missing, in_slot.invalid].into_iter().flatten().min();
         let waiting = Span::new(span.from, deadline);
         let excused = history.touched_by(waiting, |kind| kind.stops_node() || kind.is_dishonest())
             || history.touched_by(waiting, FaultKind::steps_clock)

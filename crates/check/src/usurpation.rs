@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_scenario::record::What;
+use kestrel_scenario::record::RecordEvent;
 
 use crate::equivocation::accuses_usurper;
 use crate::findings::Findings;
@@ -19,15 +19,15 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
     let mut wrong = BTreeSet::new();
     for (node, history) in run.histories() {
         check_withdrawals(run, node, history, findings);
-        for &(at, what) in &history.entries {
-            let (block, deed) = match *what {
-                What::Complete { block, .. } => (block, "completed"),
-                What::Read { block, hash: Some(_), .. } => (block, "returned"),
-                What::Status { tip: Some(block), .. } => (block, "gave as its tip"),
+        for &(at, event) in &history.entries {
+            let (block, deed) = match *event {
+                RecordEvent::Complete { block, .. } => (block, "completed"),
+                RecordEvent::Read { block, hash: Some(_), .. } => (block, "returned"),
+                RecordEvent::Status { tip: Some(block), .. } => (block, "gave as its tip"),
                 _ => continue,
             };
-            if run.plan.is_usurped(block)
-                && history.can_tell_usurper(run.plan, block.slot, at)
+            if run.script.is_usurped(block)
+                && history.can_tell_usurper(run.script, block.slot, at)
                 && wrong.insert((node, block))
             {
                 let why = format!("{deed} a block that the slot's true leader never signed");
@@ -41,19 +41,23 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
 /// By the time that a process says an epoch is in force, it must have told its client to forget
 /// whatever it had reported from the usurpers of that epoch's slots.
 fn check_withdrawals(run: &Run, node: usize, history: &History, findings: &mut Findings) {
-    let plan = run.plan;
+    let script = run.script;
     let (mut blocks, mut proofs) = (BTreeSet::new(), BTreeSet::new());
-    for (_, what) in &history.entries {
-        match **what {
-            What::Up => (blocks, proofs) = Default::default(),
-            What::Complete { block, .. } if plan.is_usurped(block) => _ = blocks.insert(block),
-            What::Voided { block } | What::Pruned { block } => _ = blocks.remove(&block),
-            What::Equivocation { slot, proof } if accuses_usurper(run, slot, proof) => {
+    for (_, event) in &history.entries {
+        match **event {
+            RecordEvent::Up => (blocks, proofs) = Default::default(),
+            RecordEvent::Complete { block, .. } if script.is_usurped(block) => {
+                _ = blocks.insert(block)
+            }
+            RecordEvent::Voided { block } | RecordEvent::Pruned { block } => {
+                _ = blocks.remove(&block)
+            }
+            RecordEvent::Equivocation { slot, proof } if accuses_usurper(run, slot, proof) => {
                 proofs.insert(slot);
             }
-            What::ProofVoided { slot } => _ = proofs.remove(&slot),
-            What::EpochAdded { first_slot } => {
-                let governs = |slot| plan.epoch_number(slot) == plan.epoch_number(first_slot);
+            RecordEvent::ProofVoided { slot } => _ = proofs.remove(&slot),
+            RecordEvent::EpochAdded { first_slot } => {
+                let governs = |slot| script.epoch_number(slot) == script.epoch_number(first_slot);
                 for block in blocks.extract_if(.., |block| governs(block.slot)) {
                     findings.add(
                         Integrity,

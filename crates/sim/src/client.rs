@@ -1,4 +1,4 @@
-//! The stand-in consensus at one simulated node: it makes the plan's calls, reads blocks back, and
+//! The stand-in consensus at one simulated node: it makes the script's calls, reads blocks back, and
 //! notes all of it for the checker.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{Event, Protocol, StoreReader, Time};
-use kestrel_scenario::record::{Occasion, What};
-use kestrel_scenario::script::PlannedSlot;
+use kestrel_scenario::record::{ReadReason, RecordEvent};
+use kestrel_scenario::script::ScriptedSlot;
 use kestrel_scenario::time::{MILLI, Micros, NEVER};
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
 
-use crate::context::Stage;
+use crate::context::Shared;
 use crate::probe;
 use crate::store::Store;
 
@@ -19,13 +19,13 @@ use crate::store::Store;
 const EPOCH_RETRY: Micros = 500 * MILLI;
 
 /// Something for the record.
-pub(crate) enum Note {
-    Plain(What),
+pub(crate) enum RecordItem {
+    Plain(RecordEvent),
     Equivocation(EquivocationProof),
 }
 
 enum Call {
-    /// Gives the node this one of the plan's epochs, unless it has it by then.
+    /// Gives the node this one of the script's epochs, unless it has it by then.
     AddEpoch(usize),
     SetRoot(BlockRef),
     Begin(Slot, Option<BlockRef>),
@@ -34,7 +34,7 @@ enum Call {
 }
 
 pub(crate) struct Client {
-    stage: Arc<Stage>,
+    shared: Arc<Shared>,
     /// In order of time. They wait while the node is paused or busy.
     calls: VecDeque<(Micros, Call)>,
     completed: BTreeSet<BlockRef>,
@@ -45,13 +45,13 @@ pub(crate) struct Client {
     waiting_root: Option<BlockRef>,
     /// The usurped slots whose blocks or proofs this client has already found in the store.
     found_usurped: BTreeSet<Slot>,
-    pub notes: Vec<(Micros, Note)>,
+    pub notes: Vec<(Micros, RecordItem)>,
 }
 
 impl Client {
-    pub fn new(stage: Arc<Stage>) -> Self {
+    pub fn new(shared: Arc<Shared>) -> Self {
         Self {
-            stage,
+            shared,
             calls: VecDeque::new(),
             completed: BTreeSet::new(),
             epoch_held: 0,
@@ -62,18 +62,18 @@ impl Client {
         }
     }
 
-    pub fn note(&mut self, at: Micros, what: What) {
-        self.notes.push((at, Note::Plain(what)));
+    pub fn note(&mut self, at: Micros, event: RecordEvent) {
+        self.notes.push((at, RecordItem::Plain(event)));
     }
 
     /// A new process answers, and has the epochs up to the number `epoch_held` from its disk.
     pub fn connect(&mut self, now: Micros, epoch_held: usize) {
-        self.note(now, What::Up);
+        self.note(now, RecordEvent::Up);
         (self.epoch_held, self.epoch_due) = (epoch_held, epoch_held);
         for epoch in 1..=epoch_held {
             self.note(
                 now,
-                What::EpochAdded { first_slot: self.stage.plan.epochs[epoch].first_slot },
+                RecordEvent::EpochAdded { first_slot: self.shared.script.epochs[epoch].first_slot },
             );
         }
     }
@@ -94,9 +94,9 @@ impl Client {
     }
 
     fn epoch_added(&mut self, at: Micros, first_slot: Slot) {
-        let epoch = self.stage.plan.epoch_number(first_slot);
+        let epoch = self.shared.script.epoch_number(first_slot);
         if epoch > self.epoch_held {
-            self.note(at, What::EpochAdded { first_slot });
+            self.note(at, RecordEvent::EpochAdded { first_slot });
             self.epoch_held = epoch;
             self.add_next_epoch(at);
             if let Some(root) = self.waiting_root.take() {
@@ -106,24 +106,27 @@ impl Client {
     }
 
     pub fn set_root(&mut self, now: Micros, root: BlockRef) {
-        if self.stage.plan.epoch_number(root.slot) > self.epoch_held {
+        if self.shared.script.epoch_number(root.slot) > self.epoch_held {
             self.waiting_root = Some(root);
             return;
         }
-        self.note(now, What::SetRoot { root });
+        self.note(now, RecordEvent::SetRoot { root });
         self.schedule(now, Call::SetRoot(root));
     }
 
     /// Hands the node its block, piece by piece.
-    pub fn publish(&mut self, now: Micros, planned: &PlannedSlot) {
-        let (plan, slot) = (self.stage.plan.clone(), planned.slot);
-        self.note(now, What::Publish { slot, parent: planned.parent, len: planned.len as u64 });
-        self.schedule(now, Call::Begin(slot, planned.parent));
-        let bytes = plan.contents(planned, planned.finalized);
-        for (at, range) in plan.feed(planned) {
+    pub fn publish(&mut self, now: Micros, scripted: &ScriptedSlot) {
+        let (script, slot) = (self.shared.script.clone(), scripted.slot);
+        self.note(
+            now,
+            RecordEvent::Publish { slot, parent: scripted.parent, len: scripted.len as u64 },
+        );
+        self.schedule(now, Call::Begin(slot, scripted.parent));
+        let bytes = script.contents(scripted, scripted.finalized);
+        for (at, range) in script.feed(scripted) {
             self.schedule(at.max(now), Call::Append(slot, bytes.slice(range)));
         }
-        self.schedule(plan.last_byte_at(planned).max(now), Call::Finish(slot));
+        self.schedule(script.last_byte_at(scripted).max(now), Call::Finish(slot));
     }
 
     fn schedule(&mut self, at: Micros, call: Call) {
@@ -131,7 +134,7 @@ impl Client {
     }
 
     /// The node's process is gone, and its calls with it.
-    pub fn hang_up(&mut self) {
+    pub fn cancel_calls(&mut self) {
         self.calls.clear();
         self.waiting_root = None;
     }
@@ -153,7 +156,7 @@ impl Client {
                 }
                 Call::SetRoot(root) => {
                     if protocol.set_root(clock, root).is_err() {
-                        self.note(now, What::RootRefused { root });
+                        self.note(now, RecordEvent::RootRefused { root });
                     }
                     continue;
                 }
@@ -172,34 +175,34 @@ impl Client {
     }
 
     fn give_epoch(&mut self, now: Micros, clock: Time, protocol: &mut Protocol, epoch: usize) {
-        let spec = self.stage.plan.offline_epoch(epoch);
+        let spec = self.shared.script.offline_epoch(epoch);
         let first_slot = spec.first_slot;
-        self.note(now, What::AddEpoch { first_slot });
+        self.note(now, RecordEvent::AddEpoch { first_slot });
         if let Err(error) = protocol.add_epoch(clock, spec) {
-            self.note(now, What::EpochRefused { first_slot, error: error.to_string() });
+            self.note(now, RecordEvent::EpochRefused { first_slot, error: error.to_string() });
         }
         self.schedule(now + EPOCH_RETRY, Call::AddEpoch(epoch));
     }
 
     /// Asks the node where it stands, and looks for what it should have dropped by now.
     pub fn probe(&mut self, now: Micros, clock: Time, protocol: &Protocol, store: &mut Store) {
-        let plan = self.stage.plan.clone();
-        probe::ask(&plan, now, clock, protocol, store)
+        let script = self.shared.script.clone();
+        probe::ask(&script, now, clock, protocol, store)
             .into_iter()
-            .for_each(|what| self.note(now, what));
-        for usurped in &plan.usurped {
+            .for_each(|event| self.note(now, event));
+        for usurped in &script.usurped {
             let slot = usurped.slot;
-            if plan.epoch_number(slot) > self.epoch_held || self.found_usurped.contains(&slot) {
+            if script.epoch_number(slot) > self.epoch_held || self.found_usurped.contains(&slot) {
                 continue;
             }
-            let usurper = plan.test_key(usurped.leader).public();
-            let proof = store.proof(slot).filter(|it| it.verify(plan.cluster, &usurper).is_ok());
+            let usurper = script.test_key(usurped.leader).public();
+            let proof = store.proof(slot).filter(|it| it.verify(script.cluster, &usurper).is_ok());
             let kept = usurped.versions.iter().map(|it| it.block).find(|&it| store.holds(it));
             if proof.is_some() || kept.is_some() {
                 self.found_usurped.insert(slot);
             }
-            self.notes.extend(proof.map(|proof| (now, Note::Equivocation(proof))));
-            kept.into_iter().for_each(|block| self.read(now, block, Occasion::Usurped, store));
+            self.notes.extend(proof.map(|proof| (now, RecordItem::Equivocation(proof))));
+            kept.into_iter().for_each(|block| self.read(now, block, ReadReason::Usurped, store));
         }
     }
 
@@ -207,46 +210,50 @@ impl Client {
         let of_slot =
             |call: &Call| matches!(call, Call::Append(s, _) | Call::Finish(s) if *s == slot);
         self.calls.retain(|(_, call)| !of_slot(call));
-        self.note(at, What::PublishFailed { slot, error });
+        self.note(at, RecordEvent::PublishFailed { slot, error });
     }
 
-    pub fn hear(&mut self, at: Micros, event: Event, store: &mut Store) {
-        let what = match event {
+    pub fn handle_event(&mut self, at: Micros, event: Event, store: &mut Store) {
+        let event = match event {
             Event::Complete { info, repaired, later_wave } => {
                 let (block, parent, len) = (info.block, info.parent, info.len.into());
-                self.note(at, What::Complete { block, parent, len, repaired, later_wave });
+                self.note(at, RecordEvent::Complete { block, parent, len, repaired, later_wave });
                 self.completed.insert(block);
-                return self.read(at, block, Occasion::Completed, store);
+                return self.read(at, block, ReadReason::Completed, store);
             }
-            Event::Equivocation(proof) => return self.notes.push((at, Note::Equivocation(proof))),
+            Event::Equivocation(proof) => {
+                return self.notes.push((at, RecordItem::Equivocation(proof)));
+            }
             Event::PublishFailed(slot, error) => return self.give_up(at, slot, error.to_string()),
             Event::Voided(block) => {
                 self.completed.remove(&block);
-                What::Voided { block }
+                RecordEvent::Voided { block }
             }
-            Event::ProofVoided(slot) => What::ProofVoided { slot },
+            Event::ProofVoided(slot) => RecordEvent::ProofVoided { slot },
             Event::EpochAdded(first_slot) => return self.epoch_added(at, first_slot),
             Event::SetAvailable { .. } | Event::NotReady(_) | Event::DiskRecovered => return,
-            Event::Connected(block) => What::Connected { block },
-            Event::Missing(slot) => What::Missing { slot },
-            Event::Invalid(slot) => What::Invalid { slot },
-            Event::Rooted(root) => What::Rooted { root },
-            Event::RootRefused(root) => What::RootRefused { root },
-            Event::Pruned(block) => What::Pruned { block },
-            Event::Sent(block) => What::Sent { slot: block.slot },
-            Event::Ready => What::Ready,
-            Event::DiskFault => What::DiskFault,
+            Event::Connected(block) => RecordEvent::Connected { block },
+            Event::Missing(slot) => RecordEvent::Missing { slot },
+            Event::Invalid(slot) => RecordEvent::Invalid { slot },
+            Event::Rooted(root) => RecordEvent::Rooted { root },
+            Event::RootRefused(root) => RecordEvent::RootRefused { root },
+            Event::Pruned(block) => RecordEvent::Pruned { block },
+            Event::Sent(block) => RecordEvent::Sent { slot: block.slot },
+            Event::Ready => RecordEvent::Ready,
+            Event::DiskFault => RecordEvent::DiskFault,
         };
-        self.note(at, what);
+        self.note(at, event);
     }
 
     /// A subscription that resumes is told of the stored proofs. One may be news, if the node was
     /// killed between storing it and saying so.
     pub fn resubscribe(&mut self, at: Micros, store: &mut Store) {
-        for proof in self.stage.plan.slots.iter().filter_map(|planned| store.proof(planned.slot)) {
-            let tells = |(_, note): &(_, Note)| matches!(note, Note::Equivocation(told) if told.slot() == proof.slot());
+        for proof in
+            self.shared.script.slots.iter().filter_map(|scripted| store.proof(scripted.slot))
+        {
+            let tells = |(_, note): &(_, RecordItem)| matches!(note, RecordItem::Equivocation(told) if told.slot() == proof.slot());
             if !self.notes.iter().any(tells) {
-                self.notes.push((at, Note::Equivocation(proof)));
+                self.notes.push((at, RecordItem::Equivocation(proof)));
             }
         }
     }
@@ -254,11 +261,11 @@ impl Client {
     /// The node is back on a kept disk: reads every block of the chain that it had completed.
     /// As from a real node, it is replayed the stored proofs, which a crash may have left untold.
     pub fn read_after_restart(&mut self, at: Micros, store: &mut Store) {
-        let proofs = self.stage.plan.slots.iter().filter_map(|slot| store.proof(slot.slot));
-        self.notes.extend(proofs.map(|proof| (at, Note::Equivocation(proof))));
-        let mut completed = self.stage.plan.chain.clone();
+        let proofs = self.shared.script.slots.iter().filter_map(|slot| store.proof(slot.slot));
+        self.notes.extend(proofs.map(|proof| (at, RecordItem::Equivocation(proof))));
+        let mut completed = self.shared.script.chain.clone();
         completed.retain(|block| self.completed.contains(block));
-        completed.into_iter().for_each(|block| self.read(at, block, Occasion::Restarted, store));
+        completed.into_iter().for_each(|block| self.read(at, block, ReadReason::Restarted, store));
     }
 
     /// The node is back on a disk that owes nothing for what it completed before.
@@ -267,13 +274,13 @@ impl Client {
     }
 
     pub fn read_chain(&mut self, at: Micros, store: &mut Store) {
-        for block in self.stage.plan.chain.clone() {
-            self.read(at, block, Occasion::Final, store);
+        for block in self.shared.script.chain.clone() {
+            self.read(at, block, ReadReason::Final, store);
         }
     }
 
-    fn read(&mut self, at: Micros, block: BlockRef, occasion: Occasion, store: &mut Store) {
-        let hash = store.read(block).map(|pieces| self.stage.memo.digest(&pieces));
-        self.note(at, What::Read { block, hash, occasion });
+    fn read(&mut self, at: Micros, block: BlockRef, occasion: ReadReason, store: &mut Store) {
+        let hash = store.read(block).map(|pieces| self.shared.memo.digest(&pieces));
+        self.note(at, RecordEvent::Read { block, hash, occasion });
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kestrel_protocol::Cluster;
 use kestrel_scenario::link::Network;
 use kestrel_scenario::scenario::ScenarioError;
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, MILLI, Micros, SECOND};
 
 use crate::memo::Memo;
@@ -20,8 +20,8 @@ const WARM_UP: Micros = 3 * SECOND;
 const GENESIS_UNIX_MS: u64 = 1_800_000_000_000;
 
 /// What every machine of a run shares.
-pub(crate) struct Stage {
-    pub plan: Arc<Plan>,
+pub(crate) struct Shared {
+    pub script: Arc<Script>,
     /// What every node starts with: the validator file alone.
     pub first_cluster: Arc<Cluster>,
     /// The same with every epoch.
@@ -33,18 +33,18 @@ pub(crate) struct Stage {
     pub earliest_end: Micros,
 }
 
-impl Stage {
-    pub fn new(plan: Plan) -> Result<Self, ScenarioError> {
-        let plan = Arc::new(plan);
+impl Shared {
+    pub fn new(script: Script) -> Result<Self, ScenarioError> {
+        let script = Arc::new(script);
         Ok(Self {
-            first_cluster: Arc::new(plan.offline_cluster_with_epochs(GENESIS_UNIX_MS, 1)?),
-            must_end_ready: plan.must_end_ready(),
-            cluster: Arc::new(plan.offline_cluster(GENESIS_UNIX_MS)?),
-            network: Network::new(plan.clone()),
+            first_cluster: Arc::new(script.offline_cluster_with_epochs(GENESIS_UNIX_MS, 1)?),
+            must_end_ready: script.must_end_ready(),
+            cluster: Arc::new(script.offline_cluster(GENESIS_UNIX_MS)?),
+            network: Network::new(script.clone()),
             memo: Arc::default(),
-            start: -step_at(WARM_UP + time::from_ms(plan.scenario.network.clock_skew_ms)),
-            earliest_end: plan.earliest_end(),
-            plan,
+            start: -step_at(WARM_UP + time::from_ms(script.scenario.network.clock_skew_ms)),
+            earliest_end: script.earliest_end(),
+            script,
         })
     }
 }

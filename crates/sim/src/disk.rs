@@ -13,7 +13,7 @@ use crate::rates::{self, Nanos};
 use crate::store::Store;
 
 #[derive(Default)]
-pub(crate) struct Drive {
+pub(crate) struct SimDisk {
     pub store: Store,
     /// How many `disk-full` faults are in force.
     pub full: usize,
@@ -26,7 +26,7 @@ fn transfer(bytes: usize) -> Nanos {
     rates::DISK_KIB * bytes.div_ceil(1024) as Nanos
 }
 
-impl Drive {
+impl SimDisk {
     /// Queues a write behind those that are waiting.
     pub fn write(&mut self, now: Nanos, write: Write) {
         let busy_until = self.writes.back().map_or(now, |&(_, end, _)| end.max(now));

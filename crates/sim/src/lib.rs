@@ -1,7 +1,7 @@
 //! The simulator: every node's real protocol code, in virtual time.
 //!
-//! It acts out the same [`Plan`] as a cluster of processes does, over the same links and with the
-//! same mischief, and leaves the same [`Record`]. One scenario gives one record, on any number of
+//! It acts out the same [`Script`] as a cluster of processes does, over the same links and with the
+//! same adversary, and leaves the same [`Record`]. One scenario gives one record, on any number of
 //! threads.
 //!
 //! Time moves in steps of a millisecond, which is how often a busy real node drains its socket.
@@ -31,14 +31,14 @@ use std::sync::{Arc, Mutex};
 use kestrel_protocol::Counters;
 use kestrel_scenario::record::{Mode, Record, RecordError, Recorder};
 use kestrel_scenario::scenario::{Scenario, ScenarioError};
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER};
 
-use crate::client::Note;
-use crate::context::{STEP, Stage, step_at};
+use crate::client::RecordItem;
+use crate::context::{STEP, Shared, step_at};
 use crate::machine::Outcome;
 use crate::shard::Shard;
-use crate::transit::Mailbox;
+use crate::transit::Inbound;
 
 /// Fewer nodes than this are not worth a thread.
 const NODES_FOR_A_THREAD: usize = 32;
@@ -85,19 +85,19 @@ pub fn run(
     scenario.network.external = false;
     scenario.faults.iter_mut().for_each(|fault| fault.external_margin_ms = None);
     let hosts = scenario.network.hosts;
-    let mut plan = Plan::new(scenario, hosts)?;
+    let mut script = Script::new(scenario, hosts)?;
     // The hosts have placed the nodes and the faults, and there is one record all the same.
-    plan.world.hosts = 1;
-    let stage = Arc::new(Stage::new(plan)?);
-    let mut recorder = Recorder::new(Mode::Sim, stage.plan.clone(), 0);
+    script.world.hosts = 1;
+    let shared = Arc::new(Shared::new(script)?);
+    let mut recorder = Recorder::new(Mode::Sim, shared.script.clone(), 0);
     if let Some(path) = &options.events {
         recorder = recorder.writing(path)?;
     }
-    let nodes = stage.plan.world.nodes.len();
+    let nodes = shared.script.world.nodes.len();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let worthwhile = cores.min(nodes.div_ceil(NODES_FOR_A_THREAD));
     let threads = options.threads.map_or(worthwhile, usize::from).min(nodes);
-    let (end, shards) = play(&stage, threads, progress);
+    let (end, shards) = play(&shared, threads, progress);
 
     let (mut notes, mut counters) = (Vec::new(), BTreeMap::new());
     for outcome in finish(shards, end) {
@@ -109,8 +109,8 @@ pub fn run(
     notes.sort_by_key(|&(at, node, _)| (at, node));
     for (at, node, note) in notes {
         match note {
-            Note::Plain(what) => recorder.note(at, node, what),
-            Note::Equivocation(proof) => {
+            RecordItem::Plain(event) => recorder.note(at, node, event),
+            RecordItem::Equivocation(proof) => {
                 recorder.equivocation(at, node, proof.slot(), &proof.to_bytes());
             }
         }
@@ -120,28 +120,29 @@ pub fn run(
 
 /// Runs every step, and gives the time of the last.
 fn play(
-    stage: &Arc<Stage>,
+    shared: &Arc<Shared>,
     threads: usize,
     progress: impl Fn(Micros, Micros) + Sync,
 ) -> (Micros, Vec<Shard>) {
     // Spare shards even out the threads' work, but every pair of shards costs a little each step.
     let count = if threads == 1 { 1 } else { (4 * threads).min(threads.max(64)) };
     let shards =
-        Vec::from_iter((0..count).map(|index| Mutex::new(Shard::new(stage, index, count))));
-    let mailboxes = Vec::from_iter((0..count).map(|_| Mailbox::default()));
-    let (wanted, end, deadline) = (AtomicI64::new(NEVER), AtomicI64::new(0), stage.plan.deadline());
+        Vec::from_iter((0..count).map(|index| Mutex::new(Shard::new(shared, index, count))));
+    let inbounds = Vec::from_iter((0..count).map(|_| Inbound::default()));
+    let (wanted, end, deadline) =
+        (AtomicI64::new(NEVER), AtomicI64::new(0), shared.script.deadline());
     let work = |shard: usize, now| {
-        wanted.fetch_min(shards[shard].lock().expect(UNPOISONED).step(now, &mailboxes), Relaxed);
+        wanted.fetch_min(shards[shard].lock().expect(UNPOISONED).step(now, &inbounds), Relaxed);
     };
     let next = |now| {
-        progress(now, stage.earliest_end);
+        progress(now, shared.earliest_end);
         end.store(now, Relaxed);
-        let limit = if now < stage.earliest_end { stage.earliest_end } else { deadline };
+        let limit = if now < shared.earliest_end { shared.earliest_end } else { deadline };
         let settled = || shards.iter().all(|shard| shard.lock().expect(UNPOISONED).is_settled());
-        let over = now >= deadline || (now >= stage.earliest_end && settled());
+        let over = now >= deadline || (now >= shared.earliest_end && settled());
         (!over).then(|| step_at(wanted.swap(NEVER, Relaxed).min(limit)).max(now + STEP))
     };
-    worker_pool::run(threads, count, stage.start, work, next);
+    worker_pool::run(threads, count, shared.start, work, next);
     let shards = shards.into_iter().map(|shard| shard.into_inner().expect(UNPOISONED));
     (end.into_inner(), shards.collect())
 }

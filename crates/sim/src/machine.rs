@@ -1,4 +1,4 @@
-//! One simulated machine: it follows the plan's agenda, and starts, freezes and kills its process.
+//! One simulated machine: it follows the script's agenda, and starts, freezes and kills its process.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -6,21 +6,21 @@ use std::sync::Arc;
 
 use kestrel_protocol::{StoreReader, WallOffset};
 use kestrel_scenario::link::Link;
-use kestrel_scenario::record::{Counters, What};
+use kestrel_scenario::record::{Counters, RecordEvent};
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::{Disk, FaultKind};
 use kestrel_scenario::script::Cue;
 use kestrel_scenario::time::{MILLI, Micros, NEVER};
 
-use crate::client::{Client, Note};
-use crate::context::Stage;
-use crate::disk::Drive;
-use crate::process::{Process, Surroundings};
+use crate::client::{Client, RecordItem};
+use crate::context::Shared;
+use crate::disk::SimDisk;
+use crate::process::{Peripherals, Process};
 use crate::store::Store;
-use crate::transit::{Letter, Outbox};
+use crate::transit::{InFlight, Outbox};
 
 /// How often the client looks whether the node has caught up, once the run could end.
-const LOOK_EVERY: Micros = 100 * MILLI;
+const CATCH_UP_POLL_INTERVAL: Micros = 100 * MILLI;
 
 /// How often the client asks the node where it stands.
 const PROBE_EVERY: Micros = 500 * MILLI;
@@ -28,14 +28,14 @@ const PROBE_EVERY: Micros = 500 * MILLI;
 /// What one machine leaves behind.
 pub(crate) struct Outcome {
     pub node: usize,
-    pub notes: Vec<(Micros, Note)>,
+    pub notes: Vec<(Micros, RecordItem)>,
     pub counters: Option<kestrel_protocol::Counters>,
 }
 
 pub(crate) struct Machine {
-    stage: Arc<Stage>,
+    shared: Arc<Shared>,
     process: Option<Process>,
-    around: Surroundings,
+    peripherals: Peripherals,
     agenda: VecDeque<(Micros, Cue)>,
     rng: Rng,
     /// How many faults keep the process dead, and how many keep it frozen.
@@ -46,49 +46,49 @@ pub(crate) struct Machine {
     /// When to copy the store for a coming crash with an old disk, and the copy.
     backup: (Micros, Store),
     /// When to look whether the node has caught up; [`NEVER`] once it has, or if it need not.
-    look_at: Micros,
+    poll_at: Micros,
     /// When to ask the node where it stands; [`NEVER`] while it is dead or frozen.
     probe_at: Micros,
 }
 
 impl Machine {
-    pub fn new(stage: Arc<Stage>, node: usize) -> Self {
-        let plan = &stage.plan;
-        let link = Link::new(stage.network.clone(), node);
-        let client = Client::new(stage.clone());
+    pub fn new(shared: Arc<Shared>, node: usize) -> Self {
+        let script = &shared.script;
+        let link = Link::new(shared.network.clone(), node);
+        let client = Client::new(shared.clone());
         Self {
             process: None,
-            around: Surroundings { node, link, drive: Drive::default(), client },
-            agenda: plan.agenda(node).into(),
-            rng: rng::stream(plan.scenario.seed, "machine", node as u64),
+            peripherals: Peripherals { node, link, disk: SimDisk::default(), client },
+            agenda: script.agenda(node).into(),
+            rng: rng::stream(script.scenario.seed, "machine", node as u64),
             crashes: 0,
             pauses: 0,
-            start_at: stage.start,
+            start_at: shared.start,
             backup: (NEVER, Store::default()),
-            look_at: if plan.must_catch_up(node) { stage.earliest_end } else { NEVER },
+            poll_at: if script.must_catch_up(node) { shared.earliest_end } else { NEVER },
             probe_at: NEVER,
-            stage,
+            shared,
         }
     }
 
     /// Whether the run need not wait for this node.
     pub fn is_settled(&self) -> bool {
-        self.look_at == NEVER
+        self.poll_at == NEVER
     }
 
     /// Takes a letter that arrived since the last step.
-    pub fn deliver(&mut self, letter: Letter) {
+    pub fn deliver(&mut self, packet: InFlight) {
         if let Some(process) = &mut self.process
-            && let Some(at) = self.around.link.receive(letter.at, letter.len.into())
+            && let Some(at) = self.peripherals.link.receive(packet.at, packet.len.into())
         {
-            process.enqueue(at, letter.at, letter.datagram);
+            process.enqueue(at, packet.at, packet.datagram);
         }
     }
 
     /// Does all that is due `now`, and says when there will be more.
     pub fn step(&mut self, now: Micros, out: &mut Outbox) -> Micros {
         if now >= self.backup.0 {
-            self.backup = (NEVER, self.around.drive.store.clone());
+            self.backup = (NEVER, self.peripherals.disk.store.clone());
         }
         // Faults come before a start that they may prevent, and calls go to the new process.
         let is_fault = |cue: &Cue| matches!(cue, Cue::BeginFault(_) | Cue::EndFault(_));
@@ -100,21 +100,22 @@ impl Machine {
             self.start(now);
         }
         due[last_fault..].iter().for_each(|&cue| self.follow(now, cue));
-        if now >= self.look_at {
-            self.look_at = if self.has_caught_up(now) { NEVER } else { now + LOOK_EVERY };
+        if now >= self.poll_at {
+            self.poll_at =
+                if self.has_caught_up(now) { NEVER } else { now + CATCH_UP_POLL_INTERVAL };
         }
         let cue_at = self.agenda.front().map_or(NEVER, |&(at, _)| at);
         let process_at = self.run_process(now, out);
         if now >= self.probe_at {
             self.probe(now);
         }
-        process_at.min(cue_at).min(self.backup.0).min(self.look_at).min(self.probe_at)
+        process_at.min(cue_at).min(self.backup.0).min(self.poll_at).min(self.probe_at)
     }
 
     fn probe(&mut self, now: Micros) {
         self.probe_at = NEVER;
         if let Some(process) = self.process.as_ref().filter(|_| self.pauses == 0) {
-            process.probe(now, &mut self.around);
+            process.probe(now, &mut self.peripherals);
             self.probe_at = now + PROBE_EVERY;
         }
     }
@@ -123,52 +124,52 @@ impl Machine {
         let Some(process) = self.process.as_mut().filter(|_| self.pauses == 0) else {
             return NEVER;
         };
-        let around = &mut self.around;
+        let peripherals = &mut self.peripherals;
         let turn = catch_unwind(AssertUnwindSafe(|| {
-            if process.next_deadline(around) <= now {
-                process.turn(now, around, out);
+            if process.next_deadline(peripherals) <= now {
+                process.turn(now, peripherals, out);
             }
-            process.next_deadline(around)
+            process.next_deadline(peripherals)
         }));
         turn.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let error = text.or(panic.downcast_ref().copied()).unwrap_or("it panicked").into();
-            self.around.client.note(now, What::Died { error });
+            self.peripherals.client.note(now, RecordEvent::Died { error });
             self.kill();
             NEVER
         })
     }
 
     fn follow(&mut self, now: Micros, cue: Cue) {
-        let plan = self.stage.plan.clone();
+        let script = self.shared.script.clone();
         match cue {
-            Cue::AddEpochs(last) => self.around.client.add_epochs(now, last),
-            Cue::SetRoot(root) => self.around.client.set_root(now, root),
+            Cue::AddEpochs(last) => self.peripherals.client.add_epochs(now, last),
+            Cue::SetRoot(root) => self.peripherals.client.set_root(now, root),
             Cue::Publish(slot) => {
-                if let Some(planned) = plan.slot(slot).filter(|planned| !planned.is_broken()) {
-                    self.around.client.publish(now, planned);
+                if let Some(scripted) = script.slot(slot).filter(|scripted| !scripted.is_broken()) {
+                    self.peripherals.client.publish(now, scripted);
                 }
             }
             Cue::BeginFault(fault) => {
-                self.around.client.note(now, What::FaultBegan { fault });
-                match plan.faults[fault].kind {
+                self.peripherals.client.note(now, RecordEvent::FaultBegan { fault });
+                match script.faults[fault].kind {
                     FaultKind::Crash { disk } => self.crash(disk),
                     FaultKind::Pause {} => self.pauses += 1,
-                    FaultKind::DiskFull {} => self.around.drive.full += 1,
+                    FaultKind::DiskFull {} => self.peripherals.disk.full += 1,
                     FaultKind::Clock { .. } => self.step_clock(now),
-                    // The link and the mischief follow the plan by themselves.
+                    // The link and the adversary follow the script by themselves.
                     _ => {}
                 }
             }
             Cue::EndFault(fault) => {
-                self.around.client.note(now, What::FaultEnded { fault });
-                match plan.faults[fault].kind {
+                self.peripherals.client.note(now, RecordEvent::FaultEnded { fault });
+                match script.faults[fault].kind {
                     FaultKind::Crash { .. } => {
                         self.crashes -= 1;
                         self.start_at = if self.crashes == 0 { now } else { NEVER };
                     }
                     FaultKind::Pause {} => (self.pauses, self.probe_at) = (self.pauses - 1, now),
-                    FaultKind::DiskFull {} => self.around.drive.full -= 1,
+                    FaultKind::DiskFull {} => self.peripherals.disk.full -= 1,
                     FaultKind::Clock { .. } => self.step_clock(now),
                     _ => {}
                 }
@@ -179,47 +180,47 @@ impl Machine {
     fn step_clock(&mut self, now: Micros) {
         if let Some(process) = &mut self.process {
             process.wall =
-                WallOffset::from_ms(self.stage.plan.clock_step_ms(self.around.node, now));
+                WallOffset::from_ms(self.shared.script.clock_step_ms(self.peripherals.node, now));
         }
     }
 
     fn kill(&mut self) {
         self.process = None;
-        self.around.drive.crash(&mut self.rng);
-        self.around.client.hang_up();
+        self.peripherals.disk.crash(&mut self.rng);
+        self.peripherals.client.cancel_calls();
     }
 
     fn crash(&mut self, disk: Disk) {
         self.crashes += 1;
         self.start_at = NEVER;
         self.kill();
-        let store = &mut self.around.drive.store;
+        let store = &mut self.peripherals.disk.store;
         match disk {
             Disk::Kept => return,
             Disk::Empty => *store = Store::default(),
             Disk::Old => *store = std::mem::take(&mut self.backup.1),
             Disk::Corrupt => store.corrupt(&mut self.rng),
         }
-        self.around.client.forget_completed();
+        self.peripherals.client.forget_completed();
     }
 
     fn start(&mut self, now: Micros) {
         self.start_at = NEVER;
-        let Surroundings { node, drive, client, .. } = &mut self.around;
-        let recovered = drive.store.recover();
+        let Peripherals { node, disk, client, .. } = &mut self.peripherals;
+        let recovered = disk.store.recover();
         let epochs = recovered.epochs.len();
-        match Process::start(&self.stage, *node, now, recovered) {
+        match Process::start(&self.shared, *node, now, recovered) {
             Ok(process) => {
                 client.connect(process.now(), epochs);
                 self.probe_at = now;
-                client.resubscribe(process.now(), &mut drive.store);
-                client.read_after_restart(process.now(), &mut drive.store);
+                client.resubscribe(process.now(), &mut disk.store);
+                client.read_after_restart(process.now(), &mut disk.store);
                 self.process = Some(process);
             }
-            Err(error) => client.note(now, What::Died { error }),
+            Err(error) => client.note(now, RecordEvent::Died { error }),
         }
         let old_disk = FaultKind::Crash { disk: Disk::Old };
-        let faults = self.stage.plan.faults_of(*node).map(|(_, fault)| fault);
+        let faults = self.shared.script.faults_of(*node).map(|(_, fault)| fault);
         let mut coming = faults.filter(|fault| fault.kind == old_disk && fault.span.from > now);
         self.backup.0 = coming.next().map_or(NEVER, |fault| now.max(0).midpoint(fault.span.from));
     }
@@ -227,13 +228,14 @@ impl Machine {
     /// Whether the node has rooted the chain, has every proof, and is ready if it must be. It reads each block, as a client
     /// would, so the node also learns of any damage.
     fn has_caught_up(&mut self, now: Micros) -> bool {
-        let (plan, store) = (&self.stage.plan, &mut self.around.drive.store);
-        let chain = &plan.chain;
+        let (script, store) = (&self.shared.script, &mut self.peripherals.disk.store);
+        let chain = &script.chain;
         let lacking = chain.iter().filter(|&&block| store.read(block).is_none()).count();
-        let mut equivocated = plan.slots.iter().filter(|slot| slot.equivocation().is_some());
+        let mut equivocated = script.slots.iter().filter(|slot| slot.equivocation().is_some());
         let is_ready = self.process.as_ref().is_some_and(|process| process.is_ready(now));
         lacking == 0
-            && (is_ready || self.stage.must_end_ready.binary_search(&self.around.node).is_err())
+            && (is_ready
+                || self.shared.must_end_ready.binary_search(&self.peripherals.node).is_err())
             && store.root() == chain.last().copied()
             && equivocated.all(|slot| store.proof(slot.slot).is_some())
     }
@@ -241,12 +243,12 @@ impl Machine {
     /// Ends the run at `end`. `addressed` has the bytes that were sent to each node.
     pub fn finish(mut self, end: Micros, addressed: &[u64]) -> Outcome {
         self.probe(end);
-        let Surroundings { node, link, drive, client } = &mut self.around;
-        if self.stage.plan.must_catch_up(*node) && self.process.is_some() {
-            client.read_chain(end, &mut drive.store);
+        let Peripherals { node, link, disk, client } = &mut self.peripherals;
+        if self.shared.script.must_catch_up(*node) && self.process.is_some() {
+            client.read_chain(end, &mut disk.store);
         }
         let on_link = Counters { bytes_addressed: addressed[*node], ..link.counters() };
-        client.note(end, What::Counters(on_link));
+        client.note(end, RecordEvent::Counters(on_link));
         let counters = self.process.as_ref().map(|process| process.counters().clone());
         Outcome { node: *node, notes: std::mem::take(&mut client.notes), counters }
     }

@@ -4,8 +4,8 @@
 //! Asking changes nothing in the node and costs it no time.
 
 use kestrel_protocol::{Protocol, Time};
-use kestrel_scenario::record::What;
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::record::RecordEvent;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::Micros;
 
 use crate::store::Store;
@@ -16,21 +16,22 @@ const RECENT_BLOCKS: usize = 64;
 /// The node's answers at `now`, which its own clock calls `clock`. Of the recently rooted blocks that it lacks, it is asked for the oldest and
 /// the newest.
 pub(crate) fn ask(
-    plan: &Plan,
+    script: &Script,
     now: Micros,
     clock: Time,
     protocol: &Protocol,
     store: &Store,
-) -> Vec<What> {
-    let root = plan.root_at(now);
-    let rooted = &plan.chain[..plan.chain.partition_point(|&block| Some(block) <= root)];
+) -> Vec<RecordEvent> {
+    let root = script.root_at(now);
+    let rooted = &script.chain[..script.chain.partition_point(|&block| Some(block) <= root)];
     let recent = &rooted[rooted.len().saturating_sub(RECENT_BLOCKS)..];
     let mut lacking = recent.iter().copied().filter(|&block| !store.holds(block));
     let asked = [lacking.next(), lacking.next_back()].into_iter().flatten();
-    let status = What::Status { ready: protocol.readiness(clock).is_ok(), tip: protocol.tip() };
+    let status =
+        RecordEvent::Status { ready: protocol.readiness(clock).is_ok(), tip: protocol.tip() };
     let lacks = asked.map(|block| {
         // Asked by its slot alone, a block is denied no more often than by its id.
-        What::Lacks { block, denied: protocol.can_deny(clock, block.slot, Some(block.id)) }
+        RecordEvent::Lacks { block, denied: protocol.can_deny(clock, block.slot, Some(block.id)) }
     });
     [status].into_iter().chain(lacks).collect()
 }

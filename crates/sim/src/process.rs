@@ -7,37 +7,37 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_adversary::{Datagram, Mischief};
+use kestrel_adversary::{Adversary, Datagram};
 use kestrel_protocol::{Action, Body, Identity, Packet, Protocol, Recovered, Time, WallOffset};
 use kestrel_scenario::link::Link;
-use kestrel_scenario::record::What;
+use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::rng;
 use kestrel_scenario::time::{Micros, NEVER};
 use kestrel_shred::PAYLOAD_BYTES;
 
 use crate::client::Client;
-use crate::context::{STEP, Stage};
-use crate::disk::Drive;
+use crate::context::{STEP, Shared};
+use crate::disk::SimDisk;
 use crate::memo::Meter;
 use crate::rates::{self, MICRO, Nanos};
-use crate::transit::{Letter, Outbox};
+use crate::transit::{InFlight, Outbox};
 
 /// A small cluster's nodes get bytes, and take shreds on trust as real ones do. A large one's share
 /// parsed shreds and rebuilt sets, or it would not fit one machine, and so check every shred.
 const MOST_NODES_GIVEN_BYTES: usize = 64;
 
 /// What a process uses, and outlives it.
-pub(crate) struct Surroundings {
+pub(crate) struct Peripherals {
     pub node: usize,
     pub link: Link,
-    pub drive: Drive,
+    pub disk: SimDisk,
     pub client: Client,
 }
 
 pub(crate) struct Process {
     protocol: Protocol,
     meter: Arc<Meter>,
-    mischief: Option<Box<Mischief>>,
+    adversary: Option<Box<Adversary>>,
     /// The node's monotonic time at genesis.
     epoch: Nanos,
     /// Where its wall clock stands. The protocol learns of a step in its next turn.
@@ -52,19 +52,25 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn start(stage: &Stage, node: usize, now: Micros, from: Recovered) -> Result<Self, String> {
-        let (plan, cluster) = (&stage.plan, &stage.cluster);
-        let meter = Arc::new(Meter::new(stage.memo.clone()));
-        let mischief = Mischief::new(plan, cluster, node, &*meter, now).map(Box::new);
+    pub fn start(
+        shared: &Shared,
+        node: usize,
+        now: Micros,
+        from: Recovered,
+    ) -> Result<Self, String> {
+        let (script, cluster) = (&shared.script, &shared.cluster);
+        let meter = Arc::new(Meter::new(shared.memo.clone()));
+        let adversary = Adversary::new(script, cluster, node, &*meter, now).map(Box::new);
         meter.take();
-        let epoch = cluster.clock().genesis.0 as Nanos + plan.world.nodes[node].clock_skew * MICRO;
-        let seed = rng::stream(plan.scenario.seed, "identity", node as u64).u64(..) ^ now as u64;
-        let identity = Identity { key: plan.test_key(node), seed };
+        let epoch =
+            cluster.clock().genesis.0 as Nanos + script.world.nodes[node].clock_skew * MICRO;
+        let seed = rng::stream(script.scenario.seed, "identity", node as u64).u64(..) ^ now as u64;
+        let identity = Identity { key: script.test_key(node), seed };
         let clock = Time((epoch + now * MICRO) as u64);
-        let wall = WallOffset::from_ms(plan.clock_step_ms(node, now));
+        let wall = WallOffset::from_ms(script.clock_step_ms(node, now));
         let cluster = match wall {
-            WallOffset(0) => stage.first_cluster.clone(),
-            _ => Arc::new((*stage.first_cluster).clone().with_wall_offset(wall)),
+            WallOffset(0) => shared.first_cluster.clone(),
+            _ => Arc::new((*shared.first_cluster).clone().with_wall_offset(wall)),
         };
         let protocol = Protocol::new(cluster, identity, from, meter.clone(), clock)
             .map_err(|error| error.to_string())?;
@@ -73,7 +79,7 @@ impl Process {
         Ok(Self {
             protocol,
             meter,
-            mischief,
+            adversary,
             epoch,
             wall,
             inbox,
@@ -103,9 +109,9 @@ impl Process {
     }
 
     /// Has the client ask the node where it stands.
-    pub fn probe(&self, now: Micros, with: &mut Surroundings) {
+    pub fn probe(&self, now: Micros, with: &mut Peripherals) {
         let (now, clock) = self.answering_at(now);
-        with.client.probe(now, clock, &self.protocol, &mut with.drive.store);
+        with.client.probe(now, clock, &self.protocol, &mut with.disk.store);
     }
 
     pub fn counters(&self) -> &kestrel_protocol::Counters {
@@ -121,34 +127,34 @@ impl Process {
     }
 
     /// When there will be something to do, and the thread is free to begin within a step.
-    pub fn next_deadline(&self, with: &Surroundings) -> Micros {
+    pub fn next_deadline(&self, with: &Peripherals) -> Micros {
         let up = |nanos: Nanos| (nanos + MICRO - 1).div_euclid(MICRO);
         let own = self.protocol.next_deadline().0.min(1 << 62) as Nanos;
         let deadlines = [
             up(own - self.epoch),
             self.inbox.front().map_or(NEVER, |&(at, _)| at),
-            with.drive.next_deadline().map_or(NEVER, up),
+            with.disk.next_deadline().map_or(NEVER, up),
             with.client.next_deadline(),
-            if with.drive.store.has_found_damage() { self.now() } else { NEVER },
-            self.mischief.as_ref().map_or(NEVER, |mischief| mischief.next_deadline()),
+            if with.disk.store.has_found_damage() { self.now() } else { NEVER },
+            self.adversary.as_ref().map_or(NEVER, |adversary| adversary.next_deadline()),
         ];
         deadlines.into_iter().fold(NEVER, Micros::min).max(self.now() - STEP + 1)
     }
 
     /// Takes a turn in the step that begins at `step`.
-    pub fn turn(&mut self, step: Micros, with: &mut Surroundings, out: &mut Outbox) {
+    pub fn turn(&mut self, step: Micros, with: &mut Peripherals, out: &mut Outbox) {
         self.thread = self.thread.max(step * MICRO);
         self.sent_this_turn = 0;
         let (now, clock) = (self.now(), self.clock());
         self.protocol.set_wall_offset(clock, self.wall);
         self.drain_socket(step, clock);
-        while let Some((write, result)) = with.drive.poll_written(self.thread) {
+        while let Some((write, result)) = with.disk.poll_written(self.thread) {
             self.protocol.handle_write_result(clock, write, result);
         }
-        while let Some(answer) = with.drive.poll_answer(self.thread) {
+        while let Some(answer) = with.disk.poll_answer(self.thread) {
             self.protocol.handle_answer(clock, answer);
         }
-        for block in with.drive.store.take_damaged() {
+        for block in with.disk.store.take_damaged() {
             self.protocol.handle_damage(clock, block);
         }
         let handed = with.client.call(now, clock, &mut self.protocol);
@@ -198,30 +204,30 @@ impl Process {
         }
     }
 
-    fn transmit(&mut self, with: &mut Surroundings, out: &mut Outbox) {
+    fn transmit(&mut self, with: &mut Peripherals, out: &mut Outbox) {
         self.thread += self.meter.take();
         let now = self.now();
-        let mut mischief = self.mischief.take();
+        let mut adversary = self.adversary.take();
         while let Some(transmit) = self.protocol.poll_transmit() {
-            match &mut mischief {
-                Some(mischief) => mischief.pass(now, transmit.to.get(), transmit.packet),
+            match &mut adversary {
+                Some(adversary) => adversary.pass(now, transmit.to.get(), transmit.packet),
                 None => self.send(transmit.to.get(), Datagram::Packet(transmit.packet), with, out),
             }
         }
-        if let Some(mischief) = &mut mischief {
-            mischief.tick(now);
-            while let Some((to, datagram)) = mischief.poll_send() {
+        if let Some(adversary) = &mut adversary {
+            adversary.tick(now);
+            while let Some((to, datagram)) = adversary.poll_send() {
                 self.send(to, datagram, with, out);
             }
-            while let Some(slot) = mischief.poll_cheated() {
-                with.client.note(self.now(), What::Cheated { slot });
+            while let Some(slot) = adversary.poll_cheated() {
+                with.client.note(self.now(), RecordEvent::Cheated { slot });
             }
         }
-        self.mischief = mischief;
+        self.adversary = adversary;
         self.thread += self.meter.take();
     }
 
-    fn send(&mut self, to: usize, datagram: Datagram, with: &mut Surroundings, out: &mut Outbox) {
+    fn send(&mut self, to: usize, datagram: Datagram, with: &mut Peripherals, out: &mut Outbox) {
         self.sent_this_turn += 1;
         let left = if self.sent_this_turn <= rates::INLINE_SENDS {
             self.thread += rates::SEND;
@@ -242,16 +248,18 @@ impl Process {
                 datagram = Datagram::Raw(bytes.into());
             }
             let (from, to, len) = (with.node as u16, to as u16, len as u16);
-            out.push(Letter { at: arrival.at, from, to, len, datagram });
+            out.push(InFlight { at: arrival.at, from, to, len, datagram });
         }
     }
 
-    fn act(&mut self, with: &mut Surroundings) {
+    fn act(&mut self, with: &mut Peripherals) {
         while let Some(action) = self.protocol.poll_action() {
             match action {
-                Action::Event(event) => with.client.hear(self.now(), event, &mut with.drive.store),
-                Action::Write(write) => with.drive.write(self.thread, write),
-                Action::Query(query) => with.drive.query(self.thread, query, &self.meter),
+                Action::Event(event) => {
+                    with.client.handle_event(self.now(), event, &mut with.disk.store)
+                }
+                Action::Write(write) => with.disk.write(self.thread, write),
+                Action::Query(query) => with.disk.query(self.thread, query, &self.meter),
             }
         }
     }

@@ -19,13 +19,13 @@ const OVER: Micros = Micros::MAX;
 
 const UNPOISONED: &str = "nothing panics while it holds the lock";
 
-struct Crew {
+struct WorkerPool {
     now: AtomicI64,
     /// By shard: the latest step for which a thread has taken it.
     taken: Vec<AtomicI64>,
     unfinished: AtomicUsize,
-    bed: Mutex<()>,
-    bell: Condvar,
+    sleep_lock: Mutex<()>,
+    step_begun: Condvar,
 }
 
 /// Calls `work(shard, now)` once for each shard at each step, starting at `first`. When all have
@@ -37,24 +37,24 @@ pub(crate) fn run(
     work: impl Fn(usize, Micros) + Sync,
     next: impl Fn(Micros) -> Option<Micros> + Sync,
 ) {
-    let crew = Crew {
+    let pool = WorkerPool {
         now: AtomicI64::new(first),
         taken: (0..shards).map(|_| AtomicI64::new(Micros::MIN)).collect(),
         unfinished: AtomicUsize::new(shards),
-        bed: Mutex::new(()),
-        bell: Condvar::new(),
+        sleep_lock: Mutex::new(()),
+        step_begun: Condvar::new(),
     };
     let serve = |me: usize| {
-        let _dismissal = Dismissal(&crew);
+        let _end_on_panic = EndRunOnDrop(&pool);
         let mut now = Micros::MIN;
-        while let Some(step) = crew.step_after(now) {
+        while let Some(step) = pool.step_after(now) {
             now = step;
             let (own, others) = ((me..shards).step_by(threads), (0..shards).rev());
-            for shard in own.chain(others).filter(|&shard| crew.take(shard, now)) {
+            for shard in own.chain(others).filter(|&shard| pool.take(shard, now)) {
                 work(shard, now);
-                if crew.unfinished.fetch_sub(1, SeqCst) == 1 {
-                    crew.unfinished.store(shards, SeqCst);
-                    crew.begin(next(now).unwrap_or(OVER));
+                if pool.unfinished.fetch_sub(1, SeqCst) == 1 {
+                    pool.unfinished.store(shards, SeqCst);
+                    pool.begin(next(now).unwrap_or(OVER));
                 }
             }
         }
@@ -65,7 +65,7 @@ pub(crate) fn run(
     });
 }
 
-impl Crew {
+impl WorkerPool {
     fn take(&self, shard: usize, now: Micros) -> bool {
         self.taken[shard].load(SeqCst) < now && self.taken[shard].fetch_max(now, SeqCst) < now
     }
@@ -73,24 +73,27 @@ impl Crew {
     fn begin(&self, step: Micros) {
         self.now.fetch_max(step, SeqCst);
         // Whoever looked at `now` too early is asleep by the time that this lock is free.
-        drop(self.bed.lock());
-        self.bell.notify_all();
+        drop(self.sleep_lock.lock());
+        self.step_begun.notify_all();
     }
 
     fn step_after(&self, last: Micros) -> Option<Micros> {
         let unchanged = || self.now.load(SeqCst) == last;
         (0..YIELDS).take_while(|_| unchanged()).for_each(|_| thread::yield_now());
         if unchanged() {
-            drop(self.bell.wait_while(self.bed.lock().expect(UNPOISONED), |()| unchanged()));
+            drop(
+                self.step_begun
+                    .wait_while(self.sleep_lock.lock().expect(UNPOISONED), |()| unchanged()),
+            );
         }
         Some(self.now.load(SeqCst)).filter(|&now| now != OVER)
     }
 }
 
 /// Ends the run when a thread leaves, so that its panic cannot leave the others waiting.
-struct Dismissal<'a>(&'a Crew);
+struct EndRunOnDrop<'a>(&'a WorkerPool);
 
-impl Drop for Dismissal<'_> {
+impl Drop for EndRunOnDrop<'_> {
     fn drop(&mut self) {
         self.0.begin(OVER);
     }

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use kestrel_check::check;
 use kestrel_check::report::Report;
-use kestrel_scenario::record::{Record, What};
+use kestrel_scenario::record::{Record, RecordEvent};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_sim::Options;
 use kestrel_sim::explore::{draw, explore};
@@ -70,7 +70,7 @@ fn a_node_fetches_again_only_what_its_disk_lost() {
         let record = simulate(&format!("slots = 6\nblocks.size = '9kB'\nfault = [{crash}]"), 2);
         assert!(check(&record).passed(), "{}", check(&record));
         let entries = record.parts[0].entries.iter().filter(|entry| entry.node == 7);
-        entries.filter(|entry| matches!(entry.what, What::Complete { .. })).count() - 6
+        entries.filter(|entry| matches!(entry.event, RecordEvent::Complete { .. })).count() - 6
     };
     assert_eq!(["kept", "corrupt", "old", "empty"].map(refetched), [0, 0, 2, 6]);
 }
@@ -98,7 +98,9 @@ fn the_last_honest_node_must_prove_a_late_version_though_every_head_has_died() {
         2,
     );
     assert!(check(&record).passed(), "{}", check(&record));
-    record.parts[0].entries.retain(|entry| !matches!(entry.what, What::Equivocation { .. }));
+    record.parts[0]
+        .entries
+        .retain(|entry| !matches!(entry.event, RecordEvent::Equivocation { .. }));
     assert_eq!(check(&record).equivocations.unreported_pairs, 1);
 }
 
@@ -130,8 +132,8 @@ fn a_node_whose_epoch_is_late_is_deceived_by_a_former_leader_only_until_the_epoc
                   { kind = 'late-epoch', pick = 'nodes:15', until_slot = 18 }]",
         2,
     );
-    let is_deceived = |what: &What| matches!(what, What::Complete { block, .. } if record.plan.is_usurped(*block));
-    assert!(record.parts[0].entries.iter().any(|it| it.node == 15 && is_deceived(&it.what)));
+    let is_deceived = |event: &RecordEvent| matches!(event, RecordEvent::Complete { block, .. } if record.script.is_usurped(*block));
+    assert!(record.parts[0].entries.iter().any(|it| it.node == 15 && is_deceived(&it.event)));
     assert!(check(&record).passed(), "{}", check(&record));
 }
 
@@ -143,7 +145,9 @@ fn a_node_that_wakes_far_behind_is_asked_and_neither_says_ready_nor_denies_a_roo
         2,
     );
     let entries = &record.parts[0].entries;
-    assert!(entries.iter().any(|it| it.node == 15 && matches!(it.what, What::Lacks { .. })));
+    assert!(
+        entries.iter().any(|it| it.node == 15 && matches!(it.event, RecordEvent::Lacks { .. }))
+    );
     assert!(check(&record).passed(), "{}", check(&record));
 }
 
@@ -179,7 +183,7 @@ fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
         assert_eq!(report.worst_node_on_time, 1.0);
         // A clock that is far out must really have kept the node from the blocks of that time.
         let needed_repair = record.parts[0].entries.iter().any(|entry| {
-            entry.node == 3 && matches!(entry.what, What::Complete { repaired: true, .. })
+            entry.node == 3 && matches!(entry.event, RecordEvent::Complete { repaired: true, .. })
         });
         assert!(needed_repair || i64::abs(step_ms) < 20_000);
     }

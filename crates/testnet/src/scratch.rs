@@ -30,8 +30,8 @@ const LONGEST_PATH: usize = 90;
 pub(crate) struct Layout(pub PathBuf);
 
 impl Layout {
-    pub fn plan(&self) -> PathBuf {
-        self.0.join("plan.json")
+    pub fn script(&self) -> PathBuf {
+        self.0.join("script.json")
     }
 
     pub fn validators(&self) -> PathBuf {

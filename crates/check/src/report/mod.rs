@@ -79,7 +79,7 @@ pub struct Report {
     pub promises: Promises,
     /// How each promise fared, in more detail than `promises`.
     pub verdicts: BTreeMap<Concern, Verdict>,
-    /// Whether the run went by its plan and its record has no gaps.
+    /// Whether the run went by its script and its record has no gaps.
     pub whole: bool,
     /// How far each host's clock is thought to have been ahead, where that was estimated.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -198,7 +198,7 @@ pub struct Finding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Concern {
-    /// The run strayed from its plan or its record has a gap, so it proves nothing.
+    /// The run strayed from its script or its record has a gap, so it proves nothing.
     Run,
     /// It breaks [`Promises::integrity`].
     Integrity,

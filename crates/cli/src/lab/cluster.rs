@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{anyhow, ensure};
 use kestrel_scenario::record::Record;
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_testnet::launcher::{self, ClusterError, Options, Share};
 
 use super::experiment::{ReportArgs, ScenarioArgs};
@@ -75,7 +75,7 @@ pub fn run(args: Args) -> Outcome {
 
 fn play(args: &Args) -> Outcome {
     let options = args.options()?;
-    let mut cluster = launcher::launch(plan(args, &options)?, &options)?;
+    let mut cluster = launcher::launch(script(args, &options)?, &options)?;
     let record = cluster.play()?;
     if let (Some(path), 2..) = (&options.events, args.hosts.len()) {
         println!("This host's share is done, and its record is {}.", path.display());
@@ -89,16 +89,16 @@ fn play(args: &Args) -> Outcome {
     Ok(verdict)
 }
 
-/// Working out a long plan takes seconds, which a host that rejoins saves by using its record's.
-fn plan(args: &Args, options: &Options) -> anyhow::Result<Arc<Plan>> {
+/// Working out a long script takes seconds, which a host that rejoins saves by using its record's.
+fn script(args: &Args, options: &Options) -> anyhow::Result<Arc<Script>> {
     let (scenario, hosts) = (args.scenario.load()?, args.hosts.len().max(1));
     let rejoins =
         args.start_at.is_some_and(|at| (UNIX_EPOCH + Duration::from_millis(at)).elapsed().is_ok());
     let earlier =
         options.events.as_ref().filter(|_| rejoins).and_then(|path| Record::read(&[path]).ok());
-    match earlier.map(|record| record.plan) {
-        Some(plan) if plan.scenario == scenario && plan.world.hosts == hosts => Ok(plan),
-        _ => Ok(Arc::new(Plan::new(scenario, hosts)?)),
+    match earlier.map(|record| record.script) {
+        Some(script) if script.scenario == scenario && script.world.hosts == hosts => Ok(script),
+        _ => Ok(Arc::new(Script::new(scenario, hosts)?)),
     }
 }
 

@@ -1,6 +1,6 @@
 //! A cluster of `kestrel node` processes in a temporary folder, as `kestrel init` writes it.
 //!
-//! Nothing here depends on how fast the machine is: waits are for conditions, and [`PATIENCE`]
+//! Nothing here depends on how fast the machine is: waits are for conditions, and [`HANG_TIMEOUT`]
 //! only turns a hang into a failure.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 
-const PATIENCE: Duration = Duration::from_secs(90);
+const HANG_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The first of twenty free ports, a multiple of ten. They lie below the kernel's own choices.
 pub fn free_ports() -> u16 {
@@ -35,7 +35,7 @@ pub fn free_ports() -> u16 {
 }
 
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
-    timeout(PATIENCE, work).await.expect("it never happened")
+    timeout(HANG_TIMEOUT, work).await.expect("it never happened")
 }
 
 /// Asks until there is an answer.

@@ -25,12 +25,12 @@ pub struct Judge {
     /// What the store has acknowledged as rooted, and the blocks whose bytes have been spoilt.
     rooted: BTreeSet<BlockRef>,
     damaged: BTreeSet<Slot>,
-    life: Life,
+    process: ProcessState,
 }
 
 /// What one process has done.
 #[derive(Default)]
-struct Life {
+struct ProcessState {
     relayed: BTreeSet<(Slot, u16, u8, RelayMapId, ValidatorIndex)>,
     completed: BTreeMap<BlockRef, BlockInfo>,
     root: Option<BlockRef>,
@@ -76,7 +76,7 @@ impl Judge {
     pub fn started(&mut self, recovered: &Recovered) {
         assert_eq!(recovered.root, self.rooted.last().copied(), "D2: the root was lost");
         let completed = recovered.blocks.iter().map(|info| (info.block, *info)).collect();
-        self.life = Life { root: recovered.root, completed, ..Life::default() };
+        self.process = ProcessState { root: recovered.root, completed, ..ProcessState::default() };
     }
 
     /// Checks a header that the node stores or sends. Those of its own slots are new to the judge.
@@ -103,7 +103,7 @@ impl Judge {
             Route::Tree(map) => {
                 let hop = (header.slot, header.number, shred.index(), map, *to);
                 assert!(is_within_rule(header), "I2: relayed a set outside the rule");
-                assert!(self.life.relayed.insert(hop), "R2: relayed twice: {hop:?}");
+                assert!(self.process.relayed.insert(hop), "R2: relayed twice: {hop:?}");
             }
             Route::Repair | Route::Evidence => {}
         }
@@ -132,7 +132,7 @@ impl Judge {
             Write::Root(path) if succeeded => self.rooted.extend(path),
             Write::Lead(slot) if succeeded => _ = self.led.insert(*slot),
             // The trees of its slots have changed, and so has the node's duty in them.
-            Write::Epoch(spec) => self.life.relayed.retain(|hop| hop.0 < spec.first_slot),
+            Write::Epoch(spec) => self.process.relayed.retain(|hop| hop.0 < spec.first_slot),
             _ => {}
         }
     }
@@ -145,17 +145,17 @@ impl Judge {
                     Ok(read) => assert!(read == bytes, "I5: wrong bytes"),
                     Err(error) => assert!(self.damaged.contains(&info.block.slot), "I5: {error}"),
                 }
-                assert_eq!(self.life.completed.insert(info.block, info), None, "told twice");
+                assert_eq!(self.process.completed.insert(info.block, info), None, "told twice");
             }
             Event::Rooted(block) => {
                 assert!(self.rooted.contains(&block), "D2: rooted, and not on disk");
-                assert_eq!(self.life.completed[&block].parent, self.life.root, "D1: a jump");
-                self.life.root = Some(block);
+                assert_eq!(self.process.completed[&block].parent, self.process.root, "D1: a jump");
+                self.process.root = Some(block);
             }
             Event::Pruned(block) => {
                 assert!(!self.rooted.contains(&block), "D2: a rooted block was told as pruned");
-                assert!(self.life.root.is_some(), "D2: pruned with no root");
-                self.life.completed.remove(&block);
+                assert!(self.process.root.is_some(), "D2: pruned with no root");
+                self.process.completed.remove(&block);
             }
             Event::Equivocation(proof) => {
                 assert!(!leads(proof.slot()), "E2: a proof against an honest leader");

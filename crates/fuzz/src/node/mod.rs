@@ -11,7 +11,7 @@ mod rig;
 use arbitrary::Arbitrary;
 use kestrel_shred::Slot;
 
-use self::peers::{Deed, Peers};
+use self::peers::{PeerAction, Peers};
 use self::rig::Rig;
 use crate::cast::{self, CLUSTER, STAKES};
 use crate::script;
@@ -20,7 +20,7 @@ use crate::script;
 /// in the list of those signed.
 #[derive(Arbitrary, Debug)]
 enum Step {
-    Peer(u8, Deed),
+    Peer(u8, PeerAction),
     /// The next slot's leader, whoever that is, adds a block of this length to the newest.
     Grow(u16),
     /// The peers answer every open request in good faith.
@@ -73,7 +73,7 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
     let (now, node) = (rig.now, &mut rig.node);
     let near = |offset| peers::slot_near(now, offset);
     match step {
-        Step::Peer(from, deed) => peers.act(rig, from, deed),
+        Step::Peer(from, action) => peers.act(rig, from, action),
         Step::Grow(len) => grow(len, rig, peers),
         Step::Help => peers.help(rig),
         Step::Begin { slot, parent } => {
@@ -106,7 +106,7 @@ fn grow(len: u16, rig: &mut Rig, peers: &mut Peers) {
     let steps = if judge::leads(peers::slot_near(rig.now, slot)) {
         vec![Step::Begin { slot, parent }, Step::Append { slot, len, fill }, Step::Finish { slot }]
     } else {
-        vec![Step::Peer(0, Deed::Sign { slot, parent, len, fill, send: true })]
+        vec![Step::Peer(0, PeerAction::Sign { slot, parent, len, fill, send: true })]
     };
     for step in steps.into_iter().chain([Step::Wait(1)]) {
         play(step, rig, peers);

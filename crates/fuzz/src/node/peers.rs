@@ -14,7 +14,7 @@ use crate::cast::{self, AUTHENTICATORS, CLUSTER, ID, KEYS, STAKES};
 use crate::pick;
 
 #[derive(Arbitrary, Debug)]
-pub enum Deed {
+pub enum PeerAction {
     /// Makes a block, and perhaps sends all of it.
     Sign {
         slot: i8,
@@ -24,9 +24,9 @@ pub enum Deed {
         send: bool,
     },
     /// Signs an altered copy of a set.
-    Twist {
+    Mutation {
         set: u8,
-        twist: Twist,
+        mutation: Mutation,
     },
     /// Sends the shreds of a set whose bits are set in `which`.
     Shreds {
@@ -57,7 +57,7 @@ pub enum Deed {
 }
 
 #[derive(Arbitrary, Debug)]
-pub enum Twist {
+pub enum Mutation {
     Slot(u64),
     ParentSlot(Option<u8>),
     Number(u16),
@@ -99,7 +99,7 @@ struct Alteration {
 }
 
 impl Alteration {
-    /// No message starts with a high byte. A new kind of [`Deed`] would garble the kept inputs.
+    /// No message starts with a high byte. A new kind of [`PeerAction`] would garble the kept inputs.
     fn parse(bytes: &[u8]) -> Option<Self> {
         let &[high @ 128..=255, set, which, low, flip] = bytes.first_chunk()? else { return None };
         Some(Self { set, which, at: u16::from_le_bytes([low, high % 8]).into(), flip })
@@ -153,15 +153,15 @@ fn bits(byte: u8) -> impl Iterator<Item = usize> {
 }
 
 impl Peers {
-    pub fn act(&mut self, rig: &mut Rig, from: u8, deed: Deed) {
+    pub fn act(&mut self, rig: &mut Rig, from: u8, action: PeerAction) {
         let mut from = ValidatorIndex(u32::from(from) % (STAKES.len() as u32 - 1) + 1);
-        let bodies = match deed {
-            Deed::Sign { slot, parent, len, fill, send } => {
+        let bodies = match action {
+            PeerAction::Sign { slot, parent, len, fill, send } => {
                 let shreds = sign(rig, slot, parent, &vec![fill; usize::from(len % 8192)]);
                 if send { shreds } else { Vec::new() }
             }
-            Deed::Twist { set, twist } => return twist.apply(rig, set),
-            Deed::Shreds { set, which, route } => {
+            PeerAction::Mutation { set, mutation } => return mutation.apply(rig, set),
+            PeerAction::Shreds { set, which, route } => {
                 let route = match route % 7 {
                     5 => Route::Repair,
                     6 => Route::Evidence,
@@ -171,28 +171,28 @@ impl Peers {
                 let indices = bits(which).filter(|&index| index < set.header().shape.total());
                 indices.map(|index| Body::Shred(route, set.shred(index as u8).into())).collect()
             }
-            Deed::RelayMap { slot, number, down, far, shortcut } => {
+            PeerAction::RelayMap { slot, number, down, far, shortcut } => {
                 let make = if shortcut { RelayMap::shortcut } else { RelayMap::new };
                 let (slot, map) = (slot_near(rig.now, slot), make(bits(down), bits(far)));
                 let signed =
                     SignedRelayMap::new(ID, signer(slot).0, slot, relay_map_id(number), map);
                 vec![Message::RelayMap(signed).encode()]
             }
-            Deed::Request { age, set, ask } => {
+            PeerAction::Request { age, set, ask } => {
                 let Some(set) = pick(&rig.judge.sets, set) else { return };
                 let nonce = rig.now + ms(32_768) - ms((i64::from(age) + 32_768) as u64);
                 vec![ask.about(set, Nonce::at(nonce)).encode()]
             }
-            Deed::Reply { to, reply } => {
+            PeerAction::Reply { to, reply } => {
                 let Some((asked, request)) = pick(&rig.heard, to) else { return };
                 from = *asked;
                 reply.to(rig, request)
             }
-            Deed::Raw(bytes) => match Alteration::parse(&bytes) {
+            PeerAction::Raw(bytes) => match Alteration::parse(&bytes) {
                 Some(alteration) => return alteration.apply(rig),
                 None => vec![Body::Message(bytes.into())],
             },
-            Deed::Replay(back) => {
+            PeerAction::Replay(back) => {
                 let Some((sender, body)) = pick(&self.sent, back) else { return };
                 from = *sender;
                 vec![body.clone()]
@@ -228,7 +228,7 @@ fn sign(rig: &mut Rig, slot: i8, parent: u8, block: &[u8]) -> Vec<Body> {
     bodies
 }
 
-impl Twist {
+impl Mutation {
     fn apply(self, rig: &mut Rig, set: u8) {
         let sets = &rig.judge.sets;
         let Some(set) = pick(sets, set) else { return };

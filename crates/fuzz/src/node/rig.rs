@@ -22,9 +22,9 @@ const MAX_OUTPUTS: usize = 2000;
 const MAX_HEARD: usize = 32;
 
 /// Agrees on the node's keys once, not in every run.
-struct Agreed;
+struct CachedPairKeys;
 
-impl Compute for Agreed {
+impl Compute for CachedPairKeys {
     fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
         static ALL: LazyLock<Arc<[PairKey]>> =
             LazyLock::new(|| Uncached.pair_keys(cast::ID, &KEYS[0], CLUSTER.keys()));
@@ -53,7 +53,8 @@ impl Rig {
         let (store, recovered) = disk.open_store().unwrap();
         judge.started(&recovered);
         let identity = Identity { key: KEYS[0].clone(), seed: 0 };
-        let node = Protocol::new(CLUSTER.clone(), identity, recovered, Arc::new(Agreed), now);
+        let node =
+            Protocol::new(CLUSTER.clone(), identity, recovered, Arc::new(CachedPairKeys), now);
         let (heard, writes, queries) = Default::default();
         let node = node.unwrap();
         Self { now, node, judge, disk, slow_disk: false, heard, store, writes, queries }

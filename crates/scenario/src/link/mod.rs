@@ -16,17 +16,17 @@ use self::queue::Queue;
 use crate::record::Counters;
 use crate::rng::{self, Rng};
 use crate::scenario::{self, FaultKind};
-use crate::script::{Plan, Weather};
+use crate::script::{Script, Weather};
 use crate::time::{self, Micros, Span};
 
-/// Everything about the links that follows from the plan.
+/// Everything about the links that follows from the script.
 #[derive(Debug)]
 pub struct Network {
-    plan: Arc<Plan>,
+    script: Arc<Script>,
     /// By node: the faults that act on its link.
-    troubles: Vec<Box<[Trouble]>>,
+    link_faults: Vec<Box<[LinkFault]>>,
     /// The `weather` faults, worst loss first, so that the worst prevails where they overlap.
-    spells: Vec<(Span, LossAfter)>,
+    weather_spans: Vec<(Span, LossAfter)>,
     usual_loss: LossAfter,
     /// By node: when it is crashed, paused or cut off.
     dead_spans: Vec<Box<[Span]>>,
@@ -37,8 +37,8 @@ type LossAfter = [f64; 2];
 
 /// One fault on one node's link.
 #[derive(Clone, Copy, Debug)]
-struct Trouble {
-    /// Its place in [`Plan::faults`].
+struct LinkFault {
+    /// Its place in [`Script::faults`].
     fault: usize,
     kind: FaultKind,
     span: Span,
@@ -46,77 +46,81 @@ struct Trouble {
 
 /// What the faults add to the way from one node to another.
 #[derive(Clone, Copy, Debug, Default)]
-struct Detour {
+struct PathPenalty {
     delay: Micros,
     loss: f64,
 }
 
 impl Network {
-    /// The links of `plan`. Faults that are applied from outside are left out.
-    pub fn new(plan: Arc<Plan>) -> Arc<Self> {
-        let troubles_of = |node| {
-            let injected = plan.faults_of(node).filter(|(_, f)| f.external_margin.is_none());
-            let troubles = injected.map(|(fault, f)| Trouble { fault, kind: f.kind, span: f.span });
-            troubles.filter(Trouble::acts_on_link).collect()
+    /// The links of `script`. Faults that are applied from outside are left out.
+    pub fn new(script: Arc<Script>) -> Arc<Self> {
+        let link_faults_of = |node| {
+            let injected = script.faults_of(node).filter(|(_, f)| f.external_margin.is_none());
+            let link_faults =
+                injected.map(|(fault, f)| LinkFault { fault, kind: f.kind, span: f.span });
+            link_faults.filter(LinkFault::acts_on_link).collect()
         };
-        let mut spells: Vec<_> =
-            plan.weather_faults().filter(|(fault, _)| fault.external_margin.is_none()).collect();
-        spells.sort_by(|(_, a), (_, b)| b.loss.total_cmp(&a.loss));
-        let external = plan.scenario.network.external;
+        let mut weather_spans: Vec<_> =
+            script.weather_faults().filter(|(fault, _)| fault.external_margin.is_none()).collect();
+        weather_spans.sort_by(|(_, a), (_, b)| b.loss.total_cmp(&a.loss));
+        let external = script.scenario.network.external;
         let dead_spans_of = |node| {
-            let faults = plan.faults_of(node).map(|(_, fault)| fault);
+            let faults = script.faults_of(node).map(|(_, fault)| fault);
             faults.filter(|fault| fault.kind.silences_node()).map(|fault| fault.span).collect()
         };
         Arc::new(Self {
-            dead_spans: (0..plan.world.nodes.len()).map(dead_spans_of).collect(),
-            troubles: (0..plan.world.nodes.len()).map(troubles_of).collect(),
-            spells: spells.into_iter().map(|(fault, it)| (fault.span, loss_after(it))).collect(),
-            usual_loss: if external { [0.0; 2] } else { loss_after(plan.usual_weather()) },
-            plan,
+            dead_spans: (0..script.world.nodes.len()).map(dead_spans_of).collect(),
+            link_faults: (0..script.world.nodes.len()).map(link_faults_of).collect(),
+            weather_spans: weather_spans
+                .into_iter()
+                .map(|(fault, it)| (fault.span, loss_after(it)))
+                .collect(),
+            usual_loss: if external { [0.0; 2] } else { loss_after(script.usual_weather()) },
+            script,
         })
     }
 
     fn loss_after(&self, now: Micros) -> LossAfter {
-        let spell = self.spells.iter().find(|(span, _)| span.contains(now));
-        spell.map_or(self.usual_loss, |&(_, loss)| loss)
+        let weather = self.weather_spans.iter().find(|(span, _)| span.contains(now));
+        weather.map_or(self.usual_loss, |&(_, loss)| loss)
     }
 
-    fn troubles(&self, node: usize, now: Micros) -> impl Iterator<Item = &Trouble> {
-        self.troubles[node].iter().filter(move |trouble| trouble.span.contains(now))
+    fn link_faults(&self, node: usize, now: Micros) -> impl Iterator<Item = &LinkFault> {
+        self.link_faults[node].iter().filter(move |link_fault| link_fault.span.contains(now))
     }
 
     /// `None` if `from` cannot reach `to`.
-    fn detour(&self, from: usize, to: usize, now: Micros) -> Option<Detour> {
-        let mut detour = Detour::default();
+    fn penalty(&self, from: usize, to: usize, now: Micros) -> Option<PathPenalty> {
+        let mut penalty = PathPenalty::default();
         for (end, other) in [(from, to), (to, from)] {
-            for trouble in self.troubles(end, now) {
-                match trouble.kind {
+            for link_fault in self.link_faults(end, now) {
+                match link_fault.kind {
                     FaultKind::Slow { delay_ms, loss, .. } => {
-                        detour.delay += time::from_ms(delay_ms);
-                        detour.loss += (1.0 - detour.loss) * loss;
+                        penalty.delay += time::from_ms(delay_ms);
+                        penalty.loss += (1.0 - penalty.loss) * loss;
                     }
                     FaultKind::Partition { one_way }
                         if (one_way && end == to)
-                            || self.plan.faults[trouble.fault].picks(other) => {}
+                            || self.script.faults[link_fault.fault].picks(other) => {}
                     _ => return None,
                 }
             }
         }
-        Some(detour)
+        Some(penalty)
     }
 
     /// The capacity of a node's link, each way; 0 is unlimited.
     fn mbit(&self, node: usize, now: Micros) -> u32 {
-        let slowed = self.troubles(node, now).filter_map(|trouble| match trouble.kind {
+        let slowed = self.link_faults(node, now).filter_map(|link_fault| match link_fault.kind {
             FaultKind::Slow { link_mbit: mbit @ 1.., .. } => Some(mbit),
             _ => None,
         });
-        let external = self.plan.scenario.network.external;
-        slowed.min().unwrap_or(if external { 0 } else { self.plan.world.nodes[node].link_mbit })
+        let external = self.script.scenario.network.external;
+        slowed.min().unwrap_or(if external { 0 } else { self.script.world.nodes[node].link_mbit })
     }
 }
 
-impl Trouble {
+impl LinkFault {
     fn acts_on_link(&self) -> bool {
         use FaultKind::{Cut, Partition, Slow};
         matches!(self.kind, Cut {} | Partition { .. } | Slow { .. })
@@ -176,10 +180,10 @@ pub struct Link {
 impl Link {
     /// The link of `node`.
     pub fn new(network: Arc<Network>, node: usize) -> Self {
-        let rng = rng::stream(network.plan.scenario.seed, "link", node as u64);
+        let rng = rng::stream(network.script.scenario.seed, "link", node as u64);
         let (egress, ingress) = (Queue::default(), Queue::default());
         Self {
-            jitter: time::from_ms(network.plan.scenario.network.jitter_ms),
+            jitter: time::from_ms(network.script.scenario.network.jitter_ms),
             network,
             node,
             rng,
@@ -230,20 +234,20 @@ impl Link {
     /// When the datagram arrives, before jitter.
     fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
         let left = self.egress.pass(now, len, self.network.mbit(self.node, now))?;
-        let detour = self.network.detour(self.node, to, now)?;
+        let penalty = self.network.penalty(self.node, to, now)?;
         let loss = self.network.loss_after(now)[usize::from(self.lost_last)];
         self.lost_last = loss > 0.0 && self.rng.f64() < loss;
-        let lost = self.lost_last || (detour.loss > 0.0 && self.rng.f64() < detour.loss);
+        let lost = self.lost_last || (penalty.loss > 0.0 && self.rng.f64() < penalty.loss);
         self.counters.link_packets += 1;
         self.counters.link_losses += u64::from(lost);
-        let plan = &self.network.plan;
+        let script = &self.network.script;
         let distance =
-            if plan.scenario.network.external { 0 } else { plan.world.one_way(self.node, to) };
-        (!lost).then_some(left + distance + detour.delay)
+            if script.scenario.network.external { 0 } else { script.world.one_way(self.node, to) };
+        (!lost).then_some(left + distance + penalty.delay)
     }
 
     fn arrival(&mut self, earliest: Micros) -> Arrival {
-        let external = self.network.plan.scenario.network.external;
+        let external = self.network.script.scenario.network.external;
         let jitter = if external { 0 } else { self.rng.i64(0..=self.jitter) };
         let damaged = self.happens(|network| network.corrupt);
         Arrival { at: earliest + jitter, damage: damaged.then(|| Damage(self.rng.u64(..))) }
@@ -251,7 +255,7 @@ impl Link {
 
     /// Draws one of the `[network]` table's chances, unless a real network sees to them.
     fn happens(&mut self, chance: impl FnOnce(&scenario::Network) -> f64) -> bool {
-        let network = &self.network.plan.scenario.network;
+        let network = &self.network.script.scenario.network;
         let chance = chance(network);
         chance > 0.0 && !network.external && self.rng.f64() < chance
     }

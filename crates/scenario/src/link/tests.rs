@@ -8,7 +8,7 @@ fn links(rest: &str) -> Vec<Link> {
         "slots = 1\nslot_ms = 1000\nvalidators.count = 4\nblocks.size = '0B'\n\
          [network]\nlatency = '10ms'\n{rest}"
     );
-    let network = Network::new(Arc::new(Plan::new(Scenario::parse(&text).unwrap(), 1).unwrap()));
+    let network = Network::new(Arc::new(Script::new(Scenario::parse(&text).unwrap(), 1).unwrap()));
     (0..4).map(|node| Link::new(network.clone(), node)).collect()
 }
 

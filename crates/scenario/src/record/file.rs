@@ -1,6 +1,6 @@
 //! A record as JSON lines.
 //!
-//! Each part is a `start` line with the plan, then entries and proofs, then an `end` line that
+//! Each part is a `start` line with the script, then entries and proofs, then an `end` line that
 //! counts the entries. A part that lacks its end, or has lost a line, reads back as cut short.
 //! A host that is started again appends a new part to its file.
 
@@ -14,9 +14,9 @@ use std::sync::Arc;
 use kestrel_shred::Slot;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Mode, Part, Record, What};
+use super::{Entry, Mode, Part, Record, RecordEvent};
 use crate::digest::Digest;
-use crate::script::Plan;
+use crate::script::Script;
 use crate::time::Micros;
 
 /// The version of this file format.
@@ -40,10 +40,24 @@ pub enum RecordError {
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "what", rename_all = "snake_case")]
 enum Frame {
-    Start { format: u32, mode: Mode, host: usize, genesis_unix_ms: Option<u64>, plan: Arc<Plan> },
-    Proof { bytes: Hex },
-    Clock { offset: Option<Micros> },
-    End { at: Micros, entries: usize },
+    Start {
+        format: u32,
+        mode: Mode,
+        host: usize,
+        genesis_unix_ms: Option<u64>,
+        #[serde(rename = "plan")]
+        script: Arc<Script>,
+    },
+    Proof {
+        bytes: Hex,
+    },
+    Clock {
+        offset: Option<Micros>,
+    },
+    End {
+        at: Micros,
+        entries: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,7 +66,7 @@ struct Hex(#[serde(with = "hex")] Vec<u8>);
 /// Collects one host's part of a record, and keeps a file in step with it if asked to.
 pub struct Recorder {
     mode: Mode,
-    plan: Arc<Plan>,
+    script: Arc<Script>,
     genesis_unix_ms: Option<u64>,
     part: Part,
     proofs: BTreeMap<Digest, Vec<u8>>,
@@ -63,10 +77,10 @@ pub struct Recorder {
 
 impl Recorder {
     /// A record in memory only.
-    pub fn new(mode: Mode, plan: Arc<Plan>, host: usize) -> Self {
+    pub fn new(mode: Mode, script: Arc<Script>, host: usize) -> Self {
         let part = Part { host, ..Part::default() };
         let proofs = BTreeMap::new();
-        Self { mode, plan, genesis_unix_ms: None, part, proofs, file: None, failure: None }
+        Self { mode, script, genesis_unix_ms: None, part, proofs, file: None, failure: None }
     }
 
     /// Says when the run was made, so that its record is never merged with that of a repeat.
@@ -89,16 +103,16 @@ impl Recorder {
     fn start(mut self, path: &Path, file: io::Result<File>) -> Result<Self, RecordError> {
         let file = file.map_err(|error| RecordError::Io(path.to_owned(), error))?;
         self.file = Some((path.to_owned(), BufWriter::new(file)));
-        let (mode, host, plan) = (self.mode, self.part.host, self.plan.clone());
+        let (mode, host, script) = (self.mode, self.part.host, self.script.clone());
         let genesis_unix_ms = self.genesis_unix_ms;
-        self.write(&Frame::Start { format: FORMAT, mode, host, genesis_unix_ms, plan });
+        self.write(&Frame::Start { format: FORMAT, mode, host, genesis_unix_ms, script });
         self.sync();
         self.failure.take().map_or(Ok(self), Err)
     }
 
     /// Notes one entry.
-    pub fn note(&mut self, at: Micros, node: usize, what: What) {
-        let entry = Entry { at, node, what };
+    pub fn note(&mut self, at: Micros, node: usize, event: RecordEvent) {
+        let entry = Entry { at, node, event };
         self.write(&entry);
         self.part.entries.push(entry);
     }
@@ -110,7 +124,7 @@ impl Recorder {
             place.insert(proof.to_vec());
             self.write(&Frame::Proof { bytes: Hex(proof.to_vec()) });
         }
-        self.note(at, node, What::Equivocation { slot, proof: digest });
+        self.note(at, node, RecordEvent::Equivocation { slot, proof: digest });
     }
 
     /// Notes the latest estimate of [`Part::clock_offset`].
@@ -139,8 +153,8 @@ impl Recorder {
         self.part.ended = Some(at);
         self.write(&Frame::End { at, entries: self.part.entries.len() });
         self.sync();
-        let Self { mode, plan, part, proofs, failure, .. } = self;
-        failure.map_or(Ok(Record { mode, plan, parts: vec![part], proofs }), Err)
+        let Self { mode, script, part, proofs, failure, .. } = self;
+        failure.map_or(Ok(Record { mode, script, parts: vec![part], proofs }), Err)
     }
 
     fn write(&mut self, line: &impl Serialize) {
@@ -214,16 +228,16 @@ fn read_file(
             (Ok(Frame::Start { format, .. }), _) if format != FORMAT => {
                 return Err(RecordError::Format(path.to_owned(), format));
             }
-            (Ok(Frame::Start { mode, host, genesis_unix_ms, plan, .. }), _) => {
+            (Ok(Frame::Start { mode, host, genesis_unix_ms, script, .. }), _) => {
                 let record = record.get_or_insert_with(|| Record {
                     mode,
-                    plan: plan.clone(),
+                    script: script.clone(),
                     parts: Vec::new(),
                     proofs: BTreeMap::new(),
                 });
                 *genesis = genesis.or(genesis_unix_ms);
                 if (record.mode, *genesis) != (mode, genesis_unix_ms)
-                    || !record.plan.is_same_run(&plan)
+                    || !record.script.is_same_run(&script)
                 {
                     return Err(RecordError::OtherRun(path.to_owned()));
                 }

@@ -1,8 +1,8 @@
 //! What happened in a run: every call made to a node, every event it gave, and every fault.
 //!
 //! A runner writes a [`Record`] with a [`Recorder`], and the checker reads nothing else. So the
-//! record carries the whole [`Plan`], and a runner passes no verdicts: it notes what it did and saw.
-//! Each [`What`] says when the checker expects it. What is not recorded did not happen.
+//! record carries the whole [`Script`], and a runner passes no verdicts: it notes what it did and saw.
+//! Each [`RecordEvent`] says when the checker expects it. What is not recorded did not happen.
 
 mod file;
 
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::file::{RecordError, Recorder};
 use crate::digest::Digest;
-use crate::script::Plan;
+use crate::script::Script;
 use crate::time::Micros;
 
 /// What a scenario ran on.
@@ -33,7 +33,7 @@ pub struct Record {
     /// What it ran on.
     pub mode: Mode,
     /// What was meant to happen.
-    pub plan: Arc<Plan>,
+    pub script: Arc<Script>,
     /// One for each host, and one more for each time that a host was started again.
     pub parts: Vec<Part>,
     /// Each distinct proof of equivocation that a node gave, under the hash of its bytes.
@@ -63,15 +63,15 @@ pub struct Entry {
     pub node: usize,
     /// What.
     #[serde(flatten)]
-    pub what: What,
+    pub event: RecordEvent,
 }
 
 /// A call, an event, a fault or a measurement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "what", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's text covers its fields")]
-pub enum What {
-    /// Call: the node is asked to publish, as [`Plan::feed`] says.
+pub enum RecordEvent {
+    /// Call: the node is asked to publish, as [`Script::feed`] says.
     Publish { slot: Slot, parent: Option<BlockRef>, len: u64 },
     /// The publish call failed.
     PublishFailed { slot: Slot, error: String },
@@ -89,7 +89,7 @@ pub enum What {
     Lacks { block: BlockRef, denied: bool },
     /// Call: a block was read back. `hash` is the runner's own, of the bytes that it got, or `None`
     /// if the node said that it lacks the block. A call that got no answer is not noted.
-    Read { block: BlockRef, hash: Option<Digest>, occasion: Occasion },
+    Read { block: BlockRef, hash: Option<Digest>, occasion: ReadReason },
 
     /// Event: the block is on disk. `repaired` if a packet sent in answer to a request was used,
     /// and `later_wave` if the leader's first wave of shreds was not enough.
@@ -129,7 +129,7 @@ pub enum What {
     /// Event: writes have begun to fail.
     DiskFault,
 
-    /// The `fault`th of [`Plan::faults`] took hold of this node. External faults are not noted.
+    /// The `fault`th of [`Script::faults`] took hold of this node. External faults are not noted.
     FaultBegan { fault: usize },
     /// It was lifted. For a crash, the process was started again.
     FaultEnded { fault: usize },
@@ -146,14 +146,14 @@ pub enum What {
 /// Why a block was read back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Occasion {
+pub enum ReadReason {
     /// The node had reported it complete.
     Completed,
-    /// The node is back on a kept disk. Every block of [`Plan::chain`] that it had completed is
+    /// The node is back on a kept disk. Every block of [`Script::chain`] that it had completed is
     /// read at once, before repair can hide a loss.
     Restarted,
-    /// The run is ending. Every block of [`Plan::chain`] is read from every node that
-    /// [must catch up](Plan::must_catch_up).
+    /// The run is ending. Every block of [`Script::chain`] is read from every node that
+    /// [must catch up](Script::must_catch_up).
     Final,
     /// A former leader signed the block, and the node has since been given the epoch that shows it.
     Usurped,

@@ -112,7 +112,7 @@ pub enum FaultKind {
         #[serde(default = "default_usurped_versions")]
         versions: usize,
     },
-    /// They have not joined yet, or have left. Only a plan has this kind, which it derives from
+    /// They have not joined yet, or have left. Only a script has this kind, which it derives from
     /// the scenario's epochs.
     Absent {},
     /// The leader signs several versions.
@@ -163,21 +163,21 @@ pub struct Equivocation {
     /// How many versions it signs.
     pub versions: usize,
     /// Who gets which.
-    pub how: How,
+    pub how: EquivocationStyle,
     /// Which one consensus takes.
     pub finalize: Finalize,
 }
 
 impl Default for Equivocation {
     fn default() -> Self {
-        Self { versions: 2, how: How::Split, finalize: Finalize::First }
+        Self { versions: 2, how: EquivocationStyle::Split, finalize: Finalize::First }
     }
 }
 
 /// Who gets which version of an equivocated slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum How {
+pub enum EquivocationStyle {
     /// Each goes to a part of the relays.
     Split,
     /// They differ only at the end.

@@ -19,7 +19,7 @@ use kestrel_protocol::{MAX_BLOCK_BYTES, Settings};
 use serde::{Deserialize, Serialize};
 
 pub use self::epoch::EpochChange;
-pub use self::fault::{Amount, Disk, Equivocation, Fault, FaultKind, Finalize, How};
+pub use self::fault::{Amount, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Finalize};
 pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
 
 /// A cluster allows blocks of this size even if the scenario makes none so large.

@@ -2,25 +2,25 @@
 
 use kestrel_shred::{BlockRef, Slot};
 
-use super::Plan;
+use super::Script;
 use crate::time::{Micros, NEVER};
 
 /// One thing to do to a node. Cues that fall due together are done in the order listed here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cue {
-    /// Lift this one of [`Plan::faults`].
+    /// Lift this one of [`Script::faults`].
     EndFault(usize),
-    /// Apply this one of [`Plan::faults`].
+    /// Apply this one of [`Script::faults`].
     BeginFault(usize),
-    /// Give the node, in order, whichever of [`Plan::epochs`] it lacks, up to and including this one.
+    /// Give the node, in order, whichever of [`Script::epochs`] it lacks, up to and including this one.
     AddEpochs(usize),
-    /// Tell the node the root. If it cannot be reached, tell it [`Plan::root_at`] once it can.
+    /// Tell the node the root. If it cannot be reached, tell it [`Script::root_at`] once it can.
     SetRoot(BlockRef),
     /// Publish this slot, or act out its [`Cheat`](super::Cheat).
     Publish(Slot),
 }
 
-impl Plan {
+impl Script {
     /// Every cue for `node`, in order. No call falls due while the runner itself has it crashed or
     /// paused, and it is told the current epochs and root when it is back.
     pub fn agenda(&self, node: usize) -> Vec<(Micros, Cue)> {

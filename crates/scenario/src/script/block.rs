@@ -6,10 +6,10 @@ use bytes::Bytes;
 use kestrel_shred::{BlockRef, Shredder, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{ANSWER_TIME, LATE_VERSION, Plan};
+use super::{ANSWER_TIME, LATE_VERSION, Script};
 use crate::digest::Digest;
 use crate::rng;
-use crate::scenario::{FaultKind, Feed, How};
+use crate::scenario::{EquivocationStyle, FaultKind, Feed};
 use crate::time::{Micros, Span};
 
 /// A streamed block is handed over in pieces of this size.
@@ -19,7 +19,7 @@ const MARK_BYTES: usize = 8;
 
 /// One slot's block.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PlannedSlot {
+pub struct ScriptedSlot {
     /// The slot.
     pub slot: Slot,
     /// Its leader, who tries to publish whenever its process runs.
@@ -37,7 +37,7 @@ pub struct PlannedSlot {
     pub finalized: usize,
 }
 
-/// One signed version of a slot. [`Plan::contents`] gives its bytes.
+/// One signed version of a slot. [`Script::contents`] gives its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
     /// Its slot and id.
@@ -50,11 +50,11 @@ pub struct Version {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Cheat {
-    /// It signs every one of [`PlannedSlot::versions`].
+    /// It signs every one of [`ScriptedSlot::versions`].
     Equivocate {
         /// Who gets which.
-        how: How,
-        /// The live honest node that gets the later versions under [`How::Victim`], or when no
+        how: EquivocationStyle,
+        /// The live honest node that gets the later versions under [`EquivocationStyle::Victim`], or when no
         /// head that gets them can pass them on.
         victim: usize,
     },
@@ -64,14 +64,14 @@ pub enum Cheat {
     Truncate,
 }
 
-impl PlannedSlot {
+impl ScriptedSlot {
     /// The version that consensus would take.
     pub fn block(&self) -> BlockRef {
         self.versions[self.finalized].block
     }
 
     /// How the leader equivocates, if it does.
-    pub fn equivocation(&self) -> Option<How> {
+    pub fn equivocation(&self) -> Option<EquivocationStyle> {
         match self.cheat {
             Some(Cheat::Equivocate { how, .. }) => Some(how),
             _ => None,
@@ -84,10 +84,11 @@ impl PlannedSlot {
     }
 }
 
-impl Plan {
+impl Script {
     /// The bytes of one version of a slot; version 0 for an honest leader.
-    pub fn contents(&self, slot: &PlannedSlot, version: usize) -> Bytes {
-        let stream = if slot.equivocation() == Some(How::Tail) { 0 } else { version as u64 };
+    pub fn contents(&self, slot: &ScriptedSlot, version: usize) -> Bytes {
+        let stream =
+            if slot.equivocation() == Some(EquivocationStyle::Tail) { 0 } else { version as u64 };
         let mut bytes = vec![0; slot.len];
         rng::stream(self.scenario.seed, "contents", slot.slot.0 << 8 | stream).fill(&mut bytes);
         if version > 0 {
@@ -97,7 +98,7 @@ impl Plan {
     }
 
     /// A shredder with the leader's key, set for this slot and its parent.
-    pub fn shredder(&self, slot: &PlannedSlot) -> Shredder {
+    pub fn shredder(&self, slot: &ScriptedSlot) -> Shredder {
         Shredder::new(
             self.cluster,
             self.test_key(slot.leader),
@@ -109,12 +110,12 @@ impl Plan {
 
     /// When the leader is asked to publish: when the slot has started, by its own clock too.
     /// Any sooner, and a fault that ends with the slot before could spoil a block that is measured.
-    pub fn publish_at(&self, slot: &PlannedSlot) -> Micros {
+    pub fn publish_at(&self, slot: &ScriptedSlot) -> Micros {
         self.span_of(slot.slot).from - self.world.nodes[slot.leader].clock_skew.min(0)
     }
 
     /// When the block's last byte is due to the leader.
-    pub fn last_byte_at(&self, slot: &PlannedSlot) -> Micros {
+    pub fn last_byte_at(&self, slot: &ScriptedSlot) -> Micros {
         match self.scenario.blocks.feed {
             Feed::Stream => self.publish_at(slot) + self.time_of(1.0),
             Feed::Burst => self.publish_at(slot),
@@ -123,7 +124,10 @@ impl Plan {
 
     /// When each piece of the block is due to the leader. There is at least one, perhaps empty,
     /// and the last ends the block.
-    pub fn feed(&self, slot: &PlannedSlot) -> impl Iterator<Item = (Micros, Range<usize>)> + use<> {
+    pub fn feed(
+        &self,
+        slot: &ScriptedSlot,
+    ) -> impl Iterator<Item = (Micros, Range<usize>)> + use<> {
         let (first, last, len) = (self.publish_at(slot), self.last_byte_at(slot), slot.len);
         (0..len.max(1)).step_by(PIECE_BYTES).map(move |from| {
             let until = len.min(from + PIECE_BYTES);
@@ -133,12 +137,13 @@ impl Plan {
     }
 
     /// A generous guess at when the leader will have sent all its versions.
-    pub(super) fn sent_by(&self, slot: &PlannedSlot) -> Micros {
+    pub(super) fn sent_by(&self, slot: &ScriptedSlot) -> Micros {
         let full = self.settings.coding.full();
         let coded_bits = 8 * slot.len * slot.versions.len().max(1) * full.total() / full.data();
         let link_mbit = self.world.nodes[slot.leader].link_mbit as usize;
         let sending = (coded_bits * 3 / 2).checked_div(link_mbit).unwrap_or(0) as Micros;
-        let late = if slot.equivocation() == Some(How::Late) { LATE_VERSION } else { 0 };
+        let late =
+            if slot.equivocation() == Some(EquivocationStyle::Late) { LATE_VERSION } else { 0 };
         self.publish_at(slot) + self.time_of(1.0) + sending + late
     }
 
@@ -149,9 +154,12 @@ impl Plan {
         let three_sets = 2 * self.settings.coding.set_bytes() + MARK_BYTES;
         let least = match cheat {
             Some(FaultKind::Truncate {}) => three_sets,
-            Some(FaultKind::Equivocate(with)) if with.how == How::Interleave => three_sets,
+            Some(FaultKind::Equivocate(with)) if with.how == EquivocationStyle::Interleave => {
+                three_sets
+            }
             Some(FaultKind::Equivocate(with))
-                if matches!(with.how, How::Split | How::Late) && self.may_swallow_a_few(slot) =>
+                if matches!(with.how, EquivocationStyle::Split | EquivocationStyle::Late)
+                    && self.may_swallow_a_few(slot) =>
             {
                 self.settings.coding.set_bytes()
             }
@@ -172,7 +180,7 @@ impl Plan {
     }
 
     /// Shreds one version to learn its id.
-    pub(super) fn identify(&self, slot: &PlannedSlot, version: usize) -> Version {
+    pub(super) fn identify(&self, slot: &ScriptedSlot, version: usize) -> Version {
         let bytes = self.contents(slot, version);
         let last = self.shredder(slot).sets(&bytes).last();
         let block = last.and_then(|set| set.header().block()).expect("the last set names a block");

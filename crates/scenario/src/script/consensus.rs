@@ -8,7 +8,7 @@ use std::iter::successors;
 
 use kestrel_shred::{BlockRef, Slot};
 
-use super::{ANSWER_TIME, Cheat, ON_TIME, Plan, PlannedFault, PlannedSlot};
+use super::{ANSWER_TIME, Cheat, ON_TIME, Script, ScriptedFault, ScriptedSlot};
 use crate::rng;
 use crate::scenario::{FaultKind, Finalize};
 use crate::time::{Micros, NEVER, Span};
@@ -16,55 +16,60 @@ use crate::time::{Micros, NEVER, Span};
 /// How fast a node is trusted to catch up: less than the 320 Mbit/s that it promises.
 const CATCH_UP_MBIT: u32 = 200;
 
-/// Fills in the plan's slots, chain and roots.
-pub(super) fn play(plan: &mut Plan, leaders: &[usize]) {
+/// Fills in the script's slots, chain and roots.
+pub(super) fn play(script: &mut Script, leaders: &[usize]) {
     let mut tip = None;
     // The competing tips, while a `fork` fault lasts.
     let mut forks: Vec<Option<BlockRef>> = Vec::new();
     let mut turn = 0;
     for (slot, &leader) in (0..).map(Slot).zip(leaders) {
-        match fork_count(plan, slot) {
+        match fork_count(script, slot) {
             Some(count) if forks.is_empty() => (forks, turn) = (vec![tip; count], 0),
             Some(_) => turn = (turn + 1) % forks.len(),
             None => forks.clear(),
         }
-        let planned = plan_slot(plan, slot, leader, forks.get(turn).copied().unwrap_or(tip));
+        let scripted = script_slot(script, slot, leader, forks.get(turn).copied().unwrap_or(tip));
         // The fork with the latest block wins.
-        if is_obtainable(plan, &planned) {
-            tip = Some(planned.block());
+        if is_obtainable(script, &scripted) {
+            tip = Some(scripted.block());
             if let Some(fork) = forks.get_mut(turn) {
                 *fork = tip;
             }
         }
-        plan.slots.push(planned);
+        script.slots.push(scripted);
     }
-    plan.chain = ancestry(plan, tip).collect();
-    plan.chain.reverse();
-    plan.roots = roots(plan);
+    script.chain = ancestry(script, tip).collect();
+    script.chain.reverse();
+    script.roots = roots(script);
 }
 
 /// The kinds of fault that act on the leader of `slot`.
-fn leader_faults(plan: &Plan, slot: Slot) -> impl Iterator<Item = FaultKind> {
+fn leader_faults(script: &Script, slot: Slot) -> impl Iterator<Item = FaultKind> {
     let slots = move |from: f64, until: Option<f64>| from.floor()..until.unwrap_or(f64::INFINITY);
-    (plan.scenario.faults.iter())
+    (script.scenario.faults.iter())
         .filter(move |fault| slots(fault.from_slot, fault.until_slot).contains(&(slot.0 as f64)))
         .map(|fault| fault.kind)
         .filter(|kind| kind.acts_on_leaders())
 }
 
-fn fork_count(plan: &Plan, slot: Slot) -> Option<usize> {
-    leader_faults(plan, slot).find_map(|kind| match kind {
+fn fork_count(script: &Script, slot: Slot) -> Option<usize> {
+    leader_faults(script, slot).find_map(|kind| match kind {
         FaultKind::Fork { forks } => Some(forks),
         _ => None,
     })
 }
 
-fn plan_slot(plan: &Plan, slot: Slot, leader: usize, parent: Option<BlockRef>) -> PlannedSlot {
+fn script_slot(
+    script: &Script,
+    slot: Slot,
+    leader: usize,
+    parent: Option<BlockRef>,
+) -> ScriptedSlot {
     // Of several cheats in one slot, the first in the file counts.
-    let kind = leader_faults(plan, slot).find(|kind| !matches!(kind, FaultKind::Fork { .. }));
+    let kind = leader_faults(script, slot).find(|kind| !matches!(kind, FaultKind::Fork { .. }));
     let (cheat, versions, finalized) = match kind {
         Some(FaultKind::Equivocate(with)) => {
-            let cheat = Cheat::Equivocate { how: with.how, victim: victim(plan, slot, leader) };
+            let cheat = Cheat::Equivocate { how: with.how, victim: victim(script, slot, leader) };
             let finalized = if with.finalize == Finalize::Last { with.versions - 1 } else { 0 };
             (Some(cheat), with.versions, finalized)
         }
@@ -72,75 +77,76 @@ fn plan_slot(plan: &Plan, slot: Slot, leader: usize, parent: Option<BlockRef>) -
         Some(FaultKind::Truncate {}) => (Some(Cheat::Truncate), 1, 0),
         _ => (None, 1, 0),
     };
-    let len = plan.draw_len(slot, kind);
-    let mut planned =
-        PlannedSlot { slot, leader, parent, len, cheat, versions: Vec::new(), finalized };
-    planned.versions = (0..versions).map(|version| plan.identify(&planned, version)).collect();
-    planned
+    let len = script.draw_len(slot, kind);
+    let mut scripted =
+        ScriptedSlot { slot, leader, parent, len, cheat, versions: Vec::new(), finalized };
+    scripted.versions = (0..versions).map(|version| script.identify(&scripted, version)).collect();
+    scripted
 }
 
 /// A node other than the leader that no fault touches meanwhile, or else the last to be touched.
-fn victim(plan: &Plan, slot: Slot, leader: usize) -> usize {
-    let count = plan.world.nodes.len();
-    let span = plan.span_of(slot);
+fn victim(script: &Script, slot: Slot, leader: usize) -> usize {
+    let count = script.world.nodes.len();
+    let span = script.span_of(slot);
     let span = Span::new(span.from, span.until + 2 * ANSWER_TIME);
-    let first = rng::stream(plan.scenario.seed, "victim", slot.0).usize(..count);
+    let first = rng::stream(script.scenario.seed, "victim", slot.0).usize(..count);
     let touched_at = |&node: &usize| {
-        let reaches = plan.faults_of(node).map(|(_, fault)| fault.reach());
+        let reaches = script.faults_of(node).map(|(_, fault)| fault.reach());
         reaches.filter(|reach| reach.overlaps(span)).map(|reach| reach.from).fold(NEVER, i64::min)
     };
     let others = (first..count).chain(0..first).filter(|&node| node != leader);
     others.rev().max_by_key(touched_at).expect("there are at least two nodes")
 }
 
-fn is_untouched(plan: &Plan, node: usize, span: Span) -> bool {
-    plan.faults_of(node).all(|(_, fault)| !fault.reach().overlaps(span))
+fn is_untouched(script: &Script, node: usize, span: Span) -> bool {
+    script.faults_of(node).all(|(_, fault)| !fault.reach().overlaps(span))
 }
 
 /// Whether the block will be sent whole, and can be had from some honest node ever after.
-fn is_obtainable(plan: &Plan, slot: &PlannedSlot) -> bool {
+fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
     // The leader must stay long enough to serve repair, in case the relays fail.
-    let span = Span::new(plan.publish_at(slot), plan.sent_by(slot) + ANSWER_TIME);
+    let span = Span::new(script.publish_at(slot), script.sent_by(slot) + ANSWER_TIME);
     let keeps_it = |node: usize| {
-        is_untouched(plan, node, span)
-            && plan.faults_of(node).all(|(_, fault)| {
+        is_untouched(script, node, span)
+            && script.faults_of(node).all(|(_, fault)| {
                 let reach = fault.reach();
                 reach.until <= span.from
-                    || (reach.until < plan.settled() && !fault.kind.loses_data())
+                    || (reach.until < script.settled() && !fault.kind.loses_data())
             })
     };
     // A version that few nodes were sent spreads only by repair.
     let needs_repair = slot.cheat.is_some();
     !slot.is_broken()
-        && (plan.settings.repair || !needs_repair)
-        && is_untouched(plan, slot.leader, span)
-        && plan.faults_of(slot.leader).all(|(_, fault)| has_recovered(plan, slot, fault))
-        && (0..plan.world.nodes.len()).any(keeps_it)
+        && (script.settings.repair || !needs_repair)
+        && is_untouched(script, slot.leader, span)
+        && script.faults_of(slot.leader).all(|(_, fault)| has_recovered(script, slot, fault))
+        && (0..script.world.nodes.len()).any(keeps_it)
 }
 
 /// Whether the leader of `slot` has surely fetched what `fault` made it miss.
-fn has_recovered(plan: &Plan, slot: &PlannedSlot, fault: &PlannedFault) -> bool {
-    let (reach, now) = (fault.reach(), plan.publish_at(slot));
+fn has_recovered(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) -> bool {
+    let (reach, now) = (fault.reach(), script.publish_at(slot));
     if now < reach.from {
         return true;
     }
     let missed = |block: &BlockRef| {
-        fault.kind.loses_data() || plan.span_of(block.slot).until + ANSWER_TIME > reach.from
+        fault.kind.loses_data() || script.span_of(block.slot).until + ANSWER_TIME > reach.from
     };
-    let backlog = ancestry(plan, slot.parent).take_while(missed);
-    let bytes: usize = backlog.filter_map(|block| plan.slot(block.slot)).map(|slot| slot.len).sum();
-    let link_mbit = match plan.world.nodes[slot.leader].link_mbit {
+    let backlog = ancestry(script, slot.parent).take_while(missed);
+    let bytes: usize =
+        backlog.filter_map(|block| script.slot(block.slot)).map(|slot| slot.len).sum();
+    let link_mbit = match script.world.nodes[slot.leader].link_mbit {
         0 => CATCH_UP_MBIT,
         link_mbit => CATCH_UP_MBIT.min(link_mbit.div_ceil(4)),
     };
     let mbit =
-        f64::from(link_mbit) * (1.0 - plan.worst_loss(Span::new(reach.until.min(now), now + 1)));
+        f64::from(link_mbit) * (1.0 - script.worst_loss(Span::new(reach.until.min(now), now + 1)));
     let fetching = (8.0 * bytes as f64 / mbit).min(NEVER as f64) as Micros;
     let recovering = Span::new(now - ANSWER_TIME - fetching, now);
     // A restarted node does not lead until it has heard from enough of the others. Once will do.
-    let nodes = plan.world.nodes.len();
+    let nodes = script.world.nodes.len();
     let could_hear = |span: Span| {
-        let untouched = |&node: &usize| is_untouched(plan, node, span);
+        let untouched = |&node: &usize| is_untouched(script, node, span);
         untouched(&slot.leader) && 2 * (0..nodes).filter(untouched).count() > nodes
     };
     let just_back = Span::new(reach.until, reach.until + ANSWER_TIME + fetching);
@@ -149,38 +155,38 @@ fn has_recovered(plan: &Plan, slot: &PlannedSlot, fault: &PlannedFault) -> bool 
             || could_hear(recovering)
             || could_hear(just_back)
     };
-    plan.settings.repair && reach.until <= recovering.from && is_ready()
+    script.settings.repair && reach.until <= recovering.from && is_ready()
 }
 
 /// `tip` and its ancestors, newest first.
-fn ancestry(plan: &Plan, tip: Option<BlockRef>) -> impl Iterator<Item = BlockRef> {
-    successors(tip, |block| plan.slot(block.slot)?.parent)
+fn ancestry(script: &Script, tip: Option<BlockRef>) -> impl Iterator<Item = BlockRef> {
+    successors(tip, |block| script.slot(block.slot)?.parent)
 }
 
 /// As each slot ends, the root moves to the newest block of the chain that is `finalize_after`
 /// slots older. It stands still from a fork's first slot until that long after its last, so the
 /// losers get as long to complete as any other block. Nor does it pass a block that consensus
 /// skipped before that has had its time to arrive: nodes rightly drop whatever the root has passed.
-fn roots(plan: &Plan) -> Vec<(Micros, BlockRef)> {
-    let trail = plan.scenario.blocks.finalize_after;
-    let is_skipped = |slot: &&PlannedSlot| slot.cheat.is_none() && !plan.on_chain(slot.block());
-    let mut skipped = plan.slots.iter().filter(is_skipped).peekable();
+fn roots(script: &Script) -> Vec<(Micros, BlockRef)> {
+    let trail = script.scenario.blocks.finalize_after;
+    let is_skipped = |slot: &&ScriptedSlot| slot.cheat.is_none() && !script.on_chain(slot.block());
+    let mut skipped = script.slots.iter().filter(is_skipped).peekable();
     let (mut roots, mut rooted, mut still_until) = (Vec::new(), 0, 0);
     for ended in 0.. {
-        if rooted == plan.chain.len() {
+        if rooted == script.chain.len() {
             break;
         }
-        if ended < plan.scenario.slots && fork_count(plan, Slot(ended)).is_some() {
+        if ended < script.scenario.slots && fork_count(script, Slot(ended)).is_some() {
             still_until = ended + trail.max(1);
         }
-        let now = plan.span_of(Slot(ended)).until;
-        while skipped.next_if(|slot| plan.sent_by(slot) + ON_TIME <= now).is_some() {}
+        let now = script.span_of(Slot(ended)).until;
+        while skipped.next_if(|slot| script.sent_by(slot) + ON_TIME <= now).is_some() {}
         let arriving = skipped.peek().map_or(u64::MAX, |slot| slot.slot.0);
         let is_ripe = |block: &BlockRef| block.slot.0 + trail <= ended && block.slot.0 < arriving;
-        let ripe = plan.chain.partition_point(is_ripe);
+        let ripe = script.chain.partition_point(is_ripe);
         if ripe > rooted && ended >= still_until {
             rooted = ripe;
-            roots.push((now, plan.chain[ripe - 1]));
+            roots.push((now, script.chain[ripe - 1]));
         }
     }
     roots

@@ -6,7 +6,7 @@
 use kestrel_shred::{BlockRef, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Plan, PlannedFault, PlannedSlot};
+use super::{Script, ScriptedFault, ScriptedSlot};
 use crate::rng;
 use crate::scenario::{FaultKind, Scenario, ScenarioError};
 use crate::time::{Micros, NEVER, SECOND, Span};
@@ -19,9 +19,9 @@ const FIRST_ANNOUNCEMENT: Micros = -2 * SECOND;
 /// The length of a usurper's block, unless the true block has this length too.
 const USURPED_BYTES: usize = 20_000;
 
-/// One validator set. The first of [`Plan::epochs`] is the validator file's.
+/// One validator set. The first of [`Script::epochs`] is the validator file's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlannedEpoch {
+pub struct ScriptedEpoch {
     /// The first slot that it governs.
     pub first_slot: Slot,
     /// The last slot that it governs, if it tells the nodes so.
@@ -30,7 +30,7 @@ pub struct PlannedEpoch {
     pub stakes: Vec<u64>,
 }
 
-impl PlannedEpoch {
+impl ScriptedEpoch {
     /// The nodes that are members, in ascending order.
     pub fn members(&self) -> impl Iterator<Item = usize> {
         (0..self.stakes.len()).filter(|&node| self.stakes[node] > 0)
@@ -45,11 +45,11 @@ impl PlannedEpoch {
 }
 
 /// Works out the members and stakes of every epoch.
-pub(super) fn validator_sets(scenario: &Scenario, world: &World) -> Vec<PlannedEpoch> {
+pub(super) fn validator_sets(scenario: &Scenario, world: &World) -> Vec<ScriptedEpoch> {
     let mut enrolled = scenario.first_members();
     let mut stakes = Vec::from_iter(world.nodes.iter().map(|node| node.stake));
     stakes[enrolled..].fill(0);
-    let mut epochs = vec![PlannedEpoch { first_slot: Slot(0), last_slot: None, stakes }];
+    let mut epochs = vec![ScriptedEpoch { first_slot: Slot(0), last_slot: None, stakes }];
     for change in &scenario.epochs {
         let mut rng = rng::stream(scenario.seed, "epoch", change.first_slot);
         let previous = epochs.last_mut().expect("the validator file's epoch is there");
@@ -67,23 +67,23 @@ pub(super) fn validator_sets(scenario: &Scenario, world: &World) -> Vec<PlannedE
             rng.shuffle(&mut dealt);
             members.iter().zip(dealt).for_each(|(&member, stake)| stakes[member] = stake);
         }
-        epochs.push(PlannedEpoch { first_slot: Slot(change.first_slot), last_slot: None, stakes });
+        epochs.push(ScriptedEpoch { first_slot: Slot(change.first_slot), last_slot: None, stakes });
     }
     epochs
 }
 
 /// The times before nodes join and after they leave, as faults: nobody sends them blocks then.
-pub(super) fn absences(plan: &Plan) -> Vec<PlannedFault> {
+pub(super) fn absences(script: &Script) -> Vec<ScriptedFault> {
     let mut absences = Vec::new();
-    for [before, after] in plan.epochs.array_windows() {
-        let change = plan.span_of(after.first_slot).from;
+    for [before, after] in script.epochs.array_windows() {
+        let change = script.span_of(after.first_slot).from;
         for (member_of, not_of, span) in
             [(after, before, Span::new(0, change)), (before, after, Span::new(change, NEVER))]
         {
             let nodes = Vec::from_iter(member_of.members().filter(|&it| not_of.stakes[it] == 0));
             if !nodes.is_empty() {
                 let kind = FaultKind::Absent {};
-                absences.push(PlannedFault { kind, nodes, span, external_margin: None });
+                absences.push(ScriptedFault { kind, nodes, span, external_margin: None });
             }
         }
     }
@@ -92,34 +92,35 @@ pub(super) fn absences(plan: &Plan) -> Vec<PlannedFault> {
 
 /// The blocks that `usurp` faults sign: one for each slot that a picked node would have led, had
 /// the previous epoch gone on.
-pub(super) fn usurped_slots(plan: &Plan) -> Result<Vec<PlannedSlot>, ScenarioError> {
+pub(super) fn usurped_slots(script: &Script) -> Result<Vec<ScriptedSlot>, ScenarioError> {
     let mut usurped = Vec::new();
-    for epoch in 1..plan.epochs.len() {
-        let former = plan.offline_cluster_with_epochs(0, epoch)?;
-        for slot in plan.slots.iter().filter(|slot| plan.epoch_number(slot.slot) == epoch) {
-            let (leader, start) = (former.leader(slot.slot).get(), plan.span_of(slot.slot).from);
-            let versions = plan.faults_of(leader).find_map(|(_, fault)| match fault.kind {
+    for epoch in 1..script.epochs.len() {
+        let former = script.offline_cluster_with_epochs(0, epoch)?;
+        for slot in script.slots.iter().filter(|slot| script.epoch_number(slot.slot) == epoch) {
+            let (leader, start) = (former.leader(slot.slot).get(), script.span_of(slot.slot).from);
+            let versions = script.faults_of(leader).find_map(|(_, fault)| match fault.kind {
                 FaultKind::Usurp { versions } if fault.span.contains(start) => Some(versions),
                 _ => None,
             });
             let Some(versions) = versions.filter(|_| leader != slot.leader) else { continue };
             let len = USURPED_BYTES + usize::from(slot.len == USURPED_BYTES);
-            let mut forged = PlannedSlot { leader, len, cheat: None, finalized: 0, ..slot.clone() };
-            forged.versions = (0..versions).map(|it| plan.identify(&forged, it)).collect();
+            let mut forged =
+                ScriptedSlot { leader, len, cheat: None, finalized: 0, ..slot.clone() };
+            forged.versions = (0..versions).map(|it| script.identify(&forged, it)).collect();
             usurped.push(forged);
         }
     }
     Ok(usurped)
 }
 
-impl Plan {
+impl Script {
     /// The place in [`epochs`](Self::epochs) of the epoch that governs `slot`.
     pub fn epoch_number(&self, slot: Slot) -> usize {
         self.epochs.partition_point(|epoch| epoch.first_slot <= slot) - 1
     }
 
     /// The epoch that governs the slot which is running at `at`.
-    pub fn epoch_at(&self, at: Micros) -> &PlannedEpoch {
+    pub fn epoch_at(&self, at: Micros) -> &ScriptedEpoch {
         &self.epochs[self.epoch_number(Slot((at.max(0) / self.time_of(1.0)) as u64))]
     }
 
@@ -140,7 +141,7 @@ impl Plan {
     }
 
     /// What a former leader signs for `slot`, if one usurps it.
-    pub fn usurped_slot(&self, slot: Slot) -> Option<&PlannedSlot> {
+    pub fn usurped_slot(&self, slot: Slot) -> Option<&ScriptedSlot> {
         self.usurped.iter().find(|usurped| usurped.slot == slot)
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Plan, RESTART_TIME};
+use super::{RESTART_TIME, Script};
 use crate::rng;
 use crate::scenario::{Amount, Fault, FaultKind, Pick, ScenarioError};
 use crate::time::{self, Micros, NEVER, Span};
@@ -10,7 +10,7 @@ use crate::world::World;
 
 /// A fault with its nodes and times.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PlannedFault {
+pub struct ScriptedFault {
     /// What happens.
     pub kind: FaultKind,
     /// To whom, in ascending order.
@@ -21,7 +21,7 @@ pub struct PlannedFault {
     pub external_margin: Option<Micros>,
 }
 
-impl PlannedFault {
+impl ScriptedFault {
     /// Whether it picks `node`.
     pub fn picks(&self, node: usize) -> bool {
         self.nodes.binary_search(&node).is_ok()
@@ -35,7 +35,7 @@ impl PlannedFault {
     }
 }
 
-impl Plan {
+impl Script {
     /// How many milliseconds the injected `clock` faults put the wall clock of `node` ahead, `at`
     /// a time. The node's constant skew comes on top.
     pub fn clock_step_ms(&self, node: usize, at: Micros) -> i64 {
@@ -52,17 +52,20 @@ impl Plan {
 }
 
 /// Plans every fault that does not act on leaders, earliest first, and picks its nodes.
-pub(super) fn pick(plan: &Plan, leaders: &[usize]) -> Result<Vec<PlannedFault>, ScenarioError> {
-    let mut faults: Vec<_> = plan.scenario.faults.iter().enumerate().collect();
+pub(super) fn pick(
+    script: &Script,
+    leaders: &[usize],
+) -> Result<Vec<ScriptedFault>, ScenarioError> {
+    let mut faults: Vec<_> = script.scenario.faults.iter().enumerate().collect();
     faults.retain(|(_, fault)| !fault.kind.acts_on_leaders());
     faults.sort_by(|(_, a), (_, b)| a.from_slot.total_cmp(&b.from_slot));
-    let mut planned: Vec<PlannedFault> = Vec::new();
+    let mut scripted: Vec<ScriptedFault> = Vec::new();
     for (index, fault) in faults {
-        let until = fault.until_slot.map_or(NEVER, |slot| plan.time_of(slot));
-        let span = Span::new(plan.time_of(fault.from_slot), until);
+        let until = fault.until_slot.map_or(NEVER, |slot| script.time_of(slot));
+        let span = Span::new(script.time_of(fault.from_slot), until);
         let leader = leaders.get(fault.from_slot as usize).copied();
-        let mut rng = rng::stream(plan.scenario.seed, "pick", index as u64);
-        let mut nodes = candidates(&fault.pick, &plan.world, leader, &mut rng)
+        let mut rng = rng::stream(script.scenario.seed, "pick", index as u64);
+        let mut nodes = candidates(&fault.pick, &script.world, leader, &mut rng)
             .map_err(|cause| ScenarioError::Invalid(format!("fault {}: {cause}", index + 1)))?;
 
         let named = matches!(fault.pick, Pick::Nodes(_) | Pick::Hosts(_));
@@ -79,7 +82,7 @@ pub(super) fn pick(plan: &Plan, leaders: &[usize]) -> Result<Vec<PlannedFault>, 
                     && kinds.iter().any(|kind| kind.steps_clock())
                     && kinds.iter().any(|kind| matches!(kind, FaultKind::Crash { .. }))
             };
-            let in_force = planned.iter().filter(|earlier| earlier.span.contains(span.from));
+            let in_force = scripted.iter().filter(|earlier| earlier.span.contains(span.from));
             for earlier in in_force.filter(|earlier| !boots_on_wrong_clock(earlier.kind)) {
                 nodes.retain(|&node| !earlier.picks(node));
             }
@@ -87,13 +90,13 @@ pub(super) fn pick(plan: &Plan, leaders: &[usize]) -> Result<Vec<PlannedFault>, 
         if !fault.kind.picks_nodes() {
             nodes.clear();
         }
-        take_amount(&mut nodes, fault, &plan.world);
+        take_amount(&mut nodes, fault, &script.world);
         nodes.sort_unstable();
         nodes.dedup();
         let external_margin = fault.external_margin_ms.map(time::from_ms);
-        planned.push(PlannedFault { kind: fault.kind, nodes, span, external_margin });
+        scripted.push(ScriptedFault { kind: fault.kind, nodes, span, external_margin });
     }
-    Ok(planned)
+    Ok(scripted)
 }
 
 /// The nodes that a pick may take, in the order that it takes them.

@@ -1,8 +1,8 @@
 //! Everything that follows from a scenario's seed: nodes, faults, blocks and consensus.
 //!
-//! Every host computes the same [`Plan`] with no coordination, and then has each of its nodes
-//! follow its [agenda](Plan::agenda). Nothing in a plan reacts to the run. If a leader that the
-//! plan relies on fails to publish, the run still ends by its [deadline](Plan::deadline), and the
+//! Every host computes the same [`Script`] with no coordination, and then has each of its nodes
+//! follow its [agenda](Script::agenda). Nothing in a script reacts to the run. If a leader that the
+//! script relies on fails to publish, the run still ends by its [deadline](Script::deadline), and the
 //! checker reports the nodes that lack a rooted block.
 
 mod agenda;
@@ -20,9 +20,9 @@ use kestrel_shred::{BlockRef, ClusterId, SecretKey, Slot};
 use serde::{Deserialize, Serialize};
 
 pub use self::agenda::Cue;
-pub use self::block::{Cheat, PlannedSlot, Version};
-pub use self::epochs::PlannedEpoch;
-pub use self::faults::PlannedFault;
+pub use self::block::{Cheat, ScriptedSlot, Version};
+pub use self::epochs::ScriptedEpoch;
+pub use self::faults::ScriptedFault;
 pub use self::weather::Weather;
 use crate::rng;
 use crate::scenario::{Scenario, ScenarioError};
@@ -40,7 +40,7 @@ pub const LATE_VERSION: Micros = 2 * SECOND;
 
 /// A whole run, worked out beforehand.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Plan {
+pub struct Script {
     /// The scenario, overrides applied.
     pub scenario: Scenario,
     /// The nodes.
@@ -50,27 +50,27 @@ pub struct Plan {
     /// The protocol's settings.
     pub settings: Settings,
     /// The validator sets, in order. The first is the validator file's.
-    pub epochs: Vec<PlannedEpoch>,
+    pub epochs: Vec<ScriptedEpoch>,
     /// The faults of nodes and of the network, earliest first. Those that act on leaders are in `slots`.
-    pub faults: Vec<PlannedFault>,
+    pub faults: Vec<ScriptedFault>,
     /// Each slot's block, from slot 0.
-    pub slots: Vec<PlannedSlot>,
+    pub slots: Vec<ScriptedSlot>,
     /// The blocks that former leaders sign for slots that are no longer theirs, in order.
-    pub usurped: Vec<PlannedSlot>,
+    pub usurped: Vec<ScriptedSlot>,
     /// The blocks that end up rooted, oldest first.
     pub chain: Vec<BlockRef>,
     /// Each time that consensus moves the root, and where to. The last is the chain's tip.
     pub roots: Vec<(Micros, BlockRef)>,
 }
 
-impl Plan {
+impl Script {
     /// Works out the run of `scenario` on `hosts` machines (1 for the simulator).
     ///
     /// It shreds every block once to learn its id, so its time grows with the bytes of the run.
     pub fn new(scenario: Scenario, hosts: usize) -> Result<Self, ScenarioError> {
         scenario.validate()?;
         let world = World::new(&scenario, hosts)?;
-        let mut plan = Self {
+        let mut script = Self {
             epochs: epochs::validator_sets(&scenario, &world),
             world,
             cluster: ClusterId(rng::derive(scenario.seed, "cluster", 0)),
@@ -82,17 +82,18 @@ impl Plan {
             roots: Vec::new(),
             scenario,
         };
-        let leaders = plan.leaders()?;
-        plan.faults = faults::pick(&plan, &leaders)?;
-        plan.faults.extend(epochs::absences(&plan));
-        plan.faults.sort_by_key(|fault| fault.span.from);
-        consensus::play(&mut plan, &leaders);
-        plan.usurped = epochs::usurped_slots(&plan)?;
+        let leaders = script.leaders()?;
+        script.faults = faults::pick(&script, &leaders)?;
+        script.faults.extend(epochs::absences(&script));
+        script.faults.sort_by_key(|fault| fault.span.from);
+        consensus::play(&mut script, &leaders);
+        script.usurped = epochs::usurped_slots(&script)?;
         // A run does not wait for such a fault, so it must not excuse anyone.
-        let (script_end, deadline) = (plan.script_end(), plan.deadline());
-        plan.faults
+        let (script_end, deadline) = (script.script_end(), script.deadline());
+        script
+            .faults
             .retain(|fault| fault.reach().from < script_end || fault.reach().until < deadline);
-        Ok(plan)
+        Ok(script)
     }
 
     /// A node's key. **For tests only**: whoever knows the seed can sign with it.
@@ -100,12 +101,12 @@ impl Plan {
         SecretKey::from_seed(rng::derive(self.scenario.seed, "key", node as u64))
     }
 
-    /// The plan for `slot`, unless it is past the last.
-    pub fn slot(&self, slot: Slot) -> Option<&PlannedSlot> {
+    /// The script for `slot`, unless it is past the last.
+    pub fn slot(&self, slot: Slot) -> Option<&ScriptedSlot> {
         self.slots.get(usize::try_from(slot.0).ok()?)
     }
 
-    /// The planned version that `block` names, if any.
+    /// The scripted version that `block` names, if any.
     pub fn version(&self, block: BlockRef) -> Option<&Version> {
         self.slot(block.slot)?.versions.iter().find(|version| version.block == block)
     }
@@ -156,13 +157,13 @@ impl Plan {
     }
 
     /// Whether `fault` is still in force at the deadline.
-    pub fn outlasts_run(&self, fault: &PlannedFault) -> bool {
+    pub fn outlasts_run(&self, fault: &ScriptedFault) -> bool {
         fault.reach().until >= self.deadline()
     }
 
     /// Whether `node` is honest throughout and up at the end, and so must hold the whole chain.
     pub fn must_catch_up(&self, node: usize) -> bool {
-        let excuses = |fault: &PlannedFault| {
+        let excuses = |fault: &ScriptedFault| {
             fault.kind.is_dishonest() || (fault.kind.disables_node() && self.outlasts_run(fault))
         };
         !self.faults_of(node).any(|(_, fault)| excuses(fault))
@@ -182,11 +183,11 @@ impl Plan {
     }
 
     /// The faults that pick `node`, each with its place in [`faults`](Self::faults).
-    pub fn faults_of(&self, node: usize) -> impl Iterator<Item = (usize, &PlannedFault)> {
+    pub fn faults_of(&self, node: usize) -> impl Iterator<Item = (usize, &ScriptedFault)> {
         self.faults.iter().enumerate().filter(move |(_, fault)| fault.picks(node))
     }
 
-    /// Whether another host's plan is for this run. Only the paths of their files may differ.
+    /// Whether another host's script is for this run. Only the paths of their files may differ.
     pub fn is_same_run(&self, other: &Self) -> bool {
         (&self.settings, &self.world, &self.faults, &self.slots, &self.roots)
             == (&other.settings, &other.world, &other.faults, &other.slots, &other.roots)

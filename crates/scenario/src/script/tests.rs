@@ -1,19 +1,19 @@
 use super::*;
-use crate::scenario::{FaultKind, How};
+use crate::scenario::{EquivocationStyle, FaultKind};
 
-fn plan(text: &str) -> Plan {
+fn script(text: &str) -> Script {
     let text = format!("slots = 40\nblocks.size = '2kB'\n{text}");
-    Plan::new(Scenario::parse(&text).unwrap(), 2).unwrap()
+    Script::new(Scenario::parse(&text).unwrap(), 2).unwrap()
 }
 
-fn chain_slots(plan: &Plan) -> Vec<u64> {
-    plan.chain.iter().map(|block| block.slot.0).collect()
+fn chain_slots(script: &Script) -> Vec<u64> {
+    script.chain.iter().map(|block| block.slot.0).collect()
 }
 
 #[test]
 fn one_seed_gives_one_plan_and_another_seed_another() {
-    assert_eq!(plan("seed = 1\n[[fault]]"), plan("seed = 1\n[[fault]]"));
-    let (one, two) = (plan("seed = 1\n[[fault]]"), plan("seed = 2\n[[fault]]"));
+    assert_eq!(script("seed = 1\n[[fault]]"), script("seed = 1\n[[fault]]"));
+    let (one, two) = (script("seed = 1\n[[fault]]"), script("seed = 2\n[[fault]]"));
     assert_ne!(one.faults, two.faults);
     assert_ne!(one.slots[0].versions[0].digest, two.slots[0].versions[0].digest);
     assert!(!one.is_same_run(&two));
@@ -21,19 +21,19 @@ fn one_seed_gives_one_plan_and_another_seed_another() {
 
 #[test]
 fn without_faults_every_block_is_rooted_a_few_slots_after_its_own() {
-    let plan = plan("");
-    assert_eq!(chain_slots(&plan), Vec::from_iter(0..40));
-    assert_eq!(plan.root_at(plan.time_of(4.9)), None);
-    assert_eq!(plan.root_at(plan.time_of(5.0)), Some(plan.chain[0]));
-    assert_eq!(plan.root_at(plan.earliest_end()), Some(plan.chain[39]));
+    let script = script("");
+    assert_eq!(chain_slots(&script), Vec::from_iter(0..40));
+    assert_eq!(script.root_at(script.time_of(4.9)), None);
+    assert_eq!(script.root_at(script.time_of(5.0)), Some(script.chain[0]));
+    assert_eq!(script.root_at(script.earliest_end()), Some(script.chain[39]));
 }
 
 #[test]
 fn a_stream_is_fed_evenly_and_ends_with_the_slot() {
-    let mut plan = plan("");
+    let mut script = script("");
     for len in [0, 1, 65_536, 8_000_000] {
-        plan.slots[1].len = len;
-        let pieces = Vec::from_iter(plan.feed(&plan.slots[1]));
+        script.slots[1].len = len;
+        let pieces = Vec::from_iter(script.feed(&script.slots[1]));
         assert_eq!(pieces.iter().map(|(_, piece)| piece.len()).sum::<usize>(), len);
         assert_eq!(pieces.last().unwrap().0, 800_000);
         assert!(pieces.iter().all(|(at, piece)| (*at >= 600_000) == (piece.end >= len / 2)));
@@ -42,30 +42,31 @@ fn a_stream_is_fed_evenly_and_ends_with_the_slot() {
 
 #[test]
 fn picks_pass_over_faulty_nodes_and_spare_the_leader_in_flight() {
-    let plan = plan(
+    let script = script(
         "[[fault]]\nfrom_slot = 3.5\nshare = 1.0\n[[fault]]\nkind = 'cut'\npick = 'top-stake'",
     );
-    assert_eq!((plan.faults[0].kind, &plan.faults[0].nodes), (FaultKind::Cut {}, &vec![0, 1]));
-    let spared = |node: &usize| *node < 2 || *node == plan.slots[3].leader;
-    assert_eq!(plan.faults[1].nodes, Vec::from_iter((0..20).filter(|node| !spared(node))));
+    assert_eq!((script.faults[0].kind, &script.faults[0].nodes), (FaultKind::Cut {}, &vec![0, 1]));
+    let spared = |node: &usize| *node < 2 || *node == script.slots[3].leader;
+    assert_eq!(script.faults[1].nodes, Vec::from_iter((0..20).filter(|node| !spared(node))));
 }
 
 #[test]
 fn a_pick_by_stake_comes_near_its_share_without_passing_it() {
-    let plan = plan("validators.count = 200\n[[fault]]\nkind = 'withhold'\nstake = 0.3");
-    let stake: u64 = plan.faults[0].nodes.iter().map(|&node| plan.world.nodes[node].stake).sum();
-    assert!((0.299..=0.3).contains(&(stake as f64 / plan.world.total_stake() as f64)));
+    let script = script("validators.count = 200\n[[fault]]\nkind = 'withhold'\nstake = 0.3");
+    let stake: u64 =
+        script.faults[0].nodes.iter().map(|&node| script.world.nodes[node].stake).sum();
+    assert!((0.299..=0.3).contains(&(stake as f64 / script.world.total_stake() as f64)));
 }
 
 #[test]
 fn consensus_skips_a_leader_that_is_faulty_about_to_be_or_just_back() {
     for kind in ["crash", "pause", "cut", "partition", "disk-full", "slow", "withhold"] {
         let fault = "pick = 'nodes:0'\nfrom_slot = 14\nuntil_slot = 20";
-        let plan = plan(&format!("[[fault]]\nkind = '{kind}'\n{fault}"));
-        for slot in &plan.slots {
+        let script = script(&format!("[[fault]]\nkind = '{kind}'\n{fault}"));
+        for slot in &script.slots {
             let doubtful = slot.leader == 0 && (6..28).contains(&slot.slot.0);
             let sure = slot.leader != 0 || !(6..31).contains(&slot.slot.0);
-            let rooted = plan.on_chain(slot.block());
+            let rooted = script.on_chain(slot.block());
             assert!(if rooted { !doubtful } else { !sure }, "{kind}, slot {}", slot.slot);
         }
     }
@@ -74,121 +75,121 @@ fn consensus_skips_a_leader_that_is_faulty_about_to_be_or_just_back() {
 #[test]
 fn an_external_fault_is_kept_clear_of_by_its_margin_and_never_applied() {
     let fault = "pick = 'hosts:0'\nfrom_slot = 30\nexternal = true\nmargin_ms = 4000";
-    let plan = plan(&format!("[[fault]]\n{fault}"));
-    for slot in &plan.slots {
-        assert_eq!(plan.on_chain(slot.block()), slot.leader % 2 == 1 || slot.slot.0 < 12);
+    let script = script(&format!("[[fault]]\n{fault}"));
+    for slot in &script.slots {
+        assert_eq!(script.on_chain(slot.block()), slot.leader % 2 == 1 || slot.slot.0 < 12);
     }
-    assert!(plan.agenda(0).iter().all(|(_, cue)| !matches!(cue, Cue::BeginFault(_))));
+    assert!(script.agenda(0).iter().all(|(_, cue)| !matches!(cue, Cue::BeginFault(_))));
 }
 
 #[test]
 fn nothing_is_rooted_that_every_node_will_lose() {
-    let plan = plan("[[fault]]\nshare = 1.0\nfrom_slot = 15\nuntil_slot = 16\ndisk = 'empty'");
-    assert!(chain_slots(&plan).iter().all(|&slot| slot > 16));
-    assert!(!plan.chain.is_empty());
+    let script = script("[[fault]]\nshare = 1.0\nfrom_slot = 15\nuntil_slot = 16\ndisk = 'empty'");
+    assert!(chain_slots(&script).iter().all(|&slot| slot > 16));
+    assert!(!script.chain.is_empty());
 }
 
 #[test]
 fn nothing_is_rooted_whose_only_holders_stay_away_past_the_end() {
-    let plan = plan(
+    let script = script(
         "fault = [{ kind = 'cut', pick = 'nodes:19', until_slot = 45 },
                   { kind = 'pause', pick = 'nodes:0-18', from_slot = 30, until_slot = 500 }]",
     );
-    assert_eq!(plan.chain, []);
+    assert_eq!(script.chain, []);
 }
 
 #[test]
 fn broken_blocks_are_never_built_on_and_the_finalized_version_is() {
-    let plan = plan(
+    let script = script(
         "fault = [{ kind = 'bad-code', from_slot = 1, until_slot = 2 },
                   { kind = 'truncate', from_slot = 2, until_slot = 3 },
                   { kind = 'equivocate', from_slot = 3, until_slot = 4, how = 'tail', finalize = 'last' }]",
     );
-    assert_eq!(chain_slots(&plan)[..3], [0, 3, 4]);
-    let slot = &plan.slots[3];
-    assert_eq!(slot.equivocation(), Some(How::Tail));
-    assert_eq!(plan.slots[4].parent, Some(slot.versions[1].block));
-    let (first, second) = (plan.contents(slot, 0), plan.contents(slot, 1));
+    assert_eq!(chain_slots(&script)[..3], [0, 3, 4]);
+    let slot = &script.slots[3];
+    assert_eq!(slot.equivocation(), Some(EquivocationStyle::Tail));
+    assert_eq!(script.slots[4].parent, Some(slot.versions[1].block));
+    let (first, second) = (script.contents(slot, 0), script.contents(slot, 1));
     assert_eq!(first[..1990], second[..1990]);
     assert_ne!(first, second);
 }
 
 #[test]
 fn forks_compete_while_the_root_stands_still() {
-    let plan = plan("[[fault]]\nkind = 'fork'\nfrom_slot = 10\nuntil_slot = 17\nforks = 5");
-    let parents: Vec<_> = plan.slots[10..18].iter().map(|s| s.parent.unwrap().slot.0).collect();
+    let script = script("[[fault]]\nkind = 'fork'\nfrom_slot = 10\nuntil_slot = 17\nforks = 5");
+    let parents: Vec<_> = script.slots[10..18].iter().map(|s| s.parent.unwrap().slot.0).collect();
     assert_eq!(parents, [9, 9, 9, 9, 9, 10, 11, 16]);
-    assert_eq!(chain_slots(&plan)[9..13], [9, 11, 16, 17]);
-    assert_eq!(plan.root_at(plan.time_of(20.9)), plan.root_at(plan.time_of(10.0)));
+    assert_eq!(chain_slots(&script)[9..13], [9, 11, 16, 17]);
+    assert_eq!(script.root_at(script.time_of(20.9)), script.root_at(script.time_of(10.0)));
 }
 
 #[test]
 fn the_root_reaches_the_tip_even_if_forks_last_to_the_end() {
     for trail in [0, 1, 4] {
-        let plan = plan(&format!("blocks.finalize_after = {trail}\n[[fault]]\nkind = 'fork'"));
-        assert_eq!(plan.root_at(plan.earliest_end()), Some(plan.slots[39].block()));
+        let script = script(&format!("blocks.finalize_after = {trail}\n[[fault]]\nkind = 'fork'"));
+        assert_eq!(script.root_at(script.earliest_end()), Some(script.slots[39].block()));
     }
 }
 
 #[test]
 fn a_paused_node_gets_no_calls_and_is_told_the_root_when_it_wakes() {
-    let plan =
-        plan("[[fault]]\nkind = 'pause'\npick = 'nodes:0'\nfrom_slot = 8\nuntil_slot = 20.5");
-    let (from, until) = (plan.time_of(8.0), plan.time_of(20.5));
-    let mut cues = plan.agenda(0);
+    let script =
+        script("[[fault]]\nkind = 'pause'\npick = 'nodes:0'\nfrom_slot = 8\nuntil_slot = 20.5");
+    let (from, until) = (script.time_of(8.0), script.time_of(20.5));
+    let mut cues = script.agenda(0);
     cues.retain(|(at, _)| (from..=until).contains(at));
-    let root = Cue::SetRoot(plan.root_at(until).unwrap());
+    let root = Cue::SetRoot(script.root_at(until).unwrap());
     assert_eq!(cues, [(from, Cue::BeginFault(0)), (until, Cue::EndFault(0)), (until, root)]);
 }
 
 #[test]
 fn only_honest_nodes_that_are_up_at_the_end_must_catch_up() {
-    let plan = plan(
+    let script = script(
         "fault = [{ kind = 'cut', pick = 'nodes:1' }, { kind = 'garble', pick = 'nodes:2' },
                   { kind = 'cut', pick = 'nodes:3', until_slot = 60 },
                   { kind = 'cut', pick = 'nodes:0', from_slot = 70 }]",
     );
-    assert_eq!([0, 1, 2, 3].map(|node| plan.must_catch_up(node)), [true, false, false, true]);
-    assert!(plan.earliest_end() > plan.time_of(60.0));
+    assert_eq!([0, 1, 2, 3].map(|node| script.must_catch_up(node)), [true, false, false, true]);
+    assert!(script.earliest_end() > script.time_of(60.0));
 }
 
 #[test]
 fn no_leader_is_asked_to_publish_before_its_slot_by_either_clock() {
-    let plan = plan("network.clock_skew_ms = 100");
-    for slot in &plan.slots {
-        let (start, at) = (plan.span_of(slot.slot).from, plan.publish_at(slot));
-        assert_eq!(start, at.min(at + plan.world.nodes[slot.leader].clock_skew));
+    let script = script("network.clock_skew_ms = 100");
+    for slot in &script.slots {
+        let (start, at) = (script.span_of(slot.slot).from, script.publish_at(slot));
+        assert_eq!(start, at.min(at + script.world.nodes[slot.leader].clock_skew));
     }
 }
 
 #[test]
 fn the_root_passes_a_skipped_block_only_once_it_has_had_time_to_arrive() {
-    let plan = plan("blocks.finalize_after = 0\n[[fault]]\npick = 'nodes:0'\nfrom_slot = 20");
-    let skipped = Vec::from_iter(plan.slots.iter().filter(|slot| !plan.on_chain(slot.block())));
+    let script = script("blocks.finalize_after = 0\n[[fault]]\npick = 'nodes:0'\nfrom_slot = 20");
+    let skipped = Vec::from_iter(script.slots.iter().filter(|slot| !script.on_chain(slot.block())));
     assert!(!skipped.is_empty());
     for slot in skipped {
-        let root = plan.root_at(plan.last_byte_at(slot) + ON_TIME - 1);
+        let root = script.root_at(script.last_byte_at(slot) + ON_TIME - 1);
         assert!(root.is_none_or(|root| root.slot < slot.slot));
     }
-    assert_eq!(plan.root_at(plan.earliest_end()), plan.chain.last().copied());
+    assert_eq!(script.root_at(script.earliest_end()), script.chain.last().copied());
 }
 
 #[test]
 fn consensus_skips_a_restarted_leader_that_has_nobody_to_catch_up_with() {
-    let plan = plan(
+    let script = script(
         "fault = [{ pick = 'nodes:0', until_slot = 1 }, { kind = 'cut', pick = 'nodes:2-19' }]",
     );
-    assert!(plan.slots[20..].iter().any(|slot| slot.leader == 0));
-    assert!(plan.slots.iter().all(|slot| slot.leader != 0 || !plan.on_chain(slot.block())));
+    assert!(script.slots[20..].iter().any(|slot| slot.leader == 0));
+    assert!(script.slots.iter().all(|slot| slot.leader != 0 || !script.on_chain(slot.block())));
 }
 
 #[test]
 fn a_victim_is_honest_even_if_every_node_is_touched_sooner_or_later() {
-    let plan = plan(
+    let script = script(
         "fault = [{ kind = 'garble', pick = 'nodes:0-17' }, { from_slot = 12, share = 1.0 },
                   { kind = 'equivocate', how = 'victim', until_slot = 3 }]",
     );
-    for slot in &plan.slots[..3] {
+    for slot in &script.slots[..3] {
         assert!(matches!(slot.cheat, Some(Cheat::Equivocate { victim: 18 | 19, .. })));
     }
 }
@@ -196,19 +197,19 @@ fn a_victim_is_honest_even_if_every_node_is_touched_sooner_or_later() {
 #[test]
 fn a_block_that_is_split_is_lengthened_only_if_a_version_might_reach_nobody() {
     for (trouble, len) in [("", 2_000), ("[[fault]]\nkind = 'cut'", 131_072)] {
-        let plan = plan(&format!("[[fault]]\nkind = 'equivocate'\nuntil_slot = 1\n{trouble}"));
-        assert_eq!((plan.slots[0].len, plan.slots[1].len), (len, 2_000));
+        let script = script(&format!("[[fault]]\nkind = 'equivocate'\nuntil_slot = 1\n{trouble}"));
+        assert_eq!((script.slots[0].len, script.slots[1].len), (len, 2_000));
     }
 }
 
 #[test]
 fn consensus_relies_on_a_restarted_leader_that_caught_up_before_its_peers_were_troubled() {
-    let plan = plan(
+    let script = script(
         "fault = [{ pick = 'nodes:0', until_slot = 1 },
                   { kind = 'slow', pick = 'nodes:2-19', from_slot = 12 }]",
     );
-    let led = Vec::from_iter(plan.slots[20..].iter().filter(|slot| slot.leader == 0));
-    assert!(!led.is_empty() && led.iter().all(|slot| plan.on_chain(slot.block())));
+    let led = Vec::from_iter(script.slots[20..].iter().filter(|slot| slot.leader == 0));
+    assert!(!led.is_empty() && led.iter().all(|slot| script.on_chain(slot.block())));
 }
 
 const TWO_EPOCHS: &str = "epoch = [{ first_slot = 10, join = 2, leave = 3, shuffle_stakes = true },
@@ -216,24 +217,24 @@ const TWO_EPOCHS: &str = "epoch = [{ first_slot = 10, join = 2, leave = 3, shuff
 
 #[test]
 fn only_an_epochs_members_lead_its_slots_and_joiners_keep_their_numbers_as_indices() {
-    let plan = plan(TWO_EPOCHS);
-    assert_eq!(Vec::from_iter(plan.epochs.iter().map(|it| it.members().count())), [17, 16, 17]);
-    for slot in &plan.slots {
-        assert!(plan.epochs[plan.epoch_number(slot.slot)].stakes[slot.leader] > 0);
+    let script = script(TWO_EPOCHS);
+    assert_eq!(Vec::from_iter(script.epochs.iter().map(|it| it.members().count())), [17, 16, 17]);
+    for slot in &script.slots {
+        assert!(script.epochs[script.epoch_number(slot.slot)].stakes[slot.leader] > 0);
     }
-    let keys = Vec::from_iter((0..20).map(|node| plan.test_key(node).public()));
-    assert_eq!(plan.offline_cluster(0).unwrap().keys(), keys);
-    assert_eq!((0..20).filter(|&node| plan.must_catch_up(node)).count(), 17);
+    let keys = Vec::from_iter((0..20).map(|node| script.test_key(node).public()));
+    assert_eq!(script.offline_cluster(0).unwrap().keys(), keys);
+    assert_eq!((0..20).filter(|&node| script.must_catch_up(node)).count(), 17);
 }
 
 #[test]
 fn an_epoch_is_given_three_seconds_ahead_unless_a_fault_keeps_it_back() {
-    let plan = plan(&format!(
+    let script = script(&format!(
         "{TWO_EPOCHS}fault = [{{ kind = 'late-epoch', pick = 'nodes:1', until_slot = 30 }}]"
     ));
     let given = |node| {
-        let mut agenda = plan.agenda(node);
-        agenda.retain(|(at, cue)| matches!(cue, Cue::AddEpochs(_)) && *at < plan.deadline());
+        let mut agenda = script.agenda(node);
+        agenda.retain(|(at, cue)| matches!(cue, Cue::AddEpochs(_)) && *at < script.deadline());
         agenda
     };
     assert_eq!(given(0), [(SECOND, Cue::AddEpochs(1)), (7 * SECOND, Cue::AddEpochs(2))]);

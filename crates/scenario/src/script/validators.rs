@@ -1,14 +1,14 @@
-//! The plan as the nodes see it: the validator file and the leader schedule.
+//! The script as the nodes see it: the validator file and the leader schedule.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
 use kestrel_protocol::{Cluster, EpochSpec, Validator, ValidatorFile};
 use kestrel_shred::Slot;
 
-use super::Plan;
+use super::Script;
 use crate::scenario::ScenarioError;
 
-impl Plan {
+impl Script {
     /// The file that every node is given. A node's number is its validator index.
     pub fn validator_file(
         &self,

@@ -1,6 +1,6 @@
 //! How the links lose packets at each time: as `[network]` says, or as a `weather` fault does.
 
-use super::{Plan, PlannedFault};
+use super::{Script, ScriptedFault};
 use crate::scenario::FaultKind;
 use crate::time::{Micros, Span};
 
@@ -13,7 +13,7 @@ pub struct Weather {
     pub loss_burst: f64,
 }
 
-impl Plan {
+impl Script {
     /// The weather while no `weather` fault is in force.
     pub fn usual_weather(&self) -> Weather {
         let network = &self.scenario.network;
@@ -21,7 +21,7 @@ impl Plan {
     }
 
     /// Each `weather` fault, and the weather that it brings.
-    pub fn weather_faults(&self) -> impl Iterator<Item = (&PlannedFault, Weather)> {
+    pub fn weather_faults(&self) -> impl Iterator<Item = (&ScriptedFault, Weather)> {
         let usual = self.usual_weather();
         self.faults.iter().filter_map(move |fault| {
             let FaultKind::Weather { loss, loss_burst } = fault.kind else { return None };
@@ -47,7 +47,7 @@ impl Plan {
 }
 
 /// The fault's span, less the margin by which somebody else may apply it late or lift it early.
-fn surely_in_force(fault: &PlannedFault) -> Span {
+fn surely_in_force(fault: &ScriptedFault) -> Span {
     let margin = fault.external_margin.unwrap_or(0);
     Span::new(fault.span.from + margin, fault.span.until - margin)
 }

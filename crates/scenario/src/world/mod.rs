@@ -57,13 +57,13 @@ impl World {
         let holders = stake::holders(scenario)?;
         let atlas = Atlas::new(&network.latency)?;
         let mut rng = rng::stream(scenario.seed, "world", 0);
-        let mut spread = Spread(rng.f64());
+        let mut sequence = EvenSequence(rng.f64());
         let most_skew = time::from_ms(network.clock_skew_ms);
         let mut nodes = Vec::with_capacity(count);
         for (index, holder) in holders.into_iter().enumerate() {
             let top = index < count.div_ceil(10);
             let (city, region) = if network.sites.is_empty() {
-                atlas.place(&holder, top, spread.next())?
+                atlas.place(&holder, top, sequence.next())?
             } else {
                 atlas.site(&network.sites[index % hosts % network.sites.len()])?
             };
@@ -101,9 +101,9 @@ impl World {
 
 /// Numbers that cover 0 to 1 more evenly than random ones do, so that even a small cluster has
 /// about the right share of its nodes in each region.
-struct Spread(f64);
+struct EvenSequence(f64);
 
-impl Spread {
+impl EvenSequence {
     fn next(&mut self) -> f64 {
         const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
         self.0 = (self.0 + GOLDEN_RATIO).fract();

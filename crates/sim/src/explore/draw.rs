@@ -11,8 +11,8 @@
 
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::{
-    Amount, Blocks, Disk, Equivocation, Fault, FaultKind, Feed, Finalize, How, Latency, Network,
-    Pick, Region, Scenario, Size, Sizes, Stake, Validators,
+    Amount, Blocks, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Feed, Finalize,
+    Latency, Network, Pick, Region, Scenario, Size, Sizes, Stake, Validators,
 };
 use kestrel_scenario::time::MILLI;
 
@@ -118,7 +118,13 @@ fn fault(rng: &mut Rng, slots: u64, nodes: usize) -> Fault {
 }
 
 fn kind(rng: &mut Rng) -> FaultKind {
-    let hows = [How::Split, How::Tail, How::Interleave, How::Victim, How::Late];
+    let hows = [
+        EquivocationStyle::Split,
+        EquivocationStyle::Tail,
+        EquivocationStyle::Interleave,
+        EquivocationStyle::Victim,
+        EquivocationStyle::Late,
+    ];
     match rng.u8(..19) {
         0..4 => FaultKind::Crash {
             disk: one_of(rng, &[Disk::Kept, Disk::Empty, Disk::Old, Disk::Corrupt]),

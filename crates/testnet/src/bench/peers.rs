@@ -30,7 +30,7 @@ pub(super) struct Relayed {
 
 /// All that the played validators received.
 #[derive(Default)]
-pub(super) struct Heard {
+pub(super) struct Received {
     pub relayed: Vec<Relayed>,
     /// Shreds that answered repair requests.
     pub served: usize,
@@ -58,7 +58,7 @@ impl Peers {
     }
 
     /// Listens for as long as `work` takes.
-    pub fn listen<T>(&self, stage: &Stage, work: impl FnOnce() -> T) -> (T, Heard) {
+    pub fn listen<T>(&self, stage: &Stage, work: impl FnOnce() -> T) -> (T, Received) {
         let done = AtomicBool::new(false);
         thread::scope(|scope| {
             let done = &done;
@@ -66,17 +66,17 @@ impl Peers {
             let sweepers = Vec::from_iter((0..SWEEPERS).map(start));
             let result = work();
             done.store(true, Relaxed);
-            let mut all = Heard::default();
-            for heard in sweepers.into_iter().map(|sweeper| sweeper.join().expect("no panics")) {
-                all.relayed.extend(heard.relayed);
-                (all.served, all.bad) = (all.served + heard.served, all.bad + heard.bad);
+            let mut all = Received::default();
+            for received in sweepers.into_iter().map(|sweeper| sweeper.join().expect("no panics")) {
+                all.relayed.extend(received.relayed);
+                (all.served, all.bad) = (all.served + received.served, all.bad + received.bad);
             }
             (result, all)
         })
     }
 
-    fn sweep(&self, stage: &Stage, first: usize, done: &AtomicBool) -> Heard {
-        let (mut heard, mut control) = (Heard::default(), nix::cmsg_space!(TimeVal));
+    fn sweep(&self, stage: &Stage, first: usize, done: &AtomicBool) -> Received {
+        let (mut received, mut control) = (Received::default(), nix::cmsg_space!(TimeVal));
         loop {
             let is_last = done.load(Relaxed);
             let mut arrivals = Vec::new();
@@ -89,15 +89,15 @@ impl Peers {
                 let packet = packet.ok().filter(|packet| stage.link(to).is_from_node(packet));
                 match packet.map(|packet| packet.body) {
                     Some(Body::Shred(Route::Tree(_), shred)) => {
-                        heard.relayed.push(Relayed { shred: fingerprint(&shred), to, at });
+                        received.relayed.push(Relayed { shred: fingerprint(&shred), to, at });
                     }
-                    Some(Body::Shred(..)) => heard.served += 1,
+                    Some(Body::Shred(..)) => received.served += 1,
                     Some(Body::Message(bytes)) => self.answer(stage, to, &bytes),
-                    None => heard.bad += 1,
+                    None => received.bad += 1,
                 }
             }
             if is_last {
-                return heard;
+                return received;
             }
             thread::sleep(SWEEP_PAUSE);
         }

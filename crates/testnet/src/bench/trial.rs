@@ -16,7 +16,7 @@ use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use super::generator::{self, Played};
-use super::peers::{Heard, Peers, Relayed};
+use super::peers::{Peers, Received, Relayed};
 use super::stage::{Stage, now};
 use crate::process::Process;
 
@@ -24,8 +24,8 @@ use crate::process::Process;
 const ROOT_LAG: u64 = 4;
 
 /// How long after the last slot the node may take to complete its blocks, and to finish sending.
-const PATIENCE: Duration = Duration::from_secs(1);
-const SETTLE: Duration = Duration::from_millis(100);
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(1);
+const SETTLE_DELAY: Duration = Duration::from_millis(100);
 
 /// Some waits, in ms.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -101,14 +101,14 @@ impl Rig<'_> {
     pub fn trial(&self, stage: &Stage, slots: u64, requests: bool) -> io::Result<Trial> {
         let dir = tempfile::Builder::new().prefix("").tempdir_in(self.dir)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let ((played, seen), heard) = self.peers.listen(stage, || {
+        let ((played, seen), received) = self.peers.listen(stage, || {
             thread::scope(|scope| {
                 let generator = scope.spawn(|| generator::play(stage, slots, requests));
                 let seen = runtime.block_on(self.watch(stage, slots, dir.path()));
                 (generator.join().expect("no panics"), seen)
             })
         });
-        Ok(judge(&played?, &seen?, heard))
+        Ok(judge(&played?, &seen?, received))
     }
 
     async fn watch(&self, stage: &Stage<'_>, slots: u64, dir: &Path) -> io::Result<Seen> {
@@ -117,11 +117,11 @@ impl Rig<'_> {
         let (clock, mut completions) = (stage.cluster.clock(), BTreeMap::new());
         sleep(clock.genesis - now()).await;
         let before = usage()?;
-        let limit = clock.start(Slot(slots)) + PATIENCE - now();
+        let limit = clock.start(Slot(slots)) + COMPLETION_TIMEOUT - now();
         if let Ok(Err(status)) = timeout(limit, follow(&client, slots, &mut completions)).await {
             return Err(io::Error::other(status));
         }
-        sleep(SETTLE).await;
+        sleep(SETTLE_DELAY).await;
         let after = usage()?;
 
         let mut hashes = BTreeMap::new();
@@ -183,12 +183,12 @@ async fn follow(
     Ok(())
 }
 
-fn judge(played: &[Played], seen: &Seen, mut heard: Heard) -> Trial {
-    heard.relayed.par_sort_unstable();
+fn judge(played: &[Played], seen: &Seen, mut received: Received) -> Trial {
+    received.relayed.par_sort_unstable();
     let (mut relay_waits, mut owed, mut delivered) = (Vec::new(), 0, 0);
     for duty in played.iter().flat_map(|slot| &slot.duties) {
-        let first = heard.relayed.partition_point(|relayed| relayed.shred < duty.shred);
-        let rest = &heard.relayed[first..];
+        let first = received.relayed.partition_point(|relayed| relayed.shred < duty.shred);
+        let rest = &received.relayed[first..];
         let copies = &rest[..rest.iter().take_while(|relayed| relayed.shred == duty.shred).count()];
         owed += duty.children.len();
         for &child in &duty.children {
@@ -208,12 +208,12 @@ fn judge(played: &[Played], seen: &Seen, mut heard: Heard) -> Trial {
         max_rss_mb: seen.max_rss_bytes as f64 / 1e6,
         packets_in: played.iter().map(|slot| slot.packets).sum::<usize>() / blocks,
         packets_out: delivered / blocks,
-        served: heard.served / blocks,
+        served: received.served / blocks,
         relay_ms: Waits::of(relay_waits),
         complete_ms: Waits::of(played.iter().filter_map(wait).collect()),
         failed_blocks: blocks - played.iter().filter(is_held).count(),
         unrelayed: owed - delivered,
-        wrong_packets: heard.relayed.len() - delivered + heard.bad,
+        wrong_packets: received.relayed.len() - delivered + received.bad,
         generator_lag_ms: lag.as_secs_f64() * 1e3,
     }
 }
@@ -239,9 +239,10 @@ mod tests {
         };
         let hashes = [(block, blake3::hash(stored))].into();
         let seen = Seen { completions: BTreeMap::new(), hashes, cpu_us: 0, max_rss_bytes: 0 };
-        let heard = |&(shred, to)| Relayed { shred, to: ValidatorIndex(to), at: Time(0) };
-        let heard = Heard { relayed: relayed.iter().map(heard).collect(), ..Heard::default() };
-        let trial = judge(&[played], &seen, heard);
+        let received = |&(shred, to)| Relayed { shred, to: ValidatorIndex(to), at: Time(0) };
+        let received =
+            Received { relayed: relayed.iter().map(received).collect(), ..Received::default() };
+        let trial = judge(&[played], &seen, received);
         [trial.failed_blocks, trial.unrelayed, trial.wrong_packets]
     }
 

@@ -12,8 +12,8 @@ use kestrel_api::client::{Event, Subscription, TimedEvent};
 use kestrel_api::{Client, Code, Status, Target};
 use kestrel_protocol::Time;
 use kestrel_scenario::digest::Digest;
-use kestrel_scenario::record::{Entry, Occasion, What};
-use kestrel_scenario::script::PlannedFault;
+use kestrel_scenario::record::{Entry, ReadReason, RecordEvent};
+use kestrel_scenario::script::ScriptedFault;
 use kestrel_scenario::time::{MILLI, Micros};
 use kestrel_shred::{BlockRef, Slot};
 use tokio::sync::{mpsc, watch};
@@ -22,10 +22,10 @@ use tokio::time::{sleep, timeout};
 use super::run::Run;
 
 /// The pause before something that failed is tried again.
-const RETRY: Duration = Duration::from_millis(50);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A node that takes longer than this to give a block is not answering.
-const READ_TIME: Duration = Duration::from_secs(30);
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long after its slot a block counts as a sign of trouble.
 const LATE: Micros = 300 * MILLI;
@@ -44,16 +44,16 @@ enum Fact {
 }
 
 impl Fact {
-    fn of(what: &What) -> Option<Self> {
-        Some(match *what {
-            What::Complete { block, .. } => Self::Complete(block),
-            What::Connected { block } => Self::Connected(block),
-            What::Rooted { root } => Self::Rooted(root),
-            What::Pruned { block } => Self::Pruned(block),
-            What::Missing { slot } => Self::Missing(slot),
-            What::Invalid { slot } => Self::Invalid(slot),
-            What::Equivocation { slot, .. } => Self::Equivocation(slot),
-            What::Sent { slot } => Self::Sent(slot),
+    fn of(event: &RecordEvent) -> Option<Self> {
+        Some(match *event {
+            RecordEvent::Complete { block, .. } => Self::Complete(block),
+            RecordEvent::Connected { block } => Self::Connected(block),
+            RecordEvent::Rooted { root } => Self::Rooted(root),
+            RecordEvent::Pruned { block } => Self::Pruned(block),
+            RecordEvent::Missing { slot } => Self::Missing(slot),
+            RecordEvent::Invalid { slot } => Self::Invalid(slot),
+            RecordEvent::Equivocation { slot, .. } => Self::Equivocation(slot),
+            RecordEvent::Sent { slot } => Self::Sent(slot),
             _ => return None,
         })
     }
@@ -62,16 +62,16 @@ impl Fact {
 /// What a node has said, and when it last did. It outlives the node's processes, and holds a few
 /// entries for each slot.
 #[derive(Debug, Default)]
-pub(super) struct Heard {
+pub(super) struct SeenEvents {
     facts: BTreeMap<Fact, Micros>,
     /// What it said before this was about a disk that it no longer has.
     disk_since: Option<Micros>,
 }
 
-impl Heard {
+impl SeenEvents {
     /// What an earlier launcher of this host noted of a node.
     pub fn recall<'a>(entries: impl Iterator<Item = &'a Entry>) -> Self {
-        let facts = entries.filter_map(|entry| Some((Fact::of(&entry.what)?, entry.at)));
+        let facts = entries.filter_map(|entry| Some((Fact::of(&entry.event)?, entry.at)));
         Self { facts: facts.collect(), disk_since: None }
     }
 
@@ -123,54 +123,57 @@ impl Consensus {
         Ok(Self { run: run.clone(), node, calls, reads })
     }
 
-    /// Hands the leader its block, piece by piece as the plan has it.
+    /// Hands the leader its block, piece by piece as the script has it.
     pub async fn publish(self, slot: Slot) {
         let Self { run, node, calls, .. } = &self;
-        let planned = run.plan.slot(slot).expect("cues come from the plan");
-        run.note(*node, What::Publish { slot, parent: planned.parent, len: planned.len as u64 });
-        let mut publisher = calls.begin_block(slot, planned.parent);
-        let (plan, copy) = (run.plan.clone(), planned.clone());
-        let making = tokio::task::spawn_blocking(move || plan.contents(&copy, copy.finalized));
+        let scripted = run.script.slot(slot).expect("cues come from the plan");
+        run.note(
+            *node,
+            RecordEvent::Publish { slot, parent: scripted.parent, len: scripted.len as u64 },
+        );
+        let mut publisher = calls.begin_block(slot, scripted.parent);
+        let (script, copy) = (run.script.clone(), scripted.clone());
+        let making = tokio::task::spawn_blocking(move || script.contents(&copy, copy.finalized));
         let Ok(bytes) = making.await else { return };
         let published = async {
-            for (due, piece) in run.plan.feed(planned) {
+            for (due, piece) in run.script.feed(scripted) {
                 run.clock.sleep_until(due).await;
                 publisher.append(bytes.slice(piece)).await?;
             }
             publisher.finish().await
         };
         if let Err(status) = published.await {
-            run.note(*node, What::PublishFailed { slot, error: status.message().into() });
+            run.note(*node, RecordEvent::PublishFailed { slot, error: status.message().into() });
         }
     }
 
     /// Tells the node the root.
     pub fn set_root(self, root: BlockRef) -> impl Future<Output = ()> {
-        self.run.note(self.node, What::SetRoot { root });
+        self.run.note(self.node, RecordEvent::SetRoot { root });
         async move {
             // Any other failure is made good by the next root, or shows as a node that lags.
             if self.calls.set_root(root).await.is_err_and(|e| e.code() == Code::FailedPrecondition)
             {
-                self.run.note(self.node, What::RootRefused { root });
+                self.run.note(self.node, RecordEvent::RootRefused { root });
             }
         }
     }
 
     /// Notes the node's events, and reads back each block that it completes, for ever.
-    pub async fn follow(self, heard: Arc<watch::Sender<Heard>>) {
+    pub async fn follow(self, seen_events: Arc<watch::Sender<SeenEvents>>) {
         // It holds at most every version of every slot.
         let (completed, mut unread) = mpsc::unbounded_channel();
         let listen = async {
             loop {
                 if let Ok(events) = self.calls.subscribe(Some(Slot(0))).await {
-                    self.listen(events, &heard, &completed).await;
+                    self.listen(events, &seen_events, &completed).await;
                 }
-                sleep(RETRY).await;
+                sleep(RETRY_DELAY).await;
             }
         };
         let read_back = async {
             while let Some(block) = unread.recv().await {
-                self.read_once(block, Occasion::Completed).await;
+                self.read_once(block, ReadReason::Completed).await;
             }
         };
         tokio::join!(listen, read_back);
@@ -179,43 +182,43 @@ impl Consensus {
     async fn listen(
         &self,
         mut events: Subscription,
-        heard: &watch::Sender<Heard>,
+        seen_events: &watch::Sender<SeenEvents>,
         completed: &mpsc::UnboundedSender<BlockRef>,
     ) {
         while let Ok(timed) = events.next().await {
-            let Some((what, proof)) = describe(timed.event.clone()) else { continue };
+            let Some((event, proof)) = describe(timed.event.clone()) else { continue };
             let at = self.run.clock.now();
-            let mut is_news = true;
-            if let Some(fact) = Fact::of(&what) {
-                heard.send_modify(|heard| is_news = heard.take(fact, &timed, at));
+            let mut is_new = true;
+            if let Some(fact) = Fact::of(&event) {
+                seen_events.send_modify(|seen_events| is_new = seen_events.take(fact, &timed, at));
             }
-            if !is_news {
+            if !is_new {
                 continue;
             }
-            if let What::Complete { block, .. } = what
+            if let RecordEvent::Complete { block, .. } = event
                 && !self.leaves_for_the_end(block, at)
             {
                 completed.send(block).expect("the reader lasts as long as the listener");
             }
-            self.run.scribe.note(Entry { at, node: self.node, what }, proof);
+            self.run.record_sender.note(Entry { at, node: self.node, event }, proof);
         }
     }
 
     /// A late block means a busy disk, which all nodes here share. Reading it now would make that
     /// worse, so it is left to the last reading, if that is sure to cover it.
     fn leaves_for_the_end(&self, block: BlockRef, completed: Micros) -> bool {
-        let plan = &self.run.plan;
-        let will_lose = |(_, fault): (_, &PlannedFault)| {
+        let script = &self.run.script;
+        let will_lose = |(_, fault): (_, &ScriptedFault)| {
             fault.kind.loses_data() && completed < fault.reach().until
         };
-        completed > plan.span_of(block.slot).until + LATE
-            && plan.on_chain(block)
-            && plan.must_catch_up(self.node)
-            && !plan.faults_of(self.node).any(will_lose)
+        completed > script.span_of(block.slot).until + LATE
+            && script.on_chain(block)
+            && script.must_catch_up(self.node)
+            && !script.faults_of(self.node).any(will_lose)
     }
 
     /// Reads blocks that the node has completed, once each.
-    pub async fn read_each(self, blocks: Vec<BlockRef>, occasion: Occasion) {
+    pub async fn read_each(self, blocks: Vec<BlockRef>, occasion: ReadReason) {
         for block in blocks {
             self.read_once(block, occasion).await;
         }
@@ -223,29 +226,32 @@ impl Consensus {
 
     /// Reads the whole chain. Until the deadline, the node may still fetch what it lacks.
     pub async fn read_final(&self) {
-        for &block in &self.run.plan.chain {
+        for &block in &self.run.script.chain {
             let hash = loop {
                 match self.read(block).await {
                     Some(Some(hash)) => break Some(hash),
-                    _ if self.run.clock.now() < self.run.plan.deadline() => sleep(RETRY).await,
+                    _ if self.run.clock.now() < self.run.script.deadline() => {
+                        sleep(RETRY_DELAY).await
+                    }
                     Some(None) => break None,
                     None => return,
                 }
             };
-            self.run.note(self.node, What::Read { block, hash, occasion: Occasion::Final });
+            self.run
+                .note(self.node, RecordEvent::Read { block, hash, occasion: ReadReason::Final });
         }
     }
 
-    async fn read_once(&self, block: BlockRef, occasion: Occasion) {
+    async fn read_once(&self, block: BlockRef, occasion: ReadReason) {
         if let Some(hash) = self.read(block).await {
-            self.run.note(self.node, What::Read { block, hash, occasion });
+            self.run.note(self.node, RecordEvent::Read { block, hash, occasion });
         }
     }
 
     /// `Some(None)` if the node says that it cannot give the block; `None` if it says nothing.
     async fn read(&self, block: BlockRef) -> Option<Option<Digest>> {
         let client = self.reads.clone();
-        let reading = self.run.readers.spawn(timeout(READ_TIME, async move {
+        let reading = self.run.readers.spawn(timeout(READ_TIMEOUT, async move {
             let mut reader = client.block(block.slot, Some(block.id)).await?;
             let mut hasher = blake3::Hasher::new();
             while let Some(bytes) = reader.next().await? {
@@ -266,31 +272,31 @@ impl Consensus {
 }
 
 /// An event as the record has it, and the proof that comes with it.
-fn describe(event: Event) -> Option<(What, Option<Vec<u8>>)> {
-    let what = match event {
+fn describe(event: Event) -> Option<(RecordEvent, Option<Vec<u8>>)> {
+    let event = match event {
         Event::Equivocation(proof) => {
             let bytes = proof.to_bytes();
-            let what = What::Equivocation { slot: proof.slot(), proof: Digest::of(&bytes) };
-            return Some((what, Some(bytes)));
+            let event = RecordEvent::Equivocation { slot: proof.slot(), proof: Digest::of(&bytes) };
+            return Some((event, Some(bytes)));
         }
-        Event::Complete { info, repaired, later_wave } => What::Complete {
+        Event::Complete { info, repaired, later_wave } => RecordEvent::Complete {
             block: info.block,
             parent: info.parent,
             len: info.len.into(),
             repaired,
             later_wave,
         },
-        Event::Connected(block) => What::Connected { block },
-        Event::Missing(slot) => What::Missing { slot },
-        Event::Invalid(slot) => What::Invalid { slot },
-        Event::Rooted(root) => What::Rooted { root },
-        Event::RootRefused(root) => What::RootRefused { root },
-        Event::Pruned(block) => What::Pruned { block },
-        Event::Sent(block) => What::Sent { slot: block.slot },
-        Event::Ready => What::Ready,
-        Event::DiskFault => What::DiskFault,
-        Event::Voided(block) => What::Voided { block },
-        Event::ProofVoided(slot) => What::ProofVoided { slot },
+        Event::Connected(block) => RecordEvent::Connected { block },
+        Event::Missing(slot) => RecordEvent::Missing { slot },
+        Event::Invalid(slot) => RecordEvent::Invalid { slot },
+        Event::Rooted(root) => RecordEvent::Rooted { root },
+        Event::RootRefused(root) => RecordEvent::RootRefused { root },
+        Event::Pruned(block) => RecordEvent::Pruned { block },
+        Event::Sent(block) => RecordEvent::Sent { slot: block.slot },
+        Event::Ready => RecordEvent::Ready,
+        Event::DiskFault => RecordEvent::DiskFault,
+        Event::Voided(block) => RecordEvent::Voided { block },
+        Event::ProofVoided(slot) => RecordEvent::ProofVoided { slot },
         // The call that published says why it failed.
         Event::PublishFailed(..)
         | Event::NotReady(_)
@@ -298,5 +304,5 @@ fn describe(event: Event) -> Option<(What, Option<Vec<u8>>)> {
         | Event::DiskRecovered => return None,
         _ => return None,
     };
-    Some((what, None))
+    Some((event, None))
 }

@@ -1,6 +1,6 @@
 //! Keeps a cluster alive after its scenario, for people to play with.
 //!
-//! There is no plan here, so this consensus goes by what it hears. Each leader is given a small
+//! There is no script here, so this consensus goes by what it hears. Each leader is given a small
 //! block on top of the latest one that was sent, unless somebody else has begun to publish in that
 //! slot: then their block is waited for, and built on. The root trails the tip.
 
@@ -30,7 +30,7 @@ const SHOW_AFTER: Micros = 3 * SECOND / 2;
 const ROOT_AFTER: Micros = 6 * SECOND;
 
 /// How long a node has to answer a call, or a user to finish a block.
-const PATIENCE: Duration = Duration::from_secs(3);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A block that some node has completed.
 struct Seen {
@@ -55,7 +55,7 @@ struct Devnet<'a> {
 pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()> {
     let cluster = kestrel_node::read_validator_file(&run.layout.validators());
     let cluster = cluster.map_err(io::Error::other)?;
-    let (completions, mut heard) = mpsc::channel(1024);
+    let (completions, mut seen_events) = mpsc::channel(1024);
     let (mut tasks, mut clients) = (JoinSet::new(), BTreeMap::new());
     for &node in pids.keys() {
         if let Ok(client) = Client::connect(&Target::new(run.layout.api(node))).await {
@@ -64,24 +64,24 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
         }
     }
     let footer = pin(commands(run, &pids).unwrap_or_default());
-    let (tip, next_shown) = (run.plan.chain.last().copied(), next_slot(run));
+    let (tip, next_shown) = (run.script.chain.last().copied(), next_slot(run));
     let mut devnet =
         Devnet { run, cluster, clients, blocks: BTreeMap::new(), tip, next_shown, footer };
     // The slot of a user's block that is being waited for.
     let mut awaited = None;
     loop {
         let slot = next_slot(run);
-        let start = run.plan.span_of(slot).from;
+        let start = run.script.span_of(slot).from;
         loop {
             tokio::select! {
-                Some((info, at)) = heard.recv() => devnet.count(info, at),
+                Some((info, at)) = seen_events.recv() => devnet.count(info, at),
                 () = run.clock.sleep_until(start + USERS_FIRST) => break,
             }
         }
         awaited =
             awaited.filter(|&(slot, until)| !devnet.blocks.contains_key(&slot) && start < until);
         if awaited.is_none() && devnet.publish(slot).await == Err(Code::AlreadyExists) {
-            awaited = Some((slot, start + PATIENCE.as_micros() as Micros));
+            awaited = Some((slot, start + CALL_TIMEOUT.as_micros() as Micros));
         }
         devnet.show(start - SHOW_AFTER);
         while tasks.try_join_next().is_some() {}
@@ -90,7 +90,7 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
 }
 
 fn next_slot(run: &Run) -> Slot {
-    Slot((run.clock.now() / run.plan.time_of(1.0)) as u64).next()
+    Slot((run.clock.now() / run.script.time_of(1.0)) as u64).next()
 }
 
 async fn listen(client: Client, clock: super::clock::Clock, to: mpsc::Sender<(BlockInfo, Micros)>) {
@@ -147,14 +147,14 @@ impl Devnet<'_> {
     async fn publish(&mut self, slot: Slot) -> Result<(), Code> {
         let leader = self.clients.get(&self.cluster.leader(slot).get()).ok_or(Code::Unavailable)?;
         let bytes = format!("The devnet's own block for slot {}.\n", slot.0);
-        let published = timeout(PATIENCE, leader.publish(slot, self.tip, bytes)).await;
+        let published = timeout(CALL_TIMEOUT, leader.publish(slot, self.tip, bytes)).await;
         self.tip = Some(published.map_err(|_| Code::Unavailable)?.map_err(|status| status.code())?);
         Ok(())
     }
 
     /// Prints a line for each slot that started by `until`.
     fn show(&mut self, until: Micros) {
-        while self.run.plan.span_of(self.next_shown).from <= until {
+        while self.run.script.span_of(self.next_shown).from <= until {
             let slot = self.next_shown;
             let fate = self.blocks.get(&slot).map_or("skipped".into(), |seen| {
                 let ms = time::to_ms(seen.spread.until - seen.spread.from);
@@ -170,13 +170,13 @@ impl Devnet<'_> {
     /// Roots the tip's latest ancestor that started by `until`.
     fn move_root(&mut self, until: Micros, tasks: &mut JoinSet<()>) {
         let parent = |block: &BlockRef| self.blocks.get(&block.slot)?.info.parent;
-        let old = |block: &BlockRef| self.run.plan.span_of(block.slot).from <= until;
+        let old = |block: &BlockRef| self.run.script.span_of(block.slot).from <= until;
         let Some(root) = std::iter::successors(self.tip, parent).find(old) else { return };
         self.blocks = self.blocks.split_off(&root.slot.next());
         for client in self.clients.values() {
             let client = client.clone();
             // A node that was killed misses its roots, which is as it should be.
-            tasks.spawn(async move { drop(timeout(PATIENCE, client.set_root(root)).await) });
+            tasks.spawn(async move { drop(timeout(CALL_TIMEOUT, client.set_root(root)).await) });
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::scratch::Layout;
 const STAMP_ERROR: Duration = Duration::from_millis(20);
 
 /// Turns the folder of `node`, which is not running, into the `disk` that it is to come back to.
-pub(super) fn spoil(
+pub(super) fn apply_disk_fault(
     layout: &Layout,
     node: usize,
     fault: usize,

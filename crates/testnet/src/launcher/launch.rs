@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_scenario::record::{Mode, Record, Recorder};
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{MILLI, Micros};
 use tokio::net::UdpSocket;
 use tokio::runtime::{Builder, Runtime};
@@ -15,12 +15,12 @@ use tokio::task::JoinSet;
 
 use super::addresses::{Addresses, binding};
 use super::clock::{Clock, Offsets, unix_now};
-use super::consensus::Heard;
+use super::consensus::SeenEvents;
 use super::preflight::Resources;
 use super::progress::Progress;
-use super::record_writer::{Desk, Finished, Scribe};
+use super::record_writer::{Finished, RecordSender, RecordWriter};
 use super::run::Run;
-use super::supervisor::Minder;
+use super::supervisor::NodeSupervisor;
 use super::{ClusterError, Options, devnet};
 use crate::process::cores;
 use crate::scratch::Scratch;
@@ -36,9 +36,9 @@ const TEST_KEYS_ONLY: &str =
 
 /// This host's nodes, started. Dropping it kills them and removes their data.
 pub struct Cluster {
-    minders: Vec<Minder>,
+    supervisors: Vec<NodeSupervisor>,
     run: Arc<Run>,
-    /// When this launcher took up the plan.
+    /// When this launcher took up the script.
     joined: Micros,
     record: Option<Finished>,
     interrupts: Interrupts,
@@ -48,14 +48,14 @@ pub struct Cluster {
     _scratch: Scratch,
 }
 
-/// Checks that the machine can carry its share of `plan`, and starts those nodes.
-pub fn launch(plan: Arc<Plan>, options: &Options) -> Result<Cluster, ClusterError> {
-    if plan.epochs.len() > 1 {
+/// Checks that the machine can carry its share of `script`, and starts those nodes.
+pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, ClusterError> {
+    if script.epochs.len() > 1 {
         return Err(ClusterError::Epochs);
     }
-    let Some(share) = &options.share else { return launch_alone(&plan, options) };
+    let Some(share) = &options.share else { return launch_alone(&script, options) };
     let addresses = Addresses::resolve(&share.hosts)?;
-    let mut cluster = Cluster::prepare(&plan, options, &addresses, share.genesis_unix_ms)?;
+    let mut cluster = Cluster::prepare(&script, options, &addresses, share.genesis_unix_ms)?;
     // A node that cannot start is in the record, and the others go on.
     match cluster.start() {
         Err(ClusterError::Io(error)) => eprintln!("{error}"),
@@ -65,15 +65,15 @@ pub fn launch(plan: Arc<Plan>, options: &Options) -> Result<Cluster, ClusterErro
 }
 
 /// Genesis is in the validator file, so it must be chosen before any node starts.
-fn launch_alone(plan: &Arc<Plan>, options: &Options) -> Result<Cluster, ClusterError> {
-    let nodes = plan.world.nodes.len() as u32;
+fn launch_alone(script: &Arc<Script>, options: &Options) -> Result<Cluster, ClusterError> {
+    let nodes = script.world.nodes.len() as u32;
     // Most of a node's start goes on agreeing on a key with every other.
     let work = (Duration::from_millis(50) + Duration::from_micros(120) * nodes) * nodes;
     let mut allowed = Duration::from_millis(400) + work / cores() as u32;
     for _ in 0..START_ATTEMPTS {
         let genesis = unix_now() + allowed + Duration::from_micros(WARM_UP as u64);
         let genesis = genesis.as_millis() as u64;
-        let mut cluster = Cluster::prepare(plan, options, &Addresses::local(), genesis)?;
+        let mut cluster = Cluster::prepare(script, options, &Addresses::local(), genesis)?;
         cluster.start()?;
         let late = cluster.run.clock.now() + WARM_UP;
         if late <= 0 {
@@ -88,7 +88,7 @@ fn launch_alone(plan: &Arc<Plan>, options: &Options) -> Result<Cluster, ClusterE
 impl Cluster {
     /// Sets up all but the nodes' processes.
     fn prepare(
-        plan: &Arc<Plan>,
+        script: &Arc<Script>,
         options: &Options,
         addresses: &Addresses,
         genesis_unix_ms: u64,
@@ -98,32 +98,45 @@ impl Cluster {
         let host = options.share.as_ref().map_or(0, |share| share.index);
         let clock = Clock::new(genesis_unix_ms);
         let rejoins = options.share.is_some() && clock.now() >= 0;
-        let scratch = make_folder(plan, options, genesis_unix_ms, rejoins)?;
-        addresses.check(&plan.world)?;
+        let scratch = make_folder(script, options, genesis_unix_ms, rejoins)?;
+        addresses.check(&script.world)?;
         let layout = scratch.layout();
-        let file = plan.validator_file(genesis_unix_ms, |node| addresses.of(&plan.world, node));
+        let file = script.validator_file(genesis_unix_ms, |node| addresses.of(&script.world, node));
         let file = toml::to_string(&file).map_err(io::Error::other)?;
         std::fs::write(layout.validators(), TEST_KEYS_ONLY.to_owned() + &file)?;
-        std::fs::write(layout.plan(), serde_json::to_vec(plan).map_err(io::Error::other)?)?;
+        std::fs::write(layout.script(), serde_json::to_vec(script).map_err(io::Error::other)?)?;
 
-        let recorder = Recorder::new(Mode::Cluster, plan.clone(), host).at_genesis(genesis_unix_ms);
+        let recorder =
+            Recorder::new(Mode::Cluster, script.clone(), host).at_genesis(genesis_unix_ms);
         let (recorder, earlier) = match &options.events {
             Some(path) if rejoins => (recorder.appending(path)?, Some(Record::read(&[path])?)),
             Some(path) => (recorder.writing(path)?, None),
             None => (recorder, None),
         };
         let probing = options.share.as_ref().map(|_| probe(&runtime, addresses, host, clock));
-        let (progress, offsets) = (Progress::new(plan.clone()), probing.transpose()?);
-        let (scribe, record) = Scribe::start(Desk { recorder, progress, clock, offsets });
-        let (plan, program) = (plan.clone(), options.program.clone());
-        let run = Run { plan, program, layout, clock, scribe, readers: readers.handle().clone() };
+        let (progress, offsets) = (Progress::new(script.clone()), probing.transpose()?);
+        let (record_sender, record) =
+            RecordSender::start(RecordWriter { recorder, progress, clock, offsets });
+        let (script, program) = (script.clone(), options.program.clone());
+        let run = Run {
+            script,
+            program,
+            layout,
+            clock,
+            record_sender,
+            readers: readers.handle().clone(),
+        };
         let run = Arc::new(run);
         let earlier = || earlier.iter().flat_map(|record| &record.parts).flat_map(|p| &p.entries);
-        let minders = run.plan.world.nodes_on(host).map(|node| {
-            Minder::new(run.clone(), node, Heard::recall(earlier().filter(|e| e.node == node)))
+        let supervisors = run.script.world.nodes_on(host).map(|node| {
+            NodeSupervisor::new(
+                run.clone(),
+                node,
+                SeenEvents::recall(earlier().filter(|e| e.node == node)),
+            )
         });
         Ok(Self {
-            minders: minders.collect(),
+            supervisors: supervisors.collect(),
             joined: if rejoins { clock.now() } else { Micros::MIN },
             run,
             record: Some(record),
@@ -135,47 +148,49 @@ impl Cluster {
     }
 
     fn start(&mut self) -> Result<(), ClusterError> {
-        self.each(async |mut minder| (minder.start().await, minder))
+        self.each(async |mut supervisor| (supervisor.start().await, supervisor))
     }
 
-    /// Plays the plan to its end, and returns this host's record. The nodes are still running.
+    /// Plays the script to its end, and returns this host's record. The nodes are still running.
     pub fn play(&mut self) -> Result<Record, ClusterError> {
         let joined = self.joined;
-        self.each(move |mut minder| async move { (minder.play(joined).await, minder) })?;
-        if self.run.plan.world.hosts > 1 {
+        self.each(
+            move |mut supervisor| async move { (supervisor.play(joined).await, supervisor) },
+        )?;
+        if self.run.script.world.hosts > 1 {
             // Nodes elsewhere may need these until the deadline.
-            let lingering = self.run.clock.sleep_until(self.run.plan.deadline());
+            let lingering = self.run.clock.sleep_until(self.run.script.deadline());
             self.runtime.block_on(self.interrupts.unless(lingering))?;
         }
-        self.each(async |mut minder| {
-            minder.account().await;
-            (Ok(()), minder)
+        self.each(async |mut supervisor| {
+            supervisor.account().await;
+            (Ok(()), supervisor)
         })?;
-        self.run.scribe.end();
-        let record = self.record.take().and_then(|scribe| scribe.join().ok()?);
+        self.run.record_sender.end();
+        let record = self.record.take().and_then(|record_sender| record_sender.join().ok()?);
         Ok(record.ok_or_else(|| io::Error::other("the record was lost"))??)
     }
 
     /// Keeps the nodes that are still up running as a devnet, until the user interrupts it.
     pub fn keep(mut self) -> Result<(), ClusterError> {
-        let pids = self.minders.iter().enumerate();
-        let pids = pids.filter_map(|(node, minder)| Some((node, minder.pid()?))).collect();
-        self.minders.iter_mut().for_each(Minder::hang_up);
+        let pids = self.supervisors.iter().enumerate();
+        let pids = pids.filter_map(|(node, supervisor)| Some((node, supervisor.pid()?))).collect();
+        self.supervisors.iter_mut().for_each(NodeSupervisor::cancel_calls);
         let devnet = self.interrupts.unless(devnet::keep(&self.run, pids));
         Ok(self.runtime.block_on(devnet).unwrap_or(Ok(()))?)
     }
 
     /// Takes every minder through one phase, side by side, and returns the first failure.
-    fn each<F>(&mut self, phase: impl Fn(Minder) -> F) -> Result<(), ClusterError>
+    fn each<F>(&mut self, phase: impl Fn(NodeSupervisor) -> F) -> Result<(), ClusterError>
     where
-        F: Future<Output = (io::Result<()>, Minder)> + Send + 'static,
+        F: Future<Output = (io::Result<()>, NodeSupervisor)> + Send + 'static,
     {
         let _context = self.runtime.enter();
-        let tasks = JoinSet::from_iter(self.minders.drain(..).map(phase));
+        let tasks = JoinSet::from_iter(self.supervisors.drain(..).map(phase));
         let done = self.runtime.block_on(self.interrupts.unless(tasks.join_all()))?;
-        let (outcomes, minders): (Vec<_>, _) = done.into_iter().unzip();
-        self.minders = minders;
-        self.minders.sort_by_key(Minder::node);
+        let (outcomes, supervisors): (Vec<_>, _) = done.into_iter().unzip();
+        self.supervisors = supervisors;
+        self.supervisors.sort_by_key(NodeSupervisor::node);
         Ok(outcomes.into_iter().collect::<io::Result<()>>()?)
     }
 }
@@ -184,13 +199,13 @@ impl Drop for Cluster {
     /// Waits until the processes are gone, so that their ports are free and their files still.
     fn drop(&mut self) {
         let _context = self.runtime.enter();
-        let kills = self.minders.drain(..).map(async |mut minder| minder.kill().await);
+        let kills = self.supervisors.drain(..).map(async |mut supervisor| supervisor.kill().await);
         self.runtime.block_on(JoinSet::from_iter(kills).join_all());
     }
 }
 
 fn make_folder(
-    plan: &Plan,
+    script: &Script,
     options: &Options,
     genesis_unix_ms: u64,
     rejoins: bool,
@@ -202,7 +217,7 @@ fn make_folder(
     let host = options.share.as_ref().map_or(0, |share| share.index);
     // A host that rejoins has used up much of what it needs already.
     if !rejoins {
-        free.cover(Resources::needed(plan, host))?;
+        free.cover(Resources::needed(script, host))?;
     }
     let scratch = match options.share {
         Some(_) => Scratch::resumable(&data, genesis_unix_ms, host),

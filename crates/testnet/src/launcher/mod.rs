@@ -1,12 +1,12 @@
 //! Runs a scenario on real node processes, with real sockets and disks. Linux only.
 //!
-//! The *launcher* runs one host's share of a [`Plan`], which on one machine is all of it:
+//! The *launcher* runs one host's share of a [`Script`], which on one machine is all of it:
 //!
 //! - `launcher` checks the machine (`preflight`), makes the run's folder (`scratch`), and gives
-//!   each node a `minder`, which starts, kills and freezes its process (`life`) on cue;
-//! - that process (`member`) is the ordinary node, with links, mischief and disk wrapped around it;
+//!   each node a `supervisor`, which starts, kills and freezes its process (`process`) on cue;
+//! - that process (`member`) is the ordinary node, with links, adversary and disk wrapped around it;
 //! - `consensus` publishes, sets roots, listens and reads back, all through the public API;
-//! - the `scribe` keeps the record, and the checker judges it afterwards.
+//! - the `record_sender` keeps the record, and the checker judges it afterwards.
 //!
 //! Launchers give each other no orders: all follows from the seed and the time of genesis. They
 //! exchange only `clock` probes. However a launcher ends, its nodes end with it.
@@ -36,7 +36,7 @@ pub use self::node_process::NODE_COMMAND;
 pub use self::preflight::Shortage;
 pub use crate::scratch::{JANITOR_COMMAND, janitor};
 
-/// How to run a plan.
+/// How to run a script.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The `kestrel` program.

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_api::Status;
-use kestrel_scenario::record::{Counters, What};
+use kestrel_scenario::record::{Counters, RecordEvent};
 use rustix::process::Signal;
 use tokio::io::{BufReader, Lines};
 use tokio::process::ChildStdout;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::child::{Note, Tally};
+use super::child::{ChildMessage, Tally};
 use super::consensus::Consensus;
 use super::run::Run;
 use crate::process::Process;
@@ -22,19 +22,19 @@ use crate::process::Process;
 pub const NODE_COMMAND: &str = "cluster-node";
 
 /// How long a fault is put off so that the process can say what it has counted.
-const TALLY_TIME: Duration = Duration::from_millis(30);
+const TALLY_TIMEOUT: Duration = Duration::from_millis(30);
 
 /// How long it has for that once the run is over.
-const LAST_TALLY_TIME: Duration = Duration::from_secs(5);
+const LAST_TALLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Something that the process's minder must act on.
-pub(super) enum News {
+pub(super) enum ProcessEvent {
     Listening,
     /// It ended unasked, and this is why.
     Died(String),
 }
 
-pub(super) struct Life {
+pub(super) struct NodeProcess {
     run: Arc<Run>,
     node: usize,
     process: Process,
@@ -48,7 +48,7 @@ pub(super) struct Life {
 }
 
 /// Wakes a frozen process when dropped.
-pub(super) struct Frozen<'a>(&'a Life);
+pub(super) struct Frozen<'a>(&'a NodeProcess);
 
 impl Drop for Frozen<'_> {
     fn drop(&mut self) {
@@ -58,7 +58,7 @@ impl Drop for Frozen<'_> {
     }
 }
 
-impl Life {
+impl NodeProcess {
     pub fn begin(run: &Arc<Run>, node: usize) -> io::Result<Self> {
         let number = node.to_string();
         let args = [NODE_COMMAND.as_ref(), run.layout.0.as_os_str(), number.as_ref()];
@@ -81,25 +81,29 @@ impl Life {
     }
 
     /// The next news. Cancel-safe.
-    pub async fn news(&mut self) -> News {
-        while let Some(note) = self.next_note().await {
-            if matches!(note, Note::Listening) {
-                return News::Listening;
+    pub async fn process_event(&mut self) -> ProcessEvent {
+        while let Some(note) = self.next_message().await {
+            if matches!(note, ChildMessage::Listening) {
+                return ProcessEvent::Listening;
             }
         }
         let status = self.process.exited().await.map_or_else(|e| e.to_string(), |s| s.to_string());
         let log = std::fs::read_to_string(self.run.layout.log(self.node)).unwrap_or_default();
-        let last_words = Vec::from_iter(log.lines().rev().take(3));
-        News::Died(last_words.iter().rev().fold(status, |text, line| text + "\n  " + line))
+        let last_log_lines = Vec::from_iter(log.lines().rev().take(3));
+        ProcessEvent::Died(
+            last_log_lines.iter().rev().fold(status, |text, line| text + "\n  " + line),
+        )
     }
 
     /// Reads a note, and deals with it unless it is news. `None` once the process has ended.
-    async fn next_note(&mut self) -> Option<Note> {
+    async fn next_message(&mut self) -> Option<ChildMessage> {
         let note = serde_json::from_str(&self.notes.next_line().await.ok()??).ok()?;
         match &note {
-            Note::Listening => {}
-            Note::Cheated(slot) => self.run.note(self.node, What::Cheated { slot: *slot }),
-            Note::Tally(tally) => self.tally.clone_from(tally),
+            ChildMessage::Listening => {}
+            ChildMessage::Cheated(slot) => {
+                self.run.note(self.node, RecordEvent::Cheated { slot: *slot })
+            }
+            ChildMessage::Tally(tally) => self.tally.clone_from(tally),
         }
         Some(note)
     }
@@ -153,7 +157,7 @@ impl Life {
         self.cpu_us = self.process.usage().map(|usage| usage.cpu_us);
     }
 
-    pub fn hang_up(&mut self) {
+    pub fn cancel_calls(&mut self) {
         self.calls.abort_all();
     }
 
@@ -168,8 +172,8 @@ impl Life {
         let cpu_us = self.cpu_us.unwrap_or(usage.cpu_us);
         let counters =
             Counters { cpu_us, max_rss_bytes: usage.max_rss_bytes, ..self.tally.counters };
-        self.run.note(self.node, What::Counters(counters));
-        self.run.scribe.add_addressed(std::mem::take(&mut self.tally.addressed));
+        self.run.note(self.node, RecordEvent::Counters(counters));
+        self.run.record_sender.add_addressed(std::mem::take(&mut self.tally.addressed));
     }
 
     async fn take_tally(&mut self) {
@@ -178,9 +182,10 @@ impl Life {
             return;
         }
         self.process.signal(Signal::USR1);
-        let limit = if self.cpu_us.is_some() { LAST_TALLY_TIME } else { TALLY_TIME };
-        let answer =
-            async { while !matches!(self.next_note().await, None | Some(Note::Tally(_))) {} };
+        let limit = if self.cpu_us.is_some() { LAST_TALLY_TIMEOUT } else { TALLY_TIMEOUT };
+        let answer = async {
+            while !matches!(self.next_message().await, None | Some(ChildMessage::Tally(_))) {}
+        };
         // Without an answer, its last tally stands.
         let _ = timeout(limit, answer).await;
     }

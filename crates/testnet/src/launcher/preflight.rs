@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::{fmt, io};
 
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use procfs::Current;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
@@ -36,15 +36,15 @@ impl fmt::Display for Shortage {
 }
 
 impl Resources {
-    /// What `host`'s share of the plan needs.
-    pub fn needed(plan: &Plan, host: usize) -> Self {
-        let nodes = plan.world.nodes_on(host).count() as u64;
-        let stored = plan.slots.iter().map(|slot| (slot.len * slot.versions.len()) as u64);
-        let largest = plan.slots.iter().map(|slot| slot.len as u64).max().unwrap_or(0);
-        let lost_disks = (plan.faults.iter())
+    /// What `host`'s share of the script needs.
+    pub fn needed(script: &Script, host: usize) -> Self {
+        let nodes = script.world.nodes_on(host).count() as u64;
+        let stored = script.slots.iter().map(|slot| (slot.len * slot.versions.len()) as u64);
+        let largest = script.slots.iter().map(|slot| slot.len as u64).max().unwrap_or(0);
+        let lost_disks = (script.faults.iter())
             .filter(|fault| fault.kind.loses_data() && fault.external_margin.is_none())
             .flat_map(|fault| &fault.nodes)
-            .filter(|&&node| plan.world.host_of(node) == host);
+            .filter(|&&node| script.world.host_of(node) == host);
         let disks = nodes + lost_disks.count() as u64;
         Self {
             disk_bytes: disks * (NODE_DISK_BYTES + stored.sum::<u64>() * 21 / 20),
@@ -104,8 +104,8 @@ mod tests {
 
     #[test]
     fn every_lack_is_named_and_no_other() {
-        let plan = Plan::new(Scenario::parse("slots = 2").unwrap(), 1).unwrap();
-        let needed = Resources::needed(&plan, 0);
+        let script = Script::new(Scenario::parse("slots = 2").unwrap(), 1).unwrap();
+        let needed = Resources::needed(&script, 0);
         assert!(needed.disk_bytes > 20 * 2 * 1_000_000);
         assert!(needed.cover(needed).is_ok());
 

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use indicatif::{ProgressBar, ProgressStyle};
-use kestrel_scenario::record::{Entry, What};
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::record::{Entry, RecordEvent};
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, SECOND};
 
 /// How often a plain line is printed.
 const LINE_EVERY: Micros = 2 * SECOND;
 
 pub(super) struct Progress {
-    plan: Arc<Plan>,
+    script: Arc<Script>,
     bar: ProgressBar,
     next_line: Micros,
     started: usize,
@@ -21,23 +21,25 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub fn new(plan: Arc<Plan>) -> Self {
+    pub fn new(script: Arc<Script>) -> Self {
         let style = ProgressStyle::with_template("{bar:24} {wide_msg}").expect("a valid template");
-        let bar = ProgressBar::new(plan.scenario.slots).with_style(style);
+        let bar = ProgressBar::new(script.scenario.slots).with_style(style);
         let next_line = Micros::MIN;
-        Self { plan, bar, next_line, started: 0, completed: 0, repaired: 0, missing: 0 }
+        Self { script, bar, next_line, started: 0, completed: 0, repaired: 0, missing: 0 }
     }
 
-    pub fn count(&mut self, Entry { at, node, what }: &Entry) {
-        match what {
-            What::Up => self.started += 1,
-            What::Complete { repaired, .. } => {
+    pub fn count(&mut self, Entry { at, node, event }: &Entry) {
+        match event {
+            RecordEvent::Up => self.started += 1,
+            RecordEvent::Complete { repaired, .. } => {
                 self.completed += 1;
                 self.repaired += usize::from(*repaired);
             }
-            What::Missing { slot } if self.plan.slot(*slot).is_some() => self.missing += 1,
-            What::Died { error } if *at >= 0 => self.say(&format!("node {node} died: {error}")),
-            What::PublishFailed { slot, error } => {
+            RecordEvent::Missing { slot } if self.script.slot(*slot).is_some() => self.missing += 1,
+            RecordEvent::Died { error } if *at >= 0 => {
+                self.say(&format!("node {node} died: {error}"))
+            }
+            RecordEvent::PublishFailed { slot, error } => {
                 self.say(&format!("node {node} could not publish slot {}: {error}", slot.0));
             }
             _ => {}
@@ -46,7 +48,7 @@ impl Progress {
 
     pub fn show(&mut self, now: Micros) {
         let Self { started, completed, repaired, missing, .. } = *self;
-        let (slot, slots) = (now.div_euclid(self.plan.time_of(1.0)), self.plan.scenario.slots);
+        let (slot, slots) = (now.div_euclid(self.script.time_of(1.0)), self.script.scenario.slots);
         let counts = format!("{completed} complete, {repaired} by repair, {missing} missing");
         let text = match u64::try_from(slot) {
             Err(_) => format!("starting: {started} nodes up"),

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use kestrel_scenario::record::{Counters, Entry, Record, RecordError, Recorder, What};
+use kestrel_scenario::record::{Counters, Entry, Record, RecordError, RecordEvent, Recorder};
 
 use super::clock::{Clock, Offsets};
 use super::progress::Progress;
@@ -21,10 +21,10 @@ enum Item {
 }
 
 /// Takes what is to be noted. The queue is as unbounded as the record, which is kept in memory.
-pub(super) struct Scribe(Sender<Item>);
+pub(super) struct RecordSender(Sender<Item>);
 
 /// The thread's own state.
-pub(super) struct Desk {
+pub(super) struct RecordWriter {
     pub recorder: Recorder,
     pub progress: Progress,
     pub clock: Clock,
@@ -32,13 +32,13 @@ pub(super) struct Desk {
     pub offsets: Option<Arc<Offsets>>,
 }
 
-/// Gives the record once [`Scribe::end`] was called, and `None` if the scribe was dropped instead.
+/// Gives the record once [`RecordSender::end`] was called, and `None` if the scribe was dropped instead.
 pub(super) type Finished = JoinHandle<Option<Result<Record, RecordError>>>;
 
-impl Scribe {
-    pub fn start(desk: Desk) -> (Self, Finished) {
+impl RecordSender {
+    pub fn start(writer: RecordWriter) -> (Self, Finished) {
         let (sender, items) = mpsc::channel();
-        (Self(sender), std::thread::spawn(move || desk.work(&items)))
+        (Self(sender), std::thread::spawn(move || writer.work(&items)))
     }
 
     /// Notes an entry, with its proof if it tells of an equivocation.
@@ -62,7 +62,7 @@ impl Scribe {
     }
 }
 
-impl Desk {
+impl RecordWriter {
     fn work(mut self, items: &Receiver<Item>) -> Option<Result<Record, RecordError>> {
         let mut addressed = Vec::new();
         let mut synced = Instant::now();
@@ -89,18 +89,18 @@ impl Desk {
         let now = self.clock.now();
         for (node, bytes_addressed) in addressed.into_iter().enumerate() {
             let counters = Counters { bytes_addressed, ..Counters::default() };
-            self.recorder.note(now, node, What::Counters(counters));
+            self.recorder.note(now, node, RecordEvent::Counters(counters));
         }
         Some(self.recorder.finish(now))
     }
 
     fn write(&mut self, entry: Entry, proof: Option<Vec<u8>>) {
         self.progress.count(&entry);
-        match (entry.what, proof) {
-            (What::Equivocation { slot, .. }, Some(proof)) => {
+        match (entry.event, proof) {
+            (RecordEvent::Equivocation { slot, .. }, Some(proof)) => {
                 self.recorder.equivocation(entry.at, entry.node, slot, &proof);
             }
-            (what, _) => self.recorder.note(entry.at, entry.node, what),
+            (event, _) => self.recorder.note(entry.at, entry.node, event),
         }
     }
 }

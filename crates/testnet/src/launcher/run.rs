@@ -3,26 +3,26 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kestrel_scenario::record::{Entry, What};
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::record::{Entry, RecordEvent};
+use kestrel_scenario::script::Script;
 
 use super::clock::Clock;
-use super::record_writer::Scribe;
+use super::record_writer::RecordSender;
 use crate::scratch::Layout;
 
 /// What all the tasks of a launcher share.
 pub(super) struct Run {
-    pub plan: Arc<Plan>,
+    pub script: Arc<Script>,
     pub program: PathBuf,
     pub layout: Layout,
     pub clock: Clock,
-    pub scribe: Scribe,
+    pub record_sender: RecordSender,
     /// The threads that read blocks back.
     pub readers: tokio::runtime::Handle,
 }
 
 impl Run {
-    pub fn note(&self, node: usize, what: What) {
-        self.scribe.note(Entry { at: self.clock.now(), node, what }, None);
+    pub fn note(&self, node: usize, event: RecordEvent) {
+        self.record_sender.note(Entry { at: self.clock.now(), node, event }, None);
     }
 }

@@ -7,18 +7,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use kestrel_scenario::record::{Occasion, What};
+use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::rng;
 use kestrel_scenario::scenario::{Disk, FaultKind};
-use kestrel_scenario::script::{Cue, PlannedFault};
+use kestrel_scenario::script::{Cue, ScriptedFault};
 use kestrel_scenario::time::{Micros, NEVER, SECOND};
 use kestrel_shred::BlockRef;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::consensus::{Consensus, Heard};
+use super::consensus::{Consensus, SeenEvents};
 use super::disks;
-use super::node_process::{Life, News};
+use super::node_process::{NodeProcess, ProcessEvent};
 use super::run::Run;
 
 /// How long before an old disk's moment the bulk of it is copied.
@@ -33,24 +33,30 @@ enum Step {
     Snapshot,
 }
 
-pub(super) struct Minder {
+pub(super) struct NodeSupervisor {
     run: Arc<Run>,
     node: usize,
-    heard: Arc<watch::Sender<Heard>>,
-    life: Option<Life>,
+    seen_events: Arc<watch::Sender<SeenEvents>>,
+    process: Option<NodeProcess>,
     /// A copy that is under way, and when it began.
     copying: Option<(SystemTime, JoinHandle<io::Result<()>>)>,
 }
 
-impl Minder {
-    pub fn new(run: Arc<Run>, node: usize, heard: Heard) -> Self {
-        Self { run, node, heard: Arc::new(watch::Sender::new(heard)), life: None, copying: None }
+impl NodeSupervisor {
+    pub fn new(run: Arc<Run>, node: usize, seen_events: SeenEvents) -> Self {
+        Self {
+            run,
+            node,
+            seen_events: Arc::new(watch::Sender::new(seen_events)),
+            process: None,
+            copying: None,
+        }
     }
 
     /// Starts the node and waits for its API. If it dies instead, the error says why.
     pub async fn start(&mut self) -> io::Result<()> {
         self.spawn()?;
-        match self.hear().await {
+        match self.wait_for_start().await {
             Some(cause) => Err(io::Error::other(format!("node {} failed: {cause}", self.node))),
             None => Ok(()),
         }
@@ -58,19 +64,19 @@ impl Minder {
 
     /// Follows the node's agenda from the time `joined`, then reads its chain back.
     pub async fn play(&mut self, joined: Micros) -> io::Result<()> {
-        let plan = self.run.plan.clone();
+        let script = self.run.script.clone();
         for (at, step) in self.steps(joined) {
             self.idle(self.run.clock.sleep_until(at)).await;
             self.take(step).await?;
         }
-        self.idle(self.run.clock.sleep_until(plan.earliest_end())).await;
-        let must_catch_up = plan.must_catch_up(self.node);
-        if let (true, Some(&tip), Some(_)) = (must_catch_up, plan.chain.last(), &self.life) {
-            let (clock, mut heard) = (self.run.clock, self.heard.subscribe());
+        self.idle(self.run.clock.sleep_until(script.earliest_end())).await;
+        let must_catch_up = script.must_catch_up(self.node);
+        if let (true, Some(&tip), Some(_)) = (must_catch_up, script.chain.last(), &self.process) {
+            let (clock, mut seen_events) = (self.run.clock, self.seen_events.subscribe());
             let caught_up = async {
                 tokio::select! {
-                    _ = heard.wait_for(|heard| heard.has_rooted(tip)) => {}
-                    () = clock.sleep_until(plan.deadline()) => {}
+                    _ = seen_events.wait_for(|seen_events| seen_events.has_rooted(tip)) => {}
+                    () = clock.sleep_until(script.deadline()) => {}
                 }
             };
             self.idle(caught_up).await;
@@ -80,28 +86,28 @@ impl Minder {
     }
 
     async fn read_last(&mut self, must_catch_up: bool) {
-        let Some(life) = &mut self.life else { return };
+        let Some(process) = &mut self.process else { return };
         // The last reading is the checker's work, not the node's.
-        life.stop_counting_cpu();
-        let Some(consensus) = life.consensus().filter(|_| !life.is_paused()) else { return };
+        process.stop_counting_cpu();
+        let Some(consensus) = process.consensus().filter(|_| !process.is_paused()) else { return };
         if must_catch_up {
             return self.idle(consensus.read_final()).await;
         }
         // It may go on completing blocks to the last moment, and each that is noted must be read.
-        life.hang_up();
-        self.idle(consensus.read_each(self.held(), Occasion::Final)).await;
+        process.cancel_calls();
+        self.idle(consensus.read_each(self.held(), ReadReason::Final)).await;
     }
 
     /// The blocks of the chain that the node has completed on its present disk, newest first: those
     /// are the likeliest to be lost in a crash, and the first that repair would bring back.
     fn held(&self) -> Vec<BlockRef> {
-        let chain = self.run.plan.chain.iter().rev().copied();
-        chain.filter(|&block| self.heard.borrow().has_completed(block)).collect()
+        let chain = self.run.script.chain.iter().rev().copied();
+        chain.filter(|&block| self.seen_events.borrow().has_completed(block)).collect()
     }
 
     /// The id of the node's process, if it has one.
     pub fn pid(&self) -> Option<u32> {
-        self.life.as_ref()?.pid()
+        self.process.as_ref()?.pid()
     }
 
     pub fn node(&self) -> usize {
@@ -110,30 +116,32 @@ impl Minder {
 
     /// Notes what the node's process has cost. Call it once, as the last thing before it ends.
     pub async fn account(&mut self) {
-        if let Some(life) = &mut self.life {
-            life.account().await;
+        if let Some(process) = &mut self.process {
+            process.account().await;
         }
     }
 
     /// Ends every call to the node, and leaves it running.
-    pub fn hang_up(&mut self) {
-        self.life.iter_mut().for_each(Life::hang_up);
+    pub fn cancel_calls(&mut self) {
+        self.process.iter_mut().for_each(NodeProcess::cancel_calls);
     }
 
     pub async fn kill(&mut self) {
-        if let Some(life) = self.life.take() {
-            life.kill().await;
+        if let Some(process) = self.process.take() {
+            process.kill().await;
         }
     }
 
     /// What is left to do for a launcher that joined the run at `joined`.
     fn steps(&self, joined: Micros) -> Vec<(Micros, Step)> {
-        let plan = &self.run.plan;
+        let script = &self.run.script;
         let matters = |&(at, cue): &(Micros, Cue)| match cue {
-            Cue::BeginFault(fault) | Cue::EndFault(fault) => plan.faults[fault].span.until > joined,
+            Cue::BeginFault(fault) | Cue::EndFault(fault) => {
+                script.faults[fault].span.until > joined
+            }
             Cue::AddEpochs(_) | Cue::SetRoot(_) | Cue::Publish(_) => at >= joined,
         };
-        let cues = plan.agenda(self.node).into_iter().filter(matters);
+        let cues = script.agenda(self.node).into_iter().filter(matters);
         let mut steps = Vec::from_iter(cues.map(|(at, cue)| (at, Step::Cue(cue))));
         let mut up_since = 0;
         for fault in self.crashes() {
@@ -147,12 +155,12 @@ impl Minder {
             up_since = fault.span.until;
         }
         steps.sort_unstable();
-        steps.retain(|&(at, _)| at <= plan.deadline());
+        steps.retain(|&(at, _)| at <= script.deadline());
         steps
     }
 
-    fn crashes(&self) -> impl Iterator<Item = &PlannedFault> {
-        let faults = self.run.plan.faults_of(self.node).map(|(_, fault)| fault);
+    fn crashes(&self) -> impl Iterator<Item = &ScriptedFault> {
+        let faults = self.run.script.faults_of(self.node).map(|(_, fault)| fault);
         faults.filter(|fault| matches!(fault.kind, FaultKind::Crash { .. }))
     }
 
@@ -163,8 +171,8 @@ impl Minder {
             Step::Cue(Cue::AddEpochs(_)) => unreachable!("`launch` refuses a plan with epochs"),
             Step::Cue(Cue::SetRoot(root)) => self.call(|consensus| consensus.set_root(root)),
             Step::Cue(Cue::Publish(slot)) => {
-                // The node's mischief sends a broken block by itself.
-                if self.run.plan.slot(slot).is_some_and(|slot| !slot.is_broken()) {
+                // The node's adversary sends a broken block by itself.
+                if self.run.script.slot(slot).is_some_and(|slot| !slot.is_broken()) {
                     self.call(|consensus| consensus.publish(slot));
                 }
             }
@@ -181,24 +189,26 @@ impl Minder {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        if let Some(life) = &mut self.life {
-            life.call(call);
+        if let Some(process) = &mut self.process {
+            process.call(call);
         }
     }
 
     async fn begin(&mut self, fault: usize) -> io::Result<()> {
-        let PlannedFault { kind, span, .. } = self.run.plan.faults[fault];
-        self.run.note(self.node, What::FaultBegan { fault });
-        match (kind, &mut self.life) {
-            (FaultKind::Pause {}, Some(life)) => life.pause().await,
+        let ScriptedFault { kind, span, .. } = self.run.script.faults[fault];
+        self.run.note(self.node, RecordEvent::FaultBegan { fault });
+        match (kind, &mut self.process) {
+            (FaultKind::Pause {}, Some(process)) => process.pause().await,
             (FaultKind::Crash { disk }, _) => {
                 self.account().await;
                 self.kill().await;
                 if span.until < NEVER {
                     let (layout, node) = (self.run.layout.clone(), self.node);
-                    let mut rng = rng::stream(self.run.plan.scenario.seed, "disk", node as u64);
-                    spawn_blocking(move || disks::spoil(&layout, node, fault, disk, &mut rng))
-                        .await??;
+                    let mut rng = rng::stream(self.run.script.scenario.seed, "disk", node as u64);
+                    spawn_blocking(move || {
+                        disks::apply_disk_fault(&layout, node, fault, disk, &mut rng)
+                    })
+                    .await??;
                 }
             }
             _ => {}
@@ -207,9 +217,9 @@ impl Minder {
     }
 
     fn end(&mut self, fault: usize) -> io::Result<()> {
-        self.run.note(self.node, What::FaultEnded { fault });
-        match (self.run.plan.faults[fault].kind, &mut self.life) {
-            (FaultKind::Pause {}, Some(life)) => life.resume(),
+        self.run.note(self.node, RecordEvent::FaultEnded { fault });
+        match (self.run.script.faults[fault].kind, &mut self.process) {
+            (FaultKind::Pause {}, Some(process)) => process.resume(),
             (FaultKind::Crash { .. }, _) => self.spawn()?,
             _ => {}
         }
@@ -221,9 +231,10 @@ impl Minder {
         let losses = self.crashes().filter(|fault| fault.kind.loses_data());
         if let Some(lost) = losses.filter(|fault| fault.reach().from <= now).last() {
             let down_by = lost.span.from + lost.external_margin.unwrap_or(SECOND);
-            self.heard.send_modify(|heard| heard.lose_disk(down_by.min(lost.span.until)));
+            self.seen_events
+                .send_modify(|seen_events| seen_events.lose_disk(down_by.min(lost.span.until)));
         }
-        self.life = Some(Life::begin(&self.run, self.node)?);
+        self.process = Some(NodeProcess::begin(&self.run, self.node)?);
         Ok(())
     }
 
@@ -235,8 +246,8 @@ impl Minder {
     async fn snapshot(&mut self) -> io::Result<()> {
         let Some((since, ahead)) = self.copying.take() else { return Ok(()) };
         ahead.await??;
-        let frozen = match &self.life {
-            Some(life) => Some(life.freeze().await),
+        let frozen = match &self.process {
+            Some(process) => Some(process.freeze().await),
             None => None,
         };
         let copied = self.copy(since).await;
@@ -247,43 +258,43 @@ impl Minder {
     /// Looks after the process until `done`.
     async fn idle(&mut self, done: impl Future<Output = ()>) {
         let mut done = std::pin::pin!(done);
-        while let Some(life) = &mut self.life {
+        while let Some(process) = &mut self.process {
             tokio::select! {
                 () = &mut done => return,
-                news = life.news() => drop(self.act_on(news).await),
+                process_event = process.process_event() => drop(self.act_on(process_event).await),
             }
         }
         done.await;
     }
 
     /// Waits for the process's first news. Returns why it died, if that is the news.
-    async fn hear(&mut self) -> Option<String> {
-        let news = self.life.as_mut()?.news().await;
-        self.act_on(news).await
+    async fn wait_for_start(&mut self) -> Option<String> {
+        let process_event = self.process.as_mut()?.process_event().await;
+        self.act_on(process_event).await
     }
 
-    async fn act_on(&mut self, news: News) -> Option<String> {
-        let error = match news {
-            News::Listening => self.greet().await.err()?.message().to_owned(),
-            News::Died(error) => error,
+    async fn act_on(&mut self, process_event: ProcessEvent) -> Option<String> {
+        let error = match process_event {
+            ProcessEvent::Listening => self.connect_client().await.err()?.message().to_owned(),
+            ProcessEvent::Died(error) => error,
         };
-        self.run.note(self.node, What::Died { error: error.clone() });
+        self.run.note(self.node, RecordEvent::Died { error: error.clone() });
         self.kill().await;
         Some(error)
     }
 
     /// Takes up with a process whose API has opened.
-    async fn greet(&mut self) -> Result<(), kestrel_api::Status> {
+    async fn connect_client(&mut self) -> Result<(), kestrel_api::Status> {
         let held = self.held();
-        let Some(life) = &mut self.life else { return Ok(()) };
-        life.connect().await?;
-        self.run.note(self.node, What::Up);
-        let plan = &self.run.plan;
-        life.call(|consensus| consensus.read_each(held, Occasion::Restarted));
-        if let Some(root) = plan.root_at(self.run.clock.now()) {
-            life.call(|consensus| consensus.set_root(root));
+        let Some(process) = &mut self.process else { return Ok(()) };
+        process.connect().await?;
+        self.run.note(self.node, RecordEvent::Up);
+        let script = &self.run.script;
+        process.call(|consensus| consensus.read_each(held, ReadReason::Restarted));
+        if let Some(root) = script.root_at(self.run.clock.now()) {
+            process.call(|consensus| consensus.set_root(root));
         }
-        life.call(|consensus| consensus.follow(self.heard.clone()));
+        process.call(|consensus| consensus.follow(self.seen_events.clone()));
         Ok(())
     }
 }

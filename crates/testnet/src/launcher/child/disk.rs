@@ -1,11 +1,11 @@
-//! The real disk, which is full whenever the plan says so.
+//! The real disk, which is full whenever the script says so.
 
 use std::io;
 use std::path::Path;
 
 use kestrel_node::store::{Access, Disk, DiskFile, OsDisk};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::Span;
 
 use crate::launcher::clock::Clock;
@@ -18,8 +18,8 @@ pub(super) struct FillingDisk {
 }
 
 impl FillingDisk {
-    pub fn new(plan: &Plan, node: usize, clock: Clock) -> Self {
-        let full = (plan.faults_of(node).map(|(_, fault)| fault))
+    pub fn new(script: &Script, node: usize, clock: Clock) -> Self {
+        let full = (script.faults_of(node).map(|(_, fault)| fault))
             .filter(|fault| fault.kind == FaultKind::DiskFull {} && fault.external_margin.is_none())
             .map(|fault| fault.span);
         Self { full: full.collect(), clock }

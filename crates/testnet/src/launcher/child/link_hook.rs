@@ -1,21 +1,21 @@
-//! Stands between a node and its socket, and plays the network and the node's mischief.
+//! Stands between a node and its socket, and plays the network and the node's adversary.
 //!
-//! A packet from the node passes its [`Mischief`], if it has any, and then its [`Link`]. It waits
+//! A packet from the node passes its [`Adversary`], if it has any, and then its [`Link`]. It waits
 //! out its delay here at the sender, and then really crosses the kernel. So a node that is killed
 //! or frozen takes its packets in flight with it, which is harsher than a real network.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use kestrel_adversary::{Datagram, Mischief};
+use kestrel_adversary::{Adversary, Datagram};
 use kestrel_node::{Hook, Wire};
 use kestrel_protocol::{Cluster, Time, Transmit, Uncached, ValidatorIndex};
 use kestrel_scenario::link::{Link, Network};
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, Micros, NEVER};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::{Note, Tally};
+use super::{ChildMessage, Tally};
 
 /// Packets that are being delayed until one time.
 #[derive(Default)]
@@ -24,9 +24,9 @@ struct Held {
     arriving: Vec<Vec<u8>>,
 }
 
-pub(super) struct Rig {
+pub(super) struct LinkHook {
     link: Link,
-    mischief: Option<Mischief>,
+    adversary: Option<Adversary>,
     /// By the time of their release. It holds what the node sends during the longest delay.
     held: BTreeMap<Micros, Held>,
     /// Former values of that map, whose memory is used again.
@@ -39,25 +39,25 @@ pub(super) struct Rig {
     tally: Arc<Mutex<Tally>>,
     /// To whom each packet since the last tick was sent, and its length.
     untallied: Vec<(usize, usize)>,
-    notes: UnboundedSender<Note>,
+    notes: UnboundedSender<ChildMessage>,
 }
 
-impl Rig {
+impl LinkHook {
     /// The rig of `node`.
     pub fn new(
-        plan: &Arc<Plan>,
+        script: &Arc<Script>,
         cluster: &Cluster,
         node: usize,
         now: Micros,
         tally: Arc<Mutex<Tally>>,
-        notes: UnboundedSender<Note>,
+        notes: UnboundedSender<ChildMessage>,
     ) -> Self {
-        tally.lock().expect("no holder panics").addressed = vec![0; plan.world.nodes.len()];
-        let grain = time::from_ms((plan.scenario.network.jitter_ms / 2.0).clamp(1.0, 2.5));
+        tally.lock().expect("no holder panics").addressed = vec![0; script.world.nodes.len()];
+        let grain = time::from_ms((script.scenario.network.jitter_ms / 2.0).clamp(1.0, 2.5));
         Self {
-            link: Link::new(Network::new(plan.clone()), node).beside_jitter(grain),
+            link: Link::new(Network::new(script.clone()), node).beside_jitter(grain),
             grain,
-            mischief: Mischief::new(plan, &Arc::new(cluster.clone()), node, &Uncached, now),
+            adversary: Adversary::new(script, &Arc::new(cluster.clone()), node, &Uncached, now),
             held: BTreeMap::new(),
             emptied: Vec::new(),
             genesis: (cluster.clock().genesis.0 / 1_000) as Micros,
@@ -103,13 +103,13 @@ impl Rig {
             .or_insert_with(|| self.emptied.pop().unwrap_or_default())
     }
 
-    fn drain_mischief(&mut self, wire: &mut Wire) {
-        while let Some((to, datagram)) = self.mischief.as_mut().and_then(Mischief::poll_send) {
+    fn drain_adversary(&mut self, wire: &mut Wire) {
+        while let Some((to, datagram)) = self.adversary.as_mut().and_then(Adversary::poll_send) {
             self.send(wire, to, datagram);
         }
-        while let Some(slot) = self.mischief.as_mut().and_then(Mischief::poll_cheated) {
+        while let Some(slot) = self.adversary.as_mut().and_then(Adversary::poll_cheated) {
             // Nobody listens only once the process is ending.
-            let _ = self.notes.send(Note::Cheated(slot));
+            let _ = self.notes.send(ChildMessage::Cheated(slot));
         }
     }
 }
@@ -121,14 +121,14 @@ fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Datagram) {
     }
 }
 
-impl Hook for Rig {
+impl Hook for LinkHook {
     fn outgoing(&mut self, wire: &mut Wire, Transmit { to, packet, .. }: Transmit) {
         let now = self.now(wire);
-        match &mut self.mischief {
-            Some(mischief) => mischief.pass(now, to.get(), packet),
+        match &mut self.adversary {
+            Some(adversary) => adversary.pass(now, to.get(), packet),
             None => return self.send(wire, to.get(), Datagram::Packet(packet)),
         }
-        self.drain_mischief(wire);
+        self.drain_adversary(wire);
     }
 
     fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
@@ -152,9 +152,9 @@ impl Hook for Rig {
             held.arriving.clear();
             self.emptied.push(held);
         }
-        if let Some(mischief) = &mut self.mischief {
-            mischief.tick(now);
-            self.drain_mischief(wire);
+        if let Some(adversary) = &mut self.adversary {
+            adversary.tick(now);
+            self.drain_adversary(wire);
         }
         self.update_tally();
     }
@@ -164,7 +164,7 @@ impl Hook for Rig {
             return Time(0);
         }
         let held = self.held.keys().next().copied().unwrap_or(NEVER);
-        match held.min(self.mischief.as_ref().map_or(NEVER, Mischief::next_deadline)) {
+        match held.min(self.adversary.as_ref().map_or(NEVER, Adversary::next_deadline)) {
             NEVER.. => Time::NEVER,
             at => Time((at + self.genesis) as u64 * 1_000),
         }

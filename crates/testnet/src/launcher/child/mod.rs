@@ -1,8 +1,8 @@
 //! One node's process: the ordinary node and its API, with the scenario wrapped around them.
 //!
 //! The wrapping uses the seams that any user of the node library has: a hook on the wire, a disk,
-//! and a clock offset. It follows the plan by the clock, so the launcher gives it no orders. What
-//! only the wrapping knows, it prints as [`Note`]s, one to a line.
+//! and a clock offset. It follows the script by the clock, so the launcher gives it no orders. What
+//! only the wrapping knows, it prints as [`ChildMessage`]s, one to a line.
 
 mod disk;
 mod link_hook;
@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use kestrel_api::server::{Options, Server};
 use kestrel_node::{Config, Node};
 use kestrel_scenario::record::Counters;
-use kestrel_scenario::script::Plan;
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::MILLI;
 use kestrel_shred::Slot;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::disk::FillingDisk;
-use self::link_hook::Rig;
+use self::link_hook::LinkHook;
 use super::clock::Clock;
 use crate::process;
 use crate::process::cores;
@@ -36,7 +36,7 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// What a node's process tells the launcher.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Note {
+pub(super) enum ChildMessage {
     /// The API is open.
     Listening,
     /// The node has sent the last of its cheat.
@@ -57,21 +57,21 @@ pub(super) struct Tally {
 pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     process::die_with_launcher()?;
     let layout = Layout(folder.to_owned());
-    let plan: Arc<Plan> = serde_json::from_slice(&std::fs::read(layout.plan())?)?;
+    let script: Arc<Script> = serde_json::from_slice(&std::fs::read(layout.script())?)?;
     let cluster = kestrel_node::read_validator_file(&layout.validators())?;
     let clock = Clock::new(cluster.clock().genesis.0 / 1_000_000);
 
     let (notes, to_print) = mpsc::unbounded_channel();
     let tally = Arc::<Mutex<Tally>>::default();
-    let skew_ms = plan.world.nodes[node].clock_skew / MILLI;
-    let rig = Rig::new(&plan, &cluster, node, clock.now(), tally.clone(), notes);
-    let mut config = Config::new(cluster, plan.test_key(node), layout.data(node));
-    config.hook = Some(Box::new(rig));
-    config.disk = Some(Arc::new(FillingDisk::new(&plan, node, clock)));
-    let steps = plan.clone();
+    let skew_ms = script.world.nodes[node].clock_skew / MILLI;
+    let link_hook = LinkHook::new(&script, &cluster, node, clock.now(), tally.clone(), notes);
+    let mut config = Config::new(cluster, script.test_key(node), layout.data(node));
+    config.hook = Some(Box::new(link_hook));
+    config.disk = Some(Arc::new(FillingDisk::new(&script, node, clock)));
+    let steps = script.clone();
     config.clock_offset = Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
-    config.turn *= crowding(&plan, node);
-    if plan.world.nodes[node].link_mbit > 0 {
+    config.turn *= crowding(&script, node);
+    if script.world.nodes[node].link_mbit > 0 {
         // Junk must take its share of the link, so the rig has to see it.
         config.flood_filter_threads = 0;
     }
@@ -90,19 +90,19 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
 
 /// How many times longer than usual the turns of `node` are. Waking costs more than a few packets
 /// do, and a core cannot wake dozens of processes every millisecond.
-fn crowding(plan: &Plan, node: usize) -> u32 {
-    let neighbours = plan.world.nodes_on(plan.world.host_of(node)).count();
+fn crowding(script: &Script, node: usize) -> u32 {
+    let neighbours = script.world.nodes_on(script.world.host_of(node)).count();
     (neighbours * CORES_PER_NODE / cores()).clamp(1, MOST_CROWDING) as u32
 }
 
-/// Keeps the launcher informed. `notes` gets at most one for each slot of the plan.
+/// Keeps the launcher informed. `notes` gets at most one for each slot of the script.
 async fn inform(
     node: &Node,
     tally: &Mutex<Tally>,
-    mut notes: mpsc::UnboundedReceiver<Note>,
+    mut notes: mpsc::UnboundedReceiver<ChildMessage>,
 ) -> Result<(), Failure> {
     let mut asked = signal(SignalKind::user_defined1())?;
-    let mut note = Note::Listening;
+    let mut note = ChildMessage::Listening;
     loop {
         writeln!(std::io::stdout(), "{}", serde_json::to_string(&note)?)?;
         note = tokio::select! {
@@ -111,7 +111,7 @@ async fn inform(
                 let network = node.stats().await?.network;
                 let mut tally = tally.lock().expect("no holder panics").clone();
                 tally.counters.uninjected_drops = network.socket_drops + network.send_drops;
-                Note::Tally(tally)
+                ChildMessage::Tally(tally)
             }
         };
     }
