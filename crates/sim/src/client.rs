@@ -9,6 +9,7 @@ use kestrel_protocol::{Event, Protocol, StoreReader, Time};
 use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::script::ScriptedSlot;
 use kestrel_scenario::time::{MILLI, Micros, NEVER};
+use kestrel_scenario::to_record_event;
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
 
 use crate::context::Shared;
@@ -213,36 +214,24 @@ impl Client {
         self.note(at, RecordEvent::PublishFailed { slot, error });
     }
 
+    /// Records one of the node's events, and reacts to it as consensus would.
     pub fn handle_event(&mut self, at: Micros, event: Event, store: &mut Store) {
-        let event = match event {
-            Event::Complete { info, repaired, later_wave } => {
-                let (block, parent, len) = (info.block, info.parent, info.len.into());
-                self.note(at, RecordEvent::Complete { block, parent, len, repaired, later_wave });
-                self.completed.insert(block);
-                return self.read(at, block, ReadReason::Completed, store);
+        if let Event::Equivocation(proof) = event {
+            return self.notes.push((at, RecordItem::Equivocation(proof)));
+        }
+        if let Some(recorded) = to_record_event!(Event, &event) {
+            self.note(at, recorded);
+        }
+        match event {
+            Event::Complete { info, .. } => {
+                self.completed.insert(info.block);
+                self.read(at, info.block, ReadReason::Completed, store);
             }
-            Event::Equivocation(proof) => {
-                return self.notes.push((at, RecordItem::Equivocation(proof)));
-            }
-            Event::PublishFailed(slot, error) => return self.give_up(at, slot, error.to_string()),
-            Event::Voided(block) => {
-                self.completed.remove(&block);
-                RecordEvent::Voided { block }
-            }
-            Event::ProofVoided(slot) => RecordEvent::ProofVoided { slot },
-            Event::EpochAdded(first_slot) => return self.epoch_added(at, first_slot),
-            Event::SetAvailable { .. } | Event::NotReady(_) | Event::DiskRecovered => return,
-            Event::Connected(block) => RecordEvent::Connected { block },
-            Event::Missing(slot) => RecordEvent::Missing { slot },
-            Event::Invalid(slot) => RecordEvent::Invalid { slot },
-            Event::Rooted(root) => RecordEvent::Rooted { root },
-            Event::RootRefused(root) => RecordEvent::RootRefused { root },
-            Event::Pruned(block) => RecordEvent::Pruned { block },
-            Event::Sent(block) => RecordEvent::Sent { slot: block.slot },
-            Event::Ready => RecordEvent::Ready,
-            Event::DiskFault => RecordEvent::DiskFault,
-        };
-        self.note(at, event);
+            Event::Voided(block) => _ = self.completed.remove(&block),
+            Event::PublishFailed(slot, error) => self.give_up(at, slot, error.to_string()),
+            Event::EpochAdded(first_slot) => self.epoch_added(at, first_slot),
+            _ => {}
+        }
     }
 
     /// A subscription that resumes is told of the stored proofs. One may be news, if the node was

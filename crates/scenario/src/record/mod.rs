@@ -5,6 +5,7 @@
 //! Each [`RecordEvent`] says when the checker expects it. What is not recorded did not happen.
 
 mod file;
+mod node_event;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{Entry, ReadReason, RecordEvent};
 use kestrel_scenario::script::ScriptedFault;
 use kestrel_scenario::time::{MILLI, Micros};
+use kestrel_scenario::to_record_event;
 use kestrel_shred::{BlockRef, Slot};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -186,7 +187,11 @@ impl Consensus {
         completed: &mpsc::UnboundedSender<BlockRef>,
     ) {
         while let Ok(timed) = events.next().await {
-            let Some((event, proof)) = describe(timed.event.clone()) else { continue };
+            let Some(event) = to_record_event!(Event, &timed.event) else { continue };
+            let proof = match &timed.event {
+                Event::Equivocation(proof) => Some(proof.to_bytes()),
+                _ => None,
+            };
             let at = self.run.clock.now();
             let mut is_new = true;
             if let Some(fact) = Fact::of(&event) {
@@ -269,40 +274,4 @@ impl Consensus {
             }
         }
     }
-}
-
-/// An event as the record has it, and the proof that comes with it.
-fn describe(event: Event) -> Option<(RecordEvent, Option<Vec<u8>>)> {
-    let event = match event {
-        Event::Equivocation(proof) => {
-            let bytes = proof.to_bytes();
-            let event = RecordEvent::Equivocation { slot: proof.slot(), proof: Digest::of(&bytes) };
-            return Some((event, Some(bytes)));
-        }
-        Event::Complete { info, repaired, later_wave } => RecordEvent::Complete {
-            block: info.block,
-            parent: info.parent,
-            len: info.len.into(),
-            repaired,
-            later_wave,
-        },
-        Event::Connected(block) => RecordEvent::Connected { block },
-        Event::Missing(slot) => RecordEvent::Missing { slot },
-        Event::Invalid(slot) => RecordEvent::Invalid { slot },
-        Event::Rooted(root) => RecordEvent::Rooted { root },
-        Event::RootRefused(root) => RecordEvent::RootRefused { root },
-        Event::Pruned(block) => RecordEvent::Pruned { block },
-        Event::Sent(block) => RecordEvent::Sent { slot: block.slot },
-        Event::Ready => RecordEvent::Ready,
-        Event::DiskFault => RecordEvent::DiskFault,
-        Event::Voided(block) => RecordEvent::Voided { block },
-        Event::ProofVoided(slot) => RecordEvent::ProofVoided { slot },
-        // The call that published says why it failed.
-        Event::PublishFailed(..)
-        | Event::NotReady(_)
-        | Event::EpochAdded(_)
-        | Event::DiskRecovered => return None,
-        _ => return None,
-    };
-    Some((event, None))
 }
