@@ -3,7 +3,7 @@
 **The problem.** A checker that only looks for bad events passes an empty record. The likeliest way for a run to go wrong
 unseen is a runner that stops listening, skips a fault or loses a host's file.
 
-**The choice.** The plan goes into the record, so the checker knows what should be there, and absence counts against the
+**The choice.** The script goes into the record, so the checker knows what should be there, and absence counts against the
 run: a rooted block that was not read back from a node counts as missing there, a block whose last shred was not
 recorded as sent counts as late on every node, and a planned fault that was never applied invalidates the run, since its
 nodes would be excused from the promises without having suffered it. The other way, with runners counting their own

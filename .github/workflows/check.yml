@@ -37,7 +37,7 @@ jobs:
           toolchain: ${{ matrix.toolchain }}
       - run: just test test-library
 
-  # The library's portable sockets, and the coder and hasher on ARM. The lab needs Linux.
+  # The library's portable sockets, and the coder and hasher on ARM. `kestrel-testnet` needs Linux.
   macos:
     runs-on: macos-latest
     steps:

@@ -1,6 +1,8 @@
-//! A leader that sends something that is no block: badly coded, or cut off half way.
+//! A leader that sends shreds which make no valid block: they are badly coded, or they stop half
+//! way.
 //!
-//! The honest node takes no part, or it would hold a whole block and serve it to whoever asked.
+//! The honest node takes no part in this. If it did, it would hold a whole block, and serve that to
+//! whoever asked.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,7 +18,8 @@ pub(crate) struct BrokenBlock {
     script: Arc<Script>,
     cluster: Arc<Cluster>,
     scripted: ScriptedSlot,
-    /// Each shred with its time and its head, in order; `None` until the slot starts.
+    /// The shreds to send, in order, each with its time and its head. This is `None` until the slot
+    /// starts.
     unsent: Option<VecDeque<(Micros, usize, Shred)>>,
 }
 
@@ -34,7 +37,7 @@ impl BrokenBlock {
         })
     }
 
-    /// Sends what is due, and says whether there is more to do.
+    /// Sends what is due, and returns whether there is more to send.
     pub fn tick(&mut self, now: Micros, out: &mut Outbox) -> bool {
         if now < self.next_deadline() {
             return true;
@@ -75,7 +78,8 @@ impl BrokenBlock {
         (0..).zip(sets.iter().flat_map(CodedSet::shreds).map(Shred::from)).map(timed).collect()
     }
 
-    /// Alters one recovery shred of the first of `sets`, and signs them all again as one chain.
+    /// Alters one recovery shred of the first of `sets`, and signs all the sets again so that they
+    /// form one chain.
     fn spoil(&self, sets: &mut [CodedSet]) {
         let key = self.script.test_key(self.scripted.leader);
         let mut previous = sets[0].header().previous;

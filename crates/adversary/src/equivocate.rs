@@ -1,10 +1,12 @@
 //! A leader that signs several versions of its slot.
 //!
 //! The honest node publishes the version that is finalized, so it paces the block, picks the heads
-//! and serves repair. This puts the same place of other versions in each tree shred's stead.
+//! and serves repair. This module replaces some of that node's shreds with the shred at the same
+//! position in another version.
 //!
-//! Nobody can prove what only mute nodes were sent. So if the heads that could speak up did not get
-//! two versions between them, the slot's victim is sent the end of what they lack.
+//! Nobody can prove an equivocation if one version went only to *mute* nodes, which a fault keeps
+//! from passing it on. So if the other heads did not get two versions between them, the slot's
+//! victim is sent the last sets of the versions that they lack.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,15 +19,17 @@ use kestrel_shred::{CodedSet, SetId, Shred, Slot};
 
 use crate::outbox::Outbox;
 
-/// A set's number and a shred's index.
+/// A shred's position in a block: its set's number, and its index in that set.
 type Place = (u16, u8);
 
-/// The sets of one version, by number.
+/// The sets of one version, in order.
 struct Version {
     ids: Vec<SetId>,
-    /// Empty if the node's own shreds will do, since this memory is counted as the node's.
+    /// The coded sets. This is empty if the node's own shreds can be used, because this memory is
+    /// counted as the node's.
     sets: Vec<CodedSet>,
-    /// Whether a node that is not mute was sent any of it, or can fetch it from the leader.
+    /// Whether any of this version went to a node that is not mute, or can be fetched from the
+    /// leader.
     is_out: bool,
 }
 
@@ -34,13 +38,14 @@ pub(crate) struct Equivocator {
     scripted: ScriptedSlot,
     how: EquivocationStyle,
     victim: usize,
-    /// They are made when the first shred passes.
+    /// The versions, which are shredded when the node sends its first shred.
     versions: Vec<Version>,
-    /// The places that the node has yet to send for the first time.
+    /// The positions that the node has not yet sent for the first time.
     unsent: BTreeSet<Place>,
-    /// What the later versions owe under [`EquivocationStyle::Late`], in order: at most one entry for each place.
+    /// The shreds that [`EquivocationStyle::Late`] has still to send of the later versions, in
+    /// order. There is at most one entry for each position.
     postponed: VecDeque<(Micros, usize, Route, Place)>,
-    /// When the node can have no more to send.
+    /// The time after which the node can have no more shreds of this slot to send.
     over_at: Micros,
 }
 
@@ -63,7 +68,8 @@ impl Equivocator {
         self.scripted.slot
     }
 
-    /// Takes a tree shred of the slot, on its way from the node to its `head`.
+    /// Takes one of the slot's shreds on its way from the node to `head`, and sends the versions
+    /// that the style calls for.
     pub fn pass(
         &mut self,
         now: Micros,
@@ -85,7 +91,8 @@ impl Equivocator {
         self.send(now, head, version, (route, place), Some(shred), out);
         let is_first = self.unsent.remove(&place);
         match self.how {
-            // Also when it is sent again, since the first heads may all have been dead.
+            // This applies to a shred that is sent again too, because its first head may have been
+            // dead.
             EquivocationStyle::Tail => {
                 self.send_later_versions(now, head, (route, place), Some(shred), out)
             }
@@ -103,7 +110,7 @@ impl Equivocator {
         }
     }
 
-    /// Sends what is due, and says whether there may be more to do.
+    /// Sends what is due, and returns whether there may be more to send.
     pub fn tick(&mut self, now: Micros, out: &mut Outbox) -> bool {
         while let Some((_, head, route, place)) = self.postponed.pop_front_if(|due| due.0 <= now) {
             self.send_later_versions(now, head, (route, place), None, out);
@@ -132,7 +139,8 @@ impl Equivocator {
         }
     }
 
-    /// Sends one place of each version but the first, wherever it differs from the first.
+    /// Sends the shred at one position from every version but the first, if its set differs from
+    /// the first version's.
     fn send_later_versions(
         &mut self,
         now: Micros,
@@ -172,7 +180,8 @@ impl Equivocator {
         if !is_mute(&self.script, self.victim, now) {
             let hidden = self.versions.iter().filter(|version| !version.is_out);
             let lacking = 2usize.saturating_sub(self.versions.len() - hidden.clone().count());
-            // The last set alone may be short enough for one run of losses to take it.
+            // Send the last two sets, because the last one alone may be so short that one burst of
+            // loss takes all of it.
             let ends = hidden.take(lacking).flat_map(|version| version.sets.iter().rev().take(2));
             for shred in ends.flat_map(CodedSet::shreds) {
                 out.seal(self.victim, Body::Shred(route, shred.into()));
@@ -187,7 +196,7 @@ fn is_mute(script: &Script, node: usize, now: Micros) -> bool {
     use FaultKind::{Absent, Crash, Cut, Garble, LateEpoch, Partition, Pause, Withhold};
     let soon = Span::new(now, now + ON_TIME);
     script.faults_of(node).any(|(_, fault)| match fault.kind {
-        // The node still gets what it is sent, so it can speak up if the fault is soon over.
+        // The node still receives what it is sent, so it can pass that on if the fault ends soon.
         Pause {} | Partition { one_way: true } => fault.reach().contains(soon.until),
         Crash { .. } | Cut {} | Partition { .. } | Withhold {} | Garble {} => {
             fault.reach().overlaps(soon)

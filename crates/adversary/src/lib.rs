@@ -1,15 +1,18 @@
 //! Misbehaving nodes, made by wrapping an honest one from outside.
 //!
-//! A [`Adversary`] sees each packet that its node sends, and drops it, alters it or lets it pass.
-//! It also sends packets of its own. It is pure and seeded, and both modes share it. A runner
+//! An [`Adversary`] sees each packet that its node sends, and drops it, alters it or lets it pass.
+//! It also sends packets of its own. It does no I/O and draws from the scenario's seed, and the
+//! simulator and real clusters both use it. A runner does four things:
 //!
-//! - hands every packet from the node to [`Adversary::pass`],
-//! - calls [`Adversary::tick`] at [`Adversary::next_deadline`],
-//! - sends whatever [`Adversary::poll_send`] gives, and notes [`Adversary::poll_cheated`],
-//! - and has the node publish a slot's finalized version as usual, unless the slot
-//!   [is broken](kestrel_scenario::script::ScriptedSlot::is_broken): then the node is not asked to publish.
+//! - It hands every packet from the node to [`Adversary::pass`].
+//! - It calls [`Adversary::tick`] at [`Adversary::next_deadline`].
+//! - It sends whatever [`Adversary::poll_send`] returns, and records what
+//!   [`Adversary::poll_cheated`] returns.
+//! - It has the node publish a slot's finalized version as usual, unless the slot
+//!   [is broken](kestrel_scenario::script::ScriptedSlot::is_broken). Then the node is not asked to
+//!   publish.
 //!
-//! Times are true times, not the node's.
+//! All times are true times, not those of the node's own clock.
 
 mod broken;
 mod equivocate;
@@ -51,7 +54,8 @@ pub struct Adversary {
 }
 
 impl Adversary {
-    /// The wrapper for `node`, whose process starts `now`; `None` if it is honest throughout.
+    /// The adversary for `node`, whose process starts at `now`, or `None` if the node is honest
+    /// throughout the run.
     pub fn new(
         script: &Arc<Script>,
         cluster: &Arc<Cluster>,
@@ -90,7 +94,7 @@ impl Adversary {
         })
     }
 
-    /// Takes a packet that the honest node sends.
+    /// Takes a packet that the honest node wants to send, and drops it, alters it or lets it pass.
     pub fn pass(&mut self, now: Micros, to: usize, packet: Packet) {
         self.noises.iter_mut().for_each(|noise| noise.remember(to, &packet, &mut self.rng));
         let during = |spans: &[Span]| spans.iter().any(|span| span.contains(now));
@@ -120,7 +124,7 @@ impl Adversary {
         }
     }
 
-    /// Sends whatever is due. Early calls are harmless.
+    /// Sends whatever is due. Calling this early is harmless.
     pub fn tick(&mut self, now: Micros) {
         self.noises.iter_mut().for_each(|noise| noise.tick(now, &mut self.rng, &mut self.outbox));
         self.equivocators.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
@@ -128,7 +132,8 @@ impl Adversary {
         self.usurpers.retain(|cheat| cheat.tick(now, &mut self.outbox));
     }
 
-    /// When to call [`Self::tick`]; [`NEVER`] if there is no need. Any call may change it.
+    /// When to call [`Self::tick`] next, or [`NEVER`] if there is no need. Any other call may
+    /// change this.
     pub fn next_deadline(&self) -> Micros {
         (self.noises.iter().map(Noise::next_deadline))
             .chain(self.equivocators.iter().map(Equivocator::next_deadline))
@@ -148,7 +153,8 @@ impl Adversary {
     }
 }
 
-/// Whether `body` holds any part of a block. The other messages make a node look alive.
+/// Whether `body` holds any part of a block. A withholder lets all other messages pass, so that it
+/// looks alive.
 fn carries_blocks(body: &Body) -> bool {
     match body {
         Body::Shred(..) => true,
@@ -156,7 +162,7 @@ fn carries_blocks(body: &Body) -> bool {
     }
 }
 
-/// A well-formed shred that differs from `shred` in one bit, anywhere.
+/// A well-formed shred that differs from `shred` in one random bit.
 fn garbled(shred: &Shred, rng: &mut Rng) -> Shred {
     loop {
         if let Ok(garbled) = Shred::parse(&flipped(shred.as_bytes(), rng)) {

@@ -1,4 +1,4 @@
-//! Packets that nobody asked for, at a steady rate, to everyone: replays and floods.
+//! Replays and floods: packets that nobody asked for, sent to everyone at a steady rate.
 
 use std::sync::Arc;
 
@@ -14,10 +14,12 @@ use kestrel_shred::{SecretKey, Shred, Shredder, Slot, Unhashed};
 
 use crate::outbox::{Datagram, Outbox, flipped};
 
-/// How many packets a replayer keeps of its latest, and of all that it ever sent.
+/// How many packets a replayer keeps in each of its two stores: the latest packets, and a sample of
+/// all that it ever sent.
 const MEMORY: usize = 1024;
 
-/// A node that was frozen does not make up for more than this much lost time.
+/// After a pause, a node sends the packets that were due in at most this much of the time that it
+/// lost.
 const LONGEST_BURST: Micros = 20 * MILLI;
 
 pub(crate) struct Noise {
@@ -54,7 +56,7 @@ impl Noise {
         Some(Self { script: script.clone(), node, span, pps: pps.into(), spent: 0, source })
     }
 
-    /// Notes a packet that the honest node sent.
+    /// Remembers a packet that the honest node sent, so that it can be replayed.
     pub fn remember(&mut self, to: usize, packet: &Packet, rng: &mut Rng) {
         if let Source::Replay(replay) = &mut self.source {
             replay.remember(to, packet, rng);
@@ -74,7 +76,7 @@ impl Noise {
         self.spent = self.spent.max(due_by(now));
     }
 
-    /// Packets go in batches, at most one a millisecond.
+    /// When the next batch of packets is due. There is at most one batch a millisecond.
     pub fn next_deadline(&self) -> Micros {
         let next = self.span.from + ((self.spent + 1) * SECOND + self.pps - 1) / self.pps;
         if next > self.span.until { NEVER } else { next + (-next).rem_euclid(MILLI) }
@@ -86,7 +88,7 @@ impl Noise {
 struct Replay {
     seen: usize,
     latest: Vec<(usize, Packet)>,
-    /// A uniform sample.
+    /// A uniform sample of everything that the node has sent.
     ever: Vec<(usize, Packet)>,
 }
 
@@ -103,7 +105,8 @@ impl Replay {
         self.seen += 1;
     }
 
-    /// A shred is sealed anew for `to`. A message goes again as it was, to whom it went before.
+    /// Replays one packet. A shred gets a new MAC, and goes to `to`. A message goes unchanged to
+    /// its original receiver.
     fn send(&self, to: usize, rng: &mut Rng, out: &mut Outbox) {
         let kept = if rng.bool() { &self.latest } else { &self.ever };
         match rng.choice(kept) {
@@ -117,9 +120,9 @@ impl Replay {
 struct Flood {
     outsider: bool,
     genesis: Time,
-    /// A shred of the running slot, right in all but who signed it.
+    /// A shred of the current slot that is valid except that the wrong key signed it.
     forgery: Option<Shred>,
-    /// Alterations of it that are ready to send.
+    /// Altered copies of `forgery` that are ready to send.
     forged: Vec<Shred>,
 }
 
@@ -128,7 +131,8 @@ impl Flood {
         let slot = Slot((now / script.time_of(1.0)) as u64);
         let body = match rng.u8(..3) {
             0 => return out.sends.push_back((to, junk(rng))),
-            // Each names a different set, so no cache spares the receiver a signature check.
+            // Each forgery names a different set, so no cache can spare the receiver a signature
+            // check.
             1 => Body::Shred(Route::Tree(RelayMapId::default()), self.forge(script, slot, rng)),
             _ => {
                 let nonce = Time(self.genesis.0 + now as u64 * 1_000 + rng.u64(..1_000_000));
@@ -136,7 +140,8 @@ impl Flood {
             }
         };
         if self.outsider {
-            // Half of the time it claims to be the validator whose place it has.
+            // Half of an outsider's packets claim to come from the validator whose place it has
+            // taken.
             let mut packet = out.authenticator.seal(ValidatorIndex(to as u32), body);
             packet.tag = rng.u64(..);
             packet.sender = if rng.bool() { packet.sender } else { KeyPrefix(rng.u64(..)) };
@@ -146,7 +151,8 @@ impl Flood {
         }
     }
 
-    /// They are made in batches, or making them would starve the node that this one wraps.
+    /// Returns the next forged shred. Forgeries are hashed in batches, because hashing them one by
+    /// one would starve the wrapped node of CPU.
     fn forge(&mut self, script: &Script, slot: Slot, rng: &mut Rng) -> Shred {
         while self.forged.is_empty() {
             let model = self.forgery(script, slot).as_bytes();
@@ -169,7 +175,7 @@ impl Flood {
     }
 }
 
-/// Random bytes, half of the time after a first byte that looks right.
+/// A datagram of random bytes. Half of them start with the right wire version.
 fn junk(rng: &mut Rng) -> Datagram {
     let mut bytes = vec![0; rng.usize(1..=MAX_DATAGRAM_BYTES)];
     rng.fill(&mut bytes);
@@ -179,7 +185,7 @@ fn junk(rng: &mut Rng) -> Datagram {
     Datagram::Raw(bytes.into())
 }
 
-/// A request for as much as one may ask, of a real block where there is one.
+/// A request for as much as the protocol allows, which names a real block where it can.
 fn costly_ask(script: &Script, running: Slot, rng: &mut Rng) -> Request {
     let scripted = &script.slots[rng.usize(..script.slots.len().min(running.0 as usize + 1))];
     let (slot, set) = (scripted.slot, scripted.block().id.into());

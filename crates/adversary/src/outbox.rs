@@ -7,7 +7,7 @@ use kestrel_protocol::{Authenticator, Body, Packet, ValidatorIndex};
 use kestrel_scenario::rng::Rng;
 use kestrel_shred::Slot;
 
-/// What goes on the wire.
+/// A datagram for the wire, which need not be a valid packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Datagram {
     /// A well-formed packet.
@@ -34,7 +34,7 @@ impl Datagram {
     }
 }
 
-/// What is ready for the runner, which drains it after every call.
+/// The output that is ready for the runner, which drains it after every call.
 pub(crate) struct Outbox {
     pub authenticator: Authenticator,
     pub sends: VecDeque<(usize, Datagram)>,

@@ -22,7 +22,7 @@ impl Bench {
         })
     }
 
-    /// At the leader, whoever else the faults pick.
+    /// A test bench at the leader, whichever other nodes the faults pick.
     fn led(faults: &str) -> Self {
         Self::at(faults, |script| script.slots[0].leader)
     }
@@ -37,7 +37,7 @@ impl Bench {
         Self { script, cluster, node, adversary }
     }
 
-    /// A fault on one node that does not lead.
+    /// A test bench at a node that does not lead, and that has a fault of this kind.
     fn bystander(kind: &str) -> Self {
         Self::new(&format!("kind = '{kind}'\nfrom_slot = 0.001\ncount = 1"))
     }
@@ -64,7 +64,7 @@ impl Bench {
         }
     }
 
-    /// All that goes out until `end`.
+    /// Every datagram that the adversary sends until `end`.
     fn sent_until(&mut self, end: Micros) -> Vec<(usize, Datagram)> {
         while self.adversary.next_deadline() <= end {
             self.adversary.tick(self.adversary.next_deadline());
@@ -72,7 +72,8 @@ impl Bench {
         std::iter::from_fn(|| self.adversary.poll_send()).collect()
     }
 
-    /// The bodies among them that their receivers would take as this node's.
+    /// The bodies of the datagrams until `end` that pass their receiver's MAC check as coming from
+    /// this node.
     fn authentic_until(&mut self, end: Micros) -> Vec<Body> {
         let key = |node| Authenticator::new(&self.cluster, &self.script.test_key(node));
         let keys = Vec::from_iter((0..5).map(key));

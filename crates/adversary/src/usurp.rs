@@ -21,7 +21,8 @@ impl Usurper {
         Self { script: script.clone(), scripted: scripted.clone() }
     }
 
-    /// Sends the block once its slot has started, and says whether that is still to come.
+    /// Sends the block once its slot has started. Returns `true` while the block is still to be
+    /// sent.
     pub fn tick(&self, now: Micros, out: &mut Outbox) -> bool {
         if now < self.next_deadline() {
             return true;

@@ -69,7 +69,8 @@ fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
         });
         match last {
             Some((true, _)) => {}
-            // It is right not to be ready, and `durability` finds that it has not caught up.
+            // This node is right not to be ready, and the durability check reports that it has not
+            // caught up.
             Some((false, tip)) if tip < run.script.chain.last().copied() => {}
             Some((false, _)) => {
                 let why = "was not ready at the end, though over two thirds of the stake was up";

@@ -1,4 +1,5 @@
-//! Whether a run went by its script and its record is all there. If not, it proves nothing.
+//! Checks that a run followed its script and that its record has no gaps. Otherwise the run proves
+//! nothing.
 
 use kestrel_scenario::record::{Part, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
@@ -19,7 +20,7 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) {
         for (_, event) in &history.entries {
             match event {
                 RecordEvent::Died { error } => {
-                    findings.add(Concern::Run, node, None, format!("died unasked: {error}"));
+                    findings.add(Concern::Run, node, None, format!("died unexpectedly: {error}"));
                 }
                 RecordEvent::PublishFailed { slot, error } => {
                     findings.add(Note, node, *slot, format!("could not publish: {error}"));
@@ -62,7 +63,7 @@ fn check_host(run: &Run, host: usize, findings: &mut Findings) {
     }
 }
 
-/// The declared outside crashes that take all of a host's nodes.
+/// The spans of the scenario's external crashes that kill all of a host's nodes.
 fn deaths(script: &Script, host: usize) -> Vec<Span> {
     (script.faults.iter())
         .filter(|fault| fault.external_margin.is_some())
@@ -72,7 +73,8 @@ fn deaths(script: &Script, host: usize) -> Vec<Span> {
         .collect()
 }
 
-/// A fault that was never applied would excuse its nodes for nothing.
+/// Checks that every fault was applied. One that was not would excuse its nodes without having
+/// tested them.
 fn check_faults(run: &Run, findings: &mut Findings) {
     let script = run.script;
     let injected = script.faults.iter().enumerate().filter(|(_, f)| f.external_margin.is_none());
@@ -90,7 +92,8 @@ fn check_faults(run: &Run, findings: &mut Findings) {
     }
 }
 
-/// Likewise a cheat, unless a fault may have kept its leader from it.
+/// Checks that every scripted cheat was carried out, unless a fault may have prevented its leader
+/// from cheating.
 fn check_cheats(run: &Run, findings: &mut Findings) {
     for slot in run.script.slots.iter().filter(|slot| slot.cheat.is_some()) {
         let leader = &run.nodes[slot.leader];
@@ -102,7 +105,7 @@ fn check_cheats(run: &Run, findings: &mut Findings) {
                 Concern::Run,
                 slot.leader,
                 slot.slot,
-                "was to cheat as leader, but did not",
+                "should have cheated as leader, but did not",
             );
         }
     }

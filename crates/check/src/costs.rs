@@ -11,7 +11,8 @@ use crate::report::Costs;
 pub(crate) fn measure(run: &Run) -> Costs {
     let block_bytes = block_bytes(run);
 
-    // A live node is one that no fault ever touched. If all were touched, all count.
+    // A live node is one that no fault ever touched. If faults touched every node, every node
+    // counts.
     let any_untouched = run.nodes.iter().any(|history| history.touches.is_empty());
     let (mut all, mut live, mut live_count) = (Counters::default(), Counters::default(), 0.0);
     let mut most_sent = 0;

@@ -14,7 +14,7 @@ use crate::findings::Findings;
 use crate::history::{History, Run};
 use crate::report::Concern::{self, Durability};
 
-/// Whether `block` can never be rooted, once `root` is.
+/// Whether `block` can never be rooted once `root` is the root.
 pub(crate) fn has_lost(script: &Script, block: BlockRef, root: Option<BlockRef>) -> bool {
     let Some(root) = root else { return false };
     let mut ancestry = successors(Some(block), |block| script.slot(block.slot)?.parent);
@@ -57,7 +57,9 @@ pub(crate) fn lost_rooted_blocks(run: &Run, findings: &mut Findings) -> usize {
     count
 }
 
-/// The first that is heard of each owed block must be a read that returns it.
+/// Counts the blocks of `owed` that the node lost in one restart. After the restart, the first
+/// entry about each such block must be a read that returns it: a second `Complete` means that
+/// repair had to fetch it again.
 fn lost_at_restart(
     script: &Script,
     node: usize,
@@ -97,7 +99,8 @@ pub(crate) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
     for (node, history) in run.histories() {
         let (mut told, mut rooted) = (None, None);
         for &(at, event) in &history.entries {
-            // A node that was stopped may have moved its root without getting to say so.
+            // A node that was crashed or paused may have moved its root without having had the
+            // chance to report it.
             let stopped = || history.touched_by(Span::new(-NEVER, at), FaultKind::stops_node);
             let root = || if stopped() { told } else { rooted };
             match *event {
@@ -107,12 +110,17 @@ pub(crate) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
                     count += 1;
                     let why = match run.script.on_chain(block) {
                         true => "pruned a block of the rooted chain",
-                        false => "pruned a fork before the root had passed it over",
+                        false => "pruned a fork before it had lost to the root",
                     };
                     findings.add(Durability, node, block.slot, why);
                 }
                 RecordEvent::Rooted { root } if !run.script.on_chain(root) || Some(root) > told => {
-                    findings.add(Durability, node, root.slot, "rooted a block unasked");
+                    findings.add(
+                        Durability,
+                        node,
+                        root.slot,
+                        "rooted a block that consensus had not finalized",
+                    );
                 }
                 RecordEvent::Rooted { root } => rooted = rooted.max(Some(root)),
                 _ => {}
@@ -142,7 +150,8 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
         if !run.was_sent(slot) {
             outcome.unsent_blocks += 1;
             first_unsent.get_or_insert(slot.slot);
-            let why = "consensus relied on this leader's block, but it was never sent whole";
+            let why =
+                "consensus relied on this leader's block, but the leader never finished sending it";
             findings.add(Durability, slot.leader, slot.slot, why);
         }
     }
@@ -166,7 +175,8 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
             } else if first_unsent.is_some_and(|unsent| unsent <= first.slot) {
                 outcome.nodes_stalled_by_leaders += 1;
             }
-            let why = format!("lacked this rooted block at the end, and {} more", lacking.count());
+            let why =
+                format!("lacked this rooted block at the end, and {} later ones", lacking.count());
             findings.add(Durability, node, first.slot, why);
         }
     }

@@ -14,7 +14,7 @@ use crate::history::Run;
 use crate::report::Concern::Equivocation;
 use crate::report::Equivocations;
 
-/// When each node first gave a valid proof for each slot.
+/// For each slot and node, when the node first gave a valid proof.
 type Proved = BTreeMap<(Slot, usize), Micros>;
 
 pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
@@ -40,7 +40,8 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
     for slot in run.script.slots.iter().filter(|slot| slot.equivocation().is_some()) {
         let leader = &run.nodes[slot.leader];
         let start = run.script.span_of(slot.slot).from;
-        // The versions of a leader that was itself faulty may have reached nobody.
+        // If a fault touched the leader itself, its versions may have reached nobody, so no proof
+        // is owed.
         let sent = leader.in_slot(slot.slot).cheated;
         if let Some(sent) = sent.filter(|&sent| leader.untouched(Span::new(start, sent + ON_TIME)))
         {
@@ -83,10 +84,11 @@ pub(crate) fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
     })
 }
 
-/// Whether some honest node that is up at the end has, or should have, a proof to pass on.
+/// Whether some honest node that is up at the end has, or should have, a proof to pass on to
+/// others.
 ///
-/// What the nodes report cannot settle this alone, or they could all escape by keeping quiet. So
-/// any of them will do if no fault kept the versions from meeting.
+/// The nodes' own reports cannot settle this, because then all nodes could escape by keeping quiet.
+/// So if no fault could have kept the versions from meeting, every honest node counts as a witness.
 fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -> bool {
     let may_hide = |kind| {
         !matches!(kind, FaultKind::DiskFull {} | FaultKind::Slow { link_mbit: 0, loss: 0.0, .. })
@@ -99,8 +101,9 @@ fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -
     })
 }
 
-/// A node that a fault touched meanwhile has until the end of the run, if it is up by then and
-/// there is anyone to tell it.
+/// Counts the nodes that did not prove the slot's equivocation in time. A node that a fault touched
+/// during `waiting` has until the end of the run, and is judged only if it is up by then and some
+/// other node can give it the proof.
 fn unreported(
     run: &Run,
     slot: &ScriptedSlot,
@@ -117,7 +120,7 @@ fn unreported(
         let why = match (proved.get(&(slot.slot, node)), history.untouched(waiting)) {
             (Some(&at), true) if at > waiting.until => {
                 let ms = time::to_ms(at - waiting.until);
-                format!("proved the equivocation {ms:.0} ms past its 3 s")
+                format!("proved the equivocation {ms:.0} ms after the 3 s deadline")
             }
             (None, true) => "never proved the equivocation".into(),
             (None, false) if has_witness && run.script.must_catch_up(node) => {

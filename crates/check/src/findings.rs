@@ -7,7 +7,7 @@ use kestrel_shred::Slot;
 
 use crate::report::{Concern, Finding, Promises};
 
-/// The findings of one concern that a report keeps. The rest are only counted.
+/// How many findings of each concern a report keeps. The rest are only counted.
 const KEPT_FINDINGS: usize = 100;
 
 #[derive(Default)]

@@ -8,7 +8,7 @@ use kestrel_scenario::script::{RESTART_TIME, Script, ScriptedFault, ScriptedSlot
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::{BlockRef, Slot};
 
-/// A record, ready for questions.
+/// A record that has been indexed by node and by slot.
 pub(crate) struct Run<'a> {
     pub record: &'a Record,
     pub script: &'a Script,
@@ -18,14 +18,14 @@ pub(crate) struct Run<'a> {
 /// All that happened to one node.
 #[derive(Default)]
 pub(crate) struct History<'a> {
-    /// In order of true time.
+    /// The node's entries, in order of true time.
     pub entries: Vec<(Micros, &'a RecordEvent)>,
     pub touches: Vec<Touch>,
     pub counters: Counters,
     slots: BTreeMap<Slot, SlotEvents>,
 }
 
-/// One fault's hold on one node.
+/// The time during which one fault *touched* one node, that is, was in force on it.
 #[derive(Clone, Copy)]
 pub(crate) struct Touch {
     pub kind: FaultKind,
@@ -34,11 +34,11 @@ pub(crate) struct Touch {
     pub restarted: Option<Micros>,
 }
 
-/// When a node first said each thing about one slot.
+/// When a node first reported each kind of event for one slot.
 #[derive(Default)]
 pub(crate) struct SlotEvents {
     pub completions: Vec<Completion>,
-    /// Each version that it reported connected.
+    /// Each version that the node reported connected, and when.
     pub connections: Vec<(Micros, BlockRef)>,
     pub missing: Option<Micros>,
     pub invalid: Option<Micros>,
@@ -77,7 +77,7 @@ impl<'a> Run<'a> {
         Self { record, script, nodes }
     }
 
-    /// Whether the leader of `slot` sent all that it was to send.
+    /// Whether the leader of `slot` finished sending everything that the script had it send.
     pub fn was_sent(&self, slot: &ScriptedSlot) -> bool {
         let in_slot = self.nodes[slot.leader].in_slot(slot.slot);
         in_slot.sent.or(in_slot.cheated).is_some()
@@ -123,9 +123,10 @@ impl History<'_> {
         }
     }
 
-    /// A fault ends when the record says so, and a crash when the API answers. If the fault kept an
-    /// epoch from the node, it lasts until that is stored. A runner or a node that is slow about any
-    /// of these is not excused for longer than a restart may take.
+    /// Works out how long `fault` touched this node. A fault ends when the record says so, and a
+    /// crash ends when the API answers again. If the fault kept an epoch from the node, it lasts
+    /// until that epoch is stored. If the runner or the node is slow about any of these, the node
+    /// is still excused for no longer than a restart may take.
     fn touch(&self, script: &Script, node: usize, index: usize, fault: &ScriptedFault) -> Touch {
         let (kind, reach) = (fault.kind, fault.reach());
         let is_crash = matches!(kind, FaultKind::Crash { .. });
@@ -177,12 +178,12 @@ impl History<'_> {
         self.slots.get(&slot).unwrap_or(&NOTHING)
     }
 
-    /// The first time that it completed `block`.
+    /// The node's first completion of `block`.
     pub fn completion(&self, block: BlockRef) -> Option<Completion> {
         self.in_slot(block.slot).completions.iter().copied().find(|it| it.block == block)
     }
 
-    /// When it first reported `block` connected.
+    /// When the node first reported `block` connected.
     pub fn connected_at(&self, block: BlockRef) -> Option<Micros> {
         let mut connections = self.in_slot(block.slot).connections.iter();
         connections.find(|&&(_, connected)| connected == block).map(|&(at, _)| at)
@@ -206,7 +207,7 @@ impl History<'_> {
                 && self.knows_epoch_of(script, previous.first_slot, at))
     }
 
-    /// Whether a fault of a kind that `counts` touched it during `span`.
+    /// Whether the node was touched during `span` by a fault for whose kind `counts` is true.
     pub fn touched_by(&self, span: Span, counts: impl Fn(FaultKind) -> bool) -> bool {
         self.touches.iter().any(|touch| touch.span.overlaps(span) && counts(touch.kind))
     }

@@ -1,7 +1,8 @@
 //! The report as one web page that needs no network.
 //!
-//! This module gathers what the charts show; `web/report.js` draws them with ECharts. The data
-//! grows with nodes times slots, but what is drawn at once is bounded.
+//! This module gathers the data for the charts, and `web/report.js` draws them with ECharts. The
+//! data grows with the number of nodes times the number of slots, but the number of cells that are
+//! drawn at once is bounded.
 
 use std::collections::BTreeMap;
 
@@ -15,13 +16,13 @@ use crate::history::Run;
 use crate::pairs::{self, Measured, Pair};
 use crate::{Concern, Report, costs};
 
-/// The points on a curve of waits, for each tenfold step into its tail.
+/// How many points a curve of waits has for each tenfold step into its tail.
 const POINTS_PER_DECADE: f64 = 60.0;
 
 /// The page for a record and the report that the checker made of it.
 pub fn page(record: &Record, report: &Report) -> String {
     let json = serde_json::to_string(&Data::new(&Run::new(record), report));
-    // No text from a scenario or a node may end the script element.
+    // Escape `<`, so that no text from a scenario or a node can end the script element.
     let json = json.expect("the data is plain values").replace('<', "\\u003c");
     format!(
         include_str!("../web/report.html"),
@@ -53,7 +54,7 @@ struct Node<'a> {
     bytes_sent: u64,
     /// Each fault's kind, and the first and last slot that it touches.
     faults: Vec<(&'static str, usize, usize)>,
-    /// One for each slot.
+    /// One cell for each slot.
     cells: Vec<Cell>,
 }
 
@@ -76,7 +77,7 @@ enum Cell {
 struct Block {
     slot: Slot,
     id: String,
-    /// Its parent's place in the list.
+    /// The index of the block's parent in the list of blocks.
     parent: Option<usize>,
     leader: usize,
     len: usize,
@@ -103,7 +104,8 @@ impl<'a> Data<'a> {
     }
 }
 
-/// Points of a time in milliseconds and the share of waits that last at least that long.
+/// The tail distribution of `waits`. Each point is a time in milliseconds, and the share of the
+/// waits that last at least that long.
 fn curve(mut waits: Vec<Micros>) -> Vec<(f64, f64)> {
     waits.sort_unstable_by(|a, b| b.cmp(a));
     let count = waits.len() as f64;

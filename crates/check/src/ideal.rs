@@ -1,4 +1,5 @@
-//! The record of a made-up run in which every node does all that it should, for tests to spoil.
+//! Makes the record of an imaginary run in which every node behaves perfectly. Tests then damage
+//! that record.
 
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ pub fn record(scenario: &str) -> Record {
     act(&script, 0, Recorder::new(Mode::Sim, script.clone(), 0)).finish(script.deadline()).unwrap()
 }
 
-/// Notes all that happens on one host.
+/// Records everything that happens on one host.
 pub fn act(script: &Script, host: usize, mut recorder: Recorder) -> Recorder {
     for node in script.world.nodes_on(host) {
         let mut actor = Actor { script, node, recorder: &mut recorder, completed: Vec::new() };

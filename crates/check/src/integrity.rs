@@ -1,4 +1,5 @@
-//! Integrity and immutability: a completed block is what its leader signed, and stays so.
+//! Integrity and immutability: a completed block has the bytes that its leader signed, and never
+//! changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +15,7 @@ use crate::findings::Findings;
 use crate::history::{History, Run};
 use crate::report::Concern;
 
-/// Returns the number of wrong blocks. Each counts once at each node.
+/// Returns the number of wrong blocks. A block counts once for each node at which it is wrong.
 pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
     run.histories().map(|(node, history)| check_node(run.script, node, history, findings)).sum()
 }
@@ -29,7 +30,7 @@ fn check_node(script: &Script, node: usize, history: &History, findings: &mut Fi
                 root = root.max(Some(told));
                 continue;
             }
-            // `usurpation` judges these.
+            // The `usurpation` module judges blocks that a former leader signed.
             RecordEvent::Complete { block, .. } | RecordEvent::Read { block, .. }
                 if script.is_usurped(block) =>
             {
@@ -64,7 +65,8 @@ fn check_node(script: &Script, node: usize, history: &History, findings: &mut Fi
             }
         }
     }
-    // A node may stop, and a loser be pruned, before a read gets to it.
+    // A completed block may go unread if the node stopped, or if the block lost to the root and was
+    // pruned first.
     for (block, at) in unread {
         let stopped = history.touched_by(Span::new(at, NEVER), FaultKind::stops_node);
         if !stopped && !has_lost(script, block, root) && !wrong.contains(&block) {

@@ -1,8 +1,8 @@
-//! The checker: it holds a [`Record`] against the five promises.
+//! The checker: it judges a [`Record`] against the five promises, and writes the reports.
 //!
-//! It believes a node only about what the node said and when. Hashes come from bytes that were
-//! read back, proofs are verified here, and anything that the record fails to show counts against
-//! the run. A promise holds if nothing is found against it and the record is whole.
+//! The checker trusts a node only about what the node said and when. Hashes come from bytes that
+//! were read back, proofs are verified here, and anything that the record fails to show counts
+//! against the run. A promise holds if nothing is found against it and the record is complete.
 
 mod answers;
 mod completeness;

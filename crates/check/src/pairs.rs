@@ -1,4 +1,5 @@
-//! What is measured: each block of a fit leader, at each node that no fault touched.
+//! Finds the *pairs* that a run is measured on. A pair is one block of an honest, working leader,
+//! and one other node that no fault touched while the block was on its way.
 
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
@@ -8,7 +9,7 @@ use kestrel_scenario::time::{self, Micros, NEVER, Span};
 use crate::history::{History, Run};
 use crate::report::{BlockReport, Percentiles};
 
-/// The most loss, and the largest share of faulty nodes, that the timeliness promise covers.
+/// The highest loss, and the largest share of faulty nodes, that the timeliness promise covers.
 const MOST_LOSS: f64 = 0.15;
 const MOST_FAULTY: f64 = 0.1;
 
@@ -18,13 +19,13 @@ const CLOCK_RECOVERY: Micros = 5 * time::SECOND;
 /// A block with at least one pair.
 pub(crate) struct Measured<'a> {
     pub slot: &'a ScriptedSlot,
-    /// `None` if the leader never finished sending.
+    /// When the leader sent its last shred, or `None` if it never finished sending.
     pub last_shred: Option<Micros>,
     pub within_bounds: bool,
     pub pairs: Vec<Pair>,
 }
 
-/// One block at one node. A wait of `None` never ended.
+/// One block at one node. A wait is `None` if the node never got that far.
 pub(crate) struct Pair {
     pub node: usize,
     pub after_last_byte: Option<Micros>,
@@ -90,8 +91,9 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
     (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs })
 }
 
-/// A leader is let off only if a fault set it back and it shows that it is still behind. It is
-/// never let off once consensus has allowed it the time to catch up.
+/// Whether the leader's block should be measured. A leader is excused only if a fault set it back
+/// and the record shows that it is still behind. It is never excused once the script has allowed it
+/// the time to catch up.
 fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
     let start = run.script.span_of(slot.slot).from;
     if leader.in_slot(slot.slot).sent.is_some() || run.script.on_chain(slot.block()) {
@@ -133,7 +135,8 @@ fn is_within_bounds(run: &Run, span: Span) -> bool {
         let count = epoch.members().count() as f64;
         others / count + f64::max(withholders / count, their_stake / total_stake)
     };
-    // The share rises only when a fault or an epoch begins.
+    // The share of faulty nodes rises only when a fault or an epoch begins, so only those instants
+    // need checking.
     let epochs = run.script.epochs.iter().map(|epoch| run.script.span_of(epoch.first_slot).from);
     let beginnings = run.script.faults.iter().map(|fault| fault.reach().from).chain(epochs);
     let mut instants = beginnings.filter(|&at| span.contains(at)).chain([span.from]);
@@ -166,7 +169,8 @@ impl Measured<'_> {
         }
     }
 
-    /// The wait until two thirds of the stake of the leader and the pairs' nodes had the block.
+    /// The wait until nodes with two thirds of the live stake had the block. The live stake is that
+    /// of the leader and of the pairs' nodes.
     pub fn two_thirds_stake(&self, run: &Run) -> Option<Micros> {
         let (script, leader) = (run.script, self.slot.leader);
         let stakes = &script.epochs[script.epoch_number(self.slot.slot)].stakes;
@@ -198,7 +202,7 @@ pub(crate) fn worst_node_on_time(run: &Run, blocks: &[Measured]) -> f64 {
     measured.map(|(on_time, all)| on_time / all).reduce(f64::min).unwrap_or(0.0)
 }
 
-/// By nearest rank. A wait that never ended is longer than any other.
+/// Takes percentiles by nearest rank. A wait that never ended ranks as longer than any other.
 pub(crate) fn percentiles(waits: impl Iterator<Item = Option<Micros>>) -> Percentiles {
     let mut waits: Vec<Micros> = waits.map(|wait| wait.unwrap_or(NEVER)).collect();
     waits.sort_unstable();

@@ -1,4 +1,4 @@
-//! Each test spoils an ideal record in one way, and expects exactly the right promises to break.
+//! Each test damages an ideal record in one way, and expects exactly the right promises to break.
 
 use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{Entry, Mode, ReadReason, RecordEvent, Recorder};
@@ -29,7 +29,8 @@ fn bystander(record: &Record) -> usize {
     (0..).find(|&node| record.script.slots.iter().all(|slot| slot.leader != node)).unwrap()
 }
 
-/// The bystander suffers `fault`, given without its braces and pick.
+/// An ideal record in which the bystander suffers `fault`, which is given without its braces and
+/// its `pick`.
 fn bystander_suffers(fault: &str) -> Record {
     with_fault(&format!("{{ pick = 'nodes:{}', {fault} }}", bystander(&quiet())))
 }

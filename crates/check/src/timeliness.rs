@@ -1,4 +1,4 @@
-//! Timeliness: blocks arrive on time, and a node that lacks one says so.
+//! Timeliness: blocks arrive on time, and a node that lacks a block reports that in time.
 
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
@@ -11,7 +11,7 @@ use crate::history::Run;
 use crate::pairs::{Measured, Pair};
 use crate::report::Concern::Timeliness;
 
-/// Returns how often a node was silent.
+/// Checks the promise, and returns how many times a node said nothing about a slot by its deadline.
 pub(crate) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> usize {
     for block in blocks {
         let (late, all) = (block.late_pairs().count(), block.pairs.len());
@@ -70,9 +70,9 @@ fn explain(block: &Measured) -> String {
     block.late_pairs().take(3).map(example).collect::<Vec<_>>().join(", ")
 }
 
-/// A pause or a wrong clock puts a node's answer off, but does not let it off: the process lives on,
-/// and its client is still waiting to hear of the slot. A node whose clock has jumped over a slot
-/// may wait for the root to show that the slot really has passed.
+/// Whether the node still owes a late answer about the slot. A pause or a wrong clock may delay the
+/// answer, but does not excuse the node from giving one, because the process lives on and its
+/// client is still waiting.
 fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
     let history = &run.nodes[node];
     let step = history.touches.iter().find(|it| it.kind.steps_clock() && it.span.overlaps(waiting));
@@ -105,7 +105,7 @@ fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usiz
         }
         silent += 1;
         let why = match answered.map(|at| time::to_ms(at - deadline)) {
-            Some(ms) => format!("was silent until {ms:.0} ms past its 3 s"),
+            Some(ms) => format!("first reported on the slot {ms:.0} ms after the 3 s deadline"),
             None => "never completed the slot, nor reported it missing or invalid".into(),
         };
         findings.add(Timeliness, node, slot.slot, why);

@@ -14,7 +14,7 @@ use crate::findings::Findings;
 use crate::history::{History, Run};
 use crate::report::Concern::{Equivocation, Integrity};
 
-/// Returns the number of wrong blocks. Each counts once at each node.
+/// Returns the number of wrong blocks. A block counts once for each node at which it is wrong.
 pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
     let mut wrong = BTreeSet::new();
     for (node, history) in run.histories() {

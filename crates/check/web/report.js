@@ -10,7 +10,7 @@ const BLUE = "#2563b0", GREY = "#9aa3b0", RED = "#c62f2f", AMBER = "#e8a013", PU
 const count = (n) => n.toLocaleString("en");
 const digits = (x) => String(Number(x.toPrecision(3)));
 const ms = (wait) => (wait === null ? "never" : `${Math.round(wait)} ms`);
-// Rounded down, so that only all of them read as 100%.
+// Rounds down, so that only a share of exactly 1 reads as 100%.
 const percent = (share) => `${Math.floor(share * 1e4 + 1e-9) / 100}%`;
 const lines = (...texts) => texts.filter(Boolean).map(echarts.format.encodeHTML).join("<br>");
 const axis = (name, nameGap, more) => ({ name, nameGap, nameLocation: "middle", ...more });
@@ -42,18 +42,18 @@ function drawSummary() {
   byId("about").textContent =
     `${count(report.nodes)} ${report.mode === "sim" ? "simulated nodes" : "node processes"}, ` +
     `${count(report.slots)} slots, seed ${report.seed}. ` +
-    `Measured: ${count(report.blocks)} blocks, ${count(report.pairs)} pairs of a block and a node. ` +
+    `Measured: ${count(report.blocks)} blocks, ${count(report.pairs)} pairs (a pair is one block at one live node). ` +
     `${count(report.judged_blocks)} of the blocks were within the bounds of the timeliness promise.`;
   byId("scenario").textContent = data.scenario;
 
   const { slots, unreported_pairs, false_reports } = report.equivocations;
   const found = (concern) => count(report.finding_counts[concern] ?? 0);
   const details = {
-    integrity: `${found("integrity")} blocks other than signed`,
-    equivocation: `${slots} staged; ${count(unreported_pairs)} missed, ${count(false_reports)} false`,
-    timeliness: `${count(report.repaired)} repaired, ${count(report.silent)} silent`,
+    integrity: `${found("integrity")} blocks differed from what was signed`,
+    equivocation: `${slots} slots signed twice; ${count(unreported_pairs)} proofs missed, ${count(false_reports)} false`,
+    timeliness: `${count(report.repaired)} pairs needed repair, ${count(report.silent)} went unreported`,
     immutability: `${found("immutability")} blocks changed`,
-    durability: `${report.lost_rooted_blocks + report.unsafe_prunes} lost, ${report.not_caught_up} nodes behind`,
+    durability: `${report.lost_rooted_blocks + report.unsafe_prunes} blocks lost, ${report.not_caught_up} nodes behind`,
   };
   for (const [promise, verdict] of Object.entries(report.verdicts)) {
     const detail = [details[promise], data.caveats[promise]].filter(Boolean).join("; ");
@@ -63,8 +63,8 @@ function drawSummary() {
   const { after_last_byte_ms: waits, direct_ms: limit, two_thirds_stake_ms: quorum } = report;
   const ratio = (value) => (value === null ? "unknown" : `${value.toFixed(2)}×`);
   if (report.pairs > 0) {
-    tile("figures", "Wait, p99", ms(waits.p99), `one packet takes ${ms(limit.p99)}`);
-    tile("figures", "Wait, median", ms(waits.p50), `one packet takes ${ms(limit.p50)}`);
+    tile("figures", "Wait, p99", ms(waits.p99), `one direct packet takes ${ms(limit.p99)}`);
+    tile("figures", "Wait, median", ms(waits.p50), `one direct packet takes ${ms(limit.p50)}`);
     tile("figures", "Until connected, p99", ms(report.connected_ms.p99), `median: ${ms(report.connected_ms.p50)}`);
     tile("figures", "Two thirds of stake", ms(quorum.p50), `slowest block: ${ms(quorum.max)}`);
     tile("figures", "Worst block on time", percent(report.worst_block_on_time),
@@ -98,7 +98,7 @@ function drawWaits() {
     },
     xAxis: axis("ms after the last byte", 28, { type: "value" }),
     yAxis: { type: "log", inverse: true, max: 1, axisLabel: { formatter: percentile }, axisLine: { onZero: false } },
-    series: [line("whole block", data.waits, BLUE), line("the limit: one packet", data.limit, GREY)],
+    series: [line("whole block", data.waits, BLUE), line("one packet sent direct", data.limit, GREY)],
   });
 }
 
@@ -154,7 +154,7 @@ function chunks(items, size) {
   return Array.from({ length: Math.ceil(items.length / size) }, (_, i) => items.slice(i * size, (i + 1) * size));
 }
 
-// Nodes with the same faults share rows, so that the healthy do not hide them.
+// Nodes with the same faults share rows, so that healthy nodes do not hide them.
 function heatRows(indices) {
   const groups = new Map([["", []]]);
   for (const index of indices) {

@@ -14,7 +14,8 @@ use serde::de::DeserializeOwned;
 
 use crate::log::Log;
 
-/// What one operator chooses for one node. What all must agree on is in the validator file.
+/// One operator's choices for one node. The settings that all nodes must agree on are in the
+/// validator file.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeFile {
@@ -61,7 +62,7 @@ struct Metrics {
 }
 
 impl NodeFile {
-    /// Reads the file itself, and none of those that it names.
+    /// Reads the config file, but none of the files that it names.
     pub fn read(path: &Path) -> Result<Self> {
         let mut file: Self = read_toml(path)?;
         let Api { listen, token_file, tls_certificate_file, tls_key_file } = &mut file.api;

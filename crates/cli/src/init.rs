@@ -18,19 +18,20 @@ use crate::Outcome;
 pub struct Args {
     /// The folder to make. It must not exist, or be empty.
     dir: PathBuf,
-    /// How many validators, all with the same stake.
+    /// The number of validators. They all have the same stake.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: u16,
-    /// How many followers to add after them. They have no stake, and get every block.
+    /// The number of followers to add. Followers have no stake, and receive every block.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
     followers: u16,
-    /// Node N takes this port plus N, for UDP and for its API. The ports after those serve metrics.
+    /// The first port. Node N uses this port plus N, for UDP and for its API. The ports after those
+    /// serve metrics.
     #[arg(long, default_value_t = 7500, value_parser = clap::value_parser!(u16).range(1..=60000))]
     port: u16,
-    /// The length of a slot.
+    /// The length of a slot, in milliseconds.
     #[arg(long, default_value_t = 400)]
     slot_ms: u32,
-    /// The largest block.
+    /// The size of the largest block that the cluster allows, in bytes.
     #[arg(long, default_value_t = 8_000_000)]
     max_block_bytes: usize,
 }
@@ -103,7 +104,8 @@ impl Args {
 fn write_node(folder: &Path, key: &SecretKey, api: SocketAddr, metrics: SocketAddr) -> Result<()> {
     fs::create_dir(folder)?;
     write_key_file(&folder.join("node.key"), key)?;
-    // A token needs what a key has: 32 random bytes as text, that only the owner can read.
+    // A token is written like a key, because it has the same needs: 32 random bytes as text, in a
+    // file that only its owner can read.
     write_key_file(&folder.join("api.token"), &generate_key())?;
     let config = format!(
         r#"# Paths are relative to this file. docs/operations.md lists every key.

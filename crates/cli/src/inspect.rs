@@ -11,22 +11,23 @@ use kestrel_store::Reader;
 
 use crate::Outcome;
 
-/// How many slots of the rooted chain are listed unless more are asked for.
+/// How many of the rooted chain's latest slots are listed when `--from` is not given.
 const RECENT_SLOTS: u64 = 20;
 
-/// List the rooted chain, forks and proofs in a data folder, and verify it. Changes nothing.
+/// List the rooted chain, forks and proofs in a data folder, and optionally verify them. The folder
+/// is not changed.
 #[derive(clap::Args)]
 pub struct Args {
     /// A node's data folder.
     folder: PathBuf,
-    /// List the rooted chain from this slot, and not just its end.
+    /// List the rooted chain from this slot on, instead of only its last 20 slots.
     #[arg(long, value_name = "SLOT")]
     from: Option<u64>,
     /// Read everything back, and check it against the signed Merkle roots. Stop the node first, or
     /// a fork that it prunes meanwhile will look damaged.
     #[arg(long)]
     verify: bool,
-    /// The validator file, to check the leaders' signatures too.
+    /// The validator file. With it, the leaders' signatures are checked too.
     #[arg(long, value_name = "FILE", requires = "verify")]
     validators: Option<PathBuf>,
 }
@@ -40,7 +41,8 @@ pub fn run(args: Args) -> Outcome {
     Ok(if listed && verified { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// The cluster as the folder's node knew it: its validator file, and the epochs that it was given.
+/// The cluster as the folder's node knew it: the validator file, plus the epochs that are stored in
+/// the folder.
 fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
     let cluster = kestrel_node::read_validator_file(file)?;
     let (given, found) = (cluster.id(), reader.cluster());
@@ -48,7 +50,7 @@ fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
     Ok(reader.epochs()?.into_iter().try_fold(cluster, |cluster, spec| cluster.with_epoch(spec))?)
 }
 
-/// Says whether the chain could be listed to its end.
+/// Prints the folder's contents, and returns whether the rooted chain could be read to its end.
 fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Result<bool> {
     writeln!(out, "cluster {}", reader.cluster())?;
     writeln!(out, "root    {}", reader.root().map_or("genesis".into(), |root| root.to_string()))?;
@@ -80,7 +82,7 @@ fn describe(BlockInfo { block, parent, len }: BlockInfo) -> String {
     format!("{:>10}  {}  {len:>8} bytes  on {parent}", block.slot, block.id)
 }
 
-/// Says whether the folder is sound.
+/// Verifies the folder, prints the result, and returns whether it has no flaws.
 fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> io::Result<bool> {
     let verdict = reader.verify(&|slot| cluster?.signer(slot).copied());
     let signatures = match cluster {

@@ -10,9 +10,9 @@ use crate::Outcome;
 /// Write a new secret key, and print its public key for the validator file.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to write it. Only its owner can read it, and an existing file is never overwritten.
+    /// The file to write. Only its owner can read it, and an existing file is never overwritten.
     file: PathBuf,
-    /// Write nothing: print the public key of the one that is there.
+    /// Print the public key of the existing key in FILE, and write nothing.
     #[arg(long)]
     show: bool,
 }

@@ -57,7 +57,8 @@ impl Log {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
         };
-        // Below warnings, the libraries would bury the node's own lines.
+        // The libraries log only warnings and errors, because their other lines would bury the
+        // node's own.
         let libraries = self.level.min(LevelFilter::WARN);
         let filter = Targets::new().with_target("kestrel", self.level).with_default(libraries);
         tracing_subscriber::registry().with(lines).with(filter).init();

@@ -1,7 +1,8 @@
 //! The `kestrel` command. Each subcommand is a module with its `Args` and a `run`.
 //!
-//! Every subcommand exits with 0 if all is well, with 1 if it ran and the answer is no (a promise
-//! was broken, a check failed, the node refused), and with 2 if its input or set-up is at fault.
+//! Every subcommand exits with 0 on success. It exits with 1 if it ran but the outcome is negative:
+//! a promise was broken, a check failed, or the node refused. It exits with 2 if its input or
+//! set-up is at fault.
 
 mod client;
 mod config;
@@ -46,7 +47,8 @@ enum Command {
     Lab(lab::Command),
 }
 
-/// How a subcommand ended. An error is printed, and exits with 2, or with 1 if it is a node's.
+/// How a subcommand ended. `main` prints an error, and exits with 1 if it came from a node, and
+/// otherwise with 2.
 type Outcome = anyhow::Result<ExitCode>;
 
 fn main() -> ExitCode {
@@ -70,7 +72,7 @@ fn complain(error: anyhow::Error) -> ExitCode {
         eprintln!("error: {} ({:?})", status.message(), status.code());
         return ExitCode::FAILURE;
     }
-    // Whoever was reading, such as `head`, has seen enough.
+    // A broken pipe means that the reader of our output, such as `head`, has seen enough.
     if error.downcast_ref::<io::Error>().is_some_and(|io| io.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }

@@ -20,16 +20,16 @@ pub struct Args {
     /// A validator file, with its stakes, links and settings
     #[arg(group = "who", value_name = "VALIDATORS.toml")]
     file: Option<PathBuf>,
-    /// Or a number of validators
+    /// Plan for this many validators, instead of those in a file
     #[arg(long, group = "who", value_name = "N")]
     nodes: Option<usize>,
-    /// Their stakes: mainnet, equal, zipf:EXPONENT or file:PATH
+    /// The stakes for --nodes: mainnet, equal, zipf:EXPONENT or file:PATH
     #[arg(long, default_value = "mainnet", conflicts_with = "file", value_name = "MODEL")]
     stake: Stake,
-    /// Their links, each way; 0 is unlimited
+    /// The capacity of each link for --nodes, in each direction; 0 is unlimited
     #[arg(long, default_value_t = 0, conflicts_with = "file", value_name = "MBIT")]
     link_mbit: u32,
-    /// The links of the tenth with most stake
+    /// The capacity of the links of the tenth of the nodes with most stake
     #[arg(long, conflicts_with = "file", value_name = "MBIT")]
     top_link_mbit: Option<u32>,
     /// The largest block [default: the file's, or 8MB]
@@ -44,13 +44,13 @@ pub struct Args {
     /// The share of the nodes that are down
     #[arg(long, default_value_t = 0.1, value_name = "SHARE")]
     down: f64,
-    /// The share of the live stake that looks alive and relays nothing, in random nodes
+    /// The share of the live stake that looks alive but relays nothing, held by random nodes
     #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
     withholding: f64,
-    /// The largest acceptable chance that a block misses the promise
+    /// The largest acceptable chance that a block is late at more than 1% of the live nodes
     #[arg(long, default_value = "1e-6", value_name = "CHANCE")]
     target: f64,
-    /// Change one of the given settings, as in coding=160:96; may be repeated
+    /// Change one of the protocol's settings, as in coding=160:96; may be repeated
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
     /// Print everything as one JSON object, with each validator's bandwidth

@@ -11,15 +11,16 @@ use kestrel_shred::EquivocationProof;
 use crate::Outcome;
 use crate::config::{read, with_epochs};
 
-/// Check a proof of equivocation, with no node. Exits with 1 if it proves nothing.
+/// Check a proof of equivocation, without a running node. Exits with 1 if the proof is not valid.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The proof, as bytes or as hexadecimal text.
+    /// The file with the proof, as bytes or as hexadecimal text.
     proof: PathBuf,
     /// The cluster's validator file.
     #[arg(long, value_name = "FILE")]
     validators: PathBuf,
-    /// A later epoch, as given to `add-epoch`. Give each one up to the proof's slot.
+    /// The file of a later epoch, as given to `add-epoch`. Repeat this for each epoch up to the
+    /// proof's slot.
     #[arg(long, value_name = "FILE")]
     epoch: Vec<PathBuf>,
 }

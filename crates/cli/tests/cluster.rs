@@ -61,7 +61,7 @@ impl Bench {
         report
     }
 
-    /// The processes that name this bench's data folder, and their states.
+    /// The states of the processes whose command lines name this test's data folder.
     fn processes(&self) -> Vec<char> {
         let data = self.path("data").canonicalize().unwrap().display().to_string();
         let ours = |process: &Path| {

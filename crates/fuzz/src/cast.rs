@@ -1,4 +1,4 @@
-//! The small cluster in which the targets play. Its sets are tiny, so that inputs run quickly.
+//! The small cluster that the fuzz targets use. Its sets are tiny, so that inputs run quickly.
 
 use std::sync::{Arc, LazyLock};
 
@@ -10,7 +10,7 @@ pub const ID: ClusterId = ClusterId([7; 32]);
 /// Validator 0 is the one under test, and the last is a follower.
 pub const STAKES: [u64; 7] = [30, 20, 20, 10, 5, 1, 0];
 
-/// Who leads each slot, repeated, in every epoch.
+/// The leader schedule, which repeats and is the same in every epoch.
 const LEADERS: [usize; 3] = [1, 0, 2];
 
 pub static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| {
@@ -32,7 +32,7 @@ pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
 pub static AUTHENTICATORS: LazyLock<Vec<Authenticator>> =
     LazyLock::new(|| KEYS.iter().map(|key| Authenticator::new(&CLUSTER, key)).collect());
 
-/// The same members and the same schedule, with other stakes.
+/// An epoch with the same members and the same schedule, but with other stakes.
 pub fn epoch(first_slot: Slot, stakes: [u64; STAKES.len()]) -> EpochSpec {
     let validators = KEYS.iter().zip(stakes).zip(1000..).map(|((key, stake), port)| Validator {
         key: key.public(),

@@ -1,4 +1,5 @@
-//! What operators write. A file is either refused with an error, or can be run.
+//! Fuzzes the files that operators write. Each file must either be refused with an error, or be
+//! usable.
 
 use std::sync::Arc;
 
@@ -11,7 +12,8 @@ use kestrel_shred::Slot;
 
 use crate::cast::{CLUSTER, KEYS};
 
-/// Reads text as a validator file, an epoch, and each value that a node's own file parses.
+/// Parses `input` as a validator file, as an epoch, and as each kind of value that a node's config
+/// has.
 pub fn config(input: &[u8]) {
     let Ok(text) = str::from_utf8(input) else { return };
     _ = (text.parse::<Address>(), text.parse::<Token>());
@@ -56,7 +58,8 @@ fn check_tree(cluster: &Cluster, slot: Slot, map: &RelayMap) {
     assert_eq!(reached.len(), members.len());
 }
 
-/// Reads a scenario. One that is accepted can be written out, and reads back the same.
+/// Parses `input` as a scenario. A scenario that is accepted must read back the same after it is
+/// written out.
 pub fn scenario(input: &[u8]) {
     let Ok(Ok(scenario)) = str::from_utf8(input).map(Scenario::parse) else { return };
     let text = scenario.to_toml().unwrap();

@@ -1,7 +1,8 @@
 //! Fuzz targets. Each takes any bytes, and panics only if it has found a bug.
 //!
-//! They are ordinary code, so `cargo test` replays the inputs under `corpus/` on a stable
-//! compiler. `fuzz/run` hands them to libFuzzer, and `docs/testing.md` says what that has found.
+//! The targets are ordinary functions, so `cargo test` replays the inputs under `corpus/` on a
+//! stable compiler. `fuzz/run` hands them to libFuzzer, and `docs/testing.md` says what that has
+//! found.
 
 mod cast;
 mod files;
@@ -19,8 +20,8 @@ pub use node::protocol;
 pub use recovery::store;
 pub use wire::{datagram, message, proof};
 
-/// The steps that `input` spells out, up to `most` of them.
-/// With `FUZZ_TRACE` set, each is printed as it is taken.
+/// Decodes `input` as up to `most` steps. If `FUZZ_TRACE` is set, each step is printed as it is
+/// taken.
 fn script<'a, Step: Arbitrary<'a> + Debug>(
     input: &'a [u8],
     most: usize,
@@ -34,7 +35,8 @@ fn script<'a, Step: Arbitrary<'a> + Debug>(
     })
 }
 
-/// Counts back from the newest item, so that a small number keeps its meaning as the list grows.
+/// Picks an item by counting back from the newest, so that a small number keeps its meaning as the
+/// list grows.
 fn pick<T>(items: &[T], back: u8) -> Option<&T> {
     items.iter().rev().nth(usize::from(back).checked_rem(items.len())?)
 }

@@ -1,5 +1,6 @@
-//! Opening a data folder that has been harmed. The store may refuse the folder, or lose what was
-//! harmed, but it never gives a wrong answer, and whatever it lost can be written again.
+//! Fuzzes opening a damaged data folder. The store may refuse the folder, or lose the damaged data.
+//! It must never give a wrong answer, and it must accept whatever it lost when that is written
+//! again.
 
 use std::sync::{Arc, LazyLock};
 
@@ -13,7 +14,7 @@ use crate::{cast, pick, script};
 
 const PAGE: usize = 4096;
 
-/// Enough to fill one page of the chain file.
+/// The number of rooted blocks, which is enough to fill one page of the chain file.
 const ROOTED: usize = 35;
 
 struct Block {
@@ -34,7 +35,8 @@ impl Block {
     }
 }
 
-/// The rooted chain, then a fork below the root, then two versions of a slot above it.
+/// The blocks in the folder: the rooted chain, then a fork below the root, and then two versions of
+/// a slot above the root.
 static BLOCKS: LazyLock<Vec<Block>> = LazyLock::new(|| {
     let mut blocks: Vec<Block> = Vec::new();
     for slot in 0..ROOTED as u64 {
@@ -81,7 +83,8 @@ enum Harm {
         from_page: u8,
         to_page: u8,
     },
-    /// The folder is opened between harms, with or without room to mend itself.
+    /// Opens the folder between two harms, with or without the disk space that the store needs to
+    /// repair itself.
     Open {
         full: bool,
     },
@@ -111,7 +114,8 @@ impl Harm {
     }
 }
 
-/// Harms a sound folder as `input` says, opens it, reads everything, and mends it.
+/// Damages a good folder as `input` says, opens it, reads everything, and writes the lost blocks
+/// again.
 pub fn store(input: &[u8]) {
     let disk = Arc::new(FOLDER.copy());
     for (file, harm) in script::<(u8, Harm)>(input, 32) {

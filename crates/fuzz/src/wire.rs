@@ -1,4 +1,5 @@
-//! What anyone can send: datagrams, messages and proofs. Each has exactly one encoding.
+//! Fuzzes the parsers of what anyone can send: datagrams, messages and proofs. Each value must have
+//! exactly one encoding.
 
 use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES, Message, Packet, Time};
 use kestrel_shred::{EquivocationProof, Shred};
@@ -38,7 +39,8 @@ pub fn message(input: &[u8]) {
     }
 }
 
-/// Parses and verifies a proof. No leader of this cluster has signed one.
+/// Parses and verifies a proof. Verification must fail, because no leader of this cluster has
+/// equivocated.
 pub fn proof(input: &[u8]) {
     let Ok(proof) = EquivocationProof::from_bytes(input) else { return };
     assert_eq!(proof.to_bytes(), input);

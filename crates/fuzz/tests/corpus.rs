@@ -1,4 +1,5 @@
-//! Replays what the fuzzer kept: inputs that reach far, and each one that ever found a bug.
+//! Replays the fuzzer's corpus: the inputs with wide coverage, and each input that ever found a
+//! bug.
 
 use std::fs;
 use std::path::Path;

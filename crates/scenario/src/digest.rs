@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The plain BLAKE3 hash of some bytes. It owes nothing to the protocol's own hashes.
+/// The plain BLAKE3 hash of some bytes. It is independent of the protocol's own hashes, so a bug in
+/// those cannot hide a wrong block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);

@@ -1,7 +1,7 @@
 //! Randomness that follows from a scenario's seed.
 //!
-//! Each use names its purpose and gets a stream of its own, so that adding a draw in one place
-//! changes nothing in another. None of it is secret.
+//! Each use of randomness names its purpose and gets a stream of its own, so that adding a draw in
+//! one place changes nothing in another. None of these values is secret.
 
 pub use fastrand::Rng;
 
@@ -12,7 +12,7 @@ pub fn derive(seed: u64, purpose: &str, index: u64) -> [u8; 32] {
     hasher.finalize().into()
 }
 
-/// A fast generator for the `index`th use of one purpose.
+/// A fast generator for the `index`th use of one purpose. Renaming a purpose changes its stream.
 pub fn stream(seed: u64, purpose: &str, index: u64) -> Rng {
     let bytes = derive(seed, purpose, index);
     Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|i| bytes[i])))

@@ -1,5 +1,5 @@
-//! The stand-in consensus at one simulated node: it makes the script's calls, reads blocks back, and
-//! notes all of it for the checker.
+//! The stand-in consensus at one simulated node. It makes the script's calls, reads blocks back,
+//! and records all of that for the checker.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -19,7 +19,8 @@ use crate::store::Store;
 /// How long the client waits for an epoch to be stored before it gives the epoch again.
 const EPOCH_RETRY: Micros = 500 * MILLI;
 
-/// Something for the record.
+/// An entry for the record. An equivocation keeps its whole proof, which the record stores
+/// separately.
 pub(crate) enum RecordItem {
     Plain(RecordEvent),
     Equivocation(EquivocationProof),
@@ -36,7 +37,7 @@ enum Call {
 
 pub(crate) struct Client {
     shared: Arc<Shared>,
-    /// In order of time. They wait while the node is paused or busy.
+    /// The calls to make, in order of time. They wait while the node is paused or busy.
     calls: VecDeque<(Micros, Call)>,
     completed: BTreeSet<BlockRef>,
     /// The numbers of the latest epoch that this process has, and of the latest that it is to have.
@@ -134,7 +135,7 @@ impl Client {
         self.calls.insert(self.calls.partition_point(|&(due, _)| due <= at), (at, call));
     }
 
-    /// The node's process is gone, and its calls with it.
+    /// Drops the calls that are waiting, because the node's process is gone.
     pub fn cancel_calls(&mut self) {
         self.calls.clear();
         self.waiting_root = None;
@@ -144,7 +145,7 @@ impl Client {
         self.calls.front().map_or(NEVER, |&(at, _)| at)
     }
 
-    /// Makes the calls that are due, and says how many bytes it handed over.
+    /// Makes the calls that are due, and returns how many bytes of block it handed to the node.
     pub fn call(&mut self, now: Micros, clock: Time, protocol: &mut Protocol) -> usize {
         let mut handed = 0;
         while let Some((_, call)) = self.calls.pop_front_if(|(at, _)| *at <= now) {
@@ -185,7 +186,8 @@ impl Client {
         self.schedule(now + EPOCH_RETRY, Call::AddEpoch(epoch));
     }
 
-    /// Asks the node where it stands, and looks for what it should have dropped by now.
+    /// Asks the node whether it is ready and which blocks exist, and looks in its store for usurped
+    /// blocks that it should have dropped by now.
     pub fn probe(&mut self, now: Micros, clock: Time, protocol: &Protocol, store: &mut Store) {
         let script = self.shared.script.clone();
         probe::ask(&script, now, clock, protocol, store)
@@ -234,8 +236,8 @@ impl Client {
         }
     }
 
-    /// A subscription that resumes is told of the stored proofs. One may be news, if the node was
-    /// killed between storing it and saying so.
+    /// Records the stored proofs that a resumed subscription would report. One of them may be new
+    /// to the client, if the node was killed between storing the proof and reporting it.
     pub fn resubscribe(&mut self, at: Micros, store: &mut Store) {
         for proof in
             self.shared.script.slots.iter().filter_map(|scripted| store.proof(scripted.slot))
@@ -247,8 +249,8 @@ impl Client {
         }
     }
 
-    /// The node is back on a kept disk: reads every block of the chain that it had completed.
-    /// As from a real node, it is replayed the stored proofs, which a crash may have left untold.
+    /// After a restart on a kept disk, reads every block of the rooted chain that the node had
+    /// completed. This also records the stored proofs, which a real node would replay.
     pub fn read_after_restart(&mut self, at: Micros, store: &mut Store) {
         let proofs = self.shared.script.slots.iter().filter_map(|slot| store.proof(slot.slot));
         self.notes.extend(proofs.map(|proof| (at, RecordItem::Equivocation(proof))));
@@ -257,7 +259,8 @@ impl Client {
         completed.into_iter().for_each(|block| self.read(at, block, ReadReason::Restarted, store));
     }
 
-    /// The node is back on a disk that owes nothing for what it completed before.
+    /// Forgets the completed blocks, because the node has restarted on a disk that need not hold
+    /// them.
     pub fn forget_completed(&mut self) {
         self.completed.clear();
     }

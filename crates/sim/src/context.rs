@@ -13,10 +13,10 @@ use crate::memo::Memo;
 /// The time from one step to the next.
 pub(crate) const STEP: Micros = MILLI;
 
-/// How long before genesis the nodes are started, by the clock that is furthest ahead.
+/// How long before genesis the nodes are started, as measured by the clock that is furthest ahead.
 const WARM_UP: Micros = 3 * SECOND;
 
-/// Any date would do.
+/// The date of genesis in every simulation. The choice is arbitrary.
 const GENESIS_UNIX_MS: u64 = 1_800_000_000_000;
 
 /// What every machine of a run shares.
@@ -24,7 +24,7 @@ pub(crate) struct Shared {
     pub script: Arc<Script>,
     /// What every node starts with: the validator file alone.
     pub first_cluster: Arc<Cluster>,
-    /// The same with every epoch.
+    /// The cluster with every epoch of the script.
     pub cluster: Arc<Cluster>,
     pub network: Arc<Network>,
     pub memo: Arc<Memo>,

@@ -1,7 +1,8 @@
-//! The time that a simulated node's [`Store`] takes, and what a crash does to work in progress.
+//! Models the time that a simulated node's [`Store`] takes, and what a crash does to writes in
+//! progress.
 //!
-//! As in a real node, one thread applies the writes in order, with one sync for those that wait, and
-//! another answers queries in turn. The protocol bounds both queues.
+//! As in a real node, one thread applies the writes in order, with one sync for all the writes that
+//! are waiting, and another thread answers queries one at a time. The protocol bounds both queues.
 
 use std::collections::VecDeque;
 
@@ -17,7 +18,7 @@ pub(crate) struct SimDisk {
     pub store: Store,
     /// How many `disk-full` faults are in force.
     pub full: usize,
-    /// Each write with when it starts and ends. It takes effect only at the end.
+    /// Each queued write, with its start and end times. A write takes effect only at its end.
     writes: VecDeque<(Nanos, Nanos, Write)>,
     answers: VecDeque<(Nanos, Answer)>,
 }
@@ -42,7 +43,8 @@ impl SimDisk {
         self.writes.push_back((busy_until, busy_until + cost, write));
     }
 
-    /// Answers a query from what the store holds now, and hands the answer over when it is paid for.
+    /// Answers a query from what the store holds now. The answer becomes available once the query's
+    /// cost in time has passed.
     pub fn query(&mut self, now: Nanos, query: Query, meter: &Meter) {
         let answer = query.answer(&mut self.store, meter);
         let cost = rates::QUERY + transfer(self.store.take_bytes_read()) + meter.take();
@@ -68,7 +70,7 @@ impl SimDisk {
         write.into_iter().chain(self.answers.front().map(|&(end, _)| end)).min()
     }
 
-    /// The process is killed. Any number of the writes that it had queued may have got through.
+    /// Handles the process being killed. A random prefix of its queued writes reaches the disk.
     pub fn crash(&mut self, rng: &mut Rng) {
         let writes = std::mem::take(&mut self.writes);
         for (.., write) in writes.iter().take(rng.usize(..=writes.len())) {

@@ -1,12 +1,13 @@
 //! The simulator: every node's real protocol code, in virtual time.
 //!
-//! It acts out the same [`Script`] as a cluster of processes does, over the same links and with the
-//! same adversary, and leaves the same [`Record`]. One scenario gives one record, on any number of
-//! threads.
+//! The simulator acts out the same [`Script`] as a cluster of processes does, with the same links
+//! and the same adversaries, and produces the same kind of [`Record`]. One scenario always gives
+//! the same record, on any number of threads.
 //!
-//! Time moves in steps of a millisecond, which is how often a busy real node drains its socket.
-//! Within a step no node can hear another, so all can run at once. Sends, arrivals and events keep
-//! finer times. Each node is charged for its CPU and its disk at the rates in `rates.rs`.
+//! Time moves in steps of a millisecond, which is how often a busy real node drains its socket. No
+//! packet arrives in the step in which it was sent, so all nodes can run a step in parallel. Sends,
+//! arrivals and events still have finer times. Each node is charged for its CPU and its disk at the
+//! rates in `rates.rs`.
 
 mod client;
 mod context;
@@ -40,7 +41,8 @@ use crate::machine::Outcome;
 use crate::shard::Shard;
 use crate::transit::Inbound;
 
-/// Fewer nodes than this are not worth a thread.
+/// By default, one thread is used for each this many nodes. More threads would cost more than they
+/// save.
 const NODES_FOR_A_THREAD: usize = 32;
 
 const UNPOISONED: &str = "a panic in a shard ends the run";
@@ -57,7 +59,7 @@ pub struct Options {
 /// Why a simulation could not be run.
 #[derive(Debug, thiserror::Error)]
 pub enum SimError {
-    /// The scenario is at fault.
+    /// The scenario is invalid.
     #[error(transparent)]
     Scenario(#[from] ScenarioError),
     /// The record could not be written.
@@ -70,13 +72,14 @@ pub enum SimError {
 pub struct Run {
     /// What happened, for the checker.
     pub record: Record,
-    /// The protocol's own counters by name, added up over the processes that ran at the end.
+    /// The protocol's own counters by name, summed over the processes that were running at the end.
     pub counters: BTreeMap<&'static str, u64>,
 }
 
-/// Simulates `scenario`. `progress` is told the virtual time, and the earliest that the run can end.
+/// Simulates `scenario`. `progress` is called with the virtual time, and the earliest time at which
+/// the run can end.
 ///
-/// What the scenario leaves to a real network or to an outside hand is simulated like the rest.
+/// A network or a fault that the scenario marks as external is simulated like any other.
 pub fn run(
     mut scenario: Scenario,
     options: &Options,
@@ -86,7 +89,8 @@ pub fn run(
     scenario.faults.iter_mut().for_each(|fault| fault.external_margin_ms = None);
     let hosts = scenario.network.hosts;
     let mut script = Script::new(scenario, hosts)?;
-    // The hosts have placed the nodes and the faults, and there is one record all the same.
+    // The number of hosts has decided where the nodes and the faults are. The simulator still
+    // writes a single record, so the checker must expect only one.
     script.world.hosts = 1;
     let shared = Arc::new(Shared::new(script)?);
     let mut recorder = Recorder::new(Mode::Sim, shared.script.clone(), 0);
@@ -118,13 +122,14 @@ pub fn run(
     Ok(Run { record: recorder.finish(end)?, counters })
 }
 
-/// Runs every step, and gives the time of the last.
+/// Runs every step, and returns the time of the last one, with the shards.
 fn play(
     shared: &Arc<Shared>,
     threads: usize,
     progress: impl Fn(Micros, Micros) + Sync,
 ) -> (Micros, Vec<Shard>) {
-    // Spare shards even out the threads' work, but every pair of shards costs a little each step.
+    // More shards than threads even out the threads' work, but every pair of shards costs a little
+    // in each step.
     let count = if threads == 1 { 1 } else { (4 * threads).min(threads.max(64)) };
     let shards =
         Vec::from_iter((0..count).map(|index| Mutex::new(Shard::new(shared, index, count))));
@@ -147,8 +152,8 @@ fn play(
     (end.into_inner(), shards.collect())
 }
 
-/// Has every machine make its last reads, and frees it: on a thread for each shard, since there
-/// may be gigabytes to free.
+/// Has every machine make its final reads, and frees it. Each shard gets a thread for this, because
+/// there may be gigabytes to free.
 fn finish(shards: Vec<Shard>, end: Micros) -> Vec<Outcome> {
     let mut addressed = vec![0; shards[0].outbox.bytes_addressed.len()];
     for shard in &shards {

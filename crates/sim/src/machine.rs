@@ -1,4 +1,5 @@
-//! One simulated machine: it follows the script's agenda, and starts, freezes and kills its process.
+//! One simulated machine: it follows the script's agenda, and starts, freezes and kills its
+//! process.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,13 +20,13 @@ use crate::process::{Peripherals, Process};
 use crate::store::Store;
 use crate::transit::{InFlight, Outbox};
 
-/// How often the client looks whether the node has caught up, once the run could end.
+/// How often the client checks whether the node has caught up, once the run could end.
 const CATCH_UP_POLL_INTERVAL: Micros = 100 * MILLI;
 
-/// How often the client asks the node where it stands.
+/// How often the client asks the node whether it is ready, and which blocks exist.
 const PROBE_EVERY: Micros = 500 * MILLI;
 
-/// What one machine leaves behind.
+/// What one machine contributes to the result of a simulation.
 pub(crate) struct Outcome {
     pub node: usize,
     pub notes: Vec<(Micros, RecordItem)>,
@@ -41,13 +42,15 @@ pub(crate) struct Machine {
     /// How many faults keep the process dead, and how many keep it frozen.
     crashes: usize,
     pauses: usize,
-    /// When the process is to be started; [`NEVER`] while it runs or must stay dead.
+    /// When the process is to be started. This is [`NEVER`] while it is running, or must stay dead.
     start_at: Micros,
-    /// When to copy the store for a coming crash with an old disk, and the copy.
+    /// When to copy the store for a coming crash with an `old` disk, and that copy.
     backup: (Micros, Store),
-    /// When to look whether the node has caught up; [`NEVER`] once it has, or if it need not.
+    /// When to check next whether the node has caught up. This is [`NEVER`] once it has, or if it
+    /// need not.
     poll_at: Micros,
-    /// When to ask the node where it stands; [`NEVER`] while it is dead or frozen.
+    /// When the client next asks those questions. This is [`NEVER`] while the node is crashed or
+    /// paused.
     probe_at: Micros,
 }
 
@@ -76,7 +79,7 @@ impl Machine {
         self.poll_at == NEVER
     }
 
-    /// Takes a letter that arrived since the last step.
+    /// Takes a packet that arrived since the last step.
     pub fn deliver(&mut self, packet: InFlight) {
         if let Some(process) = &mut self.process
             && let Some(at) = self.peripherals.link.receive(packet.at, packet.len.into())
@@ -85,7 +88,7 @@ impl Machine {
         }
     }
 
-    /// Does all that is due `now`, and says when there will be more.
+    /// Does everything that is due at `now`, and returns when the machine next has something to do.
     pub fn step(&mut self, now: Micros, out: &mut Outbox) -> Micros {
         if now >= self.backup.0 {
             self.backup = (NEVER, self.peripherals.disk.store.clone());
@@ -157,7 +160,7 @@ impl Machine {
                     FaultKind::Pause {} => self.pauses += 1,
                     FaultKind::DiskFull {} => self.peripherals.disk.full += 1,
                     FaultKind::Clock { .. } => self.step_clock(now),
-                    // The link and the adversary follow the script by themselves.
+                    // The link and the adversary read the other faults from the script themselves.
                     _ => {}
                 }
             }
@@ -225,8 +228,8 @@ impl Machine {
         self.backup.0 = coming.next().map_or(NEVER, |fault| now.max(0).midpoint(fault.span.from));
     }
 
-    /// Whether the node has rooted the chain, has every proof, and is ready if it must be. It reads each block, as a client
-    /// would, so the node also learns of any damage.
+    /// Whether the node has rooted the whole chain, has every proof, and is ready if it must be.
+    /// This reads each block, as a client would, so the node also learns of any damage.
     fn has_caught_up(&mut self, now: Micros) -> bool {
         let (script, store) = (&self.shared.script, &mut self.peripherals.disk.store);
         let chain = &script.chain;

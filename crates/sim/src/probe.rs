@@ -13,8 +13,8 @@ use crate::store::Store;
 /// How many of the latest rooted blocks are looked for, which bounds the cost of a long run.
 const RECENT_BLOCKS: usize = 64;
 
-/// The node's answers at `now`, which its own clock calls `clock`. Of the recently rooted blocks that it lacks, it is asked for the oldest and
-/// the newest.
+/// The node's answers at `now`, which its own clock calls `clock`. Of the recently rooted blocks
+/// that it lacks, it is asked for the oldest and the newest.
 pub(crate) fn ask(
     script: &Script,
     now: Micros,

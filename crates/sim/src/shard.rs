@@ -1,4 +1,4 @@
-//! A share of the machines, which one thread at a time takes through a step.
+//! A shard: a group of machines that one thread at a time takes through a step.
 
 use std::sync::Arc;
 
@@ -8,11 +8,12 @@ use crate::context::Shared;
 use crate::machine::Machine;
 use crate::transit::{ArrivalQueue, Inbound, Outbox};
 
-/// Every node whose number leaves the same remainder. That spreads the busiest over all shards.
+/// The machines whose node numbers leave the same remainder when divided by the number of shards.
+/// That spreads the nodes with most stake, which are the busiest, over all shards.
 pub(crate) struct Shard {
     index: usize,
     pub machines: Vec<Machine>,
-    /// By machine: when it has something to do, even if no letter comes.
+    /// For each machine, when it next has something to do even if no packet arrives.
     wake_at: Vec<Micros>,
     arrivals: ArrivalQueue,
     pub outbox: Outbox,
@@ -31,7 +32,8 @@ impl Shard {
         }
     }
 
-    /// Runs the step at `now`, and says when the next is needed, here or by what it sent.
+    /// Runs the step at `now`. Returns when the next step is needed, either by this shard or by a
+    /// packet that it sent.
     pub fn step(&mut self, now: Micros, inbounds: &[Inbound]) -> Micros {
         self.arrivals.collect(now, &inbounds[self.index]);
         let mut packets = self.arrivals.due().peekable();

@@ -1,7 +1,7 @@
 //! A simulated node's store: the contract of [`Write`] and [`StoreReader`], kept in memory.
 //!
-//! It holds shared buffers, not copies. A write that breaks the contract, such as pruning a rooted
-//! block, is carried out as far as it can be, so that the checker sees the harm.
+//! The store holds shared buffers, not copies. It carries out a write that breaks the contract,
+//! such as pruning a rooted block, as far as it can, so that the checker sees the harm.
 
 use std::collections::BTreeMap;
 
@@ -19,9 +19,9 @@ pub(crate) struct Store {
     root: Option<BlockRef>,
     led: LedSlots,
     epochs: Vec<EpochSpec>,
-    /// The blocks that reads have found damaged, until they are taken.
+    /// The blocks that reads have found damaged since the last `take_damaged`.
     found_damaged: Vec<BlockRef>,
-    /// The bytes that reads have moved, until they are taken.
+    /// The bytes that have been read since the last `take_bytes_read`.
     bytes_read: usize,
 }
 
@@ -50,7 +50,7 @@ impl StoredSlot {
         self.sets.contains_key(set) && !self.damaged.contains(set)
     }
 
-    /// Drops those of `sets` that no block claims.
+    /// Drops each of `sets` that is not part of a stored block.
     fn release(&mut self, sets: Vec<SetId>) {
         for set in sets {
             if !self.blocks.iter().any(|block| block.sets.contains(&set)) {
@@ -129,7 +129,8 @@ impl Store {
         }
     }
 
-    /// What a new process finds. Sets that no block has claimed were never synced, and are gone.
+    /// Returns what a new process finds on this disk. Sets that are not part of a stored block were
+    /// never synced, and are gone.
     pub fn recover(&mut self) -> Recovered {
         self.slots.values_mut().for_each(StoredSlot::discard);
         self.found_damaged.clear();
@@ -168,7 +169,7 @@ impl Store {
         }
     }
 
-    /// A block's bytes, set by set; `None` if it is absent or damaged.
+    /// A block's bytes, set by set, or `None` if the block is absent or damaged.
     pub fn read(&mut self, block: BlockRef) -> Option<Vec<&Bytes>> {
         let slot = self.slots.get(&block.slot)?;
         let held = slot.blocks.iter().find(|held| held.info.block == block)?;

@@ -1,9 +1,9 @@
 //! Packets in flight between the shards of a simulation.
 //!
-//! A shard collects what it sends in an [`Outbox`], and posts it when its step is over. The
-//! receiving shard files it in a [`ArrivalQueue`] under the step in which it arrives. The order in which
-//! a node gets its packets depends on their times and senders alone, and never on which thread ran
-//! first or on how the nodes were dealt out.
+//! A shard collects what it sends in an [`Outbox`], and hands that over when its step ends. The
+//! receiving shard files each packet in an [`ArrivalQueue`], under the step in which it arrives.
+//! The order in which a node gets its packets depends only on their times and senders, and never on
+//! which thread ran first or on how the nodes were divided among the shards.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -15,7 +15,8 @@ use crate::context::STEP;
 
 const UNPOISONED: &str = "nothing panics while it holds a mailbox";
 
-/// A datagram on its way. Node numbers fit 16 bits, and it matters that this is small.
+/// A datagram on its way. Millions of these are in flight, so node numbers and the length are kept
+/// to 16 bits.
 pub(crate) struct InFlight {
     pub at: Micros,
     pub from: u16,
@@ -24,17 +25,18 @@ pub(crate) struct InFlight {
     pub datagram: Datagram,
 }
 
-/// One shard's letters, as they were posted. It is emptied at every step.
+/// The packets that other shards have sent to one shard, in no particular order. It is emptied at
+/// every step.
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct Inbound(Mutex<Vec<InFlight>>);
 
 /// What one shard sends during a step.
 pub(crate) struct Outbox {
-    /// By the receiver's shard.
+    /// The packets, grouped by their receiver's shard.
     packets: Vec<Vec<InFlight>>,
     earliest: Micros,
-    /// By node: the bytes that this shard has ever sent to it, lost ones too.
+    /// For each node, the bytes that this shard has ever sent to it, including lost ones.
     pub bytes_addressed: Vec<u64>,
 }
 
@@ -50,7 +52,7 @@ impl Outbox {
         self.packets[shard as usize].push(packet);
     }
 
-    /// Hands everything over, and says when the first of it arrives.
+    /// Hands every packet to its receiver's shard, and returns the earliest of their arrival times.
     pub fn post(&mut self, inbounds: &[Inbound]) -> Micros {
         for (packets, inbound) in self.packets.iter_mut().zip(inbounds) {
             if !packets.is_empty() {
@@ -61,18 +63,19 @@ impl Outbox {
     }
 }
 
-/// One shard's letters by the step in which they arrive. The links' delays bound its size.
+/// One shard's incoming packets, with a bucket for each step. The links' delays bound the number of
+/// buckets.
 pub(crate) struct ArrivalQueue {
-    /// The step of the first page.
+    /// The step of the first bucket.
     first: Micros,
     buckets: VecDeque<Vec<Option<InFlight>>>,
-    /// Emptied pages, kept for their memory.
+    /// Emptied buckets, kept so that their memory can be reused.
     spare: Vec<Vec<Option<InFlight>>>,
     collected: Vec<InFlight>,
     order: Vec<u64>,
 }
 
-/// The low bits of a sorting key, which hold the letter's place on its page.
+/// The number of low bits in a sorting key that hold the packet's index in its bucket.
 const PLACE_BITS: u32 = 22;
 
 impl ArrivalQueue {
@@ -81,7 +84,8 @@ impl ArrivalQueue {
         Self { first, buckets: VecDeque::new(), spare, collected, order }
     }
 
-    /// Files what has been posted, none of which arrived before the step at `now`.
+    /// Moves the packets in `inbound` to their buckets. None of them is due before the step at
+    /// `now`.
     pub fn collect(&mut self, now: Micros, inbound: &Inbound) {
         let skipped = ((now - self.first) / STEP) as usize;
         self.buckets.drain(..skipped.min(self.buckets.len()));
@@ -100,7 +104,7 @@ impl ArrivalQueue {
         }
     }
 
-    /// Takes the letters of the current step: by receiver, then by time, then by sender.
+    /// Takes the packets of the current step, sorted by receiver, then by time, and then by sender.
     pub fn due(&mut self) -> impl Iterator<Item = InFlight> {
         const { assert!(STEP <= 1 << 10) };
         if self.buckets.is_empty() {
@@ -117,7 +121,7 @@ impl ArrivalQueue {
         self.order.iter().filter_map(|key| bucket[*key as usize % (1 << PLACE_BITS)].take())
     }
 
-    /// Closes the current step, and says which is the next with any letter.
+    /// Ends the current step, and returns the next step in which a packet arrives.
     pub fn end_step(&mut self) -> Micros {
         if let Some(mut bucket) = self.buckets.pop_front() {
             bucket.clear();

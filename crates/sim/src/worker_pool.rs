@@ -1,8 +1,9 @@
-//! Threads that take every shard through one step, and then go on to the next step together.
+//! A pool of threads that takes every shard through one step, and then moves on to the next step.
 //!
-//! A step waits for its shards, not for the threads: each thread starts with the shards that it had
-//! last time, whose nodes are in its cache, and then takes whatever is left. So a thread that the
-//! system has set aside holds up only the shard in its hands, and idle threads soon sleep.
+//! A step ends when all its shards are done, whichever threads did them. Each thread starts with
+//! the shards that it had last time, whose nodes are in its cache, and then takes any that are
+//! left. So a thread that the system has descheduled holds up only the shard that it is working on,
+//! and idle threads soon sleep.
 
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Condvar, Mutex};
@@ -10,26 +11,27 @@ use std::thread;
 
 use kestrel_scenario::time::Micros;
 
-/// How often a waiting thread offers its core to others before it sleeps. Most waits are shorter
-/// than waking up would take.
+/// How many times a waiting thread yields its core before it sleeps. Most waits are shorter than
+/// the time that waking up would take.
 const YIELDS: usize = 200;
 
-/// The step after the last.
+/// The value of `now` that tells the threads that the run is over.
 const OVER: Micros = Micros::MAX;
 
 const UNPOISONED: &str = "nothing panics while it holds the lock";
 
 struct WorkerPool {
     now: AtomicI64,
-    /// By shard: the latest step for which a thread has taken it.
+    /// For each shard, the latest step for which a thread has taken it.
     taken: Vec<AtomicI64>,
     unfinished: AtomicUsize,
     sleep_lock: Mutex<()>,
     step_begun: Condvar,
 }
 
-/// Calls `work(shard, now)` once for each shard at each step, starting at `first`. When all have
-/// returned, `next(now)` gives the following step, which must be later, or ends the run.
+/// Calls `work(shard, now)` once for each shard at each step, starting at `first`. When all those
+/// calls have returned, `next(now)` returns the following step, which must be later, or `None` to
+/// end the run.
 pub(crate) fn run(
     threads: usize,
     shards: usize,
@@ -72,7 +74,8 @@ impl WorkerPool {
 
     fn begin(&self, step: Micros) {
         self.now.fetch_max(step, SeqCst);
-        // Whoever looked at `now` too early is asleep by the time that this lock is free.
+        // A thread that read the old `now` holds this lock until it sleeps. Taking the lock ensures
+        // that it gets the notification.
         drop(self.sleep_lock.lock());
         self.step_begun.notify_all();
     }
@@ -90,7 +93,7 @@ impl WorkerPool {
     }
 }
 
-/// Ends the run when a thread leaves, so that its panic cannot leave the others waiting.
+/// Ends the run when a thread exits, so that a panic in one thread cannot leave the others waiting.
 struct EndRunOnDrop<'a>(&'a WorkerPool);
 
 impl Drop for EndRunOnDrop<'_> {

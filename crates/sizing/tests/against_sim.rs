@@ -1,7 +1,8 @@
 //! The planner's predictions, against the real protocol in the simulator.
 //!
-//! Each cliff is found by the planner alone. The simulator must then keep the promise just before
-//! it, and break it just after.
+//! A *cliff* is the value of a parameter at which blocks begin to miss the promise. Each cliff is
+//! found by the planner alone. The simulator must then keep the promise just before the cliff, and
+//! break it just after.
 
 use std::num::NonZeroUsize;
 

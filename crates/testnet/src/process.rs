@@ -1,7 +1,8 @@
 //! The launcher's child processes: starting, freezing and killing them, and what they cost.
 //!
-//! A child cannot outlive the launcher. It asks the kernel, in [`die_with_launcher`], to kill it
-//! when the launcher goes, which works on a frozen process and needs nothing from the launcher.
+//! A child cannot outlive the launcher. In [`die_with_launcher`], the child asks the kernel to kill
+//! it when the launcher exits. That works even on a frozen child, and needs no action from the
+//! launcher.
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -13,10 +14,10 @@ use rustix::process::{Pid, Signal};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
 
-/// Tells a child which process it must not outlive.
+/// The environment variable that gives a child the id of the process that it must not outlive.
 const LAUNCHER_PID: &str = "KESTREL_LAUNCHER_PID";
 
-/// A running child. Dropping it kills it.
+/// A running child process. Dropping this value kills the process.
 pub(crate) struct Process {
     child: Child,
 }
@@ -31,7 +32,8 @@ pub(crate) struct Usage {
 }
 
 impl Process {
-    /// Starts `program`, with its errors appended to `log`. Returns the lines that it prints.
+    /// Starts `program`, with its standard error appended to `log`. Also returns the lines of its
+    /// standard output.
     ///
     /// The kernel ties the child's life to the calling *thread*, so call this only on a thread
     /// that lasts as long as the run.
@@ -46,7 +48,8 @@ impl Process {
             .stdin(Stdio::null())
             .stdout(Stdio::piped())
             .stderr(File::options().create(true).append(true).open(log)?)
-            // Ctrl-C is for the launcher alone, or it would see its nodes die for no reason.
+            // Only the launcher should get Ctrl-C. Otherwise it would see its nodes die, and record
+            // that as a failure.
             .process_group(0)
             .kill_on_drop(true)
             .spawn()?;
@@ -62,7 +65,8 @@ impl Process {
     /// Sends a signal, unless the process is gone.
     pub fn signal(&self, signal: Signal) {
         if let Some(pid) = self.id().and_then(|id| Pid::from_raw(id as i32)) {
-            // Until it is waited for, the id is still this child's, so the call cannot go astray.
+            // The id cannot be reused until the child has been waited for, so the signal cannot
+            // reach another process.
             let _ = rustix::process::kill_process(pid, signal);
         }
     }
@@ -74,7 +78,7 @@ impl Process {
 
     /// Kills the process, and waits until its sockets and its data folder are free.
     pub async fn kill(mut self) {
-        // It fails only if the process has ended already.
+        // Killing fails only if the process has already ended.
         let _ = self.child.kill().await;
     }
 
@@ -100,7 +104,8 @@ impl Process {
     }
 }
 
-/// Called by a child before anything else: has the kernel kill it when the launcher ends.
+/// Asks the kernel to kill this process when the launcher ends. A child calls this before anything
+/// else.
 pub(crate) fn die_with_launcher() -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     // The launcher may have ended before the request was made.

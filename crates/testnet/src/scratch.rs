@@ -1,8 +1,8 @@
-//! The folder that holds a run's files, and the janitor that sees to it that none are left.
+//! The folder that holds a run's files, and the janitor process that makes sure it is removed.
 //!
-//! A launcher that is killed cannot clean up. So it first starts a janitor: a process of its own
-//! group that does nothing but read a pipe. However the launcher ends, the pipe closes, and the
-//! janitor removes the folder.
+//! A launcher that is killed cannot clean up. So the launcher first starts a janitor, in a process
+//! group of its own, which does nothing but read a pipe. However the launcher ends, the pipe
+//! closes, and the janitor removes the folder.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -19,13 +19,14 @@ use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 /// The hidden subcommand of `kestrel` that calls [`janitor`]. Its argument is the run's folder.
 pub const JANITOR_COMMAND: &str = "cluster-janitor";
 
-/// Every run's folder is named so, and the janitor removes no other.
+/// The name of every run's folder starts with this. The janitor refuses to remove any other folder.
 const PREFIX: &str = "kestrel-run-";
 
-/// A Unix socket's path has at most 107 bytes, and this leaves room for its name.
+/// The longest path of a run's folder that is used directly. A Unix socket's path has at most 107
+/// bytes, and this leaves room for the socket's name.
 const LONGEST_PATH: usize = 90;
 
-/// Where things are in a run's folder.
+/// The paths of the files in a run's folder.
 #[derive(Clone, Debug)]
 pub(crate) struct Layout(pub PathBuf);
 
@@ -56,11 +57,11 @@ impl Layout {
     }
 }
 
-/// A run's folder. Dropping it removes it.
+/// A run's folder. Dropping this value removes the folder.
 pub(crate) struct Scratch {
     path: PathBuf,
     janitor: Option<Child>,
-    /// The folder itself, locked.
+    /// The open folder, which is locked so that two launchers cannot share it.
     handle: File,
 }
 
@@ -79,8 +80,8 @@ impl Scratch {
         Self::open(path, Some(janitor))
     }
 
-    /// The folder in `parent` of one host's share of a run. If this process is killed, the folder
-    /// stays for the one that is started in its place.
+    /// The folder in `parent` for one host's share of a run. If this process is killed, the folder
+    /// stays for the launcher that replaces it.
     pub fn resumable(parent: &Path, genesis_unix_ms: u64, host: usize) -> io::Result<Self> {
         Self::open(parent.join(format!("{PREFIX}{genesis_unix_ms}-host{host}")), None)
     }
@@ -92,14 +93,15 @@ impl Scratch {
             TryLockError::WouldBlock => io::Error::other("another launcher is running this host"),
             TryLockError::Error(error) => error,
         })?;
-        // Has ext4 keep the nodes' folders apart, so that they do not queue for one group of inodes.
-        // Other file systems refuse, and need nothing of the kind.
+        // This flag makes ext4 spread the nodes' folders over its inode groups, so that they do not
+        // contend for one. Other file systems refuse the flag, and do not need it.
         let _ =
             ioctl_getflags(&handle).and_then(|old| ioctl_setflags(&handle, old | IFlags::TOPDIR));
         Ok(Self { path, janitor, handle })
     }
 
-    /// Where things are in it, by paths that hold while this process lives.
+    /// The paths in the folder. They are valid while this process lives, because a long path is
+    /// shortened through `/proc`.
     pub fn layout(&self) -> Layout {
         if self.path.as_os_str().len() <= LONGEST_PATH {
             return Layout(self.path.clone());
@@ -114,13 +116,14 @@ impl Drop for Scratch {
             eprintln!("cannot remove {}: {error}", self.path.display());
         }
         if let Some(janitor) = &mut self.janitor {
-            // This closes its pipe. It finds nothing to do.
+            // Waiting closes the janitor's pipe. It finds the folder gone, and exits.
             let _ = janitor.wait();
         }
     }
 }
 
-/// The janitor's whole life: waits until its input closes, then removes the run's `folder`.
+/// The janitor's main function: waits until standard input closes, and then removes the run's
+/// `folder`.
 pub fn janitor(folder: &Path) -> io::Result<()> {
     if !folder.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX)) {
         return Err(io::Error::other(format!("{} is not a run's folder", folder.display())));

@@ -1,7 +1,8 @@
-//! The checker's verdict: as JSON for programs, as a summary for the terminal, and as a web page.
+//! The result of checking a run: as JSON for programs, and as a summary for the terminal.
 //!
-//! `docs/scenarios.md` defines every figure. A figure is `None`, and `null` in JSON, where there
-//! was nothing to measure or where it lands on a pair that never completed.
+//! Most figures are taken over *pairs*. A pair is one block and one live node that should receive
+//! it. `docs/scenarios.md` defines every figure. A figure is `None`, and `null` in JSON, if there
+//! was nothing to measure, or if a percentile falls on a pair that never completed.
 
 mod summary;
 
@@ -20,33 +21,36 @@ pub struct Report {
     pub name: String,
     /// The scenario's seed.
     pub seed: u64,
-    /// What it ran on.
+    /// What the scenario ran on.
     pub mode: Mode,
     /// How many nodes there were.
     pub nodes: usize,
     /// How many slots there were.
     pub slots: usize,
-    /// How many of them had a block with at least one pair.
+    /// How many slots had a block with at least one pair.
     pub blocks: usize,
     /// How many of those blocks were within the bounds of the timeliness promise.
     pub judged_blocks: usize,
     /// How many pairs of a block and a node were measured.
     pub pairs: usize,
-    /// From the last byte being due to the leader until the node completes the block.
+    /// The wait from the last byte being due to the leader until the node completes the block.
     pub after_last_byte_ms: Percentiles,
-    /// From the leader's last shred until the node completes the block.
+    /// The wait from the leader's last shred until the node completes the block.
     pub after_last_shred_ms: Percentiles,
-    /// From the last byte until the node reports the block connected, which is when it can vote.
+    /// The wait from the last byte until the node reports the block connected, which is when it can
+    /// vote.
     pub connected_ms: Percentiles,
-    /// The limit: one packet from the leader to the node.
+    /// The time that one packet takes straight from the leader to the node, which is the yardstick
+    /// for the waits.
     pub direct_ms: Percentiles,
-    /// Over blocks: from the last byte until two thirds of the live stake has completed it.
+    /// For each block, the wait from the last byte until two thirds of the live stake has completed
+    /// it.
     pub two_thirds_stake_ms: Percentiles,
-    /// The least share of pairs on time, over blocks.
+    /// The share of pairs that were on time, for the block where that share is lowest.
     pub worst_block_on_time: f64,
     /// Like `worst_block_on_time`, but timed from the last byte, so that a slow leader shows.
     pub worst_block_within_1s_of_last_byte: f64,
-    /// The least share of pairs on time, over nodes.
+    /// The share of pairs that were on time, for the node where that share is lowest.
     pub worst_node_on_time: f64,
     /// Pairs that were completed with the help of repair.
     pub repaired: usize,
@@ -54,13 +58,14 @@ pub struct Report {
     pub later_wave_pairs: usize,
     /// Pairs whose node reported the slot missing.
     pub reported_missing: usize,
-    /// Times that an honest node said nothing about a slot in time.
+    /// How many times an honest node had neither completed a slot, nor reported it missing or
+    /// invalid, by its deadline.
     pub silent: usize,
     /// Completions whose bytes no leader signed, or that later changed.
     pub wrong_blocks: usize,
     /// Completed, rooted blocks that were absent after a restart on a kept disk.
     pub lost_rooted_blocks: usize,
-    /// Blocks dropped while they were rooted or could still become so.
+    /// Blocks that were dropped while they were rooted, or could still have become rooted.
     pub unsafe_prunes: usize,
     /// Honest nodes, up at the end, that lack a rooted block.
     pub not_caught_up: usize,
@@ -68,14 +73,14 @@ pub struct Report {
     pub unsent_rooted_blocks: usize,
     /// Whether any node lost or pruned a block that it had to keep. Falling behind is no loss.
     pub data_lost: bool,
-    /// How cheating leaders were exposed.
+    /// How well the nodes exposed equivocating leaders.
     pub equivocations: Equivocations,
     /// What the run cost.
     #[serde(flatten)]
     pub costs: Costs,
     /// Each measured block.
     pub per_block: Vec<BlockReport>,
-    /// Which promises were shown to hold. None is, unless `whole`.
+    /// Which promises were shown to hold. All are `false` unless `whole` is `true`.
     pub promises: Promises,
     /// How each promise fared, in more detail than `promises`.
     pub verdicts: BTreeMap<Concern, Verdict>,
@@ -84,9 +89,9 @@ pub struct Report {
     /// How far each host's clock is thought to have been ahead, where that was estimated.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub clock_offsets_ms: BTreeMap<usize, f64>,
-    /// The first few findings of each concern.
+    /// The first hundred findings of each concern.
     pub findings: Vec<Finding>,
-    /// How many there were in all.
+    /// How many findings of each concern there were in all.
     pub finding_counts: BTreeMap<Concern, usize>,
 }
 
@@ -100,12 +105,12 @@ pub struct Percentiles {
     pub max: Option<f64>,
 }
 
-/// How cheating leaders were exposed.
+/// How well the nodes exposed equivocating leaders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Equivocations {
     /// Slots of which several versions were sent.
     pub slots: usize,
-    /// Times that an honest node did not prove one of them in time.
+    /// How many times an honest node did not give a proof for one of those slots in time.
     pub unreported_pairs: usize,
     /// Reports with a bad proof, or against an honest leader.
     pub false_reports: usize,
@@ -116,12 +121,13 @@ pub struct Equivocations {
 pub struct Costs {
     /// The share of packets that the links lost at random.
     pub measured_loss: Option<f64>,
-    /// The mean of the bytes sent to a live node, lost ones too.
+    /// The mean of the bytes that were sent to a live node, including lost ones, for each byte of
+    /// block.
     pub wire_bytes_per_block_byte: Option<f64>,
     /// The mean of the bytes sent to a crashed, paused or cut-off node, for each byte of the blocks
     /// that were broadcast meanwhile.
     pub dead_node_bytes_per_block_byte: Option<f64>,
-    /// The bytes sent by the busiest honest node.
+    /// The bytes that the busiest honest node sent, for each byte of block.
     pub max_egress_per_block_byte: Option<f64>,
     /// Real processes only: the mean of the live nodes' user and system time.
     pub cpu_ms_per_node_per_mb: Option<f64>,
@@ -134,13 +140,13 @@ pub struct Costs {
 /// One measured block.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct BlockReport {
-    /// Its slot.
+    /// The block's slot.
     pub slot: Slot,
-    /// Its leader.
+    /// The block's leader.
     pub leader: usize,
-    /// Its length in bytes.
+    /// The block's length in bytes.
     pub size: usize,
-    /// How many nodes it was measured at.
+    /// How many nodes the block was measured at.
     pub pairs: usize,
     /// Whether loss and faults stayed within what the timeliness promise covers.
     pub within_bounds: bool,
@@ -184,11 +190,11 @@ pub enum Verdict {
 /// One thing that the checker saw go wrong.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Finding {
-    /// What it bears on.
+    /// The promise, or other concern, that the finding bears on.
     pub concern: Concern,
-    /// The node, if it is about one.
+    /// The node, if the finding is about one.
     pub node: Option<usize>,
-    /// The slot, if it is about one.
+    /// The slot, if the finding is about one.
     pub slot: Option<Slot>,
     /// What happened.
     pub why: String,
@@ -200,20 +206,20 @@ pub struct Finding {
 pub enum Concern {
     /// The run strayed from its script or its record has a gap, so it proves nothing.
     Run,
-    /// It breaks [`Promises::integrity`].
+    /// The finding breaks [`Promises::integrity`].
     Integrity,
-    /// It breaks [`Promises::equivocation`].
+    /// The finding breaks [`Promises::equivocation`].
     Equivocation,
-    /// It breaks [`Promises::timeliness`].
+    /// The finding breaks [`Promises::timeliness`].
     Timeliness,
-    /// It breaks [`Promises::immutability`].
+    /// The finding breaks [`Promises::immutability`].
     Immutability,
-    /// It breaks [`Promises::durability`].
+    /// The finding breaks [`Promises::durability`].
     Durability,
-    /// A node was wrong about being ready, or denied that a rooted block exists. That is none of the
-    /// five promises, but it fails the run.
+    /// A node was wrong about being ready, or denied that a rooted block exists. That is none of
+    /// the five promises, but it fails the run.
     Answers,
-    /// It breaks nothing, but may explain something.
+    /// The finding breaks no promise, but may explain another finding.
     Note,
 }
 
@@ -227,7 +233,7 @@ impl Concern {
         Self::Durability,
     ];
 
-    /// Its name in reports.
+    /// The concern's name in reports.
     pub fn name(self) -> String {
         format!("{self:?}").to_lowercase()
     }

@@ -6,7 +6,7 @@ use kestrel_scenario::record::Mode;
 
 use super::{Concern, Costs, Equivocations, Finding, Percentiles, Report, Verdict};
 
-/// The findings of one concern that the summary lists. The JSON report has more.
+/// How many findings of each concern the summary lists. The JSON report has more.
 const LISTED: usize = 5;
 
 impl Display for Report {
@@ -14,7 +14,10 @@ impl Display for Report {
         let Self { name, seed, nodes, slots, blocks, judged_blocks, pairs, .. } = self;
         let kind = if self.mode == Mode::Sim { "simulated nodes" } else { "node processes" };
         writeln!(f, "{name} (seed {seed}): {nodes} {kind}, {slots} slots")?;
-        writeln!(f, "measured {blocks} blocks, {pairs} pairs of a block and a node")?;
+        writeln!(
+            f,
+            "measured {blocks} blocks and {pairs} pairs (a pair is one block at one live node)"
+        )?;
         writeln!(
             f,
             "{judged_blocks} of the blocks were within the bounds of the timeliness promise\n"
@@ -30,8 +33,10 @@ impl Display for Report {
                 write!(f, "\nPASSED: four promises held, and timeliness was not tested")
             }
             (true, ..) => write!(f, "\nPASSED: all five promises held"),
-            (_, false, _) => write!(f, "\nFAILED: the run or its record is not whole"),
-            (_, _, 0) => write!(f, "\nFAILED: no pair was measured"),
+            (_, false, _) => {
+                write!(f, "\nFAILED: the run did not follow its script, or its record has gaps")
+            }
+            (_, _, 0) => write!(f, "\nFAILED: no block was measured at any live node"),
             _ if any_broken => write!(f, "\nFAILED: a promise was broken"),
             _ if self.finding_counts.contains_key(&Concern::Answers) => {
                 write!(f, "\nFAILED: a node gave a wrong answer")
@@ -43,15 +48,19 @@ impl Display for Report {
 
 impl Report {
     fn write_waits(&self, f: &mut Formatter<'_>) -> Result {
-        writeln!(f, "{:<26}{:>8}{:>8}{:>8}{:>8}", "wait in ms", "p50", "p99", "p99.9", "max")?;
+        writeln!(
+            f,
+            "{:<44}{:>8}{:>8}{:>8}{:>8}",
+            "wait for a whole block, in ms", "p50", "p99", "p99.9", "max"
+        )?;
         for (label, Percentiles { p50, p99, p999, max }) in [
-            ("after the last byte", self.after_last_byte_ms),
-            ("after the last shred", self.after_last_shred_ms),
-            ("until connected", self.connected_ms),
-            ("for 2/3 of the stake", self.two_thirds_stake_ms),
-            ("the limit: one packet", self.direct_ms),
+            ("after the leader got the last byte", self.after_last_byte_ms),
+            ("after the leader sent the last shred", self.after_last_shred_ms),
+            ("after the last byte, until connected", self.connected_ms),
+            ("after the last byte, for 2/3 of stake", self.two_thirds_stake_ms),
+            ("for comparison: one packet sent direct", self.direct_ms),
         ] {
-            write!(f, "  {label:<24}")?;
+            write!(f, "  {label:<42}")?;
             for wait in [p50, p99, p999, max] {
                 write!(f, "{:>8}", wait.map_or("never".into(), |ms| format!("{ms:.0}")))?;
             }
@@ -59,7 +68,7 @@ impl Report {
         }
         writeln!(
             f,
-            "\non time       {} for the worst block, {} for the worst node",
+            "\non time       {} of pairs for the worst block, {} for the worst node",
             percent(self.worst_block_on_time),
             percent(self.worst_node_on_time),
         )?;
@@ -79,23 +88,25 @@ impl Report {
         let (wire, egress) =
             (self.costs.wire_bytes_per_block_byte, self.costs.max_egress_per_block_byte);
         let traffic = [
-            wire.map(|bytes| format!("{bytes:.2} bytes to a node for each block byte")),
+            wire.map(|bytes| format!("for each block byte, {bytes:.2} bytes to a live node")),
             (self.costs.dead_node_bytes_per_block_byte)
                 .map(|bytes| format!("{bytes:.2} to a dead node")),
-            egress.map(|bytes| format!("{bytes:.2} from the busiest")),
-            measured_loss.map(|loss| format!("{:.1}% lost", loss * 100.0)),
+            egress.map(|bytes| format!("{bytes:.2} from the busiest node")),
+            measured_loss.map(|loss| format!("{:.1}% of packets lost", loss * 100.0)),
         ];
         let processes = [
-            cpu_ms_per_node_per_mb.map(|ms| format!("{ms:.1} ms of CPU for each MB")),
+            cpu_ms_per_node_per_mb.map(|ms| format!("{ms:.1} ms of CPU per node for each MB")),
             max_rss_mb.map(|mb| format!("at most {mb:.0} MB resident")),
-            uninjected_drops.map(|drops| format!("{drops} packets overflowed")),
+            uninjected_drops.map(|drops| format!("{drops} packets lost to full queues")),
         ];
         let offsets = self.clock_offsets_ms.values().copied();
         let range = offsets.clone().reduce(f64::min).zip(offsets.reduce(f64::max));
-        let clocks = [range.map(|(least, most)| format!("hosts {least:.1} to {most:.1} ms ahead"))];
+        let clocks = [range.map(|(least, most)| {
+            format!("the hosts were {least:.1} to {most:.1} ms ahead of the median")
+        })];
         let Equivocations { slots, unreported_pairs, .. } = self.equivocations;
         let cheats = [(slots > 0).then(|| {
-            format!("{slots} of the slots signed twice, {unreported_pairs} proofs late or absent")
+            format!("leaders signed {slots} of the slots twice; {unreported_pairs} proofs were late or absent")
         })];
         for (label, parts) in [
             ("cheating", &cheats[..]),
@@ -160,7 +171,8 @@ impl Display for Finding {
     }
 }
 
-/// Rounded down, so that only all of them read as 100%.
+/// Formats a share as a percentage. It rounds down, so that only a share of exactly 1 reads as
+/// 100%.
 fn percent(share: f64) -> String {
     format!("{}%", (share * 10_000.0 + 1e-9).floor() / 100.0)
 }

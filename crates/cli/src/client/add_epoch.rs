@@ -9,11 +9,12 @@ use super::Connection;
 use crate::Outcome;
 use crate::config::read_toml;
 
-/// Give a node a coming validator set. Every node needs it before its first slot.
+/// Give a node the validator set of a coming epoch. Every node needs it before the epoch's first
+/// slot.
 #[derive(clap::Args)]
 pub struct Args {
-    /// TOML with `first_slot`, a `[[validator]]` table for each member, and if wanted `last_slot` and
-    /// `leaders`.
+    /// A TOML file with `first_slot`, a `[[validator]]` table for each member, and optionally
+    /// `last_slot` and `leaders`.
     file: PathBuf,
     #[command(flatten)]
     node: Connection,

@@ -15,7 +15,7 @@ use crate::Outcome;
 /// Write a block's bytes to standard output, or to a file.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The block. A slot alone means its rooted block, or else its only one.
+    /// The block. A slot alone means the slot's rooted block, or else its only block.
     #[arg(value_name = "SLOT[/ID]")]
     block: BlockName,
     /// Write to this file.
@@ -47,7 +47,8 @@ pub async fn run(args: Args) -> Outcome {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Reads the whole block, so that a failure half way leaves no part of it in the output.
+/// Reads the whole block before anything is written, so that a failure half way leaves no partial
+/// output.
 async fn read(client: &Client, name: &BlockName) -> Result<Vec<u8>, Status> {
     let block = name.find(client).await?;
     client.block(block.slot, Some(block.id)).await?.read_to_end().await

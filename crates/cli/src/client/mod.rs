@@ -1,4 +1,5 @@
-//! The subcommands that call a running node, and what they share: finding it, and naming a block.
+//! The subcommands that call a running node, and the code that they share for finding the node and
+//! naming a block.
 
 mod add_epoch;
 mod forks;
@@ -55,7 +56,7 @@ struct Connection {
     /// HOST:PORT or unix:PATH, instead of a config [default: 127.0.0.1:7500].
     #[arg(long, value_name = "ADDRESS", env = "KESTREL_API")]
     api: Option<String>,
-    /// The node's token. Over TCP, it is needed to change the node.
+    /// The file with the node's token. Over TCP, calls that change the node need it.
     #[arg(long, value_name = "FILE", env = "KESTREL_TOKEN_FILE")]
     token_file: Option<PathBuf>,
     /// Use TLS, and trust this PEM certificate.
@@ -98,7 +99,8 @@ pub fn target(file: &NodeFile) -> Result<Target> {
     })
 }
 
-/// `SLOT`, or `SLOT/ID` with as much of the id as it takes to tell the slot's versions apart.
+/// A block as the user names it: `SLOT`, or `SLOT/ID` with enough of the id to tell the slot's
+/// versions apart.
 #[derive(Clone)]
 struct BlockName {
     slot: Slot,
@@ -117,7 +119,8 @@ impl FromStr for BlockName {
 }
 
 impl BlockName {
-    /// The block that is meant. Unless its whole id was given, the node must hold it.
+    /// Finds the block that this name refers to. Unless the whole id was given, the node must hold
+    /// the block.
     async fn find(&self, client: &Client) -> Result<BlockRef, Status> {
         let Self { slot, id } = self;
         if let Ok(id) = id.parse() {
@@ -133,7 +136,7 @@ impl BlockName {
     }
 }
 
-/// A block with its whole id, as every subcommand takes it.
+/// Formats a block with its whole id, in the form that every subcommand accepts.
 fn in_full(block: BlockRef) -> String {
     format!("{}/{}", block.slot, block.id)
 }

@@ -13,7 +13,7 @@ use crate::Outcome;
 /// List a node's proofs of equivocation, and save them for `kestrel verify-proof`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Leave out earlier slots.
+    /// List only the proofs for this slot and later ones.
     #[arg(long, value_name = "SLOT", default_value_t = 0)]
     from: u64,
     /// Save each proof in this folder, as SLOT.proof.

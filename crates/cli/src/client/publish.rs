@@ -17,12 +17,12 @@ use crate::Outcome;
 /// Broadcast a file as a block, in the node's next slot, and print the block as SLOT/ID.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The block's bytes; `-` for standard input.
+    /// The file with the block's bytes, or `-` for standard input.
     file: PathBuf,
     /// Use this slot, which the node must lead.
     #[arg(long)]
     slot: Option<u64>,
-    /// Build on this block, and not on the node's tip.
+    /// Build on this block instead of the node's tip.
     #[arg(long, value_name = "SLOT[/ID]")]
     parent: Option<BlockName>,
     /// Build on genesis.
@@ -32,7 +32,7 @@ pub struct Args {
     node: Connection,
 }
 
-/// How many of the node's slots are tried, since a busy machine can oversleep one.
+/// How many of the node's slots are tried. On a busy machine, this process can sleep through one.
 const TRIES: usize = 3;
 
 /// How often a node that is catching up is asked again.
@@ -42,7 +42,8 @@ pub async fn run(args: Args) -> Outcome {
     let bytes = Bytes::from(args.read()?);
     let client = args.node.open().await?;
     let (len, limit) = (bytes.len(), client.status().await?.max_block_bytes);
-    // The node would find out only part of the way through, with the slot already spent.
+    // Check the size here, because the node would find out only after it had signed part of the
+    // block and spent the slot.
     ensure!(len <= limit, "the block is {len} bytes, and this cluster allows at most {limit}");
     let mut outcome = args.publish(&client, bytes.clone()).await;
     for _ in 1..TRIES {
@@ -84,7 +85,7 @@ impl Args {
         Ok(block)
     }
 
-    /// Returns as the slot starts, when the tip is as fresh as it can be.
+    /// Waits until the node is ready and its slot starts, which is when its tip is most up to date.
     async fn wait_for_slot(&self, client: &Client) -> Result<Slot, Status> {
         let mut status = client.status().await?;
         if let Some(why) = status.not_ready {
@@ -100,7 +101,8 @@ impl Args {
             Status::failed_precondition(why)
         })?;
         let wait = status.clock.start(slot) - status.now;
-        // Another's slot is not waited for: the node will refuse it, and say whose it is.
+        // Do not wait for another validator's slot. The node will refuse it at once, and say who
+        // leads it.
         if !wait.is_zero() && client.leaders(slot, 1).await? == [status.key] {
             eprintln!("waiting {:.1} s for slot {slot}", wait.as_secs_f64());
             sleep(wait).await;

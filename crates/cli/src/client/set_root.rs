@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use super::{BlockName, Connection};
 use crate::Outcome;
 
-/// Finalize a block at one node, which then drops the forks that lost to it.
+/// Finalize a block at one node, which then drops the forks that do not descend from it.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The block. Given its whole id, a node that lacks it fetches it.
+    /// The block. If you give its whole id, a node that lacks the block fetches it.
     #[arg(value_name = "SLOT[/ID]")]
     block: BlockName,
     #[command(flatten)]

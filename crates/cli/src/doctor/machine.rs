@@ -12,16 +12,18 @@ use kestrel_protocol::{Cluster, MAX_DATAGRAM_BYTES, Time};
 
 use super::Finding;
 
-/// A receive buffer should hold a block that arrives at once. With its parity and the kernel's
-/// bookkeeping for each packet, that takes about this many times its length.
+/// The size of receive buffer that a node needs, as a multiple of the largest block. The buffer
+/// should hold a block that arrives all at once, with its parity and the kernel's overhead for each
+/// packet.
 const BUFFER_PER_BLOCK_BYTE: usize = 4;
 
-/// Half of the clock error that the deadline for a missing slot allows.
+/// The largest clock offset that passes. It is half of the error that the deadline for a missing
+/// slot allows.
 const SKEW_MS: u64 = 200;
 
 const SYNCHRONIZE: &str = "timedatectl set-ntp true, or run chrony";
 
-/// The blocks that are written to time the disk.
+/// How many blocks are written in order to time the disk.
 const TRIAL_BLOCKS: u32 = 4;
 
 pub fn buffers(config: &Config) -> Finding {
@@ -48,7 +50,7 @@ pub fn mtu(cluster: &Cluster, now: Time) -> Finding {
     let routes = members.filter_map(|peer| Some((route_mtu(peer.address).ok()?, peer.address)));
     match routes.min_by_key(|&(mtu, peer)| mtu.saturating_sub(packet_bytes(peer))) {
         Some((mtu, peer)) => judge_mtu(mtu, peer),
-        None => Finding::Unknown("the system does not tell the MTU of any peer's route".into()),
+        None => Finding::Unknown("the system does not report the MTU of any peer's route".into()),
     }
 }
 
@@ -67,7 +69,8 @@ fn packet_bytes(peer: SocketAddr) -> usize {
     MAX_DATAGRAM_BYTES + if peer.is_ipv4() { 28 } else { 48 }
 }
 
-/// Connecting a UDP socket sends nothing: it only looks up the route.
+/// The MTU of the route to `peer`. Connecting a UDP socket sends nothing: it only looks up the
+/// route.
 #[cfg(target_os = "linux")]
 fn route_mtu(peer: SocketAddr) -> io::Result<usize> {
     use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
@@ -81,7 +84,8 @@ fn route_mtu(_: SocketAddr) -> io::Result<usize> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-/// Judges the clock by how far ahead the peers' clocks are, or else by the system's own word.
+/// Judges this machine's clock by how far the peers' clocks are ahead of it. With no such figures,
+/// it asks the system whether the clock is synchronized.
 pub fn clock(mut offsets_ms: Vec<i64>) -> Finding {
     offsets_ms.sort();
     let Some(&offset) = offsets_ms.get(offsets_ms.len() / 2) else { return synchronized() };
@@ -99,7 +103,7 @@ fn synchronized() -> Finding {
     match answer.unwrap_or_default().trim_ascii() {
         b"yes" => Finding::Good("the clock is synchronized".into()),
         b"no" => Finding::Warning(
-            "the clock is not synchronized, and slots go by it".into(),
+            "the clock is not synchronized, and it decides when slots start".into(),
             SYNCHRONIZE.into(),
         ),
         _ => Finding::Unknown("timedatectl does not say whether the clock is synchronized".into()),
@@ -118,7 +122,7 @@ pub fn disk(config: &Config) -> Finding {
     let slot_len = config.cluster.clock().slot_len;
     let hours = slot_len.as_secs_f64() * (free / len as u64) as f64 / 3600.0;
     let seen = format!(
-        "a full block is written and synced in {} ms; there is room for {hours:.1} hours of them",
+        "a full block is written and synced in {} ms; there is room for {hours:.1} hours of full blocks",
         took.as_millis()
     );
     // Half of the disk's time is left for forks, catching up and serving repair.
@@ -134,10 +138,11 @@ pub fn disk(config: &Config) -> Finding {
 
 /// The mean time to write and sync `len` bytes, and the bytes that are free.
 fn try_disk(dir: &Path, len: usize) -> io::Result<(Duration, u64)> {
-    // The folder is not made here, or it might belong to the wrong user.
+    // Use the nearest folder that exists. If the data folder were made here, it might belong to the
+    // wrong user.
     let dir = dir.ancestors().find(|dir| dir.is_dir()).unwrap_or(Path::new("."));
     let mut file = tempfile::tempfile_in(dir)?;
-    // Random, since some file systems compress.
+    // The bytes are random, because some file systems would compress zeros.
     let mut block = vec![0; len];
     fastrand::fill(&mut block);
     let start = Instant::now();

@@ -1,4 +1,5 @@
-//! `kestrel doctor`. Each check looks at one thing, and says what it saw and how to mend it.
+//! `kestrel doctor`. Each check looks at one thing, and prints what it saw and how to fix any
+//! problem.
 //!
 //! A *failure* stops the node from working. A *warning* makes blocks late under load.
 
@@ -17,8 +18,8 @@ use crate::config::{NodeFile, with_epochs};
 
 /// Check that a node can run well on this machine, and print the fix for whatever is wrong.
 ///
-/// Run it as the node's user, and before starting the node: probing the peers needs the node's
-/// own UDP port. It exits with 1 if any check fails.
+/// Run this as the node's user, and before starting the node, because probing the peers needs the
+/// node's own UDP port. It exits with 1 if any check fails.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's config.
@@ -29,7 +30,7 @@ pub struct Args {
     epoch: Vec<PathBuf>,
 }
 
-/// What one check saw. A warning and a failure also have their fix.
+/// What one check saw. A warning or a failure also has the text of its fix.
 #[derive(Debug)]
 enum Finding {
     Good(String),
@@ -39,7 +40,7 @@ enum Finding {
 }
 
 impl Finding {
-    /// Prints it, and says whether the node can work.
+    /// Prints the finding, and returns `false` if it is a failure.
     fn tell(self, check: &str) -> bool {
         let (label, seen, fix) = match &self {
             Self::Good(seen) => ("ok", seen, None),
@@ -57,7 +58,8 @@ impl Finding {
 
 pub async fn run(args: Args) -> Outcome {
     let file = NodeFile::read(&args.config)?;
-    // The other checks read the key, which is refused while it is exposed.
+    // Stop here on a failure, because the other checks read the key file, which is refused while
+    // other users can access it.
     if !secrets(&file).tell("secrets") {
         return Ok(ExitCode::FAILURE);
     }

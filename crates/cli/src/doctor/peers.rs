@@ -1,4 +1,4 @@
-//! Whether the peers can be reached, tried with the node's own key and from its own port.
+//! Checks that the peers can be reached, using the node's own key and its own port.
 //!
 //! A peer answers only an authentic probe, and only at the address that the validator set lists.
 //! So an answer shows that the key, the cluster's id, the address and the firewalls are all right.
@@ -20,7 +20,8 @@ use tokio::time::timeout;
 use super::{Finding, now};
 use crate::config::NodeFile;
 
-/// At 15% loss each way, this many probes all fail for one live peer in 2,000.
+/// How many probes each peer is sent. At 15% loss each way, all six fail for one live peer in
+/// 2,000.
 const ROUNDS: usize = 6;
 
 const ROUND: Duration = Duration::from_millis(400);
@@ -28,7 +29,8 @@ const ROUND: Duration = Duration::from_millis(400);
 /// How many silent peers are named.
 const NAMED: usize = 5;
 
-/// What the peers' answers show, and how many ms each peer's clock is ahead, where that showed.
+/// Probes the peers. Returns the finding, and how many milliseconds each peer's clock is ahead, for
+/// the peers whose messages showed that.
 pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>) {
     match probe(config, file).await {
         Ok(prober) => (prober.finding(), prober.clock_offsets_ms()),
@@ -85,9 +87,10 @@ struct Prober<'a> {
     socket: UdpSocket,
     auth: Authenticator,
     peers: Vec<Member>,
-    /// Of the peers that have answered.
+    /// The round-trip time of each peer that has answered.
     round_trips: BTreeMap<ValidatorIndex, Duration>,
-    /// When a peer sent something by its clock, and when that came by ours.
+    /// For each peer, when it sent a message by its own clock, and when that message arrived by
+    /// ours.
     clocks: BTreeMap<ValidatorIndex, (Time, Time)>,
 }
 
@@ -99,7 +102,7 @@ impl Prober<'_> {
     async fn ask(&self) {
         for peer in self.silent() {
             let probe = self.auth.seal(peer.index, Message::Probe(Nonce::at(now())).encode());
-            // A peer with no route shows as silent.
+            // A failure to send is ignored, because that peer will be reported as silent.
             let _ = self.socket.send_to(&probe.to_bytes(), peer.address).await;
         }
     }
@@ -121,7 +124,8 @@ impl Prober<'_> {
     fn note(&mut self, from: ValidatorIndex, message: Message) {
         match message {
             Message::Alive(asked, _) => _ = self.round_trips.insert(from, now() - asked.time()),
-            // Peers ask things of every member now and then, and a nonce is the asker's clock.
+            // Peers send requests to every member now and then, and a request's nonce is the time
+            // on its sender's clock.
             Message::Probe(sent) | Message::Request(sent, _) => {
                 let sent = sent.time();
                 self.clocks.insert(from, (sent, now()));

@@ -1,4 +1,4 @@
-//! `kestrel bench`: one node's real cost, beside its floor.
+//! `kestrel bench`: one node's real cost, compared with the least that any node could cost.
 
 use std::env::current_exe;
 use std::path::PathBuf;
@@ -11,10 +11,12 @@ use kestrel_testnet::bench::{self, Options};
 
 use crate::Outcome;
 
-/// Measure one real node process among 2,000 validators, beside the least that it could cost
+/// Measure the cost of one real node process among 2,000 validators
 ///
-/// It takes about two minutes, and wants a quiet machine with 8 cores or more. It exits with 1 if
-/// the node fails to complete a block or to relay what it owes; a missed target is only shown.
+/// The result is compared with the node's floor: the system calls, coding and hashing that no node
+/// can avoid. The benchmark takes about two minutes, and needs a quiet machine with 8 cores or
+/// more. It exits with 1 if the node fails to complete a block or to relay its shreds. A missed
+/// target is only shown.
 #[derive(clap::Args)]
 pub struct Args {
     /// Print the figures as one JSON object
@@ -23,13 +25,13 @@ pub struct Args {
     /// The number of validators
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u16).range(2..=20_000))]
     nodes: u16,
-    /// The 8 MB blocks in each trial
+    /// The number of 8 MB blocks in each trial
     #[arg(long, default_value_t = 25, value_parser = value_parser!(u64).range(1..=250))]
     slots: u64,
     /// Change a protocol setting, as in `sets_per_tree=4`
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
-    /// Do not seek the highest block rate
+    /// Skip the search for the highest block rate that the node sustains
     #[arg(long)]
     no_rate: bool,
     /// A folder on the disk that is to be measured

@@ -14,14 +14,14 @@ use super::experiment::{ReportArgs, ScenarioArgs};
 use crate::Outcome;
 use crate::log::Log;
 
-/// What a shell gives for a command that Ctrl-C ended.
+/// The exit code that shells use for a command that Ctrl-C ended.
 const INTERRUPTED: u8 = 130;
 
 /// Run a scenario on real node processes, and check the promises
 ///
-/// On several machines, give each the same scenario, --hosts and --start-at, and its own
+/// To use several machines, give each the same scenario, --hosts and --start-at, and its own
 /// --host-index. Then collect the event records, and merge them with `kestrel report`. If a machine
-/// loses power, the same command takes it back into the run.
+/// loses power, run the same command on it again to rejoin the run.
 ///
 /// The nodes' keys follow from the scenario's seed. They are for tests only.
 #[derive(clap::Args)]
@@ -34,17 +34,17 @@ pub struct Args {
     /// --hosts: the working directory]
     #[arg(long, value_name = "PATH")]
     events: Option<PathBuf>,
-    /// Where the nodes' data goes for the time of the run [default: the temporary folder]
+    /// The folder for the nodes' data during the run [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// After the scenario, leave the nodes running as a devnet until Ctrl-C
     #[arg(long, conflicts_with = "hosts")]
     keep: bool,
-    /// The machines of the run, as HOST or HOST:PORT. Each uses that UDP port (9000) and one more
-    /// for each of its nodes
+    /// The machines of the run, each as HOST or HOST:PORT. A machine uses that UDP port (9000 by
+    /// default), and the following ports for its nodes
     #[arg(long, value_delimiter = ',', value_name = "A,B,C", requires_all = ["host_index", "start_at"])]
     hosts: Vec<String>,
-    /// Which of --hosts this machine is, from 0
+    /// This machine's position in --hosts, counting from 0
     #[arg(long, value_name = "I", requires = "hosts")]
     host_index: Option<usize>,
     /// When slot 0 starts: seconds since the Unix epoch, or a time such as 2027-01-04T16:00:00Z
@@ -78,7 +78,7 @@ fn play(args: &Args) -> Outcome {
     let mut cluster = launcher::launch(script(args, &options)?, &options)?;
     let record = cluster.play()?;
     if let (Some(path), 2..) = (&options.events, args.hosts.len()) {
-        println!("This host's share is done, and its record is {}.", path.display());
+        println!("This host's part of the run is done, and its record is {}.", path.display());
         println!("For the verdict, give all hosts' records to `kestrel report`.");
         return Ok(ExitCode::SUCCESS);
     }
@@ -89,7 +89,8 @@ fn play(args: &Args) -> Outcome {
     Ok(verdict)
 }
 
-/// Working out a long script takes seconds, which a host that rejoins saves by using its record's.
+/// Works out the run's script. That takes seconds for a long run, so a host that rejoins takes the
+/// script from its own record instead.
 fn script(args: &Args, options: &Options) -> anyhow::Result<Arc<Script>> {
     let (scenario, hosts) = (args.scenario.load()?, args.hosts.len().max(1));
     let rejoins =

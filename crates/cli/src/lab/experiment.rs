@@ -1,4 +1,4 @@
-//! The arguments that the commands of the lab share: what to run, and where its report goes.
+//! The arguments that the test subcommands share: which scenario to run, and where its report goes.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -44,10 +44,10 @@ impl ScenarioArgs {
 
 #[derive(clap::Args)]
 pub struct ReportArgs {
-    /// Write the report here, as JSON
+    /// Write the report to this file, as JSON
     #[arg(long, value_name = "OUT.json")]
     report: Option<PathBuf>,
-    /// Draw the report as one self-contained web page
+    /// Write the report to this file, as one self-contained web page
     #[arg(long, value_name = "OUT.html")]
     html: Option<PathBuf>,
 }

@@ -1,5 +1,5 @@
-//! The subcommands that test and measure nodes. They are behind the default feature `lab`, so that an
-//! operator can build the command without the attackers, the simulator and the chart library.
+//! The subcommands that test and measure nodes. They are behind the default feature `lab`, so that
+//! an operator can build the command without the attackers, the simulator and the chart library.
 
 mod bench;
 mod cluster;

@@ -1,4 +1,4 @@
-//! `kestrel report`
+//! `kestrel report`.
 
 use std::path::PathBuf;
 

@@ -18,13 +18,13 @@ pub struct Args {
     scenario: ScenarioArgs,
     #[command(flatten)]
     output: ReportArgs,
-    /// Keep the record of every call, event and fault here
+    /// Write the record of every call, event and fault to this file
     #[arg(long, value_name = "OUT.jsonl")]
     events: Option<PathBuf>,
     /// Also print the protocol's counters, added up over the nodes
     #[arg(long)]
     counters: bool,
-    /// The threads to use; it does not change the result [default: up to one for each core]
+    /// The number of threads, which does not change the result [default: up to one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Try N small random scenarios from --seed on, and print a scenario file for each that fails

@@ -92,7 +92,7 @@ async fn verified_bytes_arrive_in_order_before_the_leader_has_the_whole_block() 
         let mut pieces = clients[1].follow_bytes().await?;
         let mut publisher = clients[0].begin_block(slot, None);
         publisher.append(bytes[..200_000].to_vec()).await?;
-        // If the slot was overslept nothing comes, and the calls below say so.
+        // If the test slept through the slot, no piece arrives, and the calls below report that.
         let first = timeout(Duration::from_secs(10), pieces.next()).await;
         publisher.append(bytes[200_000..].to_vec()).await?;
         Ok((publisher.finish().await?, first, pieces))

@@ -22,7 +22,8 @@ pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 
 const HANG_TIMEOUT: Duration = Duration::from_secs(90);
 
-/// The first of twenty free ports, a multiple of ten. They lie below the kernel's own choices.
+/// The first of twenty free ports, which is a multiple of ten. The ports lie below the kernel's
+/// ephemeral range.
 pub fn free_ports() -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
     let is_free = |port| {
@@ -38,7 +39,7 @@ pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
     timeout(HANG_TIMEOUT, work).await.expect("it never happened")
 }
 
-/// Asks until there is an answer.
+/// Calls `ask` repeatedly until it returns `Some`.
 pub async fn eventually<T>(mut ask: impl AsyncFnMut() -> Option<T>) -> T {
     patiently(async {
         loop {
@@ -67,7 +68,8 @@ pub async fn own_slot(client: &Client) -> Slot {
     .await
 }
 
-/// Makes a call in a slot of the node's, and in a later one if the machine overslept that.
+/// Makes a call in one of the node's slots. If a busy machine slept through that slot, it tries
+/// again in a later one.
 pub async fn in_own_slot<T>(
     client: &Client,
     call: impl AsyncFn(Slot) -> Result<T, Status>,
@@ -107,7 +109,7 @@ pub struct Ran {
 }
 
 impl Ran {
-    /// Its standard output, given that it succeeded.
+    /// Asserts that the command succeeded, and returns its standard output.
     #[track_caller]
     pub fn ok(self) -> String {
         assert_eq!(self.code, Some(0), "{self:?}");

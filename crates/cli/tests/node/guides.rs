@@ -32,7 +32,7 @@ async fn run(script: &str) {
     assert!(exit.success(), "{}", std::fs::read_to_string(dir.path().join("transcript")).unwrap());
 }
 
-/// Ends whatever a script left running.
+/// Kills the processes that a guide's script left running.
 struct Group(Pid);
 
 impl Drop for Group {

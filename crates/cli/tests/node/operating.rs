@@ -65,7 +65,7 @@ fn keys_are_private_and_never_overwritten() {
 #[tokio::test]
 async fn a_node_is_live_at_once_and_ready_only_when_it_has_caught_up() {
     let mut net = Devnet::init(3, 0);
-    // Alone, it cannot know what it has missed.
+    // A node that is alone cannot know what it has missed, so it is not ready.
     net.start(0);
     let (client, http) = (net.up(0).await, net.port + 3);
     assert_eq!(health(&client, "").await, ServingStatus::Serving);

@@ -1,5 +1,5 @@
-//! Knows everything that was ever signed, and holds the node to the requirements of
-//! `docs/protocol.md`, which the messages cite.
+//! Keeps everything that was ever signed, and checks the node against the requirements of
+//! `docs/protocol.md`. The assertions' messages cite those requirements.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -18,17 +18,18 @@ use crate::pick;
 pub struct Judge {
     /// Every set that anyone has made, forgeries too, oldest first.
     pub sets: Vec<Rc<CodedSet>>,
-    /// The signatures of the slots' true leaders.
+    /// The headers that their slot's true leader signed.
     genuine: BTreeMap<SetId, SignedHeader>,
     /// Slots that the node has recorded as its own.
     led: BTreeSet<Slot>,
-    /// What the store has acknowledged as rooted, and the blocks whose bytes have been spoilt.
+    /// The blocks that the store has confirmed as rooted. `damaged` has the slots whose stored
+    /// bytes were damaged.
     rooted: BTreeSet<BlockRef>,
     damaged: BTreeSet<Slot>,
     process: ProcessState,
 }
 
-/// What one process has done.
+/// What the node has done since it was last started.
 #[derive(Default)]
 struct ProcessState {
     relayed: BTreeSet<(Slot, u16, u8, RelayMapId, ValidatorIndex)>,
@@ -48,18 +49,18 @@ impl Judge {
         self.sets.push(set.into());
     }
 
-    /// One of the blocks that have been made.
+    /// Picks one of the blocks that have been made, counting back from the newest.
     pub fn block(&self, back: u8) -> Option<BlockRef> {
         let blocks = Vec::from_iter(self.sets.iter().filter_map(|set| set.header().block()));
         pick(&blocks, back).copied()
     }
 
-    /// The same, or genesis.
+    /// Picks a block as [`Self::block`] does, or genesis for a quarter of the values of `back`.
     pub fn parent(&self, back: u8) -> Option<BlockRef> {
         self.block(back).filter(|_| back < 192)
     }
 
-    /// A set and those before it, on into earlier blocks.
+    /// The set `id` and its predecessors, continuing into earlier blocks.
     pub fn chain(&self, id: SetId) -> impl Iterator<Item = &Rc<CodedSet>> {
         let find = |id| self.sets.iter().rfind(|set| set.header().id() == id);
         std::iter::successors(find(id), move |set| find(set.header().previous))
@@ -79,7 +80,8 @@ impl Judge {
         self.process = ProcessState { root: recovered.root, completed, ..ProcessState::default() };
     }
 
-    /// Checks a header that the node stores or sends. Those of its own slots are new to the judge.
+    /// Checks a header that the node stores or sends. The judge learns the headers of the node's
+    /// own slots here.
     fn check_header(&mut self, header: &SignedHeader) {
         if leads(header.slot) && !self.genuine.contains_key(&header.id()) {
             assert!(header.verify(ID, &leader(header.slot).public()).is_ok(), "I2: a forgery");
@@ -131,7 +133,8 @@ impl Judge {
         match write {
             Write::Root(path) if succeeded => self.rooted.extend(path),
             Write::Lead(slot) if succeeded => _ = self.led.insert(*slot),
-            // The trees of its slots have changed, and so has the node's duty in them.
+            // The relay trees of the epoch's slots have changed, so the node may rightly relay
+            // their shreds again.
             Write::Epoch(spec) => self.process.relayed.retain(|hop| hop.0 < spec.first_slot),
             _ => {}
         }
@@ -165,7 +168,8 @@ impl Judge {
         }
     }
 
-    /// The bytes of a block, which must be one whole chain of sets that its leader signed.
+    /// The bytes of a block. This asserts that the block is one unbroken chain of sets that its
+    /// leader signed.
     fn signed_bytes(&self, info: BlockInfo) -> Vec<u8> {
         let mut chain = self.chain(info.block.id.into()).peekable();
         let last = **chain.peek().expect("I5: nobody made this block").header();

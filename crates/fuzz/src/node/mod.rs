@@ -1,8 +1,8 @@
-//! One node, the real protocol on the real store, alone among hostile peers.
+//! Fuzzes one node, with the real protocol and the real store, alone among hostile peers.
 //!
-//! The input is a script. The peers hold every key but the node's own, so their packets pass the
-//! MAC and their sets pass the signature check. The client, the disk and the clock are the
-//! script's too. [`judge`] says what must hold regardless.
+//! The input is a list of steps. The peers hold every key except the node's own, so their packets
+//! pass the MAC check and their sets pass the signature check. The steps also control the client,
+//! the disk and the clock. [`judge`] asserts what must hold whatever they do.
 
 mod judge;
 mod peers;
@@ -16,14 +16,15 @@ use self::rig::Rig;
 use crate::cast::{self, CLUSTER, STAKES};
 use crate::script;
 
-/// Most steps name a slot by how far it is from the running one, and a block by how far back it is
-/// in the list of those signed.
+/// One step of an input. Most steps name a slot by its distance from the current slot, and a block
+/// by how far back it is in the list of signed blocks.
 #[derive(Arbitrary, Debug)]
 enum Step {
     Peer(u8, PeerAction),
-    /// The next slot's leader, whoever that is, adds a block of this length to the newest.
+    /// The next slot's leader, whoever that is, publishes a block of this length on the newest
+    /// block.
     Grow(u16),
-    /// The peers answer every open request in good faith.
+    /// The peers answer every open request honestly.
     Help,
     Begin {
         slot: i8,
@@ -51,16 +52,17 @@ enum Step {
     OneWrite,
     FullDisk(bool),
     Damage(u8),
-    /// The node is ticked whenever it asks, for this many hundredths of a second.
+    /// Time passes for this many hundredths of a second, and the node is ticked whenever it asks to
+    /// be.
     Wait(u8),
-    /// It is not ticked at all, for this many milliseconds.
+    /// Time passes for this many milliseconds, and the node is not ticked at all.
     Pause(u16),
     Restart {
         empty_disk: bool,
     },
 }
 
-/// Plays the script that `input` spells out.
+/// Plays the steps that `input` encodes.
 pub fn protocol(input: &[u8]) {
     let (mut rig, mut peers) = (Rig::new(), Peers::default());
     for step in script::<Step>(input, 100) {
@@ -99,7 +101,7 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
     }
 }
 
-/// Random steps alone would seldom build a chain.
+/// Extends the chain by one valid block. Random steps alone would seldom build a chain.
 fn grow(len: u16, rig: &mut Rig, peers: &mut Peers) {
     rig.run_until(CLUSTER.clock().start(CLUSTER.clock().next_after(rig.now)));
     let (slot, parent, fill) = (0, 0, 0);

@@ -1,5 +1,5 @@
-//! What the hostile peers can do: sign anything for their own slots, forge for the node's, and
-//! send any of it, by any route, at any time.
+//! What the hostile peers can do: sign anything for their own slots, forge shreds for the node's
+//! slots, and send any of that by any route at any time.
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
@@ -51,7 +51,7 @@ pub enum PeerAction {
         to: u8,
         reply: Reply,
     },
-    /// A message of any bytes, or an [`Alteration`] if they spell one.
+    /// A message with arbitrary bytes, or an [`Alteration`] if the bytes encode one.
     Raw(Vec<u8>),
     Replay(u8),
 }
@@ -87,19 +87,22 @@ pub enum Reply {
     Tip { block: u8, slot: Option<u64> },
 }
 
-/// One shred from its parent, and then the rest of its set in one batch, with a byte changed on the
-/// way in some. Only so is anything false taken on trust, and only in an epoch that makes the node
-/// a leaf: the kept input `a1d8a6aa` starts with one.
+/// Sends one shred of a set from its parent, and then the rest of the set in one batch, with a byte
+/// changed in some of them. This is the only way to get a false shred into deferred verification,
+/// and it works only in an epoch that makes the node a leaf. The corpus input `a1d8a6aa` starts
+/// with such an epoch.
 struct Alteration {
     set: u8,
-    /// The bits of the indices that are changed.
+    /// A bitmap of the indices of the shreds that are changed.
     which: u8,
     at: usize,
     flip: u8,
 }
 
 impl Alteration {
-    /// No message starts with a high byte. A new kind of [`PeerAction`] would garble the kept inputs.
+    /// Decodes an alteration from bytes that start with 128 or more, as no message does. It is
+    /// encoded this way because a new variant of [`PeerAction`] would change the meaning of the
+    /// corpus's inputs.
     fn parse(bytes: &[u8]) -> Option<Self> {
         let &[high @ 128..=255, set, which, low, flip] = bytes.first_chunk()? else { return None };
         Some(Self { set, which, at: u16::from_le_bytes([low, high % 8]).into(), flip })
@@ -132,13 +135,13 @@ pub struct Peers {
     sent: Vec<(ValidatorIndex, Body)>,
 }
 
-/// A slot within a few of the running one.
+/// The slot that is `offset` slots, modulo 20, from the current one.
 pub fn slot_near(now: Time, offset: i8) -> Slot {
     let running = CLUSTER.clock().slot_at(now).unwrap_or_default();
     Slot(running.0.saturating_add_signed((offset % 20).into()))
 }
 
-/// The best key that the peers have for `slot`, and whether it is the leader's.
+/// The key with which the peers sign for `slot`, and whether that is the true leader's key.
 fn signer(slot: Slot) -> (&'static SecretKey, bool) {
     let leader = CLUSTER.leader(slot).get();
     (&KEYS[leader.max(1)], leader != 0)
@@ -243,7 +246,8 @@ impl Mutation {
             Self::Payload(at) => payloads[usize::from(at) % set.payloads().len()] ^= 1,
             Self::Signer => {}
         }
-        // Only what could cross the wire.
+        // Keep only headers that survive encoding, because no other header could arrive from the
+        // network.
         if Header::from_bytes(&header.to_bytes()) == Ok(header) {
             let impostor = matches!(self, Self::Signer).then(|| (&KEYS[3], false));
             let (key, is_leader) = impostor.unwrap_or(signer(header.slot));

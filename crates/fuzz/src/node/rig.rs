@@ -1,4 +1,4 @@
-//! Drives the node as the real driver does, and shows all that it does to the judge.
+//! Drives the node as the real driver does, and shows everything that the node does to the judge.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
@@ -15,13 +15,13 @@ use super::ms;
 use crate::cast::{self, AUTHENTICATORS, CLUSTER, KEYS};
 use crate::memory_disk::MemoryDisk;
 
-/// No one input or tick may make the node send, or ask of its driver, more than this.
+/// The most packets and actions that one input or one tick may cause.
 const MAX_OUTPUTS: usize = 2000;
 
-/// The node's requests and probes that the peers remember.
+/// How many of the node's latest requests and probes the peers remember.
 const MAX_HEARD: usize = 32;
 
-/// Agrees on the node's keys once, not in every run.
+/// Computes the node's pair keys once, instead of for every input.
 struct CachedPairKeys;
 
 impl Compute for CachedPairKeys {
@@ -60,7 +60,7 @@ impl Rig {
         Self { now, node, judge, disk, slow_disk: false, heard, store, writes, queries }
     }
 
-    /// Kills the node, with whatever it had not yet written, and starts it again.
+    /// Kills the node, which loses the writes that were still queued, and starts it again.
     pub fn restart(&mut self, empty_disk: bool) {
         if empty_disk {
             self.disk = Arc::default();
@@ -85,14 +85,15 @@ impl Rig {
         {
             self.now = self.now.max(due);
             self.node.tick(self.now);
-            // After a long pause it may take several ticks to pass `now`, but each must gain.
+            // After a long pause the deadline may need several ticks to pass `now`, but each tick
+            // must move it forward.
             assert!(self.node.next_deadline() > due, "the driver would spin");
             self.drain();
         }
         self.now = end;
     }
 
-    /// Spoils the first byte of a stored block, and reads it, so that the store finds out.
+    /// Damages the first byte of a stored block, and reads the block so that the store notices.
     pub fn damage(&mut self, block: BlockRef) {
         let Ok((path, ranges)) = self.store.reader().locate(block) else { return };
         if let Some(range) = ranges.first().filter(|range| !range.is_empty()) {
@@ -102,7 +103,7 @@ impl Rig {
         }
     }
 
-    /// Applies the oldest writes that wait, up to `most` of them.
+    /// Applies up to `most` of the queued writes, oldest first.
     pub fn write(&mut self, most: usize) {
         let writes = Vec::from_iter(self.writes.drain(..most.min(self.writes.len())));
         let results = self.store.apply(&writes);

@@ -1,9 +1,10 @@
 //! What the network does to packets: delay, loss, damage, finite capacity and partitions.
 //!
-//! The model is pure and seeded, and both modes share it. A runner makes one [`Network`], and a
-//! [`Link`] for each node. It calls [`Link::send`] for each datagram that leaves the node, and
-//! [`Link::receive`] for each [`Arrival`] as it reaches the other end. Whether two nodes can reach
-//! each other is decided when a packet is sent.
+//! The model does no I/O and draws from the scenario's seed, and the simulator and real clusters
+//! both use it. A runner makes one [`Network`], and a [`Link`] for each node. It calls
+//! [`Link::send`] for each datagram that leaves the node, and [`Link::receive`] for each
+//! [`Arrival`] as it reaches the other end. Whether two nodes can reach each other is decided when
+//! a packet is sent.
 
 mod queue;
 #[cfg(test)]
@@ -23,28 +24,28 @@ use crate::time::{self, Micros, Span};
 #[derive(Debug)]
 pub struct Network {
     script: Arc<Script>,
-    /// By node: the faults that act on its link.
+    /// For each node, the faults that act on its link.
     link_faults: Vec<Box<[LinkFault]>>,
     /// The `weather` faults, worst loss first, so that the worst prevails where they overlap.
     weather_spans: Vec<(Span, LossAfter)>,
     usual_loss: LossAfter,
-    /// By node: when it is crashed, paused or cut off.
+    /// For each node, the times at which it is crashed, paused or cut off.
     dead_spans: Vec<Box<[Span]>>,
 }
 
-/// The chance of losing a packet after one that got through, and after one that was lost.
+/// The chance of losing a packet if the previous packet got through, and the chance if it was lost.
 type LossAfter = [f64; 2];
 
 /// One fault on one node's link.
 #[derive(Clone, Copy, Debug)]
 struct LinkFault {
-    /// Its place in [`Script::faults`].
+    /// The fault's index in [`Script::faults`].
     fault: usize,
     kind: FaultKind,
     span: Span,
 }
 
-/// What the faults add to the way from one node to another.
+/// The delay and loss that faults add to the path from one node to another.
 #[derive(Clone, Copy, Debug, Default)]
 struct PathPenalty {
     delay: Micros,
@@ -89,7 +90,7 @@ impl Network {
         self.link_faults[node].iter().filter(move |link_fault| link_fault.span.contains(now))
     }
 
-    /// `None` if `from` cannot reach `to`.
+    /// The penalty on the path from `from` to `to`, or `None` if a fault blocks that path.
     fn penalty(&self, from: usize, to: usize, now: Micros) -> Option<PathPenalty> {
         let mut penalty = PathPenalty::default();
         for (end, other) in [(from, to), (to, from)] {
@@ -127,8 +128,9 @@ impl LinkFault {
     }
 }
 
-/// A two-state chain with the weather's loss and mean run of losses. Runs are never made shorter
-/// than independent losses would give, so `loss_burst = 1` is independent loss.
+/// Models loss as a two-state Markov chain with the given loss rate and mean burst length. Bursts
+/// are never made shorter than independent losses would give, so `loss_burst = 1` means independent
+/// loss.
 fn loss_after(Weather { loss, loss_burst }: Weather) -> LossAfter {
     if loss == 0.0 {
         // A run of losses that began in worse weather must not go on.
@@ -142,9 +144,9 @@ fn loss_after(Weather { loss, loss_burst }: Weather) -> LossAfter {
 /// One copy of a datagram that reaches the far end of its link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Arrival {
-    /// When, before the receiver's own queue.
+    /// When the copy arrives, before it passes the receiver's own queue.
     pub at: Micros,
-    /// What must be done to its bytes, if it is damaged on the way.
+    /// The damage to apply to its bytes, if it was damaged on the way.
     pub damage: Option<Damage>,
 }
 
@@ -194,12 +196,13 @@ impl Link {
         }
     }
 
-    /// For a runner whose own timing adds up to `jitter`: the link then adds that much less.
+    /// Reduces the link's jitter by `jitter`, for a runner whose own timing already adds up to that
+    /// much.
     pub fn beside_jitter(self, jitter: Micros) -> Self {
         Self { jitter: (self.jitter - jitter).max(0), ..self }
     }
 
-    /// Sends a datagram with `len` bytes of UDP payload, and gives the copies that arrive: none,
+    /// Sends a datagram with `len` bytes of UDP payload, and returns the copies that arrive: none,
     /// one or two.
     #[inline]
     pub fn send(
@@ -220,18 +223,19 @@ impl Link {
         arrivals.into_iter().take(copies)
     }
 
-    /// Takes a datagram that arrived `at`, and says when the node gets it; `None` if the queue is
-    /// full. Arrivals must be given in about the order of their times.
+    /// Queues a datagram that arrived at `at`, and returns when the node gets it, or `None` if the
+    /// queue is full. Arrivals must be given roughly in the order of their times.
     pub fn receive(&mut self, at: Micros, len: usize) -> Option<Micros> {
         self.ingress.pass(at, len, self.network.mbit(self.node, at))
     }
 
-    /// What this link has sent and lost. Only the runner can add up the bytes addressed to a node.
+    /// What this link has sent and lost. `bytes_addressed` is left at 0, because only the runner
+    /// sees what all the links send to one node.
     pub fn counters(&self) -> Counters {
         self.counters
     }
 
-    /// When the datagram arrives, before jitter.
+    /// When the datagram arrives, before jitter, or `None` if it is dropped or lost.
     fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
         let left = self.egress.pass(now, len, self.network.mbit(self.node, now))?;
         let penalty = self.network.penalty(self.node, to, now)?;
@@ -253,7 +257,8 @@ impl Link {
         Arrival { at: earliest + jitter, damage: damaged.then(|| Damage(self.rng.u64(..))) }
     }
 
-    /// Draws one of the `[network]` table's chances, unless a real network sees to them.
+    /// Draws whether an event with one of the `[network]` table's chances happens. It never does if
+    /// the network is external.
     fn happens(&mut self, chance: impl FnOnce(&scenario::Network) -> f64) -> bool {
         let network = &self.network.script.scenario.network;
         let chance = chance(network);

@@ -5,15 +5,15 @@ use crate::time::{MILLI, Micros};
 /// A packet that would wait longer than this is dropped.
 const LONGEST_WAIT: Micros = 100 * MILLI;
 
-/// The IPv4 and UDP headers, which take capacity too.
+/// The bytes of the IPv4 and UDP headers, which also use a link's capacity.
 pub const OVERHEAD_BYTES: usize = 28;
 
-/// Packets take about a microsecond on a fast link, so the queue keeps a finer time.
+/// A packet takes about a microsecond on a fast link, so the queue keeps time in nanoseconds.
 const NANOS_IN_A_MICRO: i64 = 1_000;
 
 #[derive(Debug)]
 pub(super) struct Queue {
-    /// When all that is queued will have passed, in nanoseconds.
+    /// When everything in the queue will have been transmitted, in nanoseconds.
     empty_at: i64,
 }
 
@@ -24,7 +24,8 @@ impl Default for Queue {
 }
 
 impl Queue {
-    /// When a datagram that comes `now` has passed a link of `mbit`; 0 is unlimited.
+    /// Returns when a datagram that is queued at `now` has crossed a link of `mbit` Mbit/s, or
+    /// `None` if the queue is full. A capacity of 0 is unlimited.
     pub fn pass(&mut self, now: Micros, len: usize, mbit: u32) -> Option<Micros> {
         if mbit == 0 {
             return Some(now);

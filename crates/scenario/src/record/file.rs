@@ -1,8 +1,8 @@
-//! A record as JSON lines.
+//! Writes and reads a record as JSON lines.
 //!
-//! Each part is a `start` line with the script, then entries and proofs, then an `end` line that
-//! counts the entries. A part that lacks its end, or has lost a line, reads back as cut short.
-//! A host that is started again appends a new part to its file.
+//! Each part is a `start` line with the script, then entries and proofs, and then an `end` line
+//! that counts the entries. A part that lacks its `end` line, or has lost any line, is read as cut
+//! short. A host that is started again appends a new part to its file.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::Vacant;
@@ -63,7 +63,7 @@ enum Frame {
 #[derive(Serialize, Deserialize)]
 struct Hex(#[serde(with = "hex")] Vec<u8>);
 
-/// Collects one host's part of a record, and keeps a file in step with it if asked to.
+/// Collects one host's part of a record in memory, and optionally writes it to a file as it grows.
 pub struct Recorder {
     mode: Mode,
     script: Arc<Script>,
@@ -71,32 +71,36 @@ pub struct Recorder {
     part: Part,
     proofs: BTreeMap<Digest, Vec<u8>>,
     file: Option<(PathBuf, BufWriter<File>)>,
-    /// The first failed write. It stops the file but not the run, and is reported at the end.
+    /// The first failed write. After it nothing more is written, but the run goes on, and
+    /// [`Self::finish`] returns the error.
     failure: Option<RecordError>,
 }
 
 impl Recorder {
-    /// A record in memory only.
+    /// A recorder that keeps the record in memory only.
     pub fn new(mode: Mode, script: Arc<Script>, host: usize) -> Self {
         let part = Part { host, ..Part::default() };
         let proofs = BTreeMap::new();
         Self { mode, script, genesis_unix_ms: None, part, proofs, file: None, failure: None }
     }
 
-    /// Says when the run was made, so that its record is never merged with that of a repeat.
+    /// Sets the run's genesis time, so that its record is never merged with that of another run of
+    /// the same scenario.
     pub fn at_genesis(self, unix_ms: u64) -> Self {
         Self { genesis_unix_ms: Some(unix_ms), ..self }
     }
 
-    /// Also writes to `path`, replacing what is there. Call it before noting anything.
+    /// Also writes the record to `path`, replacing what is there. Call this before recording
+    /// anything.
     pub fn writing(self, path: &Path) -> Result<Self, RecordError> {
         self.start(path, File::create(path))
     }
 
-    /// Also writes to `path`, after the parts that this host wrote before it was stopped.
+    /// Also writes the record to `path`, after the parts that this host wrote before it was
+    /// stopped.
     pub fn appending(self, path: &Path) -> Result<Self, RecordError> {
         let file = File::options().create(true).append(true).open(path);
-        // The last line may be torn.
+        // Start with a newline, because a power cut may have left the last line unfinished.
         self.start(path, file.and_then(|mut file| file.write_all(b"\n").map(|()| file)))
     }
 
@@ -110,14 +114,14 @@ impl Recorder {
         self.failure.take().map_or(Ok(self), Err)
     }
 
-    /// Notes one entry.
+    /// Records one entry.
     pub fn note(&mut self, at: Micros, node: usize, event: RecordEvent) {
         let entry = Entry { at, node, event };
         self.write(&entry);
         self.part.entries.push(entry);
     }
 
-    /// Notes that a node reported an equivocation, with the proof as it is encoded for clients.
+    /// Records that a node reported an equivocation. `proof` is in the encoding that clients get.
     pub fn equivocation(&mut self, at: Micros, node: usize, slot: Slot, proof: &[u8]) {
         let digest = Digest::of(proof);
         if let Vacant(place) = self.proofs.entry(digest) {
@@ -127,7 +131,7 @@ impl Recorder {
         self.note(at, node, RecordEvent::Equivocation { slot, proof: digest });
     }
 
-    /// Notes the latest estimate of [`Part::clock_offset`].
+    /// Records the latest estimate of [`Part::clock_offset`].
     pub fn set_clock_offset(&mut self, offset: Option<Micros>) {
         if std::mem::replace(&mut self.part.clock_offset, offset) != offset {
             self.write(&Frame::Clock { offset });
@@ -148,7 +152,7 @@ impl Recorder {
         });
     }
 
-    /// Marks the run as having ended at `at`, and not been cut short.
+    /// Marks the run as having ended normally at `at`, and returns the record.
     pub fn finish(mut self, at: Micros) -> Result<Record, RecordError> {
         self.part.ended = Some(at);
         self.write(&Frame::End { at, entries: self.part.entries.len() });
@@ -177,7 +181,7 @@ impl Recorder {
 impl Record {
     /// Reads and merges records: each path is a file, or a folder to search for `.jsonl` files.
     ///
-    /// A part that is missing or cut short is no error here. The checker reports it.
+    /// A part that is missing or cut short is not an error here, because the checker reports it.
     pub fn read(paths: &[impl AsRef<Path>]) -> Result<Self, RecordError> {
         let mut files = Vec::new();
         for path in paths.iter().map(AsRef::as_ref) {
@@ -213,7 +217,7 @@ fn read_file(
     genesis: &mut Option<u64>,
 ) -> Result<(), RecordError> {
     let failed = |error| RecordError::Io(path.to_owned(), error);
-    // Lines before this file's first start belong to no part.
+    // Lines before this file's first `start` line belong to no part, and are skipped.
     let mut started = false;
     for line in BufReader::new(File::open(path).map_err(failed)?).split(b'\n') {
         let line = line.map_err(failed)?;
@@ -253,7 +257,8 @@ fn read_file(
             (Ok(Frame::End { at, entries }), Some(part)) if entries == part.entries.len() => {
                 part.ended = Some(at);
             }
-            // A damaged line leaves its part without an end, or with the wrong count.
+            // A damaged line is skipped. Its part then has no end, or the wrong count, and so reads
+            // as cut short.
             _ => {}
         }
     }

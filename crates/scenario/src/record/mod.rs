@@ -1,8 +1,10 @@
-//! What happened in a run: every call made to a node, every event it gave, and every fault.
+//! The record of a run: every call that was made to a node, every event that it reported, and every
+//! fault.
 //!
 //! A runner writes a [`Record`] with a [`Recorder`], and the checker reads nothing else. So the
-//! record carries the whole [`Script`], and a runner passes no verdicts: it notes what it did and saw.
-//! Each [`RecordEvent`] says when the checker expects it. What is not recorded did not happen.
+//! record carries the whole [`Script`], and a runner passes no verdicts: it only records what it
+//! did and saw. The documentation of each [`RecordEvent`] says when the checker expects it. To the
+//! checker, what is not recorded did not happen.
 
 mod file;
 mod node_event;
@@ -28,14 +30,14 @@ pub enum Mode {
     Sim,
 }
 
-/// A whole run.
+/// The record of a whole run.
 #[derive(Clone, Debug)]
 pub struct Record {
-    /// What it ran on.
+    /// What the run ran on.
     pub mode: Mode,
     /// What was meant to happen.
     pub script: Arc<Script>,
-    /// One for each host, and one more for each time that a host was started again.
+    /// One part for each host, and one more for each time that a host was started again.
     pub parts: Vec<Part>,
     /// Each distinct proof of equivocation that a node gave, under the hash of its bytes.
     pub proofs: BTreeMap<Digest, Vec<u8>>,
@@ -44,25 +46,26 @@ pub struct Record {
 /// What one runner process saw.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Part {
-    /// The host that it ran on.
+    /// The host that the runner ran on.
     pub host: usize,
-    /// In any order of time; entries of one node at one instant are in the order they happened.
+    /// The entries, not necessarily in order of time. One node's entries for the same instant are
+    /// in the order in which they happened.
     pub entries: Vec<Entry>,
     /// When the run ended, or `None` if this part is cut short.
     pub ended: Option<Micros>,
-    /// How far the host's clock is thought to have been ahead, if that was estimated. The checker
-    /// takes it off every time in this part.
+    /// How far the host's clock is estimated to have been ahead, if there is an estimate. The
+    /// checker subtracts this from every time in this part.
     pub clock_offset: Option<Micros>,
 }
 
 /// One thing that happened to one node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
-    /// When.
+    /// When it happened.
     pub at: Micros,
-    /// The node's place in [`World::nodes`](crate::world::World::nodes).
+    /// The node's index in [`World::nodes`](crate::world::World::nodes).
     pub node: usize,
-    /// What.
+    /// What happened.
     #[serde(flatten)]
     pub event: RecordEvent,
 }
@@ -76,7 +79,8 @@ pub enum RecordEvent {
     Publish { slot: Slot, parent: Option<BlockRef>, len: u64 },
     /// The publish call failed.
     PublishFailed { slot: Slot, error: String },
-    /// Call: the node is told the root. It is noted as the call is made, not when it returns.
+    /// Call: the node is told the root. This is recorded when the call is made, not when it
+    /// returns.
     SetRoot { root: BlockRef },
     /// Call: the node is given the epoch that starts at this slot.
     AddEpoch { first_slot: Slot },
@@ -88,13 +92,13 @@ pub enum RecordEvent {
     /// Call: with each status, the node was asked for a rooted block that it does not hold. It
     /// `denied` the block if it said that there is none, and not just that it cannot tell yet.
     Lacks { block: BlockRef, denied: bool },
-    /// Call: a block was read back. `hash` is the runner's own, of the bytes that it got, or `None`
-    /// if the node said that it lacks the block. A call that got no answer is not noted.
+    /// Call: a block was read back. `hash` is the runner's own hash of the bytes that it got, or
+    /// `None` if the node said that it lacks the block. A call that got no answer is not recorded.
     Read { block: BlockRef, hash: Option<Digest>, occasion: ReadReason },
 
-    /// Event: the block is on disk. `repaired` if a packet sent in answer to a request was used,
-    /// and `later_wave` if the leader's first wave of shreds was not enough.
-    /// History that a resumed subscription repeats is not noted again.
+    /// Event: the block is on disk. `repaired` is set if the node used a packet that answered one
+    /// of its requests, and `later_wave` if the leader's first wave of shreds was not enough.
+    /// Events that a resumed subscription repeats are not recorded again.
     Complete {
         block: BlockRef,
         parent: Option<BlockRef>,
@@ -105,11 +109,11 @@ pub enum RecordEvent {
     },
     /// Event: the block and all its ancestors back to the root are held.
     Connected { block: BlockRef },
-    /// Event: the slot was not held in time.
+    /// Event: the node had no block for the slot by its deadline.
     Missing { slot: Slot },
-    /// Event: the slot's leader signed something that is no block.
+    /// Event: the slot's leader signed shreds that make no valid block.
     Invalid { slot: Slot },
-    /// Event: the slot's leader signed two versions. Noted with [`Recorder::equivocation`].
+    /// Event: the slot's leader signed two versions. Record this with [`Recorder::equivocation`].
     Equivocation { slot: Slot, proof: Digest },
     /// Event: the block is durably on the rooted chain.
     Rooted { root: BlockRef },
@@ -125,22 +129,25 @@ pub enum RecordEvent {
     EpochAdded { first_slot: Slot },
     /// Event: a late epoch gives the block's slot to another leader, so the block was dropped.
     Voided { block: BlockRef },
-    /// Event: the same for the slot's proof of equivocation.
+    /// Event: a late epoch gives the slot to another leader, so the slot's equivocation proof was
+    /// dropped.
     ProofVoided { slot: Slot },
     /// Event: writes have begun to fail.
     DiskFault,
 
-    /// The `fault`th of [`Script::faults`] took hold of this node. External faults are not noted.
+    /// The fault with this index in [`Script::faults`] began at this node. External faults are not
+    /// recorded.
     FaultBegan { fault: usize },
-    /// It was lifted. For a crash, the process was started again.
+    /// That fault ended. For a crash, this means that the process was started again.
     FaultEnded { fault: usize },
     /// The node's API answers, after its start or a restart.
     Up,
-    /// The node stopped, or would not start, though no fault said so.
+    /// The node stopped, or would not start, although no fault called for that.
     Died { error: String },
     /// A leader with a [`Cheat`](crate::script::Cheat) has sent the last shred of its last version.
     Cheated { slot: Slot },
-    /// Measurements. All such entries of a node are added up, whichever host noted them.
+    /// Measurements. All of a node's entries of this kind are added up, whichever host recorded
+    /// them.
     Counters(Counters),
 }
 
@@ -148,10 +155,10 @@ pub enum RecordEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ReadReason {
-    /// The node had reported it complete.
+    /// The node had reported the block complete.
     Completed,
-    /// The node is back on a kept disk. Every block of [`Script::chain`] that it had completed is
-    /// read at once, before repair can hide a loss.
+    /// The node has restarted on a kept disk. Every block of [`Script::chain`] that it had
+    /// completed is read at once, before repair can hide a loss.
     Restarted,
     /// The run is ending. Every block of [`Script::chain`] is read from every node that
     /// [must catch up](Script::must_catch_up).
@@ -164,21 +171,22 @@ pub enum ReadReason {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Counters {
-    /// Bytes that it sent.
+    /// Bytes that the node sent.
     pub bytes_sent: u64,
-    /// Bytes sent to it, lost ones too.
+    /// Bytes that were sent to the node, including those that were lost.
     pub bytes_addressed: u64,
-    /// Bytes that it sent to nodes that were crashed, paused or cut off at the time.
+    /// Bytes that the node sent to nodes that were crashed, paused or cut off at the time.
     pub bytes_to_dead: u64,
     /// Packets that were exposed to the links' random loss.
     pub link_packets: u64,
-    /// Those of them that it took. Drops by a cut, a partition or a full queue are not among them.
+    /// How many of those packets were lost. Packets dropped by a cut, a partition or a full queue
+    /// are not counted.
     pub link_losses: u64,
     /// Packets dropped by overflowing sockets and queues of the real node.
     pub uninjected_drops: u64,
     /// The process's user and system time.
     pub cpu_us: u64,
-    /// The process's peak resident memory. Adding keeps the larger.
+    /// The process's peak resident memory. Adding two `Counters` keeps the larger peak.
     pub max_rss_bytes: u64,
 }
 

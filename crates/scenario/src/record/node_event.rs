@@ -1,13 +1,15 @@
 //! The one mapping from a node's events to the record, which both runners use.
 
-/// Turns a reference to a node's event into an `Option<`[`RecordEvent`](crate::record::RecordEvent)`>`.
+/// Turns a reference to a node's event into an
+/// `Option<`[`RecordEvent`](crate::record::RecordEvent)`>`.
 ///
-/// This is a macro because the runners see two types with the same variants: the simulator gets
-/// the protocol's `Event`, and the launcher gets the gRPC client's. The first argument names the type.
+/// This is a macro because the runners see two types with the same variants: the simulator gets the
+/// protocol's `Event`, and the launcher gets the gRPC client's. The first argument names the type.
 ///
 /// The result is `None` for events that the checker does not judge, and for `PublishFailed` and
-/// `EpochAdded`, which a runner records together with the call that they answer. A runner must
-/// also keep the bytes of an equivocation proof, with [`Recorder::equivocation`](crate::record::Recorder::equivocation).
+/// `EpochAdded`, which a runner records together with the call that they answer. A runner must also
+/// keep the bytes of an equivocation proof, with
+/// [`Recorder::equivocation`](crate::record::Recorder::equivocation).
 #[macro_export]
 macro_rules! to_record_event {
     ($Event:ident, $event:expr) => {{

@@ -14,9 +14,11 @@ pub struct EpochChange {
     pub join: usize,
     /// How many members, picked at random, leave for good.
     pub leave: usize,
-    /// Whether the members' stakes are shuffled among them, so that a joiner may become the largest.
+    /// Whether the members' stakes are shuffled among them, so that a joiner may become the
+    /// largest.
     pub shuffle_stakes: bool,
-    /// Whether the previous epoch names its last slot, so that a node which lacks this one knows it.
+    /// Whether the previous epoch names its last slot, so that a node which lacks this one knows
+    /// it.
     pub foretold: bool,
 }
 

@@ -1,7 +1,7 @@
 //! A scenario's `[[fault]]` tables.
 //!
-//! A table mixes the keys that all faults have with those of its kind. A key of another kind is
-//! as much an error as an unknown one.
+//! A table mixes the keys that all faults have with those of its own kind. A key that belongs to
+//! another kind is an error, like an unknown key.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,14 +13,15 @@ use super::{Pick, within};
 pub struct Fault {
     /// What happens.
     pub kind: FaultKind,
-    /// When it begins; 4.5 is the middle of slot 4.
+    /// When the fault begins. For example, 4.5 is the middle of slot 4.
     pub from_slot: f64,
-    /// When it ends; `None` is never.
+    /// When the fault ends, or `None` if it lasts to the end of the run.
     pub until_slot: Option<f64>,
-    /// Whom it happens to. Kinds that [pick no nodes](FaultKind::picks_nodes) ignore it.
+    /// Which nodes the fault chooses from. Kinds that [pick no nodes](FaultKind::picks_nodes)
+    /// ignore this.
     pub pick: Pick,
-    /// How many of them. `None` is a tenth of the nodes for the picks `random` and `top-stake`,
-    /// and all that match for the others.
+    /// How many of those nodes it picks. `None` means a tenth of the nodes for the picks `random`
+    /// and `top-stake`, and all matching nodes for the other picks.
     pub amount: Option<Amount>,
     /// Set if somebody else applies the fault, within this many milliseconds of the stated times.
     pub external_margin_ms: Option<f64>,
@@ -31,43 +32,44 @@ pub struct Fault {
 pub enum Amount {
     /// This share of all nodes.
     Share(f64),
-    /// This many.
+    /// This number of nodes.
     Count(usize),
-    /// As near as possible to this share of the stake, without passing it.
+    /// Nodes whose stake adds up to as near this share as possible, without exceeding it.
     Stake(f64),
 }
 
 /// What a fault does.
 //
-// The variants without fields keep their braces, or serde would let unknown keys through.
+// The variants without fields keep their braces, because otherwise serde would accept unknown keys
+// for them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
 pub enum FaultKind {
-    /// Killed, and restarted when the fault ends.
+    /// The nodes are killed, and are restarted when the fault ends.
     Crash {
-        /// What the node finds when it is back.
+        /// The state of each node's disk when it restarts.
         #[serde(default)]
         disk: Disk,
     },
-    /// Frozen, then woken.
+    /// The nodes are frozen, and are woken when the fault ends.
     Pause {},
-    /// Each cut off from everyone.
+    /// Each node is cut off from every other node.
     Cut {},
-    /// They reach each other but not the rest.
+    /// The nodes can reach each other, but not the rest of the cluster.
     Partition {
-        /// They still hear the rest.
+        /// If this is set, the nodes still receive packets from the rest.
         #[serde(default)]
         one_way: bool,
     },
-    /// Worse links.
+    /// The nodes' links get worse.
     Slow {
-        /// Added to the one-way time.
+        /// The delay that is added to the one-way time.
         #[serde(default)]
         delay_ms: f64,
-        /// Loss on top of the network's.
+        /// The loss that is added to the network's own.
         #[serde(default)]
         loss: f64,
-        /// Replaces the node's capacity, unless it is 0.
+        /// The capacity that replaces the node's own. With 0, the node keeps its own.
         #[serde(default)]
         link_mbit: u32,
     },
@@ -78,42 +80,42 @@ pub enum FaultKind {
         /// Replaces the network's `loss_burst`, if it is given.
         loss_burst: Option<f64>,
     },
-    /// Their wall clocks are wrong, and step back to the right time when the fault ends.
+    /// The nodes' wall clocks are wrong, and step back to the right time when the fault ends.
     Clock {
         /// How far ahead the clocks are; behind, if it is negative.
         step_ms: i64,
     },
-    /// Writes fail.
+    /// The nodes' writes to disk fail.
     DiskFull {},
-    /// They look alive, relay nothing and serve no repair.
+    /// The nodes look alive, but relay nothing and serve no repair.
     Withhold {},
-    /// They relay and serve altered shreds.
+    /// The nodes relay and serve altered shreds.
     Garble {},
-    /// They resend old and duplicate shreds.
+    /// The nodes resend old and duplicate shreds.
     Replay {
-        /// Packets a second, in all, from each picked node.
+        /// The total packets a second that each picked node sends.
         #[serde(default = "default_pps")]
         pps: u32,
     },
-    /// They send junk, forged shreds and repair requests to everyone.
+    /// The nodes send junk, forged shreds and repair requests to everyone.
     Flood {
-        /// Packets a second, in all, from each picked node.
+        /// The total packets a second that each picked node sends.
         #[serde(default = "default_pps")]
         pps: u32,
-        /// From a key that is no validator's.
+        /// If this is set, the packets come from a key that is not a validator's.
         #[serde(default)]
         outsider: bool,
     },
-    /// Consensus tells them of no epoch until the fault ends.
+    /// Consensus tells the nodes of no new epoch until the fault ends.
     LateEpoch {},
-    /// They go on signing the slots that the previous epoch would have given them.
+    /// The nodes go on signing the slots that the previous epoch would have given them.
     Usurp {
         /// How many versions of each such slot they sign.
         #[serde(default = "default_usurped_versions")]
         versions: usize,
     },
-    /// They have not joined yet, or have left. Only a script has this kind, which it derives from
-    /// the scenario's epochs.
+    /// The nodes have not joined yet, or have left. A scenario cannot name this kind: the script
+    /// derives it from the scenario's epochs.
     Absent {},
     /// The leader signs several versions.
     Equivocate(Equivocation),
@@ -141,18 +143,18 @@ fn default_forks() -> usize {
     20
 }
 
-/// The disk that a crashed node comes back to.
+/// The state of the disk with which a crashed node restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Disk {
-    /// All that it had synced.
+    /// The disk has everything that the node had synced.
     #[default]
     Kept,
-    /// Nothing.
+    /// The disk is empty.
     Empty,
-    /// As it was at half the node's uptime.
+    /// The disk is as it was half way through the node's uptime.
     Old,
-    /// With flipped bits in a stored block.
+    /// The disk has flipped bits in one stored block.
     Corrupt,
 }
 
@@ -160,11 +162,11 @@ pub enum Disk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Equivocation {
-    /// How many versions it signs.
+    /// How many versions the leader signs.
     pub versions: usize,
-    /// Who gets which.
+    /// Which nodes get which version.
     pub how: EquivocationStyle,
-    /// Which one consensus takes.
+    /// Which version consensus takes.
     pub finalize: Finalize,
 }
 
@@ -178,15 +180,15 @@ impl Default for Equivocation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum EquivocationStyle {
-    /// Each goes to a part of the relays.
+    /// Each version goes to a part of the relays.
     Split,
-    /// They differ only at the end.
+    /// The versions differ only at the end.
     Tail,
-    /// Their sets alternate.
+    /// The leader sends the versions' sets alternately.
     Interleave,
-    /// The second goes straight to one live honest node.
+    /// The second version goes straight to one live, honest node.
     Victim,
-    /// The second follows 2 s later.
+    /// The second version follows 2 s after the first.
     Late,
 }
 
@@ -194,9 +196,9 @@ pub enum EquivocationStyle {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Finalize {
-    /// The first.
+    /// The first version.
     First,
-    /// The last.
+    /// The last version.
     Last,
 }
 
@@ -226,7 +228,7 @@ impl FaultKind {
         }
     }
 
-    /// Whether it acts on the leader of each of its slots, and picks no nodes.
+    /// Whether the fault acts on the leader of each of its slots, and picks no nodes.
     pub fn acts_on_leaders(self) -> bool {
         matches!(
             self,
@@ -234,7 +236,7 @@ impl FaultKind {
         )
     }
 
-    /// Whether it takes a `pick`. The other kinds act on leaders, or on the whole network.
+    /// Whether the fault takes a `pick`. The other kinds act on leaders, or on the whole network.
     pub fn picks_nodes(self) -> bool {
         !self.acts_on_leaders() && !matches!(self, Self::Weather { .. })
     }
@@ -325,7 +327,7 @@ const MAX_STEP_MS: i64 = 30 * 365 * 86_400_000;
 /// The margin of an external fault that states none.
 const DEFAULT_MARGIN_MS: f64 = 1_000.0;
 
-/// A fault as the file has it.
+/// A fault as it is written in the file.
 #[derive(Serialize, Deserialize)]
 struct Written {
     /// `kind`, and every key that is not named below.

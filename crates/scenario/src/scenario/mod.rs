@@ -1,8 +1,8 @@
 //! The file that describes an experiment. `docs/scenarios.md` explains every key.
 //!
-//! Every key is optional, and an unknown key is an error that names it. A [`Scenario`] that came
-//! from [`Scenario::load`] or [`Scenario::parse`] is within range, and [`Scenario::to_toml`] gives
-//! a file that reads back equal.
+//! Every key is optional, and an unknown key is an error that names the key. Every value of a
+//! [`Scenario`] from [`Scenario::load`] or [`Scenario::parse`] is within its range.
+//! [`Scenario::to_toml`] gives a file that reads back as an equal scenario.
 
 mod epoch;
 mod fault;
@@ -61,11 +61,11 @@ pub struct Scenario {
     pub slot_ms: u32,
     /// The longest wait, after the last slot, for nodes to catch up.
     pub settle_s: f64,
-    /// Who takes part.
+    /// The nodes that take part.
     pub validators: Validators,
     /// What the leaders send.
     pub blocks: Blocks,
-    /// What the links do to it.
+    /// What the links do to packets.
     pub network: Network,
     /// Keys of the node's own protocol settings.
     pub protocol: toml::Table,
@@ -101,7 +101,7 @@ impl Default for Scenario {
 pub struct Validators {
     /// How many nodes there are.
     pub count: usize,
-    /// How stake is spread over them.
+    /// How stake is spread over the nodes.
     pub stake: Stake,
 }
 
@@ -115,7 +115,7 @@ impl Default for Validators {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Blocks {
-    /// Each slot's size is drawn from these.
+    /// Each slot's block size is drawn from this list.
     pub size: Sizes,
     /// How the leader is handed the bytes.
     pub feed: Feed,
@@ -157,16 +157,18 @@ pub struct Network {
     pub corrupt: f64,
     /// Each node's capacity, each way; 0 is unlimited.
     pub link_mbit: u32,
-    /// The same for the tenth of the nodes with most stake.
+    /// The capacity of the tenth of the nodes with most stake, if it differs from `link_mbit`.
     pub top_link_mbit: Option<u32>,
     /// Each node's clock is off by up to this much.
     pub clock_skew_ms: f64,
-    /// A real network does all of the above but the skew, so `cluster` injects none of it.
+    /// Set if a real network provides the latency, loss and capacity above. `kestrel cluster` then
+    /// injects only the clock skew.
     pub external: bool,
     /// If given, host `i` and all its nodes stand in the city `sites[i % sites.len()]`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<String>,
-    /// How many hosts the simulator deals the nodes out to. `cluster` counts its `--hosts` instead.
+    /// How many hosts the simulator spreads the nodes over. `kestrel cluster` uses the number of
+    /// its `--hosts` instead.
     pub hosts: usize,
 }
 

@@ -1,6 +1,6 @@
 //! The values that a scenario writes as short strings, such as `"8MB"` and `"zipf:1.2"`.
 //!
-//! Each one prints as the text that it parses from.
+//! Each type's `Display` prints text that its `FromStr` reads back.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -29,7 +29,7 @@ macro_rules! serde_as_text {
 
 serde_as_text!(Size, Stake, Latency, Region, Pick);
 
-/// Reads a number with one of `units` after it, and gives it in the smallest unit.
+/// Parses a number followed by one of `units`, and returns it in the smallest unit.
 fn quantity(text: &str, units: &[(&str, f64)]) -> Option<f64> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let (_, scale) = units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit))?;
@@ -88,13 +88,13 @@ impl<'de> Deserialize<'de> for Sizes {
 /// How stake is spread over the nodes.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Stake {
-    /// Like a large public ledger's: a tenth of the nodes hold 69%.
+    /// Stake is spread like a large public ledger's: a tenth of the nodes hold 69%.
     Mainnet,
-    /// The same for all.
+    /// Every node has the same stake.
     Equal,
-    /// The `k`th node's stake is in proportion to `k` to the minus this power.
+    /// The `k`th node's stake is proportional to `1 / k^exponent`.
     Zipf(f64),
-    /// From a CSV file with the columns `stake` and, optionally, `city` and `region`.
+    /// Stakes come from a CSV file with the column `stake`, and optionally `city` and `region`.
     File(PathBuf),
 }
 
@@ -129,11 +129,11 @@ impl fmt::Display for Stake {
 /// How long a packet takes from one node to another.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Latency {
-    /// By the distance between their cities.
+    /// The time depends on the distance between the nodes' cities.
     World,
-    /// From a CSV file with the columns `from`, `to` and `rtt_ms`.
+    /// Times come from a CSV file with the columns `from`, `to` and `rtt_ms`.
     File(PathBuf),
-    /// The same one-way time between any two.
+    /// The one-way time is the same between any two nodes.
     Fixed(Micros),
 }
 
@@ -199,14 +199,14 @@ impl fmt::Display for Region {
 /// Which nodes a fault chooses from, and in what order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Pick {
-    /// Any.
+    /// Any nodes, in random order.
     #[default]
     Random,
-    /// Those with most stake first.
+    /// The nodes with most stake first.
     TopStake,
     /// Whoever leads the slot in which the fault begins.
     Leader,
-    /// Those in one region.
+    /// The nodes in one region.
     Region(Region),
     /// These nodes. Node 0 has most stake.
     Nodes(Vec<usize>),

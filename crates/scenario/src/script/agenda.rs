@@ -5,24 +5,27 @@ use kestrel_shred::{BlockRef, Slot};
 use super::Script;
 use crate::time::{Micros, NEVER};
 
-/// One thing to do to a node. Cues that fall due together are done in the order listed here.
+/// One thing for a runner to do to a node. Cues that are due at the same time are done in the order
+/// of these variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cue {
-    /// Lift this one of [`Script::faults`].
+    /// End the fault with this index in [`Script::faults`].
     EndFault(usize),
-    /// Apply this one of [`Script::faults`].
+    /// Begin the fault with this index in [`Script::faults`].
     BeginFault(usize),
-    /// Give the node, in order, whichever of [`Script::epochs`] it lacks, up to and including this one.
+    /// Give the node, in order, whichever of [`Script::epochs`] it lacks, up to and including this
+    /// one.
     AddEpochs(usize),
-    /// Tell the node the root. If it cannot be reached, tell it [`Script::root_at`] once it can.
+    /// Tell the node the root. If the node cannot be reached, tell it [`Script::root_at`] once it
+    /// can be.
     SetRoot(BlockRef),
     /// Publish this slot, or act out its [`Cheat`](super::Cheat).
     Publish(Slot),
 }
 
 impl Script {
-    /// Every cue for `node`, in order. No call falls due while the runner itself has it crashed or
-    /// paused, and it is told the current epochs and root when it is back.
+    /// Every cue for `node`, in order. No call is due while the runner itself has the node crashed
+    /// or paused, and the node is told the current epochs and root when it is back.
     pub fn agenda(&self, node: usize) -> Vec<(Micros, Cue)> {
         let mut cues = Vec::new();
         let mut calls: Vec<_> =
@@ -39,7 +42,7 @@ impl Script {
                 cues.extend(ends.then_some((fault.span.until, Cue::EndFault(index))));
                 stops.extend(fault.kind.stops_node().then_some(fault.span));
             }
-            // A full disk could not take the root either.
+            // This covers a full disk too, since that could not store the root either.
             if ends && fault.kind.disables_node() {
                 let back = fault.span.until + fault.external_margin.unwrap_or(0);
                 calls.extend(self.root_at(back).map(|root| (back, Cue::SetRoot(root))));

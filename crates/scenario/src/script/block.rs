@@ -14,7 +14,8 @@ use crate::time::{Micros, Span};
 
 /// A streamed block is handed over in pieces of this size.
 const PIECE_BYTES: usize = 64 * 1024;
-/// The last bytes of each version but the first hold its number, so no two versions are alike.
+/// In every version but the first, this many bytes at the end hold the version's number, so that no
+/// two versions are equal.
 const MARK_BYTES: usize = 8;
 
 /// One slot's block.
@@ -22,7 +23,7 @@ const MARK_BYTES: usize = 8;
 pub struct ScriptedSlot {
     /// The slot.
     pub slot: Slot,
-    /// Its leader, who tries to publish whenever its process runs.
+    /// The slot's leader, which tries to publish whenever its process is running.
     pub leader: usize,
     /// The block to build on.
     pub parent: Option<BlockRef>,
@@ -30,10 +31,12 @@ pub struct ScriptedSlot {
     pub len: usize,
     /// How the leader misbehaves, if it does.
     pub cheat: Option<Cheat>,
-    /// One version, unless the leader equivocates. Under the other cheats it is the block that an
-    /// honest leader would have made of the bytes, which nobody may complete.
+    /// The versions of the block. There is one, unless the leader equivocates. Under the other
+    /// cheats, it is the block that an honest leader would have made from the bytes, and no node
+    /// may complete it.
     pub versions: Vec<Version>,
-    /// Which of `versions` consensus would take, and the leader serves repair for.
+    /// The index in `versions` of the version that consensus would take. The leader serves repair
+    /// for that one.
     pub finalized: usize,
 }
 
@@ -50,17 +53,17 @@ pub struct Version {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Cheat {
-    /// It signs every one of [`ScriptedSlot::versions`].
+    /// The leader signs every one of [`ScriptedSlot::versions`].
     Equivocate {
-        /// Who gets which.
+        /// Which nodes get which version.
         how: EquivocationStyle,
-        /// The live honest node that gets the later versions under [`EquivocationStyle::Victim`], or when no
-        /// head that gets them can pass them on.
+        /// A live, honest node. It gets the later versions under [`EquivocationStyle::Victim`], or
+        /// when none of the heads that got them can pass them on.
         victim: usize,
     },
-    /// It signs recovery shreds that do not match the data.
+    /// The leader signs recovery shreds that do not match the data.
     BadCode,
-    /// It stops half way. The block has at least three sets.
+    /// The leader stops half way through the block, which has at least three sets.
     Truncate,
 }
 
@@ -108,8 +111,9 @@ impl Script {
         )
     }
 
-    /// When the leader is asked to publish: when the slot has started, by its own clock too.
-    /// Any sooner, and a fault that ends with the slot before could spoil a block that is measured.
+    /// When the leader is asked to publish: once the slot has started both in true time and by the
+    /// leader's own clock. If it were asked any sooner, a fault that ends with the previous slot
+    /// could spoil a block that is measured.
     pub fn publish_at(&self, slot: &ScriptedSlot) -> Micros {
         self.span_of(slot.slot).from - self.world.nodes[slot.leader].clock_skew.min(0)
     }
@@ -122,8 +126,8 @@ impl Script {
         }
     }
 
-    /// When each piece of the block is due to the leader. There is at least one, perhaps empty,
-    /// and the last ends the block.
+    /// The pieces of the block, and when each is due to the leader. There is at least one piece,
+    /// which may be empty.
     pub fn feed(
         &self,
         slot: &ScriptedSlot,
@@ -136,7 +140,7 @@ impl Script {
         })
     }
 
-    /// A generous guess at when the leader will have sent all its versions.
+    /// A generous estimate of when the leader will have sent all its versions.
     pub(super) fn sent_by(&self, slot: &ScriptedSlot) -> Micros {
         let full = self.settings.coding.full();
         let coded_bits = 8 * slot.len * slot.versions.len().max(1) * full.total() / full.data();
@@ -169,8 +173,8 @@ impl Script {
         least.max(drawn.0 as usize)
     }
 
-    /// Whether the few shreds of a short version, each sent to one head only, could all be lost or
-    /// go to faulty nodes. Nobody could then prove anything.
+    /// Whether every shred of a short version could be lost or go to faulty nodes, given that each
+    /// is sent to only one head. Nobody could then prove the equivocation.
     fn may_swallow_a_few(&self, slot: Slot) -> bool {
         let (network, span) = (&self.scenario.network, self.span_of(slot));
         let span = Span::new(span.from, span.until + LATE_VERSION + ANSWER_TIME);

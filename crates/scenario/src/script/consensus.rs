@@ -1,8 +1,9 @@
-//! The stand-in consensus, as a script: what each leader builds on, and when the root moves.
+//! The stand-in consensus, worked out in advance: what each leader builds on, and when the root
+//! moves.
 //!
-//! Real consensus learns from votes which blocks the nodes have. This one foresees it from the
-//! faults, and errs on the safe side: it builds only on a block that honest nodes are sure to be
-//! able to obtain. Every other block is still published and measured, and ends as a losing fork.
+//! Real consensus learns from votes which blocks the nodes have. The stand-in predicts that from
+//! the faults, and errs on the safe side: it builds only on a block that honest nodes are sure to
+//! be able to obtain. Every other block is still published and measured, and ends as a losing fork.
 
 use std::iter::successors;
 
@@ -13,7 +14,8 @@ use crate::rng;
 use crate::scenario::{FaultKind, Finalize};
 use crate::time::{Micros, NEVER, Span};
 
-/// How fast a node is trusted to catch up: less than the 320 Mbit/s that it promises.
+/// The rate at which the script assumes that a node catches up. This is less than the 320 Mbit/s
+/// that the protocol allows it.
 const CATCH_UP_MBIT: u32 = 200;
 
 /// Fills in the script's slots, chain and roots.
@@ -65,7 +67,7 @@ fn script_slot(
     leader: usize,
     parent: Option<BlockRef>,
 ) -> ScriptedSlot {
-    // Of several cheats in one slot, the first in the file counts.
+    // If a slot has several cheats, the first one in the file is used.
     let kind = leader_faults(script, slot).find(|kind| !matches!(kind, FaultKind::Fork { .. }));
     let (cheat, versions, finalized) = match kind {
         Some(FaultKind::Equivocate(with)) => {
@@ -84,7 +86,8 @@ fn script_slot(
     scripted
 }
 
-/// A node other than the leader that no fault touches meanwhile, or else the last to be touched.
+/// Picks an equivocation's victim: a node other than the leader that no fault touches at the time.
+/// If there is none, it picks the node that is touched last.
 fn victim(script: &Script, slot: Slot, leader: usize) -> usize {
     let count = script.world.nodes.len();
     let span = script.span_of(slot);
@@ -102,9 +105,10 @@ fn is_untouched(script: &Script, node: usize, span: Span) -> bool {
     script.faults_of(node).all(|(_, fault)| !fault.reach().overlaps(span))
 }
 
-/// Whether the block will be sent whole, and can be had from some honest node ever after.
+/// Whether the block will be sent completely, and some honest node will be able to serve it for the
+/// rest of the run.
 fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
-    // The leader must stay long enough to serve repair, in case the relays fail.
+    // The leader must stay up long enough to serve repair, in case the relays fail.
     let span = Span::new(script.publish_at(slot), script.sent_by(slot) + ANSWER_TIME);
     let keeps_it = |node: usize| {
         is_untouched(script, node, span)
@@ -123,7 +127,7 @@ fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
         && (0..script.world.nodes.len()).any(keeps_it)
 }
 
-/// Whether the leader of `slot` has surely fetched what `fault` made it miss.
+/// Whether the leader of `slot` has certainly fetched the blocks that `fault` made it miss.
 fn has_recovered(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) -> bool {
     let (reach, now) = (fault.reach(), script.publish_at(slot));
     if now < reach.from {
@@ -163,10 +167,13 @@ fn ancestry(script: &Script, tip: Option<BlockRef>) -> impl Iterator<Item = Bloc
     successors(tip, |block| script.slot(block.slot)?.parent)
 }
 
-/// As each slot ends, the root moves to the newest block of the chain that is `finalize_after`
-/// slots older. It stands still from a fork's first slot until that long after its last, so the
-/// losers get as long to complete as any other block. Nor does it pass a block that consensus
-/// skipped before that has had its time to arrive: nodes rightly drop whatever the root has passed.
+/// Works out when the root moves. As each slot ends, the root moves to the chain's newest block
+/// that is at least `finalize_after` slots older.
+///
+/// There are two exceptions. The root stands still from the first slot of a `fork` fault until
+/// `finalize_after` slots after its last, so that the losing forks have as long to complete as any
+/// other block. And the root does not pass a block that consensus skipped until that block has had
+/// time to arrive, because nodes rightly drop whatever the root has passed.
 fn roots(script: &Script) -> Vec<(Micros, BlockRef)> {
     let trail = script.scenario.blocks.finalize_after;
     let is_skipped = |slot: &&ScriptedSlot| slot.cheat.is_none() && !script.on_chain(slot.block());

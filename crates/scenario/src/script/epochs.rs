@@ -114,7 +114,7 @@ pub(super) fn usurped_slots(script: &Script) -> Result<Vec<ScriptedSlot>, Scenar
 }
 
 impl Script {
-    /// The place in [`epochs`](Self::epochs) of the epoch that governs `slot`.
+    /// The index in [`epochs`](Self::epochs) of the epoch that governs `slot`.
     pub fn epoch_number(&self, slot: Slot) -> usize {
         self.epochs.partition_point(|epoch| epoch.first_slot <= slot) - 1
     }

@@ -13,21 +13,23 @@ use crate::world::World;
 pub struct ScriptedFault {
     /// What happens.
     pub kind: FaultKind,
-    /// To whom, in ascending order.
+    /// The nodes that the fault picks, in ascending order.
     pub nodes: Vec<usize>,
-    /// When. It ends at [`NEVER`] if it lasts to the end.
+    /// When the fault is in force. The span ends at [`NEVER`] if the fault lasts to the end of the
+    /// run.
     pub span: Span,
-    /// Set if it is applied from outside, within this much of `span`. A runner leaves it alone.
+    /// Set if somebody other than the runner applies the fault, to within this much of `span`.
     pub external_margin: Option<Micros>,
 }
 
 impl ScriptedFault {
-    /// Whether it picks `node`.
+    /// Whether the fault picks `node`.
     pub fn picks(&self, node: usize) -> bool {
         self.nodes.binary_search(&node).is_ok()
     }
 
-    /// The longest time for which it may touch its nodes: its span, its margin, and a restart.
+    /// The longest time for which the fault may touch its nodes: its span, plus its margin and the
+    /// time of a restart.
     pub fn reach(&self) -> Span {
         let margin = self.external_margin.unwrap_or(0);
         let restart = if matches!(self.kind, FaultKind::Crash { .. }) { RESTART_TIME } else { 0 };
@@ -36,8 +38,8 @@ impl ScriptedFault {
 }
 
 impl Script {
-    /// How many milliseconds the injected `clock` faults put the wall clock of `node` ahead, `at`
-    /// a time. The node's constant skew comes on top.
+    /// How many milliseconds the injected `clock` faults put the wall clock of `node` ahead at time
+    /// `at`. This does not include the node's constant skew.
     pub fn clock_step_ms(&self, node: usize, at: Micros) -> i64 {
         let steps = self.faults_of(node).map(|(_, fault)| match fault.kind {
             FaultKind::Clock { step_ms }
@@ -51,7 +53,7 @@ impl Script {
     }
 }
 
-/// Plans every fault that does not act on leaders, earliest first, and picks its nodes.
+/// Works out the times and the nodes of every fault that does not act on leaders, earliest first.
 pub(super) fn pick(
     script: &Script,
     leaders: &[usize],
@@ -72,7 +74,8 @@ pub(super) fn pick(
         if fault.from_slot.fract() != 0.0 && fault.pick != Pick::Leader && !named {
             nodes.retain(|&node| Some(node) != leader);
         }
-        // Whoever applies a fault from outside hits the nodes that they named, faulty or not.
+        // An external fault hits the nodes that it names, even those that already have another
+        // fault.
         if !(named && fault.external_margin_ms.is_some()) {
             // A node must be able to boot on a wrong clock, so a crash and a clock fault that name
             // their nodes may share them.

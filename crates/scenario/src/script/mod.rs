@@ -1,9 +1,10 @@
-//! Everything that follows from a scenario's seed: nodes, faults, blocks and consensus.
+//! The script of a run: everything that follows from a scenario's seed, which is the nodes, the
+//! faults, the blocks and what consensus does.
 //!
-//! Every host computes the same [`Script`] with no coordination, and then has each of its nodes
+//! Every host computes the same [`Script`] without coordination, and then has each of its nodes
 //! follow its [agenda](Script::agenda). Nothing in a script reacts to the run. If a leader that the
-//! script relies on fails to publish, the run still ends by its [deadline](Script::deadline), and the
-//! checker reports the nodes that lack a rooted block.
+//! script relies on fails to publish, the run still ends by its [deadline](Script::deadline), and
+//! the checker reports the nodes that lack a rooted block.
 
 mod agenda;
 mod block;
@@ -29,9 +30,10 @@ use crate::scenario::{Scenario, ScenarioError};
 use crate::time::{self, MILLI, Micros, NEVER, SECOND, Span};
 use crate::world::World;
 
-/// A block is on time this long after its last shred.
+/// A block is on time if it completes within this long of its last shred.
 pub const ON_TIME: Micros = SECOND;
-/// A node has this long after the last shred to complete a block or say why not.
+/// A node has this long after the last shred to complete a block, or to report the slot missing or
+/// invalid.
 pub const ANSWER_TIME: Micros = 3 * SECOND;
 /// A crash touches a node for at most this long after it is started again.
 pub const RESTART_TIME: Micros = SECOND;
@@ -41,7 +43,7 @@ pub const LATE_VERSION: Micros = 2 * SECOND;
 /// A whole run, worked out beforehand.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Script {
-    /// The scenario, overrides applied.
+    /// The scenario, with the command line's overrides applied.
     pub scenario: Scenario,
     /// The nodes.
     pub world: World,
@@ -51,7 +53,8 @@ pub struct Script {
     pub settings: Settings,
     /// The validator sets, in order. The first is the validator file's.
     pub epochs: Vec<ScriptedEpoch>,
-    /// The faults of nodes and of the network, earliest first. Those that act on leaders are in `slots`.
+    /// The faults of nodes and of the network, earliest first. Those that act on leaders are in
+    /// `slots`.
     pub faults: Vec<ScriptedFault>,
     /// Each slot's block, from slot 0.
     pub slots: Vec<ScriptedSlot>,
@@ -59,14 +62,16 @@ pub struct Script {
     pub usurped: Vec<ScriptedSlot>,
     /// The blocks that end up rooted, oldest first.
     pub chain: Vec<BlockRef>,
-    /// Each time that consensus moves the root, and where to. The last is the chain's tip.
+    /// Each time at which consensus moves the root, and the new root. The last root is the chain's
+    /// tip.
     pub roots: Vec<(Micros, BlockRef)>,
 }
 
 impl Script {
     /// Works out the run of `scenario` on `hosts` machines (1 for the simulator).
     ///
-    /// It shreds every block once to learn its id, so its time grows with the bytes of the run.
+    /// This shreds every block once to learn its id, so it takes time in proportion to the bytes of
+    /// the run.
     pub fn new(scenario: Scenario, hosts: usize) -> Result<Self, ScenarioError> {
         scenario.validate()?;
         let world = World::new(&scenario, hosts)?;
@@ -88,7 +93,8 @@ impl Script {
         script.faults.sort_by_key(|fault| fault.span.from);
         consensus::play(&mut script, &leaders);
         script.usurped = epochs::usurped_slots(&script)?;
-        // A run does not wait for such a fault, so it must not excuse anyone.
+        // Drop faults that begin after the last slot has been answered and outlast the run. The run
+        // does not wait for them, so they must not excuse any node.
         let (script_end, deadline) = (script.script_end(), script.deadline());
         script
             .faults
@@ -101,7 +107,7 @@ impl Script {
         SecretKey::from_seed(rng::derive(self.scenario.seed, "key", node as u64))
     }
 
-    /// The script for `slot`, unless it is past the last.
+    /// The scripted block of `slot`, or `None` if that is past the last slot.
     pub fn slot(&self, slot: Slot) -> Option<&ScriptedSlot> {
         self.slots.get(usize::try_from(slot.0).ok()?)
     }
@@ -127,15 +133,15 @@ impl Script {
         Span::new(slot.0 as Micros * length, slot.next().0 as Micros * length)
     }
 
-    /// The root that consensus has at `at`.
+    /// The root of the stand-in consensus at time `at`.
     pub fn root_at(&self, at: Micros) -> Option<BlockRef> {
         let moves = self.roots.partition_point(|&(moved, _)| moved <= at);
         self.roots[..moves].last().map(|&(_, root)| root)
     }
 
-    /// A run goes on at least until this time: every slot and root has had its time to be
-    /// answered, and every fault that will end has ended. After it, a run ends as soon as every
-    /// node that [must catch up](Self::must_catch_up) holds the [`chain`](Self::chain).
+    /// The earliest time at which the run may end. By then the nodes have had time to answer every
+    /// slot and root, and every fault that ends at all has ended. After that, the run ends as soon
+    /// as every node that [must catch up](Self::must_catch_up) holds the [`chain`](Self::chain).
     pub fn earliest_end(&self) -> Micros {
         let recoveries = self.faults.iter().filter(|fault| !self.outlasts_run(fault));
         let recovered = recoveries.map(|fault| fault.reach().until + ANSWER_TIME);
@@ -182,12 +188,13 @@ impl Script {
         nodes
     }
 
-    /// The faults that pick `node`, each with its place in [`faults`](Self::faults).
+    /// The faults that pick `node`, each with its index in [`faults`](Self::faults).
     pub fn faults_of(&self, node: usize) -> impl Iterator<Item = (usize, &ScriptedFault)> {
         self.faults.iter().enumerate().filter(move |(_, fault)| fault.picks(node))
     }
 
-    /// Whether another host's script is for this run. Only the paths of their files may differ.
+    /// Whether another host's script is for the same run. Only the paths of the scenario's files
+    /// may differ.
     pub fn is_same_run(&self, other: &Self) -> bool {
         (&self.settings, &self.world, &self.faults, &self.slots, &self.roots)
             == (&other.settings, &other.world, &other.faults, &other.slots, &other.roots)

@@ -1,7 +1,8 @@
-//! Cities, the times between them, and which one each node stands in.
+//! Cities, the one-way times between them, and which city each node is in.
 //!
-//! The built-in world is two dozen cities and a rule: a packet takes a fixed time plus a time for
-//! each kilometre of great circle, which is longer where cables take detours.
+//! The built-in world has two dozen cities. A packet between two of them takes a fixed time, plus a
+//! time for each kilometre of great-circle distance, which is higher on routes where the cables
+//! take detours.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -19,7 +20,8 @@ struct City {
     region: Region,
     latitude: f64,
     longitude: f64,
-    /// Its percentage of the tenth of nodes with most stake, and of the other nodes.
+    /// The percentage of the top tenth of nodes by stake that are in this city, and the percentage
+    /// of the other nodes.
     weights: [f64; 2],
 }
 
@@ -27,7 +29,7 @@ const fn city(name: &'static str, region: Region, at: [f64; 2], weights: [f64; 2
     City { name, region, latitude: at[0], longitude: at[1], weights }
 }
 
-/// The cables from Europe to Asia come by way of it.
+/// The cables from Europe to Asia pass through Singapore.
 const SINGAPORE: City = city("Singapore", Asia, [1.3, 103.8], [2.0, 3.3]);
 
 const CITIES: [City; 24] = [
@@ -65,7 +67,8 @@ impl City {
         if self.name == to.name {
             return WITHIN_A_CITY;
         }
-        // Light in fibre takes 5 µs a kilometre.
+        // The factors below are microseconds for each kilometre. Light in a straight fibre would
+        // take 5.
         let direct = self.kilometres(to);
         let travel = match (self.region.min(to.region), self.region.max(to.region)) {
             (Europe, Asia) => 8.2 * (self.kilometres(&SINGAPORE) + SINGAPORE.kilometres(to)),
@@ -92,7 +95,7 @@ pub(super) struct Atlas {
     from_file: bool,
 }
 
-/// A city's place in the atlas, and its region if that is known.
+/// A city's index in the atlas, and its region if that is known.
 type Place = (usize, Option<Region>);
 
 impl Atlas {
@@ -112,7 +115,7 @@ impl Atlas {
         }
     }
 
-    /// A round trip that is listed in only one direction serves for both.
+    /// Reads a latency file. A round trip that is listed in only one direction is used for both.
     fn read(path: &Path) -> Result<Self, ScenarioError> {
         #[derive(Deserialize)]
         struct Row {
@@ -155,8 +158,9 @@ impl Atlas {
         Ok((self.find(name).ok_or_else(unknown)?, region))
     }
 
-    /// Where a validator stands: in its own city if it has one, or else in one of its region, or
-    /// else anywhere, as `draw` (from 0 to 1) and the built-in weights decide.
+    /// Chooses a validator's city: its own if the stake file names one, or else a city in its
+    /// region, or else any city. `draw`, from 0 to 1, and the built-in weights decide among the
+    /// candidates.
     pub fn place(&self, holder: &Holder, top: bool, draw: f64) -> Result<Place, ScenarioError> {
         if let Some(name) = &holder.city
             && (self.from_file || self.find(name).is_some())

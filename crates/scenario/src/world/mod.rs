@@ -1,4 +1,4 @@
-//! The nodes of a scenario: their stakes, places, links and clocks.
+//! The nodes of a scenario: their stakes, locations, links and clocks.
 //!
 //! A [`World`] follows from the scenario and the files that it names. Nodes are numbered from the
 //! most stake to the least.
@@ -23,31 +23,31 @@ use crate::time::{self, Micros};
 pub struct World {
     /// The nodes, most stake first.
     pub nodes: Vec<Node>,
-    /// The names of the places where they stand.
+    /// The names of the cities that the nodes are in.
     pub cities: Vec<String>,
     /// How many machines share the nodes.
     pub hosts: usize,
-    /// One-way times, by city and city.
+    /// The one-way times between cities, indexed by sender and then by receiver.
     one_way: Vec<Vec<Micros>>,
 }
 
 /// One validator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Node {
-    /// Its stake, never 0.
+    /// The node's stake, which is never 0.
     pub stake: u64,
-    /// Its place in [`World::cities`].
+    /// The index of the node's city in [`World::cities`].
     pub city: usize,
-    /// Its region, if its city's is known.
+    /// The node's region, if the region of its city is known.
     pub region: Option<Region>,
-    /// Its link's capacity, each way; 0 is unlimited.
+    /// The capacity of the node's link, in each direction. A capacity of 0 is unlimited.
     pub link_mbit: u32,
-    /// How far its clock is ahead of true time.
+    /// How far the node's clock is ahead of true time.
     pub clock_skew: Micros,
 }
 
 impl World {
-    /// Makes the scenario's nodes, and deals them out to `hosts` machines.
+    /// Makes the scenario's nodes, and spreads them over `hosts` machines.
     pub fn new(scenario: &Scenario, hosts: usize) -> Result<Self, ScenarioError> {
         let (count, network) = (scenario.validators.count, &scenario.network);
         if !(1..=count).contains(&hosts) {
@@ -83,7 +83,8 @@ impl World {
         self.one_way[self.nodes[from].city][self.nodes[to].city]
     }
 
-    /// The machine that runs `node`. Nodes are dealt out in turn, which spreads the stake.
+    /// The machine that runs `node`. Nodes are assigned round-robin, which spreads the stake
+    /// evenly.
     pub fn host_of(&self, node: usize) -> usize {
         node % self.hosts
     }
@@ -99,8 +100,8 @@ impl World {
     }
 }
 
-/// Numbers that cover 0 to 1 more evenly than random ones do, so that even a small cluster has
-/// about the right share of its nodes in each region.
+/// A low-discrepancy sequence: numbers that cover 0 to 1 more evenly than random ones do. With it,
+/// even a small cluster has about the right share of its nodes in each region.
 struct EvenSequence(f64);
 
 impl EvenSequence {
@@ -111,7 +112,7 @@ impl EvenSequence {
     }
 }
 
-/// The rows of a CSV file with a header line; there is at least one.
+/// Reads the rows of a CSV file that has a header line. A file without rows is an error.
 fn read_csv<Row: DeserializeOwned>(path: &Path) -> Result<Vec<Row>, ScenarioError> {
     let rows: Vec<Row> = csv::ReaderBuilder::new()
         .trim(csv::Trim::All)

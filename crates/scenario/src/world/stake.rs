@@ -1,7 +1,8 @@
 //! How much stake each node has.
 //!
-//! A model or a file gives a curve: the share of the stake that each top share of the nodes holds.
-//! Any number of nodes is cut from that curve, so each share of the nodes keeps its share of stake.
+//! A model or a file gives a curve, which says what share of the stake each top share of the nodes
+//! holds. Stakes for any number of nodes are read from that curve, so each share of the nodes keeps
+//! its share of the stake.
 
 use std::cmp::Reverse;
 use std::path::Path;
@@ -12,7 +13,8 @@ use super::read_csv;
 use crate::rng;
 use crate::scenario::{Region, Scenario, ScenarioError, Stake};
 
-/// About what all stakes add up to. JSON readers hold it exactly.
+/// The approximate sum of all stakes. It is small enough for a JSON reader's floats to hold
+/// exactly.
 const TOTAL: f64 = 1e15;
 
 /// The built-in curve, shaped like Solana's in late 2025: (top share of nodes, share of stake).
@@ -28,7 +30,7 @@ pub(super) const MAINNET: [(f64, f64); 9] = [
     (1.0, 1.0),
 ];
 
-/// A validator's stake and, if a file says so, its place.
+/// A validator's stake, and its location if a stake file gives one.
 #[derive(Clone, Deserialize)]
 pub(super) struct Holder {
     pub stake: u64,
@@ -60,7 +62,8 @@ fn cut(curve: impl Fn(f64) -> f64, count: usize) -> impl Iterator<Item = Holder>
     (0..count).map(move |node| Holder::with_share(held_by(node + 1) - held_by(node)))
 }
 
-/// A straight line up to the first point of [`MAINNET`], and a power law from each to the next.
+/// The share of the stake that the top share `nodes` holds. The curve is a straight line up to the
+/// first point of [`MAINNET`], and a power law from each point to the next.
 fn mainnet(nodes: f64) -> f64 {
     let next = MAINNET.partition_point(|&(x, _)| x < nodes);
     let (x1, y1) = MAINNET[next];
@@ -77,8 +80,8 @@ fn zipf(exponent: f64, count: usize) -> Vec<Holder> {
     weights.map(|weight| Holder::with_share(weight / total)).collect()
 }
 
-/// Each node takes its place from one of the rows whose stake it stands for, so large stakes stay
-/// where the file has them.
+/// Resamples a stake file to `count` nodes. Each node takes its location from one of the rows whose
+/// stake it represents, so large stakes stay in the cities where the file has them.
 fn resample(path: &Path, count: usize, seed: u64) -> Result<Vec<Holder>, ScenarioError> {
     let mut rows: Vec<Holder> = read_csv(path)?;
     rows.sort_by_key(|row| Reverse(row.stake));

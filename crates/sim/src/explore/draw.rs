@@ -1,6 +1,7 @@
 //! Draws small scenarios that mix every kind of fault.
 //!
-//! It leaves out only what the promises plainly do not cover, and what the checker cannot see:
+//! The scenarios leave out only what the promises plainly do not cover, and what the checker cannot
+//! see:
 //!
 //! - The timeliness promise is for random loss of up to 15%. Damaged packets are lost too, so loss
 //!   and damage together stay within that, and losses come in runs only beyond it.
@@ -19,7 +20,7 @@ use kestrel_scenario::time::MILLI;
 use super::choice::one_of;
 use super::upheavals;
 
-/// The scenario that `seed` stands for.
+/// The scenario for `seed`. The same seed always gives the same scenario.
 pub fn draw(seed: u64) -> Scenario {
     let rng = &mut rng::stream(seed, "explore", 0);
     let slots = one_of(rng, &[4..=12, 8..=24, 8..=24, 20..=50]);
@@ -47,7 +48,7 @@ pub fn draw(seed: u64) -> Scenario {
 }
 
 fn blocks(rng: &mut Rng) -> Blocks {
-    // Among them are the edges of a shred and of a set.
+    // These sizes include the boundaries of a shred and of a set.
     let sizes = [0, 1, 1024, 3_000, 32_768, 50_000, 131_071, 131_072, 140_000, 400_000].map(Size);
     let mut size = Sizes((0..rng.usize(1..=4)).map(|_| one_of(rng, &sizes)).collect());
     size.0.extend((rng.u8(..25) == 0).then_some(Size(4_000_000)));
@@ -84,7 +85,8 @@ fn network(rng: &mut Rng) -> Network {
     }
 }
 
-/// Short sets give small blocks many sets, and a small fanout gives small clusters three layers.
+/// Draws the protocol's settings. With short sets even a small block has many sets, and with a
+/// small fanout even a small cluster has trees of three layers.
 fn protocol(rng: &mut Rng) -> toml::Table {
     toml::Table::from_iter([
         ("fanout".into(), one_of(rng, &[2, 6, 200]).into()),

@@ -1,7 +1,7 @@
 //! A search for broken promises: many small random scenarios, each simulated and checked.
 //!
-//! A scenario fails if the checker finds anything against it, which includes a node that has not
-//! caught up once the faults are over. A failing scenario is cut down before it is reported.
+//! A scenario fails if the checker finds anything against it, including a node that has not caught
+//! up once the faults are over. A failing scenario is simplified before it is reported.
 
 mod choice;
 mod draw;
@@ -21,13 +21,13 @@ use crate::Options;
 /// A scenario in which a promise is broken.
 #[derive(Clone, Debug)]
 pub struct Failure {
-    /// What [`draw`] gave, less whatever the failure does not need.
+    /// The scenario that [`draw`] gave, without the parts that the failure does not need.
     pub scenario: Scenario,
     /// What the checker found in it.
     pub findings: Vec<Finding>,
 }
 
-/// Tries the scenario of each seed, on `threads` threads, and gives the failures by seed.
+/// Runs the scenario of each seed, on `threads` threads, and returns the failures in order of seed.
 /// `progress` is called as each scenario ends.
 pub fn explore(
     seeds: Range<u64>,
@@ -56,7 +56,8 @@ fn failure(scenario: Scenario) -> Option<Failure> {
     (!findings.is_empty()).then_some(Failure { scenario, findings })
 }
 
-/// Takes away one thing after another, as long as the same promise stays broken.
+/// Removes one part of a failing scenario after another, keeping each removal that leaves the same
+/// promise broken.
 fn shrink(mut smallest: Failure) -> Failure {
     let concern = smallest.findings[0].concern;
     let (faults, epochs) = (smallest.scenario.faults.len(), smallest.scenario.epochs.len());

@@ -1,5 +1,6 @@
-//! Adds to a drawn scenario what single faults seldom amount to: changes of the validator set,
-//! epochs that come late, clocks that step, and many nodes that restart at once.
+//! Adds large events to a drawn scenario, which single random faults would seldom produce: changes
+//! of the validator set, epochs that come late, clocks that step, and many nodes that restart at
+//! once.
 //!
 //! Each kind has a random stream of its own, so a new kind leaves the rest of every scenario as it
 //! was.
@@ -59,7 +60,8 @@ fn add_late_epoch(rng: &mut Rng, scenario: &mut Scenario, first_slot: f64) {
     scenario.faults.push(fault(FaultKind::LateEpoch {}, before_notice, slots, Pick::Random, count));
 }
 
-/// Some clocks are wrong for a while, by a second or by years. A node may also boot on such a clock.
+/// Some clocks are wrong for a while, by a second or by years. A node may also boot on such a
+/// clock.
 fn add_clock_step(rng: &mut Rng, scenario: &mut Scenario) {
     const HOUR_MS: i64 = 3_600_000;
     let nodes = scenario.validators.count;

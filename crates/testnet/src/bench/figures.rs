@@ -1,4 +1,4 @@
-//! What the benchmark found, as JSON and as a table beside the targets.
+//! The benchmark's results, as JSON and as a table that shows each target.
 
 use std::fmt;
 
@@ -6,45 +6,46 @@ use serde::Serialize;
 
 use super::{Floor, Trial};
 
-/// One node's trials, and its floor.
+/// The trials of one node, and that node's floor.
 #[derive(Clone, Debug, Serialize)]
 pub struct Role {
-    /// Receiving, relaying and storing.
+    /// The trial in which the node receives, relays and stores blocks.
     pub plain: Trial,
-    /// The same while peers ask it for repair.
+    /// The same trial, while peers also ask the node for repair.
     pub serving: Trial,
     /// The floor of the plain trial.
     pub floor: Floor,
 }
 
-/// The benchmark's result. CPU times are in ms for each block, user and system.
+/// The benchmark's result. CPU times are user plus system time, in milliseconds for each block.
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
     /// The CPU time of the node of median stake.
     pub median_node_ms: f64,
-    /// Its floor.
+    /// That node's floor.
     pub median_floor_ms: f64,
-    /// The CPU time of the node of most stake.
+    /// The CPU time of the node with the most stake.
     pub top_node_ms: f64,
-    /// Its floor.
+    /// That node's floor.
     pub top_floor_ms: f64,
-    /// The CPU time of coding and signing.
+    /// The CPU time that a leader spends on coding and signing.
     pub leader_ms: f64,
-    /// The CPU time of the median node's trees.
+    /// The CPU time that the median node spends on computing relay trees.
     pub tree_ms: f64,
-    /// The same among 10,000 validators.
+    /// The same figure in a cluster of 10,000 validators.
     pub tree_ms_at_10000: f64,
-    /// From packet in to packet out: the worst p99 of the four trials.
+    /// The time from a shred's arrival until it is relayed: the worst p99 of the four trials.
     pub relay_p99_ms: f64,
-    /// From the last needed packet to `Complete`: the worst p99 of the four trials.
+    /// The time from the last needed packet to `Complete`: the worst p99 of the four trials.
     pub complete_p99_ms: f64,
-    /// The highest block rate that the median node kept up with, if any was.
+    /// The highest block rate that the median node kept up with, or `None` if it kept up with none.
     pub sustained_mb_s: Option<f64>,
-    /// Whether the node completed every block and relayed exactly what it owed, in all four.
+    /// Whether, in all four trials, the node completed every block and relayed exactly what it
+    /// owed.
     pub right: bool,
     /// The details for the node of median stake.
     pub median: Role,
-    /// The details for the node of most stake.
+    /// The details for the node with the most stake.
     pub top: Role,
 }
 
@@ -80,10 +81,10 @@ impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rows = [
             ("node of median stake, CPU", self.median_node_ms, 1.4 * self.median_floor_ms),
-            ("node of most stake, CPU", self.top_node_ms, 1.4 * self.top_floor_ms),
+            ("node of largest stake, CPU", self.top_node_ms, 1.4 * self.top_floor_ms),
             ("leader's coding and signing, CPU", self.leader_ms, 15.0),
-            ("trees, CPU", self.tree_ms, 3.0),
-            ("trees among 10,000, CPU", self.tree_ms_at_10000, 2.0 * self.tree_ms),
+            ("relay trees, CPU", self.tree_ms, 3.0),
+            ("relay trees among 10,000 nodes, CPU", self.tree_ms_at_10000, 2.0 * self.tree_ms),
             ("packet in to packet out, p99", self.relay_p99_ms, 3.0),
             ("last needed packet to Complete, p99", self.complete_p99_ms, 15.0),
         ];
@@ -96,7 +97,7 @@ impl fmt::Display for Figures {
             let name = "highest block rate, MB/s";
             writeln!(f, "{name:<38}{rate:>9.0}{:>9}  {}", 80, verdict(rate >= 80.0))?;
         }
-        write!(f, "\nmedian stake: {}\nmost stake: {}", self.median, self.top)
+        write!(f, "\nmedian stake: {}\nlargest stake: {}", self.median, self.top)
     }
 }
 
@@ -106,12 +107,12 @@ impl fmt::Display for Role {
         let (total, ratio) = (floor.total_ms(), plain.cpu_ms / floor.total_ms());
         writeln!(
             f,
-            "{} packets in and {} out a block, {:.0} MB of memory, {ratio:.2} times the floor",
+            "{} packets in and {} out for each block, {:.0} MB of memory, {ratio:.2} times the floor",
             plain.packets_in, plain.packets_out, plain.max_rss_mb
         )?;
         writeln!(
             f,
-            "  floor {total:.1} = receive {:.1} + send {:.1} + coding {:.1} + hashing {:.1} \
+            "  floor (unavoidable CPU) {total:.1} ms = receive {:.1} + send {:.1} + coding {:.1} + hashing {:.1} \
              + signatures {:.1} + write {:.1}",
             floor.receive_ms,
             floor.send_ms,
@@ -125,7 +126,7 @@ impl fmt::Display for Role {
             writeln!(
                 f,
                 "  FAILED: {failed_blocks} blocks late or wrong, {unrelayed} shreds not relayed, \
-                 {wrong_packets} packets that were not owed"
+                 {wrong_packets} packets sent in error"
             )?;
         }
         Ok(())

@@ -1,7 +1,7 @@
-//! The floor: what no node could do without, with nothing around it.
+//! The floor: the CPU time of the system calls, coding and hashing that no node can avoid.
 //!
-//! Packets are received at their real pace. Everything else runs in tight loops with warm caches,
-//! straight on the libraries, which no node can match: the floor errs on the low side.
+//! Packets are received at their real pace. Everything else calls the libraries directly, in tight
+//! loops with warm caches. No real node can match that, so the floor errs on the low side.
 
 use std::hash::Hasher;
 use std::hint::black_box;
@@ -25,25 +25,25 @@ use super::peers::Peers;
 use super::stage::Stage;
 use super::{BLOCK_BYTES, cpu_ms};
 
-/// The floor's parts, in CPU ms for each block.
+/// The parts of the floor, in milliseconds of CPU time for each block.
 #[derive(Clone, Debug, Serialize)]
 pub struct Floor {
-    /// `recvmmsg`, once a millisecond.
+    /// Calling `recvmmsg` once a millisecond.
     pub receive_ms: f64,
-    /// `sendmmsg` in full batches, without GSO.
+    /// Calling `sendmmsg` with full batches, without GSO.
     pub send_ms: f64,
     /// Rebuilding every set from half of its shreds.
     pub coding_ms: f64,
-    /// Each Merkle tree once, and a MAC for each packet in or out.
+    /// Hashing each Merkle tree once, and computing a MAC for each packet that is received or sent.
     pub hashing_ms: f64,
-    /// A signature check for each set.
+    /// Checking one signature for each set.
     pub signatures_ms: f64,
-    /// Direct appends, and one sync.
+    /// Appending the block with direct I/O, and syncing once.
     pub write_ms: f64,
 }
 
 impl Floor {
-    /// The whole floor.
+    /// The sum of the parts.
     pub fn total_ms(&self) -> f64 {
         let Self { receive_ms, send_ms, coding_ms, hashing_ms, signatures_ms, write_ms } = self;
         receive_ms + send_ms + coding_ms + hashing_ms + signatures_ms + write_ms

@@ -1,9 +1,11 @@
-//! `kestrel bench`: what one node costs inside a cluster of 2,000, beside the least that it could.
+//! `kestrel bench`: measures what one node costs inside a cluster of 2,000, and compares that with
+//! the node's *floor*, which is the cost of the work that no implementation could avoid.
 //!
-//! Small clusters flatter a node, since it meets the same few peers again and again. Here one real
-//! node process runs with its socket and its disk, and this process plays all the other validators:
-//! the `generator` sends what they would, the `peers` take what it relays, and a `trial` checks
-//! that. The `floor` is then measured on the same traffic.
+//! A small cluster would understate the cost, because a node there meets the same few peers again
+//! and again. So one real node process runs with its socket and its disk, and this process plays
+//! all the other validators. The `generator` sends the packets that they would send, `peers`
+//! receives what the node relays, and a `trial` checks the result. The `floor` is then measured on
+//! the same traffic.
 
 mod figures;
 mod floor;
@@ -38,10 +40,11 @@ const BLOCK_BYTES: usize = 8_000_000;
 const SLOT_MS: u32 = 400;
 const LOSS: f64 = 0.15;
 
-/// The ever shorter slots with which the highest rate is sought: 80 to 400 MB/s.
+/// The slot lengths that are tried, in order, to find the highest sustained rate: 80 to 400 MB/s.
 const FASTER_SLOTS_MS: [u32; 6] = [100, 66, 50, 40, 25, 20];
 
-/// A rate is sustained if no block takes longer than this to complete. A backlog would.
+/// A rate counts as sustained if no block takes longer than this to complete. A node that builds up
+/// a backlog takes longer.
 const SUSTAINED_WITHIN_MS: f64 = 100.0;
 
 /// How to run the benchmark.
@@ -53,7 +56,7 @@ pub struct Options {
     pub dir: PathBuf,
     /// The number of validators, at least 2.
     pub validators: usize,
-    /// The blocks in each trial, at least 1.
+    /// The number of blocks in each trial, at least 1.
     pub blocks: u64,
     /// The protocol's settings.
     pub settings: Settings,
@@ -61,10 +64,10 @@ pub struct Options {
     pub seek_rate: bool,
 }
 
-/// Runs the benchmark, and tells `progress` of each step as it begins.
+/// Runs the benchmark, and calls `progress` with the name of each step as it begins.
 pub fn run(options: &Options, progress: impl Fn(&str)) -> io::Result<Figures> {
     let Options { program, dir, validators, blocks, settings, .. } = options;
-    // Each validator has a socket.
+    // Each played validator needs a socket, so raise the limit on descriptors.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let scratch = Scratch::temporary(dir, program)?;
@@ -76,13 +79,13 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> io::Result<Figures> {
     let role = |name: &str, node| -> io::Result<Role> {
         progress(&format!("the node of {name} stake"));
         let plain = rig.trial(&stage(node, SLOT_MS)?, *blocks, false)?;
-        progress("its floor");
+        progress("that node's floor");
         let floor = Floor::measure(&stage(node, SLOT_MS)?, &peers, *blocks, rig.dir)?;
         progress("the same node while it serves repair");
         Ok(Role { plain, floor, serving: rig.trial(&stage(node, SLOT_MS)?, *blocks, true)? })
     };
     let middle = ValidatorIndex(*validators as u32 / 2);
-    let (median, top) = (role("median", middle)?, role("most", ValidatorIndex(0))?);
+    let (median, top) = (role("median", middle)?, role("largest", ValidatorIndex(0))?);
 
     let mut sustained_mb_s = None;
     for slot_ms in FASTER_SLOTS_MS.into_iter().filter(|_| options.seek_rate) {
@@ -105,14 +108,14 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> io::Result<Figures> {
     Ok(Figures::new(median, top, leader_ms, [tree_ms, tree_ms_at_10000], sustained_mb_s))
 }
 
-/// Ties this process's life to the benchmark's, and turns it into `kestrel node --config CONFIG`.
-/// It returns only if that fails.
+/// Replaces this process with `kestrel node --config CONFIG`, after arranging that it dies when the
+/// benchmark does. This function returns only on failure.
 pub fn become_node(program: &Path, config: &Path) -> io::Error {
     let mut node = Command::new(program);
     die_with_launcher().err().unwrap_or_else(|| node.args(["node", "--config"]).arg(config).exec())
 }
 
-/// Does `work`, and says how many ms of this thread's CPU time it took.
+/// Runs `work`, and returns its result and the milliseconds of this thread's CPU time that it took.
 fn cpu_ms<T>(work: impl FnOnce() -> T) -> (T, f64) {
     let read = || {
         let time = clock_gettime(ClockId::ThreadCPUTime);

@@ -1,7 +1,8 @@
-//! The sockets of the played validators. They take what the node sends, and note it.
+//! The sockets of the validators that the benchmark plays. They record what the node sends.
 //!
-//! The kernel stamps each datagram as it arrives, so the sockets are swept at leisure. Nobody waits
-//! on them: on loopback, waking a receiver would be charged to the sender.
+//! The kernel timestamps each datagram on arrival, so the sockets can be polled at leisure. No
+//! thread blocks on them, because on loopback the cost of waking a receiver would be charged to the
+//! node that sent the packet.
 
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -20,7 +21,7 @@ use super::stage::Stage;
 const SWEEPERS: usize = 4;
 const SWEEP_PAUSE: Duration = Duration::from_millis(10);
 
-/// A shred that reached a played validator down a tree.
+/// A shred that the node relayed to a played validator.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Relayed {
     pub shred: u64,
@@ -32,9 +33,10 @@ pub(super) struct Relayed {
 #[derive(Default)]
 pub(super) struct Received {
     pub relayed: Vec<Relayed>,
-    /// Shreds that answered repair requests.
+    /// The number of shreds that answered repair requests.
     pub served: usize,
-    /// Datagrams that were malformed, or not sealed by the node for their receiver.
+    /// The number of datagrams that were malformed, or that did not have the node's MAC for their
+    /// receiver.
     pub bad: usize,
 }
 
@@ -57,7 +59,7 @@ impl Peers {
         self.0.iter().map(UdpSocket::local_addr).collect()
     }
 
-    /// Listens for as long as `work` takes.
+    /// Runs `work`, and returns its result with everything that the sockets received meanwhile.
     pub fn listen<T>(&self, stage: &Stage, work: impl FnOnce() -> T) -> (T, Received) {
         let done = AtomicBool::new(false);
         thread::scope(|scope| {
@@ -103,7 +105,8 @@ impl Peers {
         }
     }
 
-    /// Answers as a validator would that is alive, and has nothing that the node lacks.
+    /// Answers the node's message as a live validator would that holds nothing which the node
+    /// lacks.
     fn answer(&self, stage: &Stage, peer: ValidatorIndex, message: &[u8]) {
         let answer = match Message::parse(message) {
             Ok(Message::Probe(nonce)) => Message::Alive(nonce, 0),
@@ -112,7 +115,7 @@ impl Peers {
             _ => return,
         };
         let datagram = stage.link(peer).seal(answer.encode()).to_bytes();
-        // To the node, a failure is one more lost packet.
+        // A failed send looks like one more lost packet to the node, which copes with that.
         let _ = self.0[peer.get()].send_to(&datagram, stage.address);
     }
 }

@@ -1,4 +1,5 @@
-//! The two figures that need no process: a leader's coding, and a node's trees.
+//! The two figures that are measured without a node process: a leader's coding, and a node's relay
+//! trees.
 
 use std::hint::black_box;
 use std::io;
@@ -10,7 +11,8 @@ use kestrel_shred::{ClusterId, CodedSet, SecretKey, Shredder, Slot};
 use super::stage::Cast;
 use super::{BLOCK_BYTES, cpu_ms};
 
-/// The CPU ms to code and sign a block, and to lay out every shred of it as it is sent.
+/// The milliseconds of CPU time that it takes to code and sign a block, and to serialize all its
+/// shreds.
 pub(super) fn leader_ms(settings: &Settings, blocks: u64) -> f64 {
     let (key, mut bytes) = (SecretKey::from_seed([1; 32]), vec![0; BLOCK_BYTES]);
     let lead = |slot| {

@@ -1,4 +1,4 @@
-//! The cluster that the measured node believes it is in. All its other members are played here.
+//! The cluster that the measured node believes it is in. The benchmark plays all its other members.
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -16,22 +16,23 @@ use rayon::prelude::*;
 
 const CLUSTER: ClusterId = ClusterId(*b"kestrel bench; for tests only...");
 
-/// The time that a node gets to start in.
+/// How long the node has to start before the first slot begins.
 const LEAD_IN: Duration = Duration::from_millis(1500);
 
-/// The wall clock, which the node and the kernel's packet stamps share with this process.
+/// Reads the wall clock, which the node and the kernel's packet timestamps also use.
 pub(super) fn now() -> Time {
     Time(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// Validators with mainnet stake, most stake first, so that a rank is also an index.
+/// The validators, with mainnet's distribution of stake. They are in descending order of stake, so
+/// a validator's rank is also its index.
 pub(super) struct Cast {
     pub keys: Vec<SecretKey>,
     pub validators: Vec<Validator>,
 }
 
 impl Cast {
-    /// One validator for each address.
+    /// Makes one validator for each address.
     pub fn new(addresses: &[SocketAddr]) -> io::Result<Self> {
         let mut scenario = Scenario::default();
         scenario.validators.count = addresses.len();
@@ -65,7 +66,7 @@ impl Cast {
 
 /// One played validator's end of its link to the node.
 pub(super) struct Link {
-    /// The node and this validator alone, so that only one key has to be agreed.
+    /// A cluster of just the node and this validator, so that only one pair key has to be computed.
     pair: Cluster,
     authenticator: Authenticator,
 }
@@ -86,14 +87,14 @@ impl Link {
     }
 }
 
-/// The setting of one trial. Its first slot starts shortly after it is made.
+/// The cluster and the node of one trial. The first slot starts `LEAD_IN` after this value is made.
 pub(super) struct Stage<'a> {
     pub cast: &'a Cast,
     pub node: ValidatorIndex,
     pub address: SocketAddr,
     pub file: ValidatorFile,
     pub cluster: Cluster,
-    /// By validator index; `None` for the node.
+    /// Each validator's link, by validator index. The node's own entry is `None`.
     links: Vec<Option<Link>>,
 }
 

@@ -1,6 +1,7 @@
-//! One trial: a real `kestrel node` process is played some slots, and all that it does is checked.
+//! One trial: the benchmark sends some slots' traffic to a real `kestrel node` process, and checks
+//! everything that the node does.
 //!
-//! A client follows its events and moves its root meanwhile, as a ledger would.
+//! Meanwhile a client follows the node's events and moves its root, as a ledger would.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -20,14 +21,15 @@ use super::peers::{Peers, Received, Relayed};
 use super::stage::{Stage, now};
 use crate::process::Process;
 
-/// The slots by which the root trails the tip.
+/// The number of slots by which the root trails the tip.
 const ROOT_LAG: u64 = 4;
 
-/// How long after the last slot the node may take to complete its blocks, and to finish sending.
+/// How long after the last slot the node may take to complete its blocks. It then has
+/// `SETTLE_DELAY` to finish sending.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(1);
 const SETTLE_DELAY: Duration = Duration::from_millis(100);
 
-/// Some waits, in ms.
+/// Percentiles of a set of waits, in milliseconds.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 #[allow(missing_docs, reason = "the names say it all")]
 pub struct Waits {
@@ -47,30 +49,33 @@ impl Waits {
     }
 }
 
-/// What came of one trial.
+/// The results of one trial.
 #[derive(Clone, Debug, Serialize)]
 pub struct Trial {
     /// The node's CPU time for each block, user and system, over all its threads.
     pub cpu_ms: f64,
-    /// Its peak memory.
+    /// The node's peak resident memory.
     pub max_rss_mb: f64,
-    /// The packets that it was sent for each block.
+    /// The number of packets that the node was sent, for each block.
     pub packets_in: usize,
-    /// The shreds that it relayed for each block.
+    /// The number of shreds that the node relayed, for each block.
     pub packets_out: usize,
-    /// The shreds that it served for each block.
+    /// The number of shreds that the node served as repair, for each block.
     pub served: usize,
-    /// From a shred being sent to it until a child has that shred.
+    /// The time from a shred being sent to the node until the node's child has that shred.
     pub relay_ms: Waits,
-    /// From the last packet that a block needed until the client is told that it is complete.
+    /// The time from the last packet that a block needed until the client is told that the block is
+    /// complete.
     pub complete_ms: Waits,
-    /// The blocks that it did not complete in time, or that read back wrong.
+    /// The number of blocks that the node did not complete in time, or whose bytes read back wrong.
     pub failed_blocks: usize,
-    /// The shreds that it owed to a child, and that never got there.
+    /// The number of shreds that the node owed to a child, and that never arrived there.
     pub unrelayed: usize,
-    /// The datagrams that it sent and did not owe: twice, to the wrong peer, or altered.
+    /// The number of datagrams that the node should not have sent: duplicates, altered shreds, and
+    /// shreds for the wrong peer.
     pub wrong_packets: usize,
-    /// The most that the generator fell behind. If this is large, the machine was too busy.
+    /// The furthest that the generator fell behind its schedule. If this is large, the machine was
+    /// too busy.
     pub generator_lag_ms: f64,
 }
 
@@ -89,7 +94,7 @@ struct Seen {
     max_rss_bytes: u64,
 }
 
-/// What a trial is run with.
+/// The program, folder and sockets that every trial uses.
 pub(super) struct Rig<'a> {
     pub program: &'a Path,
     pub dir: &'a Path,
@@ -97,7 +102,8 @@ pub(super) struct Rig<'a> {
 }
 
 impl Rig<'_> {
-    /// Plays `slots` slots at a fresh node, with repair requests or without.
+    /// Starts a fresh node and sends it `slots` slots of traffic, with repair requests if
+    /// `requests` is set.
     pub fn trial(&self, stage: &Stage, slots: u64, requests: bool) -> io::Result<Trial> {
         let dir = tempfile::Builder::new().prefix("").tempdir_in(self.dir)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -164,7 +170,7 @@ impl Rig<'_> {
     }
 }
 
-/// Notes when each block is complete, and moves the root along behind.
+/// Records when each block is complete, and keeps the root `ROOT_LAG` slots behind.
 async fn follow(
     client: &Client,
     slots: u64,
@@ -195,7 +201,8 @@ fn judge(played: &[Played], seen: &Seen, mut received: Received) -> Trial {
             let Ok(found) = copies.binary_search_by_key(&child, |copy| copy.to) else { continue };
             let Relayed { at, .. } = copies[found];
             delivered += 1;
-            // A shred that the node rebuilt before it arrived says nothing about relaying.
+            // If the node rebuilt and relayed a shred before it arrived, the time says nothing
+            // about the delay of relaying.
             relay_waits.extend(duty.sent.filter(|&sent| sent <= at).map(|sent| at - sent));
         }
     }

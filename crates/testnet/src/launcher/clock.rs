@@ -1,10 +1,12 @@
 //! The launcher's clock, and its estimate of how far that is from the other hosts' clocks.
 //!
-//! The launcher reads the system clock once, and counts on from there, so a clock that is stepped
-//! during a run misleads the nodes but not the record. Launchers probe each other over UDP as NTP
-//! does. For each peer the probe with the shortest round trip is kept, since its error is at most
-//! half of that. A host's offset is its median lead over all hosts, itself included, so every host
-//! measures against the same middle clock, and none has to be alive for it.
+//! The launcher reads the system clock once, and uses a monotonic clock from then on. If the system
+//! clock is stepped during a run, that misleads the nodes but not the record.
+//!
+//! Launchers probe each other over UDP, as NTP does. For each peer they keep the probe with the
+//! shortest round trip, because its error is at most half of that round trip. A host's offset is
+//! the median of its leads over all hosts, itself included. So every host measures against the same
+//! middle clock, and no particular host has to be alive.
 
 use std::net::SocketAddr;
 use std::sync::Mutex;
@@ -14,7 +16,7 @@ use kestrel_scenario::time::{MILLI, Micros};
 use tokio::net::UdpSocket;
 use tokio::time::Instant;
 
-/// How often a probe is sent, to each host in turn.
+/// The time between probes. Each probe goes to the next host in turn.
 const PROBE_EVERY: Duration = Duration::from_millis(20);
 
 /// Tells the time since genesis.
@@ -45,15 +47,15 @@ pub(super) fn unix_now() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// The best probe of one host.
+/// The probe of one host that had the shortest round trip.
 #[derive(Clone, Copy, Debug)]
 struct Sample {
     round_trip: Micros,
-    /// How far this host's clock is ahead of that one's.
+    /// How far this host's clock is ahead of the probed host's.
     lead: Micros,
 }
 
-/// What probing has found, for each host.
+/// The best sample so far for each host.
 pub(super) struct Offsets(Mutex<Vec<Option<Sample>>>);
 
 impl Offsets {
@@ -61,7 +63,8 @@ impl Offsets {
         Self(Mutex::new(vec![None; hosts]))
     }
 
-    /// How far this host's clock is ahead of the middle one; `None` if no other has answered.
+    /// How far this host's clock is ahead of the median clock, or `None` if no other host has
+    /// answered.
     pub fn estimate(&self) -> Option<Micros> {
         let samples = self.0.lock().expect("no holder panics");
         let mut leads: Vec<_> = samples.iter().flatten().map(|sample| sample.lead).collect();
@@ -71,14 +74,16 @@ impl Offsets {
         (count > 1).then(|| leads[(count - 1) / 2].midpoint(leads[count / 2]))
     }
 
-    /// Probes the launchers at `hosts`, of which this is number `me`, and answers theirs, for ever.
+    /// Probes the launchers at `hosts` and answers their probes, for ever. This launcher is
+    /// `hosts[me]`.
     pub async fn probe(&self, socket: UdpSocket, hosts: &[SocketAddr], me: usize, clock: Clock) {
         let mut timer = tokio::time::interval(PROBE_EVERY);
         let mut others = (0..hosts.len()).cycle().skip(me).filter(|&host| host != me);
-        // A probe is the time of its sending. An answer adds the time of its arrival.
+        // A probe holds the time at which it was sent. An answer adds the time at which the probe
+        // arrived.
         let mut words = [[0; 8]; 2];
         loop {
-            // A probe that cannot be sent is one more lost packet.
+            // A probe that cannot be sent is treated like a lost packet.
             tokio::select! {
                 _ = timer.tick(), if hosts.len() > 1 => {
                     let to = hosts[others.next().expect("there is another host")];
@@ -112,7 +117,8 @@ impl Offsets {
 mod tests {
     use super::*;
 
-    /// What host `me` estimates after one slow and lopsided probe of each other host, and one quick.
+    /// The estimate of host `me`, after two slow, asymmetric probes and one quick probe of each
+    /// other host.
     fn estimate(clocks: &[Micros], me: usize) -> Option<Micros> {
         let offsets = Offsets::new(clocks.len());
         for host in (0..clocks.len()).filter(|&host| host != me) {

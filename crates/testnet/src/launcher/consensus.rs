@@ -1,7 +1,8 @@
-//! The stand-in consensus at one node: a client of its public API that notes all that passes.
+//! The stand-in consensus at one node: a client of the node's public API that records every call
+//! and event.
 //!
-//! Times are taken here, as an event arrives, and hashes here, from bytes that came back. Nothing
-//! in the record rests on the node's own clock or hashes.
+//! This client timestamps events as they arrive, and hashes the bytes that it reads back. Nothing
+//! in the record depends on the node's own clock or hashes.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -25,10 +26,10 @@ use super::run::Run;
 /// The pause before something that failed is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// A node that takes longer than this to give a block is not answering.
+/// A node that takes longer than this to return a block is treated as not answering.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// How long after its slot a block counts as a sign of trouble.
+/// A block that completes later than this after its slot's end is taken as a sign of a busy disk.
 const LATE: Micros = 300 * MILLI;
 
 /// An event, without the details that a replay may have forgotten.
@@ -60,17 +61,18 @@ impl Fact {
     }
 }
 
-/// What a node has said, and when it last did. It outlives the node's processes, and holds a few
-/// entries for each slot.
+/// The events that a node has reported, and when it last reported each. This outlives the node's
+/// processes, and holds a few entries for each slot.
 #[derive(Debug, Default)]
 pub(super) struct SeenEvents {
     facts: BTreeMap<Fact, Micros>,
-    /// What it said before this was about a disk that it no longer has.
+    /// When the node last lost its disk. Earlier events describe data that it no longer has.
     disk_since: Option<Micros>,
 }
 
 impl SeenEvents {
-    /// What an earlier launcher of this host noted of a node.
+    /// Rebuilds the state from the entries that an earlier launcher of this host recorded for the
+    /// node.
     pub fn recall<'a>(entries: impl Iterator<Item = &'a Entry>) -> Self {
         let facts = entries.filter_map(|entry| Some((Fact::of(&entry.event)?, entry.at)));
         Self { facts: facts.collect(), disk_since: None }
@@ -92,26 +94,27 @@ impl SeenEvents {
         self.facts.get(&fact).is_some_and(|&at| Some(at) >= self.disk_since)
     }
 
-    /// Takes a fact, and says whether it is an event that the record lacks.
+    /// Adds a fact, and returns whether the record lacks it. A resumed subscription repeats events
+    /// that are already recorded.
     fn take(&mut self, fact: Fact, timed: &TimedEvent, at: Micros) -> bool {
         let stood = self.stands(fact);
         let known = self.facts.insert(fact, at).is_some();
         match timed {
             TimedEvent { replayed: false, .. } => true,
-            // With no time, it says only what the disk holds now, or lacks.
+            // A replayed event without a time only describes what the disk holds or lacks now.
             TimedEvent { at: Time(0), .. } => !known && !matches!(fact, Fact::Missing(_)),
             _ => !stood,
         }
     }
 }
 
-/// The client of one process of one node.
+/// The client of one node process. A restart gets a new one.
 #[derive(Clone)]
 pub(super) struct Consensus {
     run: Arc<Run>,
     node: usize,
     calls: Client,
-    /// A connection and threads of its own, so that no event waits behind a block.
+    /// Reads have their own connection and threads, so that no event waits behind a block's bytes.
     reads: Client,
 }
 
@@ -124,7 +127,7 @@ impl Consensus {
         Ok(Self { run: run.clone(), node, calls, reads })
     }
 
-    /// Hands the leader its block, piece by piece as the script has it.
+    /// Hands the leader its block, in the pieces and at the times that the script gives.
     pub async fn publish(self, slot: Slot) {
         let Self { run, node, calls, .. } = &self;
         let scripted = run.script.slot(slot).expect("cues come from the plan");
@@ -152,7 +155,8 @@ impl Consensus {
     pub fn set_root(self, root: BlockRef) -> impl Future<Output = ()> {
         self.run.note(self.node, RecordEvent::SetRoot { root });
         async move {
-            // Any other failure is made good by the next root, or shows as a node that lags.
+            // Other failures are not recorded: the next root makes up for them, or the node shows
+            // as lagging.
             if self.calls.set_root(root).await.is_err_and(|e| e.code() == Code::FailedPrecondition)
             {
                 self.run.note(self.node, RecordEvent::RootRefused { root });
@@ -160,9 +164,9 @@ impl Consensus {
         }
     }
 
-    /// Notes the node's events, and reads back each block that it completes, for ever.
+    /// Records the node's events, and reads back each block that the node completes, for ever.
     pub async fn follow(self, seen_events: Arc<watch::Sender<SeenEvents>>) {
-        // It holds at most every version of every slot.
+        // This queue is bounded by the script: it holds at most every version of every slot.
         let (completed, mut unread) = mpsc::unbounded_channel();
         let listen = async {
             loop {
@@ -209,8 +213,9 @@ impl Consensus {
         }
     }
 
-    /// A late block means a busy disk, which all nodes here share. Reading it now would make that
-    /// worse, so it is left to the last reading, if that is sure to cover it.
+    /// Whether to put off reading a block until the end of the run. A late block means that the
+    /// disk, which all nodes here share, is busy, and a read now would make that worse. The read is
+    /// put off only if the final read is sure to cover the block.
     fn leaves_for_the_end(&self, block: BlockRef, completed: Micros) -> bool {
         let script = &self.run.script;
         let will_lose = |(_, fault): (_, &ScriptedFault)| {
@@ -229,7 +234,8 @@ impl Consensus {
         }
     }
 
-    /// Reads the whole chain. Until the deadline, the node may still fetch what it lacks.
+    /// Reads the whole rooted chain. A block that the node lacks is asked for again until the
+    /// deadline, because the node may still fetch it.
     pub async fn read_final(&self) {
         for &block in &self.run.script.chain {
             let hash = loop {
@@ -253,7 +259,8 @@ impl Consensus {
         }
     }
 
-    /// `Some(None)` if the node says that it cannot give the block; `None` if it says nothing.
+    /// Reads and hashes a block. Returns `Some(None)` if the node says that it cannot give the
+    /// block, and `None` if the node does not answer.
     async fn read(&self, block: BlockRef) -> Option<Option<Digest>> {
         let client = self.reads.clone();
         let reading = self.run.readers.spawn(timeout(READ_TIMEOUT, async move {
@@ -266,7 +273,8 @@ impl Consensus {
         }));
         match reading.await.ok()?.ok()? {
             Ok(hash) => Some(Some(hash)),
-            // Only a status that the connection made up has a cause.
+            // A status has a source only if the connection failed, in which case it is not the
+            // node's answer.
             Err(status) if status.source().is_some() => None,
             Err(status) => {
                 let lacks = [Code::NotFound, Code::Unavailable, Code::DataLoss];

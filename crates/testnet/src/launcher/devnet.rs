@@ -1,8 +1,9 @@
-//! Keeps a cluster alive after its scenario, for people to play with.
+//! Keeps a cluster running after its scenario, so that people can try it out.
 //!
-//! There is no script here, so this consensus goes by what it hears. Each leader is given a small
-//! block on top of the latest one that was sent, unless somebody else has begun to publish in that
-//! slot: then their block is waited for, and built on. The root trails the tip.
+//! There is no script here, so this stand-in consensus reacts to the nodes' events. It gives each
+//! leader a small block on top of the latest one that was sent. If a user has already begun to
+//! publish in that slot, it waits for the user's block and builds on that instead. The root trails
+//! the tip.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -23,20 +24,22 @@ use super::run::Run;
 /// How long into each slot a user has to begin a block of their own.
 const USERS_FIRST: Micros = SECOND / 10;
 
-/// How long after its slot's start a block is shown.
+/// How long after its slot's start a block's line is printed.
 const SHOW_AFTER: Micros = 3 * SECOND / 2;
 
-/// How long after its slot's start a block is rooted. A user's block may build on any later one.
+/// How long after its slot's start a block is rooted. A user's block may build on any block that is
+/// newer than that.
 const ROOT_AFTER: Micros = 6 * SECOND;
 
 /// How long a node has to answer a call, or a user to finish a block.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A block that some node has completed.
+/// A block that at least one node has completed.
 struct Seen {
     info: BlockInfo,
     nodes: usize,
-    /// From the first node completing it, which is its leader, until the latest.
+    /// The time from the first node completing the block, which is its leader, until the latest
+    /// node did.
     spread: Span,
 }
 
@@ -67,7 +70,7 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
     let (tip, next_shown) = (run.script.chain.last().copied(), next_slot(run));
     let mut devnet =
         Devnet { run, cluster, clients, blocks: BTreeMap::new(), tip, next_shown, footer };
-    // The slot of a user's block that is being waited for.
+    // The slot of a user's block that is being waited for, and when to give up on it.
     let mut awaited = None;
     loop {
         let slot = next_slot(run);
@@ -104,7 +107,7 @@ async fn listen(client: Client, clock: super::clock::Clock, to: mpsc::Sender<(Bl
     }
 }
 
-/// What to type in another terminal; `None` if no node is running.
+/// The commands to suggest for another terminal, or `None` if no node is running.
 fn commands(run: &Run, pids: &BTreeMap<usize, u32>) -> Option<String> {
     let ((&first, _), (last, pid)) = pids.first_key_value().zip(pids.last_key_value())?;
     let watched = *pids.keys().nth(pids.len() / 2)?;
@@ -121,8 +124,8 @@ fn commands(run: &Run, pids: &BTreeMap<usize, u32>) -> Option<String> {
     Some(lines.join("\n"))
 }
 
-/// Keeps `text` at the foot of a terminal, or the slots would scroll it away within seconds.
-/// Anywhere else it is printed once.
+/// Keeps `text` at the bottom of the terminal, where the slots' lines cannot scroll it away. If the
+/// output is not a terminal, the text is printed once.
 fn pin(text: String) -> ProgressBar {
     let footer = ProgressBar::with_draw_target(None, ProgressDrawTarget::stdout());
     if footer.is_hidden() {
@@ -175,7 +178,7 @@ impl Devnet<'_> {
         self.blocks = self.blocks.split_off(&root.slot.next());
         for client in self.clients.values() {
             let client = client.clone();
-            // A node that was killed misses its roots, which is as it should be.
+            // A node that the user has killed does not answer, and that is no error.
             tasks.spawn(async move { drop(timeout(CALL_TIMEOUT, client.set_root(root)).await) });
         }
     }

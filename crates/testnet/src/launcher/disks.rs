@@ -1,4 +1,4 @@
-//! What happens to a crashed node's data folder before it is started again.
+//! Changes a crashed node's data folder as the scenario says, before the node is started again.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -13,10 +13,10 @@ use kestrel_scenario::scenario::Disk;
 
 use crate::scratch::Layout;
 
-/// The kernel stamps files by a clock that lags by up to a tick.
+/// The kernel's file timestamps come from a coarse clock, which may lag by up to this much.
 const STAMP_ERROR: Duration = Duration::from_millis(20);
 
-/// Turns the folder of `node`, which is not running, into the `disk` that it is to come back to.
+/// Puts the data folder of `node`, which is not running, into the state `disk`.
 pub(super) fn apply_disk_fault(
     layout: &Layout,
     node: usize,
@@ -25,7 +25,7 @@ pub(super) fn apply_disk_fault(
     rng: &mut Rng,
 ) -> io::Result<()> {
     let data = layout.data(node);
-    // Removing it now would hold up every node that shares the disk.
+    // The folder is renamed, because removing it now would hold up every node that shares the disk.
     let set_aside = || fs::rename(&data, data.with_extension(format!("lost-{fault}")));
     match disk {
         Disk::Kept => Ok(()),
@@ -58,7 +58,7 @@ fn flip_bits(data: &Path, rng: &mut Rng) -> io::Result<()> {
 /// Makes `to` a copy of the folder `from`, copying only files that changed after `since`.
 ///
 /// A copy of a running node's folder is not consistent. A second pass while the node is frozen
-/// makes it so, and is brief enough not to count as a fault.
+/// makes it consistent, and is brief enough not to count as a fault.
 pub(super) fn mirror(from: &Path, to: &Path, since: SystemTime) -> io::Result<()> {
     fs::create_dir_all(to)?;
     let mut names = BTreeSet::new();

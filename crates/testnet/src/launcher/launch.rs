@@ -1,4 +1,4 @@
-//! A run from start to finish, on this host.
+//! Takes this host's share of a run from start to finish.
 
 use std::io;
 use std::path::Path;
@@ -25,24 +25,28 @@ use super::{ClusterError, Options, devnet};
 use crate::process::cores;
 use crate::scratch::Scratch;
 
-/// Every node must be up this long before genesis, so that the first leader can take its view.
+/// Every node must be up this long before genesis, so that the first leader has time to probe the
+/// validators.
 const WARM_UP: Micros = 800 * MILLI;
 
-/// How often the time allowed for starting is doubled, before the launcher gives up.
+/// How many times the launcher tries to start the nodes before genesis. Each attempt allows twice
+/// as long.
 const START_ATTEMPTS: u32 = 5;
 
 const TEST_KEYS_ONLY: &str =
     "# FOR TESTS ONLY: these keys follow from a scenario's seed, so anyone can sign with them.\n";
 
-/// This host's nodes, started. Dropping it kills them and removes their data.
+/// This host's running nodes. Dropping this value kills them and removes their data.
 pub struct Cluster {
     supervisors: Vec<NodeSupervisor>,
     run: Arc<Run>,
-    /// When this launcher took up the script.
+    /// When this launcher joined the run. It is `Micros::MIN` unless the launcher replaces an
+    /// earlier one.
     joined: Micros,
     record: Option<Finished>,
     interrupts: Interrupts,
-    // Dropped in this order: the tasks, which own processes, and then the folder.
+    // Fields are dropped in order. The tasks own the processes, so they must go before the folder
+    // does.
     runtime: Runtime,
     _readers: Runtime,
     _scratch: Scratch,
@@ -56,7 +60,7 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     let Some(share) = &options.share else { return launch_alone(&script, options) };
     let addresses = Addresses::resolve(&share.hosts)?;
     let mut cluster = Cluster::prepare(&script, options, &addresses, share.genesis_unix_ms)?;
-    // A node that cannot start is in the record, and the others go on.
+    // A node that cannot start is noted in the record, and the run goes on with the others.
     match cluster.start() {
         Err(ClusterError::Io(error)) => eprintln!("{error}"),
         started => started?,
@@ -64,10 +68,11 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     Ok(cluster)
 }
 
-/// Genesis is in the validator file, so it must be chosen before any node starts.
+/// Launches a run on one machine. Genesis is written in the validator file, so it must be chosen
+/// before any node starts. If the nodes take too long, they are started again with a later genesis.
 fn launch_alone(script: &Arc<Script>, options: &Options) -> Result<Cluster, ClusterError> {
     let nodes = script.world.nodes.len() as u32;
-    // Most of a node's start goes on agreeing on a key with every other.
+    // A node spends most of its start-up on computing a pair key for every other node.
     let work = (Duration::from_millis(50) + Duration::from_micros(120) * nodes) * nodes;
     let mut allowed = Duration::from_millis(400) + work / cores() as u32;
     for _ in 0..START_ATTEMPTS {
@@ -86,7 +91,7 @@ fn launch_alone(script: &Arc<Script>, options: &Options) -> Result<Cluster, Clus
 }
 
 impl Cluster {
-    /// Sets up all but the nodes' processes.
+    /// Sets up everything except the nodes' processes.
     fn prepare(
         script: &Arc<Script>,
         options: &Options,
@@ -158,7 +163,7 @@ impl Cluster {
             move |mut supervisor| async move { (supervisor.play(joined).await, supervisor) },
         )?;
         if self.run.script.world.hosts > 1 {
-            // Nodes elsewhere may need these until the deadline.
+            // Nodes on other hosts may need this host's nodes for repair until the deadline.
             let lingering = self.run.clock.sleep_until(self.run.script.deadline());
             self.runtime.block_on(self.interrupts.unless(lingering))?;
         }
@@ -180,7 +185,7 @@ impl Cluster {
         Ok(self.runtime.block_on(devnet).unwrap_or(Ok(()))?)
     }
 
-    /// Takes every minder through one phase, side by side, and returns the first failure.
+    /// Runs `phase` for every supervisor concurrently, and returns the first failure.
     fn each<F>(&mut self, phase: impl Fn(NodeSupervisor) -> F) -> Result<(), ClusterError>
     where
         F: Future<Output = (io::Result<()>, NodeSupervisor)> + Send + 'static,
@@ -196,7 +201,8 @@ impl Cluster {
 }
 
 impl Drop for Cluster {
-    /// Waits until the processes are gone, so that their ports are free and their files still.
+    /// Waits until the processes are gone, so that their ports are free and nothing writes to their
+    /// files.
     fn drop(&mut self) {
         let _context = self.runtime.enter();
         let kills = self.supervisors.drain(..).map(async |mut supervisor| supervisor.kill().await);
@@ -215,7 +221,8 @@ fn make_folder(
     std::fs::create_dir_all(&data).map_err(in_data)?;
     let free = Resources::free(&data).map_err(in_data)?;
     let host = options.share.as_ref().map_or(0, |share| share.index);
-    // A host that rejoins has used up much of what it needs already.
+    // The check is skipped for a host that rejoins, because its data already takes much of the
+    // space that it needs.
     if !rejoins {
         free.cover(Resources::needed(script, host))?;
     }
@@ -245,7 +252,7 @@ fn probe(
     Ok(offsets)
 }
 
-/// One runtime for all that is timed, and one for reading blocks back.
+/// Builds one runtime for the tasks that take times, and another for reading blocks back.
 fn runtimes() -> io::Result<(Runtime, Runtime)> {
     let timed = Builder::new_multi_thread().worker_threads(cores().min(4)).enable_all().build()?;
     let readers = Builder::new_multi_thread()

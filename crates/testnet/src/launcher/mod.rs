@@ -1,15 +1,20 @@
 //! Runs a scenario on real node processes, with real sockets and disks. Linux only.
 //!
-//! The *launcher* runs one host's share of a [`Script`], which on one machine is all of it:
+//! The *launcher* runs one host's share of a [`Script`](kestrel_scenario::script::Script). On a
+//! single machine, that share is the whole script.
 //!
-//! - `launcher` checks the machine (`preflight`), makes the run's folder (`scratch`), and gives
-//!   each node a `supervisor`, which starts, kills and freezes its process (`process`) on cue;
-//! - that process (`member`) is the ordinary node, with links, adversary and disk wrapped around it;
-//! - `consensus` publishes, sets roots, listens and reads back, all through the public API;
-//! - the `record_sender` keeps the record, and the checker judges it afterwards.
+//! - `launch` checks the machine (`preflight`), makes the run's folder, and gives each node a
+//!   `supervisor`, which starts, kills and pauses its process (`node_process`) when the script
+//!   says.
+//! - That process (`child`) is the ordinary node, with the scenario's links, adversary and disk
+//!   faults wrapped around it.
+//! - `consensus` publishes blocks, sets roots, follows events and reads blocks back, all through
+//!   the public API.
+//! - `record_writer` writes the record, which the checker judges afterwards.
 //!
-//! Launchers give each other no orders: all follows from the seed and the time of genesis. They
-//! exchange only `clock` probes. However a launcher ends, its nodes end with it.
+//! Launchers on different hosts send each other no commands, because everything follows from the
+//! seed and the time of genesis. They exchange only the probes of `clock`. However a launcher ends,
+//! its nodes end with it.
 
 mod addresses;
 mod child;
@@ -41,27 +46,28 @@ pub use crate::scratch::{JANITOR_COMMAND, janitor};
 pub struct Options {
     /// The `kestrel` program.
     pub program: PathBuf,
-    /// Where the run's own folder is made.
+    /// The folder in which the run's own folder is made.
     pub data: PathBuf,
-    /// Where to keep the record.
+    /// The file to write the record to.
     pub events: Option<PathBuf>,
     /// Set if this machine is one of several.
     pub share: Option<Share>,
 }
 
-/// One host's part in a run across several. All hosts must agree on all but `index`.
+/// One host's part in a run across several hosts. Every field except `index` must be the same on
+/// all of them.
 #[derive(Clone, Debug)]
 pub struct Share {
     /// Every host's name or address, with its base port unless that is 9000.
     pub hosts: Vec<String>,
-    /// Which of them this is.
+    /// This host's position in `hosts`.
     pub index: usize,
-    /// When slot 0 starts. A launcher that is started later joins the run where it stands, and
-    /// takes over the data and the record of the one before it.
+    /// When slot 0 starts. A launcher that is started after this time joins the run in progress,
+    /// and takes over the data and the record that this host's previous launcher left.
     pub genesis_unix_ms: u64,
 }
 
-/// Why a run could not be made.
+/// Why a run could not be carried out.
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterError {
     /// The machine is too small.
@@ -70,7 +76,7 @@ pub enum ClusterError {
     /// The launcher cannot give its nodes epochs.
     #[error("the scenario has an `[[epoch]]`, which only `kestrel sim` can run")]
     Epochs,
-    /// The record could not be kept.
+    /// The record could not be written.
     #[error(transparent)]
     Record(#[from] RecordError),
     /// Something else failed, such as a node's start.

@@ -1,4 +1,4 @@
-//! One process of one node, from its start to its death, with the calls that are open to it.
+//! One process of one node, from its start to its exit, and the API calls that are open to it.
 
 use std::io;
 use std::sync::Arc;
@@ -21,16 +21,17 @@ use crate::process::Process;
 /// the run's folder and the node's number.
 pub const NODE_COMMAND: &str = "cluster-node";
 
-/// How long a fault is put off so that the process can say what it has counted.
+/// How long a crash or a pause is delayed so that the process can report its counters.
 const TALLY_TIMEOUT: Duration = Duration::from_millis(30);
 
-/// How long it has for that once the run is over.
+/// How long the process has to report its counters once the run is over.
 const LAST_TALLY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Something that the process's minder must act on.
+/// Something that the process's supervisor must act on.
 pub(super) enum ProcessEvent {
     Listening,
-    /// It ended unasked, and this is why.
+    /// The process exited without being killed. The text has its exit status and the end of its
+    /// log.
     Died(String),
 }
 
@@ -43,7 +44,7 @@ pub(super) struct NodeProcess {
     calls: JoinSet<()>,
     paused: bool,
     tally: Tally,
-    /// The CPU time that counts, once it no longer grows.
+    /// The CPU time to report, once `stop_counting_cpu` has fixed it.
     cpu_us: Option<u64>,
 }
 
@@ -80,7 +81,7 @@ impl NodeProcess {
         self.process.id()
     }
 
-    /// The next news. Cancel-safe.
+    /// Waits for the next event. This is cancel-safe.
     pub async fn process_event(&mut self) -> ProcessEvent {
         while let Some(note) = self.next_message().await {
             if matches!(note, ChildMessage::Listening) {
@@ -95,7 +96,8 @@ impl NodeProcess {
         )
     }
 
-    /// Reads a note, and deals with it unless it is news. `None` once the process has ended.
+    /// Reads the child's next message, and handles it unless it is `Listening`. Returns `None` once
+    /// the process has ended.
     async fn next_message(&mut self) -> Option<ChildMessage> {
         let note = serde_json::from_str(&self.notes.next_line().await.ok()??).ok()?;
         match &note {
@@ -113,12 +115,13 @@ impl NodeProcess {
         Ok(())
     }
 
-    /// The client, once connected.
+    /// The API client, or `None` before the launcher has connected.
     pub fn consensus(&self) -> Option<Consensus> {
         self.consensus.clone()
     }
 
-    /// Makes a call that ends with the process at the latest. Before it is connected, does nothing.
+    /// Starts a call in the background, which is cancelled when the process ends. This does nothing
+    /// before the launcher has connected.
     pub fn call<F>(&mut self, call: impl FnOnce(Consensus) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
@@ -144,7 +147,8 @@ impl NodeProcess {
         self.paused = false;
     }
 
-    /// Stops the process for a moment, and returns once none of its threads can be writing.
+    /// Stops the process until the result is dropped. Returns once none of its threads can still be
+    /// writing.
     pub async fn freeze(&self) -> Frozen<'_> {
         self.process.signal(Signal::STOP);
         while !self.process.is_still() {
@@ -165,7 +169,7 @@ impl NodeProcess {
         self.process.kill().await;
     }
 
-    /// Notes what the process has cost.
+    /// Records the process's CPU time, memory and traffic.
     pub async fn account(&mut self) {
         self.take_tally().await;
         let usage = self.process.usage().unwrap_or_default();
@@ -177,7 +181,8 @@ impl NodeProcess {
     }
 
     async fn take_tally(&mut self) {
-        // The signal would kill a process that has yet to say that it is listening.
+        // SIGUSR1 would kill a process that has not yet installed its handler, which it does before
+        // it reports `Listening`.
         if self.paused || self.consensus.is_none() {
             return;
         }
@@ -186,7 +191,7 @@ impl NodeProcess {
         let answer = async {
             while !matches!(self.next_message().await, None | Some(ChildMessage::Tally(_))) {}
         };
-        // Without an answer, its last tally stands.
+        // If the process does not answer, its previous tally is used.
         let _ = timeout(limit, answer).await;
     }
 }

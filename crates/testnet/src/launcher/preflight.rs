@@ -1,4 +1,4 @@
-//! Whether this machine can carry its share of a run. It is asked before any node starts.
+//! Checks, before any node starts, that this machine has the resources for its share of a run.
 
 use std::path::Path;
 use std::{fmt, io};
@@ -7,16 +7,17 @@ use kestrel_scenario::script::Script;
 use procfs::Current;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
-/// What a node needs however small its blocks are.
+/// The disk space and memory that a node needs however small its blocks are.
 const NODE_DISK_BYTES: u64 = 4_000_000;
 const NODE_MEMORY_BYTES: u64 = 10_000_000;
-/// A node's memory holds about this many of the largest block, recovery shreds and delays included.
+/// A node's memory use, as a multiple of the largest block. This includes recovery shreds and
+/// delayed packets.
 const BLOCKS_IN_MEMORY: u64 = 8;
-/// The launcher holds a pipe, a process handle and two connections for each node, and a spare.
+/// The launcher's descriptors for each node: a pipe, a process handle, two connections and a spare.
 const FILES_PER_NODE: u64 = 5;
 const FILES_BESIDES: u64 = 64;
 
-/// An amount of each thing that a run uses up.
+/// An amount of each resource that a run uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Resources {
     disk_bytes: u64,
@@ -24,13 +25,13 @@ pub(super) struct Resources {
     open_files: u64,
 }
 
-/// What a run needs and the machine lacks, each with what to do about it.
+/// The resources that a run needs and the machine lacks, each with advice on what to do.
 #[derive(Debug, thiserror::Error)]
 pub struct Shortage(Vec<String>);
 
 impl fmt::Display for Shortage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "this machine cannot carry the run:")?;
+        write!(f, "this machine is too small for the run:")?;
         self.0.iter().try_for_each(|lack| write!(f, "\n  {lack}"))
     }
 }
@@ -53,8 +54,8 @@ impl Resources {
         }
     }
 
-    /// What is free, for a run whose files go in `folder`. It first raises this process's limit on
-    /// open files as far as it may.
+    /// The free resources, for a run whose files go in `folder`. This first raises the process's
+    /// limit on open files to the hard limit.
     pub fn free(folder: &Path) -> io::Result<Self> {
         let mut files = getrlimit(Resource::Nofile);
         files.current = files.maximum;

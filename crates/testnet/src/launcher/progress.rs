@@ -1,4 +1,4 @@
-//! Shows a run as it goes, on standard error: a bar on a terminal, and plain lines elsewhere.
+//! Shows a run's progress on standard error: as a bar on a terminal, and as plain lines elsewhere.
 
 use std::sync::Arc;
 
@@ -49,11 +49,12 @@ impl Progress {
     pub fn show(&mut self, now: Micros) {
         let Self { started, completed, repaired, missing, .. } = *self;
         let (slot, slots) = (now.div_euclid(self.script.time_of(1.0)), self.script.scenario.slots);
-        let counts = format!("{completed} complete, {repaired} by repair, {missing} missing");
+        let counts =
+            format!("{completed} pairs complete ({repaired} by repair), {missing} missing");
         let text = match u64::try_from(slot) {
             Err(_) => format!("starting: {started} nodes up"),
             Ok(slot) if slot < slots => format!("slot {slot} of {slots}: {counts}"),
-            Ok(_) => format!("settling and reading back: {counts}"),
+            Ok(_) => format!("waiting for nodes to catch up, and reading blocks back: {counts}"),
         };
         if !self.bar.is_hidden() {
             self.bar.set_position(slot.max(0) as u64);

@@ -1,5 +1,5 @@
-//! The thread that keeps the record and shows progress, so that no disk or terminal delays the
-//! tasks that take the times.
+//! The thread that writes the record and shows progress. It is separate so that a slow disk or
+//! terminal cannot delay the tasks that timestamp events.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -11,7 +11,7 @@ use kestrel_scenario::record::{Counters, Entry, Record, RecordError, RecordEvent
 use super::clock::{Clock, Offsets};
 use super::progress::Progress;
 
-/// A power cut loses no more of a host's record than this, and the time that one sync takes.
+/// How often the record is synced. A power cut loses no more than this, plus the time of one sync.
 const SYNC_EVERY: Duration = Duration::from_millis(100);
 
 enum Item {
@@ -20,19 +20,22 @@ enum Item {
     End,
 }
 
-/// Takes what is to be noted. The queue is as unbounded as the record, which is kept in memory.
+/// Sends entries to the writer's thread. The queue needs no bound of its own, because the whole
+/// record is kept in memory anyway.
 pub(super) struct RecordSender(Sender<Item>);
 
-/// The thread's own state.
+/// The state of the thread that writes the record.
 pub(super) struct RecordWriter {
     pub recorder: Recorder,
     pub progress: Progress,
     pub clock: Clock,
-    /// Present in a run across hosts, whose record must also survive a power cut.
+    /// The clock estimates of a run across hosts. In such a run the record is also synced, so that
+    /// it survives a power cut.
     pub offsets: Option<Arc<Offsets>>,
 }
 
-/// Gives the record once [`RecordSender::end`] was called, and `None` if the scribe was dropped instead.
+/// The writer's thread. It returns the record after [`RecordSender::end`], and `None` if the sender
+/// was dropped instead.
 pub(super) type Finished = JoinHandle<Option<Result<Record, RecordError>>>;
 
 impl RecordSender {
@@ -41,23 +44,25 @@ impl RecordSender {
         (Self(sender), std::thread::spawn(move || writer.work(&items)))
     }
 
-    /// Notes an entry, with its proof if it tells of an equivocation.
+    /// Records an entry. An equivocation comes with the bytes of its proof.
     pub fn note(&self, entry: Entry, proof: Option<Vec<u8>>) {
         self.send(Item::Entry(entry, proof));
     }
 
-    /// Adds to the bytes addressed to each node. The sums are noted at the end.
+    /// Adds to the bytes that were sent to each node. The totals are recorded at the end of the
+    /// run.
     pub fn add_addressed(&self, bytes: Vec<u64>) {
         self.send(Item::Addressed(bytes));
     }
 
-    /// Ends the record as a whole one.
+    /// Ends the record, and marks it as complete.
     pub fn end(&self) {
         self.send(Item::End);
     }
 
     fn send(&self, item: Item) {
-        // What comes after the end is not part of the run.
+        // Sending fails only after the end of the record, and later entries are not part of the
+        // run.
         let _ = self.0.send(item);
     }
 }

@@ -10,7 +10,7 @@ use super::clock::Clock;
 use super::record_writer::RecordSender;
 use crate::scratch::Layout;
 
-/// What all the tasks of a launcher share.
+/// The state that all the tasks of a launcher share.
 pub(super) struct Run {
     pub script: Arc<Script>,
     pub program: PathBuf,

@@ -1,7 +1,8 @@
-//! Takes one node through a run: starts it, follows its agenda, and measures what it cost.
+//! Takes one node through a run: starts it, follows its agenda, and measures what it costs.
 //!
-//! A minder kills, freezes and restarts. The other faults take hold inside the node's process, by
-//! the clock, and are only noted here. A node that dies unasked is noted, and stays dead.
+//! A supervisor kills, pauses and restarts the node's process. The other faults take effect inside
+//! that process, at the times in the script, and are only recorded here. A node that dies
+//! unexpectedly is recorded as dead, and is not restarted.
 
 use std::io;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use super::disks;
 use super::node_process::{NodeProcess, ProcessEvent};
 use super::run::Run;
 
-/// How long before an old disk's moment the bulk of it is copied.
+/// How long before the snapshot for an `old` disk the bulk of the data folder is copied.
 const COPY_AHEAD: Micros = SECOND / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +30,7 @@ enum Step {
     Cue(Cue),
     /// Begin to copy the data folder.
     CopyAhead,
-    /// Finish the copy, which is then the old disk.
+    /// Finish the copy, which becomes the node's `old` disk.
     Snapshot,
 }
 
@@ -87,19 +88,20 @@ impl NodeSupervisor {
 
     async fn read_last(&mut self, must_catch_up: bool) {
         let Some(process) = &mut self.process else { return };
-        // The last reading is the checker's work, not the node's.
+        // The final read is the checker's work, so its CPU time is not charged to the node.
         process.stop_counting_cpu();
         let Some(consensus) = process.consensus().filter(|_| !process.is_paused()) else { return };
         if must_catch_up {
             return self.idle(consensus.read_final()).await;
         }
-        // It may go on completing blocks to the last moment, and each that is noted must be read.
+        // The node may go on completing blocks, and every recorded completion must be read back. So
+        // stop following its events first.
         process.cancel_calls();
         self.idle(consensus.read_each(self.held(), ReadReason::Final)).await;
     }
 
-    /// The blocks of the chain that the node has completed on its present disk, newest first: those
-    /// are the likeliest to be lost in a crash, and the first that repair would bring back.
+    /// The rooted chain's blocks that the node has completed on its present disk, newest first. The
+    /// newest are the likeliest to be lost in a crash, and the first that repair would bring back.
     fn held(&self) -> Vec<BlockRef> {
         let chain = self.run.script.chain.iter().rev().copied();
         chain.filter(|&block| self.seen_events.borrow().has_completed(block)).collect()
@@ -114,7 +116,7 @@ impl NodeSupervisor {
         self.node
     }
 
-    /// Notes what the node's process has cost. Call it once, as the last thing before it ends.
+    /// Records what the node's process has cost. Call this once, just before the process ends.
     pub async fn account(&mut self) {
         if let Some(process) = &mut self.process {
             process.account().await;
@@ -132,7 +134,7 @@ impl NodeSupervisor {
         }
     }
 
-    /// What is left to do for a launcher that joined the run at `joined`.
+    /// The steps that remain for a launcher that joined the run at `joined`, in order.
     fn steps(&self, joined: Micros) -> Vec<(Micros, Step)> {
         let script = &self.run.script;
         let matters = |&(at, cue): &(Micros, Cue)| match cue {
@@ -148,7 +150,7 @@ impl NodeSupervisor {
             let old = fault.kind == FaultKind::Crash { disk: Disk::Old };
             if old && fault.external_margin.is_none() && (joined..NEVER).contains(&fault.span.until)
             {
-                // It must be made even for a node that was never up.
+                // The snapshot must be taken even for a node that crashes as the run begins.
                 let at = fault.span.from.midpoint(up_since).min(fault.span.from - 1);
                 steps.extend([(at - COPY_AHEAD, Step::CopyAhead), (at, Step::Snapshot)]);
             }
@@ -184,7 +186,7 @@ impl NodeSupervisor {
         Ok(())
     }
 
-    /// Makes a call in the background, if the node is there to take it.
+    /// Makes a call in the background, if the node's process is running.
     fn call<F>(&mut self, call: impl FnOnce(Consensus) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
@@ -255,7 +257,7 @@ impl NodeSupervisor {
         copied?
     }
 
-    /// Looks after the process until `done`.
+    /// Handles the process's events until `done` resolves.
     async fn idle(&mut self, done: impl Future<Output = ()>) {
         let mut done = std::pin::pin!(done);
         while let Some(process) = &mut self.process {
@@ -267,7 +269,7 @@ impl NodeSupervisor {
         done.await;
     }
 
-    /// Waits for the process's first news. Returns why it died, if that is the news.
+    /// Waits until the process listens or dies. Returns the cause if it died.
     async fn wait_for_start(&mut self) -> Option<String> {
         let process_event = self.process.as_mut()?.process_event().await;
         self.act_on(process_event).await
@@ -283,7 +285,7 @@ impl NodeSupervisor {
         Some(error)
     }
 
-    /// Takes up with a process whose API has opened.
+    /// Connects to a process whose API has opened, and starts the calls that consensus would make.
     async fn connect_client(&mut self) -> Result<(), kestrel_api::Status> {
         let held = self.held();
         let Some(process) = &mut self.process else { return Ok(()) };

@@ -10,7 +10,7 @@ use kestrel_scenario::time::Span;
 
 use crate::launcher::clock::Clock;
 
-/// While it is full, nothing can be created or written. Files can still be read and removed.
+/// While the disk is full, nothing can be created or written. Files can still be read and removed.
 #[derive(Debug)]
 pub(super) struct FillingDisk {
     full: Vec<Span>,
@@ -33,7 +33,7 @@ impl FillingDisk {
 
 impl Disk for FillingDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
-        // The store opens a file anew for each batch of writes.
+        // The store opens a file again for each batch of writes, so failing here fails the writes.
         if access != Access::Read {
             self.has_room()?;
         }

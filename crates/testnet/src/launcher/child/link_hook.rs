@@ -1,8 +1,10 @@
-//! Stands between a node and its socket, and plays the network and the node's adversary.
+//! A hook between a node and its socket that applies the scenario's network and the node's
+//! misbehaviour.
 //!
-//! A packet from the node passes its [`Adversary`], if it has any, and then its [`Link`]. It waits
-//! out its delay here at the sender, and then really crosses the kernel. So a node that is killed
-//! or frozen takes its packets in flight with it, which is harsher than a real network.
+//! A packet from the node passes through its [`Adversary`], if it has one, and then its [`Link`].
+//! The packet waits out its delay here at the sender, and then really crosses the kernel. So a node
+//! that is killed or paused takes its packets in flight with it, which is harsher than a real
+//! network.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -17,7 +19,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::{ChildMessage, Tally};
 
-/// Packets that are being delayed until one time.
+/// Packets that are all delayed until the same time.
 #[derive(Default)]
 struct Held {
     leaving: Vec<(ValidatorIndex, Datagram)>,
@@ -27,23 +29,24 @@ struct Held {
 pub(super) struct LinkHook {
     link: Link,
     adversary: Option<Adversary>,
-    /// By the time of their release. It holds what the node sends during the longest delay.
+    /// The delayed packets, by the time of their release. This is bounded by what the node sends
+    /// during the longest delay.
     held: BTreeMap<Micros, Held>,
-    /// Former values of that map, whose memory is used again.
+    /// Emptied values of `held`, kept so that their memory can be reused.
     emptied: Vec<Held>,
-    /// Those times are rounded up to a multiple of this, so that one wake-up serves many packets.
-    /// The rounding stands in for up to half of the scenario's jitter.
+    /// Release times are rounded up to a multiple of this, so that one wake-up serves many packets.
+    /// The rounding takes the place of up to half of the scenario's jitter.
     grain: Micros,
     /// The node's monotonic time at genesis, in microseconds. No fault moves it.
     genesis: Micros,
     tally: Arc<Mutex<Tally>>,
-    /// To whom each packet since the last tick was sent, and its length.
+    /// The receiver and length of each packet that was sent since the last tick.
     untallied: Vec<(usize, usize)>,
     notes: UnboundedSender<ChildMessage>,
 }
 
 impl LinkHook {
-    /// The rig of `node`.
+    /// The hook for `node`.
     pub fn new(
         script: &Arc<Script>,
         cluster: &Cluster,
@@ -90,7 +93,8 @@ impl LinkHook {
         self.untallied.push((to, len));
     }
 
-    /// A lock for each packet would cost a tenth of what the node itself spends on sending it.
+    /// Updates the shared tally once a tick. Taking the lock for each packet would add a tenth to
+    /// the cost of sending it.
     fn update_tally(&mut self) {
         let mut tally = self.tally.lock().expect("no holder panics");
         tally.counters = self.link.counters();
@@ -108,7 +112,7 @@ impl LinkHook {
             self.send(wire, to, datagram);
         }
         while let Some(slot) = self.adversary.as_mut().and_then(Adversary::poll_cheated) {
-            // Nobody listens only once the process is ending.
+            // Sending fails only when the process is ending.
             let _ = self.notes.send(ChildMessage::Cheated(slot));
         }
     }

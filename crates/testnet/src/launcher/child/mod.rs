@@ -1,8 +1,8 @@
 //! One node's process: the ordinary node and its API, with the scenario wrapped around them.
 //!
-//! The wrapping uses the seams that any user of the node library has: a hook on the wire, a disk,
-//! and a clock offset. It follows the script by the clock, so the launcher gives it no orders. What
-//! only the wrapping knows, it prints as [`ChildMessage`]s, one to a line.
+//! The wrapping uses the extension points that any user of the node library has: a hook on the
+//! socket, a disk, and a clock. It follows the script by the time, so the launcher sends it no
+//! commands. What only the wrapping knows, it prints as [`ChildMessage`]s, one to a line.
 
 mod disk;
 mod link_hook;
@@ -28,7 +28,8 @@ use crate::process;
 use crate::process::cores;
 use crate::scratch::Layout;
 
-/// The cores that a node has to itself at the usual turn, and the most that turns are stretched by.
+/// With fewer cores than this for each node, a node's turns are made longer, by a factor of at most
+/// `MOST_CROWDING`.
 const CORES_PER_NODE: usize = 4;
 const MOST_CROWDING: usize = 16;
 
@@ -39,9 +40,9 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub(super) enum ChildMessage {
     /// The API is open.
     Listening,
-    /// The node has sent the last of its cheat.
+    /// The node has sent the last shred of its cheat in this slot.
     Cheated(Slot),
-    /// The answer to SIGUSR1.
+    /// The process's counters, in answer to SIGUSR1.
     Tally(Tally),
 }
 
@@ -49,7 +50,7 @@ pub(super) enum ChildMessage {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tally {
     pub counters: Counters,
-    /// The bytes that it sent to each node, lost ones too.
+    /// The bytes that the process sent to each node, including those that were lost.
     pub addressed: Vec<u64>,
 }
 
@@ -72,7 +73,8 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     config.clock_offset = Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
     config.turn *= crowding(&script, node);
     if script.world.nodes[node].link_mbit > 0 {
-        // Junk must take its share of the link, so the rig has to see it.
+        // Junk must use up its share of the link's capacity, so it may not be filtered out before
+        // the link hook sees it.
         config.flood_filter_threads = 0;
     }
     let api = Options { listen: vec![layout.api(node)], ..Options::default() };
@@ -88,14 +90,16 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     })
 }
 
-/// How many times longer than usual the turns of `node` are. Waking costs more than a few packets
-/// do, and a core cannot wake dozens of processes every millisecond.
+/// The factor by which to lengthen the turns of `node` on a crowded host. Waking a process costs
+/// more than handling a few packets, and one core cannot wake dozens of processes every
+/// millisecond.
 fn crowding(script: &Script, node: usize) -> u32 {
     let neighbours = script.world.nodes_on(script.world.host_of(node)).count();
     (neighbours * CORES_PER_NODE / cores()).clamp(1, MOST_CROWDING) as u32
 }
 
-/// Keeps the launcher informed. `notes` gets at most one for each slot of the script.
+/// Prints messages for the launcher. `notes` receives at most one message for each slot of the
+/// script.
 async fn inform(
     node: &Node,
     tally: &Mutex<Tally>,
