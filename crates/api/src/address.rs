@@ -17,7 +17,7 @@ pub enum Address {
     Unix(PathBuf),
 }
 
-/// Text that is no [`Address`].
+/// The text is not a valid [`Address`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0:?} is neither IP:PORT nor unix:PATH")]
 pub struct BadAddress(String);

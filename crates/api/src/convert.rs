@@ -9,12 +9,12 @@ use tonic::Status;
 
 use crate::proto;
 
-/// A key or an id, for a message.
+/// Converts a key or an id to a message's field.
 pub(crate) fn name_bytes(name: [u8; 32]) -> Bytes {
     Bytes::copy_from_slice(&name)
 }
 
-/// A key or an id, from a message.
+/// Reads a key or an id from a message's field, which must be 32 bytes long.
 pub(crate) fn name(field: &str, bytes: &[u8]) -> Result<[u8; 32], Status> {
     bytes.try_into().map_err(|_| {
         Status::invalid_argument(format!("{field} must be 32 bytes, and is {}", bytes.len()))

@@ -1,7 +1,7 @@
 //! The gRPC API of a Kestrel Turbine node. `proto/kestrel/v1/turbine.proto` is its contract.
 //!
-//! [`server`] puts it in front of a running node, with metrics and health checks, and [`client`]
-//! calls it with the protocol's own types.
+//! [`server`] serves the API for a running node, together with metrics and health checks.
+//! [`client`] calls the API, using the protocol's own Rust types.
 
 mod address;
 pub mod client;

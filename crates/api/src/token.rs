@@ -1,4 +1,4 @@
-//! The shared secret that a client shows in order to change a node.
+//! The shared secret that a client must send in order to change a node.
 
 use std::fmt;
 use std::str::FromStr;
@@ -8,7 +8,8 @@ use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 
 const METADATA_KEY: &str = "authorization";
 
-/// Shorter tokens could be guessed, since wrong ones cost the guesser nothing.
+/// The least length of a token. Wrong guesses are not rate-limited, so a shorter one could be
+/// guessed.
 const MIN_LEN: usize = 16;
 
 /// A bearer token. It is never printed.
@@ -26,7 +27,8 @@ impl Token {
         metadata.insert(METADATA_KEY, self.0.clone());
     }
 
-    /// Whether a request's metadata has this token. The time taken does not tell how near it is.
+    /// Whether a request's metadata has this token. The comparison takes constant time, so it
+    /// reveals nothing about a wrong guess.
     pub fn is_attached_to(&self, metadata: &MetadataMap) -> bool {
         let shown = metadata.get(METADATA_KEY);
         shown.is_some_and(|shown| shown.as_bytes().ct_eq(self.0.as_bytes()).into())

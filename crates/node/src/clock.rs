@@ -1,8 +1,8 @@
 //! The node's two clocks: monotonic time for the protocol, and the wall clock's offset from it.
 //!
-//! Monotonic time counts on from the system's Unix time at the start. The operating system slews
-//! both clocks together, so the offset changes only when the wall clock is stepped, or when the
-//! machine has been suspended.
+//! Monotonic time starts at the system's Unix time when the node starts, and never jumps. The
+//! operating system slews both clocks together, so the offset changes only when the wall clock is
+//! stepped, or when the machine has been suspended.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -18,7 +18,7 @@ const STEP: Duration = Duration::from_millis(100);
 pub type ClockOffset = Box<dyn Fn() -> i64 + Send>;
 
 pub(crate) struct Clock {
-    /// When the node started, by both of the system's clocks.
+    /// When the node started, by the system's monotonic clock and by its wall clock.
     origin: (Instant, Time),
     rigged_offset: Option<ClockOffset>,
     wall: WallOffset,
@@ -55,8 +55,9 @@ impl Clock {
         self.origin.1 + self.origin.0.elapsed()
     }
 
-    /// The wall clock showed `wall` at some time between `before` and `after`. If those are far
-    /// apart, the thread was descheduled, and the reading says nothing.
+    /// Takes a reading: the wall clock showed `wall` at some monotonic time between `before` and
+    /// `after`. If those are far apart, the thread was descheduled in between, and the reading is
+    /// ignored.
     fn note_reading(&mut self, before: Time, wall: Time, after: Time) {
         let offset = WallOffset::between(after, wall);
         let step = offset.distance(self.wall);

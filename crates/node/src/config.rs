@@ -1,4 +1,5 @@
-//! What is one node's own to choose. What all nodes must agree on is in the validator file.
+//! The settings that each node chooses for itself. Those that all nodes must share are in the
+//! validator file.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -21,30 +22,35 @@ pub struct Config {
     pub key: SecretKey,
     /// Where blocks are kept. It is created if need be, and only one node can have it open.
     pub data_dir: PathBuf,
-    /// Where to listen. By default that is the validator's listed port: on every interface, unless
-    /// the listed address is a loopback one. The node then moves when an epoch lists another port.
+    /// The UDP address to listen on. By default the node uses the port that the running epoch lists
+    /// for it, on every interface, or only on the listed address if that is a loopback address.
+    /// With the default, the node also moves when an epoch lists another port.
     pub bind: Option<SocketAddr>,
-    /// The size to ask for the socket's buffers. [`Stats`](crate::Stats) says what was granted.
+    /// The size to request for the socket's send and receive buffers. [`Stats`](crate::Stats)
+    /// reports the size that the system granted.
     pub socket_buffer_bytes: usize,
-    /// Whether to use GSO and GRO, where the kernel has them.
+    /// Whether to use UDP segmentation offload (GSO) and receive offload (GRO), if the kernel has
+    /// them.
     pub offloads: bool,
-    /// How long a busy node lets packets gather before it handles them; each hop waits up to that
-    /// long. A longer turn wakes it less often, which matters only where many nodes share a core.
+    /// How long a busy node lets packets collect before it handles them. Each hop of a relay tree
+    /// adds up to this much delay. A longer turn saves wake-ups, which matters only where many
+    /// nodes share a core.
     pub turn: Duration,
     /// The most threads that may be started to help the packet thread with sending.
     pub max_send_threads: usize,
-    /// The threads that empty the socket during a flood of junk. A hook does not see what they drop.
+    /// How many threads read the socket and drop junk during a flood. A [`Hook`] does not see the
+    /// datagrams that they drop.
     pub flood_filter_threads: usize,
-    /// How fast stored blocks are read again in the background, to find damage; 0 for never.
+    /// How fast the scrub rereads stored blocks in the background to find damage; 0 turns it off.
     pub scrub_bytes_per_second: u64,
-    /// The memory for what was stored in the last second, which spares the disk a read of each
-    /// block. It should be one and a half of the usual block.
+    /// The size of the cache of sets that were stored in the last second. It lets a client read a
+    /// new block without a disk read. Make it about one and a half times the usual block size.
     pub cache_bytes: usize,
-    /// For test rigs: something to stand between the node and the network.
+    /// For test rigs: intercepts the packets between the node and the network.
     pub hook: Option<Box<dyn Hook>>,
-    /// For test rigs: something to set the node's wall clock apart from the system's.
+    /// For test rigs: shifts the node's wall clock from the system's.
     pub clock_offset: Option<ClockOffset>,
-    /// For test rigs: something to stand between the store and the file system.
+    /// For test rigs: replaces the file system under the store.
     pub disk: Option<Arc<dyn Disk>>,
 }
 

@@ -45,6 +45,9 @@ fn with_file<T>(
 }
 
 /// A new key, from the operating system's randomness.
+///
+/// # Panics
+/// If the operating system has no source of randomness.
 pub fn generate_key() -> SecretKey {
     SecretKey::from_seed(random())
 }

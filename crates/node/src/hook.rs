@@ -1,31 +1,32 @@
-//! The seam through which a test rig stands between a node and the network.
+//! Lets a test rig intercept a node's packets. A node in production has no hook.
 //!
-//! A [`Hook`] sees each packet by itself, before it is parsed on the way in and before it is batched
-//! on the way out. It may pass it on, alter it, keep it for later, drop it, or send others.
+//! A [`Hook`] sees incoming datagrams before they are parsed, and outgoing packets before they are
+//! batched. It may forward, alter, delay or drop each one, and may send packets of its own.
 
 use bytes::Bytes;
 use kestrel_protocol::{Event, Protocol, Time, Transmit, ValidatorIndex};
 
 use crate::net::outbox::{Datagram, Outbox};
 
-/// Stands between a node and its socket. By default, it passes everything on.
+/// Intercepts the packets between a node and its socket. The default methods forward everything.
 ///
-/// It runs on the packet thread, so it must not block.
+/// A hook runs on the packet thread, so it must not block.
 pub trait Hook: Send {
-    /// The node wants to send a packet.
+    /// Called for each packet that the node wants to send.
     fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
         wire.send(transmit);
     }
 
-    /// Datagrams have arrived.
+    /// Called with each batch of datagrams that arrives.
     fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
         wire.deliver(datagrams);
     }
 
-    /// The node is telling its client of an event.
+    /// Called for each event, before the node's clients get it.
     fn event(&mut self, _wire: &mut Wire, _event: &Event) {}
 
-    /// [`Self::next_deadline`] has come. A busy node gets to it within one [turn](crate::Config::turn).
+    /// Called when [`Self::next_deadline`] has come. A busy node may be up to one
+    /// [turn](crate::Config::turn) late.
     fn tick(&mut self, _wire: &mut Wire) {}
 
     /// When to call [`Self::tick`], in the node's monotonic time.
@@ -34,7 +35,7 @@ pub trait Hook: Send {
     }
 }
 
-/// What a [`Hook`] can do: reach the socket on one side, and the protocol on the other.
+/// A [`Hook`]'s access to the socket and to the protocol.
 pub struct Wire<'a> {
     pub(crate) now: Time,
     pub(crate) protocol: &'a mut Protocol,
@@ -42,12 +43,13 @@ pub struct Wire<'a> {
 }
 
 impl Wire<'_> {
-    /// The node's monotonic time, which counts on from the system's Unix time at its start.
+    /// The node's monotonic time, which started at the system's Unix time when the node did.
     pub fn now(&self) -> Time {
         self.now
     }
 
-    /// The node's protocol state, which has its cluster and can seal packets in its name.
+    /// The node's protocol. It has the cluster, and the keys with which to authenticate a packet as
+    /// this node's.
     pub fn protocol(&self) -> &Protocol {
         self.protocol
     }

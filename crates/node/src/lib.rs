@@ -49,9 +49,16 @@
 //!
 //! # Threads
 //!
-//! A node brings its own. The *packet thread* owns the protocol and never waits for a disk or a
-//! client. One thread writes to the store, one reads it for peers, and one reads it for clients.
-//! Send threads start only if the packet thread cannot keep up.
+//! A node starts its own threads. The *packet thread* owns the protocol, and never waits for a disk
+//! or a client. One thread writes to the store, one reads it for peers, and one reads it for
+//! clients. Send threads start only if the packet thread cannot keep up, and filter threads only
+//! during a flood of junk packets.
+//!
+//! # Reading the source
+//!
+//! Each module imports only those before it: `net` moves datagrams, `disk` runs the store's
+//! threads, `client` holds the commands and streams that callers use, `driver` is the packet
+//! thread, and `node` starts them all.
 
 mod client;
 mod clock;

@@ -30,7 +30,7 @@ use crate::reply::Reply;
 use crate::stats::Stats;
 use crate::status::{Forks, Status};
 
-/// What came of [`Node::set_root`].
+/// The result of [`Node::set_root`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RootOutcome {
     /// The block is durably on the rooted chain.
@@ -43,23 +43,24 @@ pub enum RootOutcome {
     Fetching,
 }
 
-/// A running validator. Clones share it, and it stops when the last is dropped.
+/// A running validator. Clones refer to the same node, which stops when the last clone is dropped.
 ///
-/// Every call fails with [`Error::Stopped`] once it has stopped.
+/// Once the node has stopped, every call fails with [`Error::Stopped`].
 #[derive(Clone)]
 pub struct Node {
     key: PublicKey,
     address: watch::Receiver<SocketAddr>,
     stop_on_drop: Arc<StopOnDrop>,
     reads: Reads,
-    /// Closed when all the node's threads have ended.
+    /// This channel closes when all the node's threads have ended.
     running: watch::Receiver<()>,
 }
 
 impl Node {
     /// Opens the data folder, binds the socket and starts the node's threads.
     ///
-    /// It blocks for about 40 µs for each validator, to agree on a key with it.
+    /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
+    /// key that it shares with that validator.
     pub fn start(config: Config) -> Result<Self, StartError> {
         let key = config.key.public();
         let disk = config.disk.unwrap_or_else(|| Arc::new(OsDisk));
@@ -71,7 +72,8 @@ impl Node {
 
         let mut clock = Clock::new(config.clock_offset);
         let cluster = Arc::new(config.cluster.with_wall_offset(clock.wall_offset()));
-        // Opening reads only the last page of the chain, which may be too short.
+        // Opening the store gives only the chain's latest page. The protocol needs every rooted
+        // slot whose deadline is still to come, so that it does not report one of them missing.
         let undue = cluster.clock().first_undue(clock.now());
         if let Ok(rooted) = store.reader().chain(undue.., usize::MAX) {
             recovered.recently_rooted.extend(rooted.iter().map(|info| info.block.slot));
@@ -130,7 +132,7 @@ impl Node {
         self.key
     }
 
-    /// Where its socket is bound.
+    /// The address to which the node's UDP socket is bound.
     pub fn address(&self) -> SocketAddr {
         *self.address.borrow()
     }
@@ -167,14 +169,18 @@ impl Node {
         Publisher::begin(self.mailer(), slot, parent).await
     }
 
-    /// Follows the node's events, all but [`Event::SetAvailable`](crate::Event::SetAvailable).
+    /// Subscribes to the node's events. The events about single sets are left out;
+    /// [`Self::follow_bytes`] is for those.
     ///
-    /// Given a slot, it first replays the events of that slot and all later ones, with no gap. The
-    /// latest 2,048 events come exactly as they were. Before those, the replay tells what the store
-    /// shows, slot by slot: each held block as complete, connected and rooted as far as it is, each
-    /// proof, and each decided slot without a block as missing. The proofs for earlier slots are
-    /// replayed too, since a proof can come at any time. A proof or a missing slot may be told
-    /// twice.
+    /// If `from` is given, the subscription first replays the events of that slot and all later
+    /// ones, with no gap before the live events. The latest 2,048 events are replayed exactly.
+    /// Older events are reconstructed from the store, slot by slot: each held block as complete,
+    /// connected and rooted, as far as it is; each proof; and each decided slot without a block as
+    /// missing.
+    ///
+    /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
+    /// before `from`, because those can be reported after a later root. A proof or a missing slot
+    /// may be reported twice.
     ///
     /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
@@ -184,13 +190,15 @@ impl Node {
     /// Follows the bytes of every block that starts to arrive from now on, so that executing it
     /// can start before it is complete.
     ///
-    /// Pieces of different slots and versions are interleaved. A version may never end, or may turn
-    /// out invalid: only [`Event::Complete`](crate::Event::Complete) says that it is a block.
+    /// Pieces of different slots and versions are interleaved. A version may never be finished, or
+    /// may turn out to be invalid, so wait for [`Event::Complete`](crate::Event::Complete) before
+    /// you commit any result.
     pub async fn follow_bytes(&self) -> Result<ByteStream, Error> {
         self.mailer().call(Command::FollowBytes).await
     }
 
-    /// Opens a completed block. Without an id, that is the slot's rooted version or its only one.
+    /// Opens a completed block for reading. Without an `id`, this opens the slot's rooted block, or
+    /// else its only completed version.
     ///
     /// # Errors
     /// If the block is not held, [`Error::NotFound`] means that it is not on the rooted chain and
@@ -212,7 +220,8 @@ impl Node {
         }
     }
 
-    /// Has the node get this version of a slot from its peers. An event says when it is complete.
+    /// Makes the node fetch this version of a slot from its peers, without rooting it. This returns
+    /// at once, and [`Event::Complete`](crate::Event::Complete) follows if the block is found.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Error> {
         self.mailer().call(|reply| Command::Fetch(block, reply)).await
     }
@@ -233,10 +242,10 @@ impl Node {
 
     /// Adds a validator set, and returns once it is on disk. Adding one again changes nothing.
     ///
-    /// Give it to every node some seconds before its first slot. A late one voids the blocks and
-    /// proofs that its leaders did not sign, with an event for each, and is refused only if it
-    /// changes who led a rooted block. After [`Error::DiskFault`] the node goes on trying to store
-    /// it.
+    /// Give each epoch to every node some seconds before its first slot. An epoch that comes late
+    /// voids the blocks and proofs that its leaders did not sign, with an event for each. It is
+    /// refused only if it changes who led a rooted block. After [`Error::DiskFault`], the node goes
+    /// on trying to store the epoch.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
         self.mailer().call(|reply| Command::AddEpoch(spec, reply)).await
@@ -247,14 +256,14 @@ impl Node {
         self.mailer().call(Command::GetCluster).await
     }
 
-    /// Where the node stands.
+    /// A snapshot of the node's readiness, root, tip and coming leader slots.
     pub async fn status(&self) -> Result<Status, Error> {
         let (status, cluster) =
             self.mailer().call(|reply| Command::GetStatus(self.key, reply)).await?;
         Ok(status.with_leader_slots(&cluster))
     }
 
-    /// The node's figures, for metrics.
+    /// A snapshot of the node's counters and histograms, for metrics.
     pub async fn stats(&self) -> Result<Stats, Error> {
         self.mailer().call(Command::GetStats).await
     }

@@ -7,10 +7,11 @@ use tokio::sync::oneshot;
 
 use crate::error::Error;
 
-/// Where the result of a [`Reply`] is put.
+/// The sending end of a [`Reply`].
 pub(crate) type Replier<T> = oneshot::Sender<Result<T, Error>>;
 
-/// A result that one of the node's threads owes. If the node stops first, it says so.
+/// A future result from one of the node's threads. It is [`Error::Stopped`] if the node stops
+/// first.
 pub(crate) struct Reply<T>(oneshot::Receiver<Result<T, Error>>);
 
 impl<T> Reply<T> {
@@ -19,7 +20,7 @@ impl<T> Reply<T> {
         (replier, Self(reply))
     }
 
-    /// Whether awaiting it would return at once.
+    /// Whether the result has arrived, so that awaiting it would return at once.
     pub(crate) fn is_ready(&mut self) -> bool {
         !self.0.is_empty()
     }

@@ -1,46 +1,48 @@
-//! Figures about a running node, from which to tell why a block was late.
+//! A running node's statistics, from which an operator can tell why a block was late.
 
 use std::time::Duration;
 
 use kestrel_protocol::Counters;
 
-/// A snapshot of a node's figures. Counts run from its start.
+/// A snapshot of a node's statistics. Every count starts at zero when the node starts.
 #[derive(Clone, Debug, Default)]
 #[non_exhaustive]
 pub struct Stats {
-    /// What became of each packet, set and block.
+    /// The protocol's counters, which record what happened to each packet, set and block.
     pub protocol: Counters,
-    /// The socket.
+    /// Statistics about the socket.
     pub network: NetworkStats,
-    /// The store.
+    /// Statistics about the store.
     pub disk: DiskStats,
     /// How often the wall clock has jumped.
     pub clock_steps: u64,
     /// The subscriptions and byte streams that are open.
     pub subscribers: usize,
-    /// Those that were cut off for being slow.
+    /// The subscriptions and byte streams that were cut off for falling behind.
     pub subscribers_cut_off: u64,
-    /// From the end of a block's slot until it was complete; zero if it was complete before.
+    /// The time from the end of a block's slot until the block was complete; zero if it was
+    /// complete sooner.
     pub completion_delay: Histogram,
-    /// How long each turn of the packet thread took. Packets wait for as long.
+    /// How long each turn of the packet thread took. Arriving packets wait during a turn.
     pub turn_time: Histogram,
 }
 
-/// Figures about the socket.
+/// Statistics about the socket.
 #[derive(Clone, Debug, Default)]
 #[non_exhaustive]
 pub struct NetworkStats {
-    /// Datagrams received, whatever they held.
+    /// The datagrams received, including junk.
     pub packets_received: u64,
-    /// Their UDP payload bytes.
+    /// The UDP payload bytes received.
     pub bytes_received: u64,
     /// Datagrams sent.
     pub packets_sent: u64,
-    /// Their UDP payload bytes.
+    /// The UDP payload bytes sent.
     pub bytes_sent: u64,
-    /// Those that shared a trip through the kernel with others for the same peer.
+    /// The datagrams that were sent in a GSO batch with others for the same peer.
     pub packets_sent_with_gso: u64,
-    /// Arrivals that the kernel dropped, since the receive buffer was full. Linux only.
+    /// The datagrams that the kernel dropped because the receive buffer was full. A GRO batch
+    /// counts as one. Only Linux reports this.
     pub socket_drops: u64,
     /// Datagrams not sent, since the send queue or the send buffer stayed full.
     pub send_drops: u64,
@@ -48,23 +50,23 @@ pub struct NetworkStats {
     pub send_errors: u64,
     /// The size of the receive buffer that the system granted.
     pub receive_buffer_bytes: usize,
-    /// Whether the kernel's send offload is in use.
+    /// Whether segmentation offload (GSO) is in use.
     pub gso: bool,
-    /// Whether its receive offload is.
+    /// Whether receive offload (GRO) is in use.
     pub gro: bool,
     /// The threads that have been started to help with sending.
     pub send_threads: usize,
-    /// Whether a flood of junk is being sifted out.
+    /// Whether the flood filter's threads are running.
     pub flooded: bool,
 }
 
-/// Figures about the store.
+/// Statistics about the store.
 #[derive(Clone, Debug, Default)]
 #[non_exhaustive]
 pub struct DiskStats {
-    /// How long the writes took that need no sync.
+    /// How long each batch of writes took that needed no sync.
     pub write_time: Histogram,
-    /// How long the durable writes took.
+    /// How long each batch of writes took that ended in a sync.
     pub sync_time: Histogram,
     /// The writes that failed.
     pub failed_writes: u64,
@@ -92,17 +94,18 @@ impl Histogram {
         self.sum = self.sum.saturating_add(duration);
     }
 
-    /// How many durations there were.
+    /// The number of durations recorded.
     pub fn count(&self) -> u64 {
         self.counts.iter().sum()
     }
 
-    /// Their total.
+    /// The sum of the durations recorded.
     pub fn sum(&self) -> Duration {
         self.sum
     }
 
-    /// Each bucket's upper bound, and its own count. The last bound is [`Duration::MAX`].
+    /// Each bucket's upper bound and its count, which is not cumulative. The last bound is
+    /// [`Duration::MAX`].
     pub fn buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
         let bounds = (0..self.counts.len() - 1).map(|i| Self::FIRST_BOUND * (1 << i));
         bounds.chain([Duration::MAX]).zip(self.counts)

@@ -1,27 +1,28 @@
-//! Where a node stands.
+//! Snapshots of a node's state: its [`Status`], and its [`Forks`].
 
 use std::net::SocketAddr;
 
 use kestrel_protocol::{BlockInfo, Cluster, NotReady, Protocol, SlotClock, Time, WallOffset};
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
-/// How many slots ahead a status looks for those that the node leads, and how many it lists.
+/// How many slots ahead a status searches for those that the node leads.
 const LEADER_SLOT_HORIZON: usize = 4096;
+/// The most leader slots that a status lists.
 const MAX_LISTED_LEADER_SLOTS: usize = 16;
 
-/// Where a node stands.
+/// A node's state at one instant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Status {
-    /// Its key.
+    /// The node's public key.
     pub key: PublicKey,
-    /// Where its socket is bound.
+    /// The address to which its UDP socket is bound.
     pub address: SocketAddr,
-    /// Its cluster.
+    /// The id of its cluster.
     pub cluster: ClusterId,
     /// The time by its wall clock.
     pub now: Time,
-    /// When each slot is, in wall time.
+    /// When each slot starts and ends, in wall time.
     pub clock: SlotClock,
     /// The slot that is running; `None` before genesis.
     pub slot: Option<Slot>,
@@ -35,7 +36,7 @@ pub struct Status {
     pub tip: Option<BlockRef>,
     /// Its stake in the current epoch.
     pub stake: u64,
-    /// The members of the current epoch.
+    /// The number of members of the current epoch.
     pub validators: usize,
     /// The largest block that the cluster allows.
     pub max_block_bytes: usize,
@@ -44,7 +45,7 @@ pub struct Status {
 }
 
 impl Status {
-    /// All but the leader slots, which take too long to find on the packet thread.
+    /// The status without its leader slots, which take too long to find on the packet thread.
     pub(crate) fn of(
         protocol: &Protocol,
         key: PublicKey,

@@ -1,18 +1,18 @@
-//! The coding rule, which fixes the shape of every set, and the coding of a set's payloads.
+//! The coding rule, which fixes how many data and recovery shreds each set has.
 
 use serde::{Deserialize, Serialize};
 
-/// The block bytes, or the parity, in one shred.
+/// The size of a shred's payload, which holds block bytes or parity.
 pub const PAYLOAD_BYTES: usize = 1024;
 
 /// The most shreds in a set, data and recovery together.
 pub const MAX_SHREDS: usize = 256;
 
-/// The parity that a set of no length would get. Short sets need far more than their share: luck
-/// evens out over 256 shreds, but not over 2.
+/// The number of recovery shreds that the shortest sets get. A short set needs a far higher ratio
+/// than a full one, because random loss averages out over 256 shreds but not over 2.
 const LEAST_RECOVERY: usize = 20;
 
-/// What one shred carries.
+/// A shred's payload.
 pub type Payload = [u8; PAYLOAD_BYTES];
 
 /// How many data and recovery shreds a set has: at least 1 of each, and at most [`MAX_SHREDS`].
@@ -23,7 +23,7 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// The shape with these counts, if there can be one.
+    /// The shape with these counts; `None` if they are out of range.
     pub fn new(data: usize, recovery: usize) -> Option<Self> {
         let possible = data > 0 && recovery > 0 && data.checked_add(recovery)? <= MAX_SHREDS;
         possible.then_some(Self { data: data as u8, recovery: recovery as u8 })
@@ -50,12 +50,13 @@ impl Shape {
     }
 }
 
-/// The shape of a full set, from which all others follow. Written as `"128:128"`.
+/// The shape of a full set, from which the shape of a block's shorter last set is derived. It is
+/// written as `"128:128"`, with the data shreds first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct CodingRule(Shape);
 
-/// Text or counts that are no coding rule.
+/// The text or the counts are not a valid coding rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a coding rule is DATA:RECOVERY, each at least 1 and together at most {MAX_SHREDS}")]
 pub struct BadRule;
@@ -71,7 +72,8 @@ impl CodingRule {
         self.0
     }
 
-    /// The block bytes in every set but a block's last, which has fewer, and may have none.
+    /// The number of block bytes in a full set. A block's last set always has fewer, and may have
+    /// none.
     pub fn set_bytes(self) -> usize {
         self.0.data() * PAYLOAD_BYTES
     }

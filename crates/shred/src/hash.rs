@@ -7,7 +7,8 @@ pub(crate) type Hash = [u8; 32];
 /// How many inputs the widest SIMD hashes at once.
 pub(crate) const LANES: usize = 16;
 
-/// A hashing purpose. No hash made for one can stand for a hash made for another.
+/// A BLAKE3 key for one purpose. This domain separation keeps a hash that was made for one purpose
+/// from being accepted for another.
 #[derive(Clone, Copy)]
 pub(crate) struct Domain(&'static [u8; 32]);
 
@@ -54,7 +55,8 @@ impl Domain {
         let inputs: [_; LANES] = array::from_fn(|lane| input(lane.min(count - 1)));
         let mut hashes = [Hash::default(); LANES];
         Platform::detect().hash_many(
-            // Any other count would take a pass for each of its bits.
+            // `hash_many` takes one SIMD pass for each set bit of the count, so rounding up to a
+            // power of two makes it a single pass.
             &inputs[..count.next_power_of_two()],
             &words_from_le_bytes_32(self.0),
             0,

@@ -1,4 +1,5 @@
-//! A set's header: what the leader signs, and the link in the chain that makes a block.
+//! A set's header. It is what the leader signs, and it names the previous set, which chains the
+//! sets into a block.
 
 use std::ops::Deref;
 
@@ -10,7 +11,7 @@ use crate::ids::{BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
 use crate::keys::{BadSignature, SecretKey, Signature};
 use crate::malformed::Malformed;
 
-/// Stands for genesis where a parent's slot is written.
+/// The encoding of `parent_slot` when the parent is genesis.
 const NO_SLOT: u64 = u64::MAX;
 
 /// Describes one set, and commits to its shreds and to everything before it.
@@ -20,15 +21,16 @@ pub struct Header {
     pub slot: Slot,
     /// The slot of the block's parent; `None` for genesis.
     pub parent_slot: Option<Slot>,
-    /// The set's place in the block, from 0.
+    /// The set's number within its block, from 0.
     pub number: u16,
-    /// Its counts of shreds.
+    /// How many data and recovery shreds the set has.
     pub shape: Shape,
-    /// The block bytes that it holds.
+    /// How many block bytes the set holds.
     pub len: u32,
-    /// Whether it ends the block.
+    /// Whether the set ends the block.
     pub last: bool,
-    /// The set before it. For set 0, that is the parent's last set, or all zeros for genesis.
+    /// The id of the previous set. For set 0, that is the parent block's last set, or all zeros if
+    /// the parent is genesis.
     pub previous: SetId,
     /// The root of the Merkle tree over its payloads.
     pub merkle_root: [u8; 32],
@@ -37,7 +39,7 @@ pub struct Header {
 /// Why two headers of one slot cannot both be part of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Conflict {
-    /// They differ, and have the same number.
+    /// The headers differ, and have the same set number.
     #[error("two different sets in one place")]
     SamePlace,
     /// They name different parent slots.
@@ -46,7 +48,8 @@ pub enum Conflict {
     /// One is the last set, and the other comes later.
     #[error("a set after the last")]
     AfterLast,
-    /// They are neighbours, and the later does not name the earlier.
+    /// The headers have consecutive numbers, but the later one's `previous` is not the earlier
+    /// one's id.
     #[error("a broken link between neighbouring sets")]
     BrokenLink,
 }
@@ -65,7 +68,10 @@ impl Header {
         self.last.then(|| BlockRef { slot: self.slot, id: BlockId(self.id().0) })
     }
 
-    /// The block's parent; `None` for genesis. Only set 0 knows it.
+    /// The block's parent; `None` for genesis.
+    ///
+    /// # Panics
+    /// If this is not the header of set 0, which alone names the parent.
     pub fn parent(&self) -> Option<BlockRef> {
         assert_eq!(self.number, 0, "only the first set names the parent");
         self.parent_slot.map(|slot| BlockRef { slot, id: BlockId(self.previous.0) })
@@ -77,7 +83,7 @@ impl Header {
         Some((slot, self.previous))
     }
 
-    /// Why no honest leader would sign both headers, if that is so.
+    /// How this header conflicts with `other`; `None` if an honest leader could have signed both.
     pub fn conflict(&self, other: &Self) -> Option<Conflict> {
         let (early, late) = if self.number <= other.number { (self, other) } else { (other, self) };
         if early.slot != late.slot || early == late {
@@ -117,7 +123,7 @@ impl Header {
         bytes
     }
 
-    /// Reads a header. Each has exactly one encoding.
+    /// Parses a header. A header has exactly one valid encoding, so equal headers have equal ids.
     pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Result<Self, Malformed> {
         let mut rest = bytes.as_slice();
         let mut header = Self {

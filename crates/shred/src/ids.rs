@@ -1,4 +1,4 @@
-//! The names of things: slots, clusters, sets and blocks.
+//! The identifiers of slots, clusters, sets, blocks and validators.
 
 use std::fmt;
 
@@ -29,7 +29,7 @@ impl fmt::Display for Slot {
 #[error("expected 64 hexadecimal digits")]
 pub struct BadHex;
 
-/// Declares a 32-byte name that is written as hexadecimal text.
+/// Declares a 32-byte identifier that is written as hexadecimal text.
 macro_rules! name {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
@@ -75,7 +75,8 @@ macro_rules! name {
 }
 
 name! {
-    /// Tells one cluster from another. It is part of everything signed, and is never sent.
+    /// Identifies a cluster. It is part of every signed message, so a signature is valid in only
+    /// one cluster, but it is never sent.
     ClusterId
 }
 
@@ -100,7 +101,8 @@ impl From<BlockId> for SetId {
     }
 }
 
-/// One version of one slot. Where it is optional, as a parent or the root, `None` is genesis.
+/// Names a block: one version of one slot. Where it is optional, as for a parent or the root,
+/// `None` means genesis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockRef {
     /// The block's slot.

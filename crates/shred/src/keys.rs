@@ -1,4 +1,4 @@
-//! A validator's Ed25519 identity: it signs, and agrees on a secret with each peer.
+//! A validator's Ed25519 key pair. It signs headers, and derives a shared secret with each peer.
 
 use std::fmt;
 
@@ -34,7 +34,8 @@ impl SecretKey {
         PublicKey(self.0.verifying_key().to_bytes())
     }
 
-    /// Signs `message`, which must start with a label that says what it is.
+    /// Signs `message`. Start each kind of message with its own label, so that a signature for one
+    /// kind cannot be used for another.
     pub fn sign(&self, message: &[u8]) -> Signature {
         self.0.sign(message).to_bytes()
     }
@@ -57,7 +58,8 @@ impl PublicKey {
         self.point().is_some()
     }
 
-    /// Checks a signature by the strict rules, on which all implementations can agree.
+    /// Checks a signature under Ed25519's strict rules, so that all implementations accept the same
+    /// signatures.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), BadSignature> {
         let signature = ed25519_dalek::Signature::from_bytes(signature);
         let key = self.point().ok_or(BadSignature)?;

@@ -1,10 +1,11 @@
 //! Shreds: how a block becomes packets, and how packets become a block again.
 //!
-//! A [`Shredder`] cuts a block into [`Set`]s. Each set gets Reed-Solomon recovery shreds, a Merkle
-//! tree over all its shreds, and a signed [`Header`] that links it to the set before. Every
-//! [`Shred`] carries that header and its own Merkle path, so it can be checked alone. Any large
-//! enough subset of a set's shreds rebuilds all of them ([`CodedSet::rebuild`]), and two shreds
-//! that cannot lie on one chain are a [`EquivocationProof`] of equivocation.
+//! A [`Shredder`] cuts a block into [`Set`]s, which Solana's Turbine calls FEC sets. Each set gets
+//! Reed-Solomon recovery shreds, a Merkle tree over all its shreds, and a signed [`Header`] that
+//! links it to the set before. Every [`Shred`] carries that header and its own Merkle path, so it
+//! can be checked alone. Any large enough subset of a set's shreds rebuilds all of them
+//! ([`CodedSet::rebuild`]). Two signed shreds of one slot that cannot belong to the same block are
+//! an [`EquivocationProof`].
 //!
 //! The crate is pure: it reads no clock and does no I/O. `docs/protocol.md` specifies its formats.
 //!

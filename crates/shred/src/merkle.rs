@@ -1,14 +1,15 @@
-//! The Merkle tree over a set's payloads. It is perfect: leaves past the last shred are all zeros.
+//! The Merkle tree over a set's payloads. It is padded to a power of two with leaves that are all
+//! zeros.
 
 use crate::hash::{self, Hash, LANES, padded};
 
-/// The number of hashes in the path of each of `leaves` leaves.
+/// The length of each Merkle path in a tree with this many leaves.
 pub(crate) const fn depth(leaves: usize) -> usize {
     leaves.next_power_of_two().ilog2() as usize
 }
 
 pub(crate) struct Tree {
-    /// The leaves first, and the Merkle root alone last.
+    /// The tree's levels, from the leaves up to the Merkle root.
     levels: Vec<Vec<Hash>>,
 }
 
@@ -38,8 +39,9 @@ impl Tree {
     }
 }
 
-/// The Merkle root that each of the first `count` leaves implies, given its index and path. All
-/// climb a level together.
+/// Computes the Merkle roots that `count` shreds imply. `reached` starts as their leaf hashes, and
+/// `path_of` gives each one's index and path. All the paths are hashed a level at a time, so that
+/// they can share SIMD passes.
 pub(crate) fn roots<'a>(
     count: usize,
     mut reached: [Hash; LANES],

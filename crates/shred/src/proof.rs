@@ -16,14 +16,14 @@ pub struct EquivocationProof {
     conflict: Conflict,
 }
 
-/// Why some bytes prove nothing.
+/// Why some bytes are not an equivocation proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum BadProof {
-    /// They are in a format that this program does not know.
+    /// The bytes are in a format that this program does not know.
     #[error("the proof is in format {0}, and only format {FORMAT} is known")]
     UnknownFormat(u8),
-    /// They are not two shreds.
+    /// The bytes are not two well-formed shreds.
     #[error("the proof is not two well-formed shreds")]
     Malformed(#[from] Malformed),
     /// An honest leader could have signed both shreds.
@@ -48,7 +48,7 @@ impl EquivocationProof {
         &self.shreds
     }
 
-    /// How they conflict.
+    /// How the two shreds' headers conflict.
     pub fn conflict(&self) -> Conflict {
         self.conflict
     }

@@ -61,6 +61,9 @@ pub struct CodedSet {
 
 impl CodedSet {
     /// Signs `payloads`, given end to end, under `header`, whose Merkle root is filled in here.
+    ///
+    /// # Panics
+    /// If `payloads` is not exactly one payload for each shred of the header's shape.
     pub fn sign(
         header: Header,
         mut payloads: Vec<u8>,

@@ -20,7 +20,10 @@ pub struct Shredder {
 }
 
 impl Shredder {
-    /// Starts the block of `slot`, on a `parent` of an earlier slot.
+    /// Starts the block of `slot`, as a child of `parent`, or of genesis if that is `None`.
+    ///
+    /// # Panics
+    /// If `parent` is not of an earlier slot.
     pub fn new(
         cluster: ClusterId,
         leader: SecretKey,

@@ -25,7 +25,7 @@ pub enum Error {
     /// Another store has the folder open.
     #[error("the data folder {} is in use by another node", .0.display())]
     Locked(PathBuf),
-    /// No store was ever made there.
+    /// The path is not a data folder.
     #[error("{} is not a data folder: it has no identity file", .0.display())]
     NoIdentity(PathBuf),
     /// The folder was made for another cluster.
@@ -45,7 +45,8 @@ pub enum Error {
     /// A validator set was stored, and its file is gone.
     #[error("the epoch that starts at slot {0} has been lost; give it to the node again")]
     LostEpoch(Slot),
-    /// The block should be here, but cannot be read. `Reader::take_damaged` gives it too.
+    /// The store should hold the block, but cannot read it. `Reader::take_damaged` reports the
+    /// block too.
     #[error("block {0} is damaged on disk, and must be fetched again")]
     Damaged(BlockRef),
     /// The block, or one of its sets, is not in the store.

@@ -1,13 +1,18 @@
 //! Blocks, the root, proofs and validator sets on disk.
 //!
-//! One [`Store`] applies the protocol's [`Write`](kestrel_protocol::Write)s, and any number of
-//! [`Reader`]s read meanwhile. What is acknowledged survives a power cut at any instant. What is
-//! damaged is found by checksum, is never returned, and is [reported](Reader::take_damaged) so that
-//! it can be fetched and written again. The root and its ancestors are never dropped.
+//! One [`Store`] applies the protocol's [`Write`](kestrel_protocol::Write)s, while any number of
+//! [`Reader`]s read. A write that has been acknowledged as durable survives a power cut at any
+//! instant. Checksums detect damaged data, which is never returned; the block is
+//! [reported](Reader::take_damaged) so that it can be fetched and written again. The root and its
+//! ancestors are never dropped.
 //!
-//! Each slot has one file: the data of its sets, then a manifest. The file system is the only map
-//! from slots to files, so a block costs one sync at its end, and a pruned fork is a removed file.
-//! `docs/storage.md` specifies the format.
+//! Each slot has one file, which holds the data of its sets and then a *manifest* that lists them.
+//! The file is named after the slot, so there is no separate index to update: a block costs one
+//! sync, and pruning a fork usually just removes a file. `docs/storage.md` specifies the format.
+//!
+//! A set is *loose* until a completed block *claims* it. A *commit* is a group of writes that are
+//! synced together. In the source, each module imports only those before it: `io`, `format`, `read`
+//! and `write`.
 //!
 //! ```
 //! use kestrel_protocol::{BlockInfo, Write};

@@ -1,4 +1,4 @@
-//! What a node tells a client, in the protocol's own types.
+//! A node's responses and events, converted to the protocol's own types.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,9 +14,10 @@ use crate::proto::{self, event::Kind};
 /// An event, and when it happened.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TimedEvent {
-    /// By the node's clock; `Time(0)` for a replayed event whose time is no longer known.
+    /// When the event happened, by the node's wall clock. It is `Time(0)` for a replayed event
+    /// whose time is no longer known.
     pub at: Time,
-    /// Whether it happened before the subscription began.
+    /// Whether the event happened before the subscription began.
     pub replayed: bool,
     /// What happened.
     pub event: Event,
@@ -132,7 +133,7 @@ impl TryFrom<proto::ListForksResponse> for Forks {
     }
 }
 
-/// A node at one moment.
+/// A node's state at one instant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are those of the .proto's `NodeStatus`")]
 #[non_exhaustive]

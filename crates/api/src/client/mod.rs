@@ -1,7 +1,8 @@
 //! A typed client of one node. The .proto says what each call promises, and how it can fail.
 //!
-//! Every failure is a [`Status`]; a node that cannot be reached is `UNAVAILABLE`. Nothing is
-//! retried and nothing times out, since only the caller knows how long an answer is of use.
+//! Every failure is a [`Status`], and a node that cannot be reached gives `UNAVAILABLE`. The client
+//! never retries and never times out, because only the caller knows how long an answer is worth
+//! waiting for.
 //!
 //! ```no_run
 //! use kestrel_api::client::{Client, Event, Target};
@@ -35,7 +36,8 @@ use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
 use crate::token::Token;
 
-/// HTTP/2's default of 16 KiB would cost the node sixteen frames for each set of a block.
+/// The largest HTTP/2 frame that the client accepts. With the default of 16 KiB, the node would
+/// spend CPU time on many frames for each set of a block.
 const MAX_FRAME_BYTES: u32 = 512 << 10;
 
 /// How to reach a node.
@@ -43,9 +45,11 @@ const MAX_FRAME_BYTES: u32 = 512 << 10;
 pub struct Target {
     /// `HOST:PORT` or `unix:PATH`.
     pub address: String,
-    /// Needed over TCP to change the node, and beyond loopback for everything.
+    /// The node's token. Over loopback TCP, the calls that change the node need it. Beyond
+    /// loopback, every call does.
     pub token: Option<Token>,
-    /// The PEM certificate that vouches for the node. With one, the client speaks TLS.
+    /// The PEM certificate of the authority that signed the node's certificate. If it is set, the
+    /// client uses TLS.
     pub authority: Option<Vec<u8>>,
 }
 
@@ -107,8 +111,8 @@ impl Client {
         publisher.finish().await
     }
 
-    /// Starts to publish a block whose bytes are still to come, up to 1.5 s before its slot.
-    /// A refusal is told by the publisher's calls.
+    /// Starts to publish a block whose bytes are still to come, up to 1.5 s before its slot. If the
+    /// node refuses the block, one of the publisher's later calls returns the error.
     pub fn begin_block(&self, slot: Slot, parent: Option<BlockRef>) -> Publisher {
         Publisher::begin(self.stub(), self.token.as_ref(), slot, parent)
     }
@@ -125,7 +129,8 @@ impl Client {
         Ok(ByteStream(self.stub().stream_bytes(request).await?.into_inner()))
     }
 
-    /// Opens a completed block. With no id: the slot's rooted block, or else its only one.
+    /// Opens a completed block for reading. Without an `id`, this opens the slot's rooted block, or
+    /// else its only completed version.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Status> {
         let id = id.map(|id| name_bytes(id.0)).unwrap_or_default();
         let request = self.request(proto::GetBlockRequest { slot: slot.0, id });
@@ -162,7 +167,7 @@ impl Client {
         self.stub().add_epoch(self.request(spec.into())).await.map(drop)
     }
 
-    /// The node as it is now.
+    /// A snapshot of the node's state.
     pub async fn status(&self) -> Result<NodeStatus, Status> {
         let request = self.request(proto::GetStatusRequest {});
         self.stub().get_status(request).await?.into_inner().try_into()

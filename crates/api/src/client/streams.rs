@@ -17,11 +17,11 @@ use crate::proto::turbine_client::TurbineClient;
 use crate::proto::{self, PublishRequest};
 use crate::token::Token;
 
-/// A block is sent in messages of at most this, so that its first sets leave before its last
-/// bytes have reached the node.
+/// The most block bytes in one message. Small messages let the node broadcast a block's first sets
+/// before its last bytes have arrived.
 const MESSAGE_BYTES: usize = 128 << 10;
 
-/// How many of those may wait for the connection.
+/// How many messages may be queued for the connection.
 const WAITING_MESSAGES: usize = 8;
 
 /// A block that is being published. Dropping it abandons the block.
@@ -53,7 +53,7 @@ impl Publisher {
         Self { parts, call }
     }
 
-    /// Hands over the next bytes.
+    /// Sends the block's next bytes to the node.
     pub async fn append(&mut self, bytes: impl Into<Bytes>) -> Result<(), Status> {
         let mut bytes = bytes.into();
         while !bytes.is_empty() {

@@ -1,4 +1,4 @@
-//! What a node tells its subscribers, as the .proto's messages.
+//! Converts a node's events to the .proto's messages.
 
 use kestrel_node::{Piece, TimedEvent};
 use kestrel_protocol::Event;
@@ -7,7 +7,8 @@ use crate::convert::name_bytes;
 use crate::proto::event::{Complete, Kind, PublishFailed};
 use crate::proto::{self, Nothing};
 
-/// `None` for the one event that has a stream of its own.
+/// Converts an event. Returns `None` for the event about a single set, which `StreamBytes` carries
+/// instead.
 pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
     let kind = match timed.event {
         Event::SetAvailable { .. } => return None,

@@ -18,7 +18,7 @@ const BACKLOG: u32 = 128;
 /// A listening socket, and the connections that it has admitted.
 pub(super) struct Listener {
     socket: ListeningSocket,
-    /// With the port that the kernel chose, if 0 was asked for.
+    /// The bound address. If port 0 was asked for, this has the port that the kernel chose.
     pub(super) address: Address,
     pub(super) connections: Connections,
 }

@@ -1,5 +1,5 @@
-//! A node's figures as Prometheus metrics. Each scrape takes a fresh snapshot from the node, so
-//! the packet path pays nothing for them. `docs/operations.md` says how to read them.
+//! A node's statistics as Prometheus metrics. Each scrape takes a new snapshot from the node, so
+//! the packet path does no work for Prometheus. `docs/operations.md` says how to read the metrics.
 
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use kestrel_shred::BlockRef;
 use prometheus::TextEncoder;
 use prometheus::proto::{self as model, Metric, MetricFamily, MetricType};
 
-/// Counts with this prefix are the outcomes of a datagram, and make one metric with a label.
+/// Counters with this prefix each count one outcome of a received datagram. They are exported as
+/// the single metric `packets_total`, with an `outcome` label.
 const OUTCOME: &str = "packet_";
 
 /// Every count that the node keeps: its name, what it means, and its value.
@@ -18,11 +19,11 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
     let protocol = stats.protocol.iter().map(|(it, count)| (it.name(), it.meaning(), count));
     protocol.chain([
         ("socket_received_packets", "Datagrams read from the socket.", network.packets_received),
-        ("socket_received_bytes", "Their UDP payload bytes.", network.bytes_received),
+        ("socket_received_bytes", "UDP payload bytes received.", network.bytes_received),
         ("socket_sent_packets", "Datagrams that the kernel took to send.", network.packets_sent),
-        ("socket_sent_bytes", "Their UDP payload bytes.", network.bytes_sent),
+        ("socket_sent_bytes", "UDP payload bytes sent.", network.bytes_sent),
         ("socket_gso_packets", "Datagrams sent with GSO.", network.packets_sent_with_gso),
-        ("socket_drops", "Arrivals lost to a full receive buffer.", network.socket_drops),
+        ("socket_drops", "Datagrams lost to a full receive buffer.", network.socket_drops),
         ("send_drops", "Datagrams lost to a full send queue or buffer.", network.send_drops),
         ("send_errors", "Datagrams that the kernel refused to send.", network.send_errors),
         ("disk_failed_writes", "Writes to the store that failed.", disk.failed_writes),
@@ -33,7 +34,7 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
     ])
 }
 
-/// How the slots have turned out, counted from the node's events.
+/// How many blocks and slots had each outcome, counted from the node's events.
 #[derive(Clone, Debug, Default)]
 pub(super) struct EventCounts {
     complete: u64,
@@ -87,15 +88,23 @@ pub(super) fn page(status: &Status, stats: &Stats, event_counts: &EventCounts) -
     families.push(family("packets_total", "What became of each datagram received.", outcomes));
     let version = labelled(gauge(1.0), "version", env!("CARGO_PKG_VERSION"));
     let identity = labelled(version, "key", &status.key.to_string());
-    families.push(family("node_info", "Which node this is.", [identity]));
+    families.push(family(
+        "node_info",
+        "Always 1; the labels give the node's key and version.",
+        [identity],
+    ));
     for (name, help, value) in gauges(status, stats) {
         families.push(family(name, help, [gauge(value)]));
     }
     for (name, help, times) in [
-        ("completion_delay_seconds", "From a slot's end to its block.", &stats.completion_delay),
-        ("packet_turn_seconds", "One turn of the packet thread.", &stats.turn_time),
-        ("disk_write_seconds", "A write that needs no sync.", &stats.disk.write_time),
-        ("disk_sync_seconds", "A durable write.", &stats.disk.sync_time),
+        (
+            "completion_delay_seconds",
+            "Time from a slot's end until its block was complete.",
+            &stats.completion_delay,
+        ),
+        ("packet_turn_seconds", "Duration of each turn of the packet thread.", &stats.turn_time),
+        ("disk_write_seconds", "Duration of disk writes without a sync.", &stats.disk.write_time),
+        ("disk_sync_seconds", "Duration of disk writes with a sync.", &stats.disk.sync_time),
     ] {
         families.push(family(name, help, [histogram(times)]));
     }
@@ -117,16 +126,24 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ("tip_slot", "The latest connected block's slot; -1 for genesis.", slot_of(status.tip)),
         ("root_slot", "The root's slot; -1 for genesis.", slot_of(status.root)),
         ("stake", "This node's stake in the current epoch.", status.stake as f64),
-        ("validators", "The members of the current epoch.", status.validators as f64),
-        ("subscribers", "Open event and byte streams; one is ours.", stats.subscribers as f64),
+        ("validators", "The number of members of the current epoch.", status.validators as f64),
+        (
+            "subscribers",
+            "Open event and byte streams, including the metrics server's own.",
+            stats.subscribers as f64,
+        ),
         ("socket_buffer_bytes", "The receive buffer that the system granted.", buffer),
-        ("send_threads", "Threads started to help sending.", stats.network.send_threads as f64),
+        (
+            "send_threads",
+            "Threads started to help with sending.",
+            stats.network.send_threads as f64,
+        ),
         ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
     ]
 }
 
-/// A metric that knows its type.
+/// One sample of a metric, with the metric's type.
 type Sample = (MetricType, Metric);
 
 fn family(name: &str, help: &str, samples: impl IntoIterator<Item = Sample>) -> MetricFamily {
@@ -162,7 +179,7 @@ fn gauge(value: f64) -> Sample {
 }
 
 fn histogram(times: &Histogram) -> Sample {
-    // The encoder adds the bucket that has no bound.
+    // The encoder adds the `+Inf` bucket itself.
     let bounded = times.buckets().filter(|&(bound, _)| bound < Duration::MAX);
     let buckets = bounded.scan(0, |so_far, (bound, count)| {
         *so_far += count;

@@ -1,8 +1,8 @@
 //! Serves one [`Node`]: gRPC with reflection and health, and metrics over HTTP.
 //!
-//! Nothing here runs on the node's packet thread, and nothing here has a timer while idle. A client
-//! can slow only its own calls: every stream reads from the node no faster than its client does.
-//! `connections` bounds what the clients of each listener can take from the node.
+//! Nothing here runs on the node's packet thread, and an idle server does not poll. A client can
+//! slow only its own calls, because each stream reads from the node no faster than its client reads
+//! from the stream. `connections` bounds the resources that the clients of each listener can use.
 
 mod admission;
 mod connections;
@@ -35,21 +35,24 @@ use self::service::Service;
 use crate::address::Address;
 use crate::proto::turbine_server::TurbineServer;
 
-/// The calls that one connection may have open.
+/// The most calls that one connection may have open.
 const MAX_CALLS: u32 = 256;
 
-/// A whole block fits in one message, and one that is somewhat too large is told so by name.
+/// The largest gRPC message. It is a little over the largest block, so that a client that sends a
+/// slightly oversized block gets the node's clear error, and not the transport's.
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
 
-/// How long clients have, once the node has stopped, to hear so.
+/// How long open calls get, after the node has stopped, to deliver their final status.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
-/// How often a client that may be on another machine is asked whether it is still there.
+/// How often a TLS client, which may be on another machine, is pinged to detect a dead connection.
+/// It also limits the TLS handshake.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Serves `node` on this thread until SIGTERM or SIGINT, and then stops it cleanly.
 pub fn run(node: Node, options: &Options) -> Result<(), ServeError> {
-    // One thread: the work is light, and a thousand nodes may share a machine.
+    // One thread is enough for this light work, and a test cluster may run a thousand nodes on one
+    // machine.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(ServeError::Runtime)?.block_on(async {
         let handle = |kind| signal(kind).map_err(ServeError::Runtime);
@@ -68,7 +71,8 @@ pub fn run(node: Node, options: &Options) -> Result<(), ServeError> {
     })
 }
 
-/// An API that holds its sockets, and has yet to answer on them.
+/// An API server whose sockets are bound, but which does not answer until [`Self::serve`] is
+/// called.
 pub struct Server {
     listeners: Vec<GrpcListener>,
     metrics: Option<Listener>,
@@ -159,7 +163,7 @@ async fn bind(address: &Address) -> Result<Listener, ServeError> {
     Listener::bind(address).await.map_err(|error| ServeError::Listen(address.clone(), error))
 }
 
-/// Both versions of reflection, since tools are split between them.
+/// The reflection service in both its versions, because some tools use `v1` and others `v1alpha`.
 fn reflection() -> Routes {
     let describe = || {
         tonic_reflection::server::Builder::configure()

@@ -1,7 +1,7 @@
 //! Liveness and readiness, over gRPC's health service and over HTTP, where the metrics are too.
 //!
-//! A node is *live* while its packet thread answers. It is *ready* when it has also caught up and
-//! its disk works: only then can its client rely on it.
+//! A node is *live* while its packet thread answers. It is *ready* while it also hears its peers,
+//! has caught up with them, and can write to its disk. Only then can its client rely on it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,10 +21,10 @@ use super::listen::Listener;
 use super::metrics::{self, EventCounts};
 use crate::proto::turbine_server::SERVICE_NAME;
 
-/// A packet thread that takes this long to answer is stuck.
+/// A packet thread that has not answered after this long is considered stuck.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Why the answer to a probe is no.
+/// The HTTP response to a failed probe, with the reason as its body.
 type ProbeFailure = (StatusCode, String);
 
 fn unavailable(why: impl std::fmt::Display) -> ProbeFailure {
@@ -36,7 +36,7 @@ async fn ask<T>(call: impl Future<Output = Result<T, Error>>) -> Result<T, Probe
     answer.map_err(|_| unavailable("the node does not answer"))?.map_err(unavailable)
 }
 
-/// Watches a node on behalf of those who monitor it. Clones share what it has seen.
+/// Follows a node's events, for the health checks and the metrics. Clones share the counts.
 #[derive(Clone)]
 pub(super) struct Monitor {
     node: Node,
@@ -45,16 +45,16 @@ pub(super) struct Monitor {
 }
 
 impl Monitor {
-    /// Returns once the health service has its first answer.
+    /// Sets the health service's first status before it returns, so that no probe sees a default.
     pub(super) async fn new(node: Node, reporter: HealthReporter) -> Self {
         let monitor = Self { node, reporter, event_counts: Arc::default() };
         monitor.report_health().await;
         monitor
     }
 
-    /// Keeps the event_counts and gRPC's health service up to date, until the node stops.
+    /// Keeps the event counts and gRPC's health service up to date, until the node stops.
     pub(super) async fn follow(self) {
-        // Subscribing again covers having been cut off.
+        // If the subscription is cut off for being slow, subscribe again.
         while let Ok(mut events) = self.node.subscribe(None).await {
             self.report_health().await;
             while let Ok(TimedEvent { event, .. }) = events.next().await {

@@ -19,7 +19,8 @@ use crate::token::Token;
 pub struct Options {
     /// Where to serve gRPC.
     pub listen: Vec<Address>,
-    /// What a client must show over TCP. Without one, only a Unix socket can change the node.
+    /// The token that a client must send over TCP. Without one, the node can be changed only
+    /// through a Unix socket.
     pub token: Option<Token>,
     /// With this, every TCP listener speaks TLS. It is needed to listen beyond loopback.
     pub tls: Option<Tls>,
@@ -42,10 +43,11 @@ impl Tls {
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum ServeError {
-    /// Anyone on the network could have published or set the root.
+    /// The address is beyond loopback, and TLS or the token is missing. Anyone on the network could
+    /// then publish blocks or set the root.
     #[error("the API will not listen on {0}, which is beyond loopback, without TLS and a token")]
     Exposed(SocketAddr),
-    /// An address is taken, or not ours to take.
+    /// An address is in use, or this process may not bind it.
     #[error("cannot listen on {0}")]
     Listen(Address, #[source] std::io::Error),
     /// The certificate or its key is unusable.
@@ -75,16 +77,20 @@ impl Options {
     }
 }
 
-/// The rule at one listener.
+/// Who may call at one listener.
 #[derive(Clone, Debug)]
 pub(super) enum Access {
+    /// Anyone who can connect may make any call.
     Open,
+    /// Anyone may read. Changing the node needs the token, and is impossible if there is none.
     OpenToRead(Option<Token>),
+    /// Every call needs the token.
     Closed(Token),
 }
 
 impl Access {
-    /// Whether a call comes from the operator's own client, which the limits on strangers spare.
+    /// Whether a call may change the node. Such a caller is exempt from the limits on anonymous
+    /// clients.
     pub(super) fn trusts(&self, metadata: &MetadataMap) -> bool {
         self.check_change(metadata).is_ok()
     }

@@ -1,4 +1,4 @@
-//! The status code of each way in which a node can refuse, as the .proto lists them.
+//! The gRPC status code for each of the node's errors, as the .proto lists them.
 
 use kestrel_node::Error;
 use kestrel_protocol::{BadCluster, PublishError};

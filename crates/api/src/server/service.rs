@@ -1,4 +1,4 @@
-//! Each call of the .proto, as calls on the node. The node keeps all state; this keeps none.
+//! Implements each call of the .proto by calling the node. The service has no state of its own.
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -29,7 +29,7 @@ pub(super) struct Service {
 }
 
 impl Service {
-    /// The message of a call that changes the node, if its caller may.
+    /// Checks that the caller may change the node, and returns the call's message.
     fn change<T>(&self, request: Request<T>) -> Result<T, Status> {
         self.access.check_change(request.metadata()).map(|()| request.into_inner())
     }
@@ -197,7 +197,8 @@ impl Turbine for Service {
     }
 }
 
-/// gRPC shows a server a cancelled stream as one that has ended, so an end never means "whole".
+/// The next message of a `Publish` call. To a gRPC server, a cancelled stream looks like one that
+/// has ended. So the end of the stream is an error here, and only `finish` completes a block.
 async fn next_part(parts: &mut Streaming<proto::PublishRequest>) -> Result<Part, Status> {
     let ended = || Status::aborted("the stream ended without `finish`, so there is no block");
     let part = parts.message().await?.ok_or_else(ended)?.part;

@@ -1,4 +1,5 @@
-//! Reading a completed block back, a set at a time. Each set passes its checksum first.
+//! Reading a completed block from the store, a set at a time. Each set is checked against its
+//! checksum before it is returned.
 
 use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
@@ -16,9 +17,10 @@ pub struct BlockReader {
     /// Whether the node knew, before the block was looked for, that an absent one does not exist.
     can_deny: bool,
     reads: Reads,
-    /// Sets that have been read and not yet given: at most 1 MiB.
+    /// The sets that have been read from disk and not yet returned: at most 1 MiB.
     run: std::vec::IntoIter<Set>,
-    /// The read of the next run, which is started ahead; or else how the block ended.
+    /// The read of the following sets, which is started in advance. After the last set it is
+    /// `Err(None)`, and after a failure `Err(Some(error))`.
     ahead: Result<Reply<(Vec<Set>, BlockSets)>, Option<Error>>,
 }
 
@@ -36,12 +38,12 @@ impl BlockReader {
         Ok(Self { info, rooted, can_deny, run, ahead, reads: reads.clone() })
     }
 
-    /// Which block it is, its parent and its length.
+    /// The block's name, its parent and its length.
     pub fn info(&self) -> BlockInfo {
         self.info
     }
 
-    /// Whether it was on the rooted chain when it was opened.
+    /// Whether the block was on the rooted chain when it was opened.
     pub fn is_rooted(&self) -> bool {
         self.rooted
     }
@@ -50,8 +52,9 @@ impl BlockReader {
     /// lost.
     ///
     /// # Errors
-    /// [`Error::Damaged`] in place of a damaged part; the node then fetches the block again.
-    /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block is pruned meanwhile. Each is final.
+    /// [`Error::Damaged`] if a part is damaged on disk; the node then fetches the block again.
+    /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block is pruned during the read. After
+    /// an error, every later call returns the same error.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
         loop {
             if let Some(set) = self.run.next() {
@@ -89,7 +92,8 @@ fn claim(error: Error, can_deny: bool) -> Error {
     }
 }
 
-/// Opens the version of `slot` that is meant, and says whether it is rooted.
+/// Opens the version of `slot` with this `id`, or else its rooted or only version. Also returns
+/// whether that version is rooted.
 fn find(reader: &Reader, slot: Slot, id: Option<BlockId>) -> Result<(BlockSets, bool), Error> {
     let rooted = reader.rooted(slot)?.map(|info| info.block);
     let mut held = Vec::from_iter(reader.blocks_at(slot)?.iter().map(|info| info.block));

@@ -11,25 +11,28 @@ use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::reply::Reply;
 
-/// The pieces that are remembered as given, so that their successors may follow.
+/// How many returned pieces a stream remembers. It returns a piece only if it has returned the one
+/// before, so that a client never gets a version without its beginning.
 const REMEMBERED_PIECES: usize = 4096;
 
 /// The bytes of one set of one version of a slot, as its leader signed them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
-    /// When the node had it, and all before it.
+    /// When the node had verified this set and all the sets before it.
     pub at: Time,
     /// The slot.
     pub slot: Slot,
-    /// Its place in the block, from 0.
+    /// The set's number within its block, from 0.
     pub number: u16,
-    /// Names the version as far as it goes. In the last piece, these bytes are the block's id.
+    /// The set's id, which commits to this piece and all before it. The last piece's is also the
+    /// block's id.
     pub set: SetId,
-    /// The `set` of the piece that it follows. In the first piece, the id of the parent block.
+    /// The `set` of the piece before this one. For a block's first piece, it is the parent block's
+    /// id.
     pub previous: SetId,
-    /// Where in the block its bytes start.
+    /// The position of `data` within the block.
     pub offset: u32,
-    /// Whether it ends the block.
+    /// Whether this piece ends the block.
     pub last: bool,
     /// The bytes.
     pub data: Bytes,
@@ -49,8 +52,8 @@ impl ByteStream {
         Self { feed, reads, set_bytes, reading: None, given: VecDeque::new() }
     }
 
-    /// The next piece: the first of a version, or one that follows a piece given before. If the
-    /// call is cancelled, no piece is lost.
+    /// The next piece. It is either the first of a version, or follows a piece that was returned
+    /// earlier. If the call is cancelled, no piece is lost.
     ///
     /// # Errors
     /// As for [`Subscription::next`](crate::Subscription::next).
@@ -63,7 +66,8 @@ impl ByteStream {
             };
             let piece = reading.await;
             self.reading = None;
-            // A version that has been dropped meanwhile just stops, like one that is never ended.
+            // If the store has dropped the set meanwhile, its version gets no more pieces. To the
+            // client that looks like a block that was never finished.
             if let Some(piece) = piece?.filter(|piece| self.follows(piece)) {
                 if self.given.len() == REMEMBERED_PIECES {
                     self.given.pop_back();

@@ -89,14 +89,15 @@ impl Drop for StopOnDrop {
     }
 }
 
-/// The packet thread's end.
+/// The packet thread's end of the mailbox.
 pub(crate) struct Mailbox {
     mail: Receiver<Mail>,
     waker: Arc<Waker>,
 }
 
 impl Mailbox {
-    /// The work that is waiting now. What is posted meanwhile is left for the next call.
+    /// The mail that is waiting now. Mail that is posted meanwhile is left for the next call, so
+    /// that clients cannot keep a turn from ending.
     pub(crate) fn take(&self) -> impl Iterator<Item = Mail> {
         self.mail.try_iter().take(self.mail.len())
     }
@@ -107,7 +108,7 @@ impl Mailbox {
         asleep.store(true, SeqCst);
         let mut sources = [PollFd::new(pipe, PollFlags::IN), PollFd::new(socket, PollFlags::IN)];
         if self.mail.is_empty() {
-            // It can only be interrupted, and waking early is harmless.
+            // `poll` can fail only by being interrupted, and waking early is harmless.
             let _ = poll(&mut sources, timeout.try_into().ok().as_ref());
         }
         asleep.store(false, SeqCst);

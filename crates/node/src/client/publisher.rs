@@ -11,15 +11,16 @@ use crate::client::waiters::Attempt;
 use crate::error::Error;
 use crate::reply::Reply;
 
-/// A block that this node has begun to lead. Each set goes out as soon as its bytes are here.
+/// A block that this node is publishing. Each set is broadcast as soon as its bytes have been
+/// appended.
 ///
-/// Dropping it abandons the block. If nothing had been signed yet, the slot may be begun again;
-/// otherwise it stays unfinished, since a slot is never signed twice.
+/// Dropping the publisher abandons the block. If no set had been signed yet, the slot may be begun
+/// again. Otherwise the block stays unfinished, because a node never signs a slot twice.
 pub struct Publisher {
     mailer: Mailer,
     attempt: Attempt,
     outcome: Reply<BlockRef>,
-    /// The outcome, once it has been taken.
+    /// The error from `outcome`, once it has been received, for every later call to return.
     failure: Option<Error>,
 }
 
@@ -43,13 +44,14 @@ impl Publisher {
 
     /// Adds bytes to the block, in pieces of any size.
     ///
-    /// It does not wait for the node to take them, so a failure that they cause is returned by a
-    /// later call, at the latest by [`Self::finish`].
+    /// This does not wait for the packet thread to take the bytes. If they cause a failure, a later
+    /// call returns it, at the latest [`Self::finish`].
     pub async fn append(&mut self, bytes: impl Into<Bytes>) -> Result<(), Error> {
         self.send(Command::AppendBlock(self.attempt, bytes.into())).await
     }
 
-    /// Ends the block, and returns its name once every shred is sent and it is on disk.
+    /// Ends the block. Returns its slot and id once every shred has been sent and the block is on
+    /// disk.
     ///
     /// If the root passes the slot first, it fails with [`TooLate`](kestrel_protocol::PublishError::TooLate).
     pub async fn finish(mut self) -> Result<BlockRef, Error> {

@@ -1,8 +1,9 @@
-//! What a subscriber missed, from some slot on.
+//! Replaying the events that a subscriber missed, from some slot on.
 //!
-//! The packet thread notes its state at the instant that the subscription goes live, so nothing
-//! falls between the two. The replay first works out, slot by slot from the store, the events that
-//! the node no longer remembers. Then it gives those that it does, which all happened later.
+//! The packet thread takes a snapshot at the instant that the subscription goes live, so no event
+//! falls between the replay and the live events. The replay first reconstructs from the store, slot
+//! by slot, the events that the node no longer remembers. Then it gives the remembered events, all
+//! of which happened later.
 //!
 //! A subscriber resumes from the last root that it saw. Two things about earlier slots can have
 //! happened since: a proof can come at any time, and a slot that had not ended when that root was
@@ -28,7 +29,7 @@ const PAGE: u64 = 256;
 /// Events that were read from the store, and the first slot that is still unread.
 type Page = (VecDeque<TimedEvent>, Slot);
 
-/// A node's state at one instant, and which parts of it the remembered events account for.
+/// The node's state at the instant that a subscription began.
 pub(crate) struct Snapshot {
     /// The slot that the subscriber asked for.
     from: Slot,
@@ -36,10 +37,12 @@ pub(crate) struct Snapshot {
     /// The slots that had begun or were about to, and whose verdicts were still to come. Those
     /// reach the subscriber as live events.
     undecided: BTreeSet<Slot>,
+    /// What the remembered events report. The replay does not reconstruct these from the store as
+    /// well.
     remembered: HashSet<Fact>,
 }
 
-/// Something that an event tells.
+/// Something that an event reports, without the event's details.
 #[derive(PartialEq, Eq, Hash)]
 enum Fact {
     Complete(BlockRef),
@@ -89,7 +92,7 @@ fn slot_of(event: &Event) -> Option<Slot> {
 }
 
 impl Snapshot {
-    /// The events of `slots` that are not remembered.
+    /// Reconstructs the events of `slots` from the store, leaving out those that are remembered.
     fn page(&self, reader: &Reader, slots: Range<Slot>) -> Result<VecDeque<TimedEvent>, Error> {
         let root = self.forks.root.map(|root| root.slot);
         let mut chain = reader.chain(slots.clone(), PAGE as usize)?;
@@ -151,7 +154,8 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    /// Everything from the slot `from` on that `driver` has told so far.
+    /// A replay from the slot `from` on. `recent` holds the remembered events, and `protocol` must
+    /// have no event left to report.
     pub(crate) fn new(
         protocol: &Protocol,
         now: Time,
@@ -183,7 +187,8 @@ impl Replay {
         Self { reads, snapshot: Arc::new(snapshot), first, unread, reading: None, page, recent }
     }
 
-    /// The next event, or `None` after the last. After an error, it tries the same read again.
+    /// The next event, or `None` after the last. After an error, the next call tries the same read
+    /// again.
     pub(crate) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
         while self.page.is_empty() && !self.unread.is_empty() {
             let (snapshot, first, Range { start, end }) =

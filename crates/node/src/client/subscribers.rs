@@ -1,4 +1,5 @@
-//! Telling clients of events. Each has its own bounded queue, so that none can slow the node.
+//! Delivering events to clients. Each client has its own bounded queue, so a slow client cannot
+//! slow the node or the other clients.
 
 use std::collections::VecDeque;
 
@@ -7,23 +8,24 @@ use tokio::sync::mpsc;
 
 use crate::error::Error;
 
-/// The events that a client may be behind by before it is cut off: some minutes' worth.
+/// How many events a client may fall behind before it is cut off. That is some minutes' worth.
 const MAX_BACKLOG: usize = 4096;
 
-/// The most subscriptions, and the most byte streams.
+/// The most subscriptions that may be open. The same limit applies separately to byte streams.
 const MAX_QUEUES: usize = 256;
 
-/// The latest events, which a replay gives exactly as they were.
+/// How many of the latest events are kept, so that a replay can give them exactly.
 const REMEMBERED_EVENTS: usize = 2048;
 
 /// An event, and when it happened.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TimedEvent {
-    /// When it happened, by the node's clock. `Time(0)` if a replay worked it out from the store.
+    /// When the event happened, by the node's wall clock. It is `Time(0)` if a replay reconstructed
+    /// the event from the store.
     pub at: Time,
     /// What happened.
     pub event: Event,
-    /// Whether it happened before the subscription began.
+    /// Whether the event happened before the subscription began.
     pub replayed: bool,
 }
 
@@ -40,7 +42,7 @@ impl Feed {
     }
 }
 
-/// The node's ends of the queues of one kind of client.
+/// The node's ends of the queues of all subscriptions, or of all byte streams.
 #[derive(Default)]
 pub(crate) struct Queues {
     queues: Vec<mpsc::Sender<Result<TimedEvent, Error>>>,
@@ -53,13 +55,14 @@ impl Queues {
         if self.queues.len() == MAX_QUEUES {
             return Err(Error::TooManySubscribers);
         }
-        // The last place is kept for saying that the others are full.
+        // The extra place is for the `Lagged` error, which is sent when the queue is otherwise
+        // full.
         let (sender, queue) = mpsc::channel(MAX_BACKLOG + 1);
         self.queues.push(sender);
         Ok(Feed { queue, end: Error::Stopped })
     }
 
-    fn tell(&mut self, timed: &TimedEvent) {
+    fn deliver(&mut self, timed: &TimedEvent) {
         self.queues.retain(|queue| {
             let has_room = queue.capacity() > 1;
             self.cut_off += u64::from(!has_room);
@@ -69,7 +72,7 @@ impl Queues {
     }
 }
 
-/// Everyone who listens to a node, and what it has lately told them.
+/// All of a node's subscriptions and byte streams, and the events that it has most recently sent.
 #[derive(Default)]
 pub(crate) struct Subscribers {
     pub(crate) events: Queues,
@@ -78,23 +81,24 @@ pub(crate) struct Subscribers {
 }
 
 impl Subscribers {
-    pub(crate) fn tell(&mut self, timed: TimedEvent) {
+    pub(crate) fn deliver(&mut self, timed: TimedEvent) {
         if let Event::SetAvailable { .. } = timed.event {
-            return self.byte_streams.tell(&timed);
+            return self.byte_streams.deliver(&timed);
         }
-        self.events.tell(&timed);
+        self.events.deliver(&timed);
         if self.recent.len() == REMEMBERED_EVENTS {
             self.recent.pop_front();
         }
         self.recent.push_back(TimedEvent { replayed: true, ..timed });
     }
 
-    /// Whether anyone follows blocks set by set.
+    /// Whether any byte stream is open. If so, a client is waiting for each set to be written.
     pub(crate) fn wants_bytes(&self) -> bool {
         !self.byte_streams.queues.is_empty()
     }
 
-    /// How many listen, and how many have been cut off.
+    /// How many subscriptions and byte streams are open, and how many have been cut off for being
+    /// slow.
     pub(crate) fn counts(&self) -> (usize, u64) {
         let all = [&self.events, &self.byte_streams];
         let open = all.iter().flat_map(|kind| &kind.queues).filter(|queue| !queue.is_closed());
@@ -118,7 +122,7 @@ mod tests {
         let mut subscribers = Subscribers::default();
         let [mut slow, mut quick] = [(); 2].map(|()| subscribers.events.add().unwrap());
         for slot in 0..2 * MAX_BACKLOG {
-            subscribers.tell(missing(slot));
+            subscribers.deliver(missing(slot));
             assert_eq!(block_on(quick.next()), Ok(missing(slot)));
         }
         (0..MAX_BACKLOG).for_each(|slot| assert_eq!(block_on(slow.next()), Ok(missing(slot))));

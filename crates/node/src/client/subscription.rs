@@ -14,8 +14,9 @@ impl Subscription {
     /// The next event. If the call is cancelled, no event is lost.
     ///
     /// # Errors
-    /// [`Error::Lagged`] after the last event that a slow subscriber had room for, and
-    /// [`Error::Stopped`] after the node's last. Either is final.
+    /// [`Error::Lagged`] if the subscriber fell too far behind, and [`Error::Stopped`] if the node
+    /// has stopped. Either comes after all the events that were queued, and every later call
+    /// returns it again.
     pub async fn next(&mut self) -> Result<TimedEvent, Error> {
         if let Some(replay) = &mut self.replay {
             match replay.next().await? {

@@ -1,7 +1,7 @@
 //! The calls that are waiting for an event, and how each is answered.
 //!
-//! There is one entry for each call in progress. Those whose callers have gone are swept out
-//! whenever another is added.
+//! There is one entry for each call in progress. Entries whose callers have stopped waiting are
+//! removed whenever another is added.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +19,8 @@ pub(crate) enum Awaited {
     EpochAdded(Slot),
 }
 
-/// Tells one attempt at publishing a slot from another.
+/// One attempt at publishing a slot. A slot may be begun again if nothing was signed, so a late
+/// command from an earlier attempt must not affect the current one.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Attempt {
     pub(crate) slot: Slot,
@@ -27,12 +28,13 @@ pub(crate) struct Attempt {
     pub(crate) number: u64,
 }
 
-/// A block of this node's that is yet to be both sent and stored.
+/// One of this node's own blocks. Its publisher is answered once the block is both sent and stored.
 struct Publishing {
     attempt: Attempt,
     sent: Option<BlockRef>,
     stored: Vec<BlockRef>,
-    /// Whether the root has reached its slot. If it is not stored by then, it never will be.
+    /// Whether the root has reached the block's slot. A block that is not stored by then never will
+    /// be.
     overtaken: bool,
     replier: Replier<BlockRef>,
 }
@@ -93,7 +95,7 @@ impl Waiters {
         }
     }
 
-    /// Fails the calls that are waiting for nothing but the disk.
+    /// Fails the calls that are waiting only for a write, because the disk is failing.
     pub(crate) fn fail_for_disk(&mut self) {
         self.answer(|call| call != Awaited::Ready, Err(Error::DiskFault));
         for (_, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {

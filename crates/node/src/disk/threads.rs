@@ -13,14 +13,15 @@ use kestrel_store::{Reader, Scrubber, Store};
 use crate::disk::reads::{Job, Reads};
 use crate::joiner::Joiner;
 
-/// The most writes that are applied together. None is acknowledged before all are done.
+/// The most writes that are applied as one batch. None is acknowledged until the whole batch is
+/// done.
 const WRITES_AT_ONCE: usize = 64;
 
-/// In the middle of a block, the write thread lets sets gather for this long. Waking it for each
-/// would cost more than writing them, and the store holds them back anyway.
+/// In the middle of a block, the write thread lets sets collect for this long. Waking the thread
+/// for each set would cost more than writing it, and the store buffers such sets anyway.
 const WRITE_BATCH_DELAY: Duration = Duration::from_millis(25);
 
-/// The least time between two blocks of the scrub, so that an idle node stays idle.
+/// The least time between two blocks that the scrub checks, so that an idle node uses little CPU.
 const SCRUB_PAUSE: Duration = Duration::from_secs(2);
 
 /// What a disk thread reports to the packet thread.
@@ -52,12 +53,14 @@ impl Drop for Reporter {
     }
 }
 
-/// The packet thread's hold on the disk threads. Dropping it finishes the queued writes.
+/// The packet thread's handle on the disk threads. Dropping it waits for the queued writes to
+/// finish.
 pub(crate) struct DiskThreads {
     writes: Sender<Write>,
     queries: Sender<Query>,
     reads: Reads,
-    /// The write thread is the first. This comes last, so that the queues are closed first.
+    /// The write thread is at index 0. This field is declared last, so that the queues are closed
+    /// before the threads are joined.
     threads: Joiner,
 }
 
@@ -98,7 +101,8 @@ impl DiskThreads {
         Ok(())
     }
 
-    /// Queues a write. If it is `awaited`, even a set in the middle of a block goes at once.
+    /// Queues a write. A set in the middle of a block may wait for `WRITE_BATCH_DELAY`, unless it
+    /// is `awaited` by a byte stream.
     pub(crate) fn write(&self, write: Write, awaited: bool) {
         let hurry = awaited || !is_mid_block(&write);
         let _ = self.writes.send(write);

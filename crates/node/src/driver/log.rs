@@ -2,7 +2,8 @@
 
 use kestrel_protocol::Event;
 
-/// Only what is rare is logged above `debug`: a log that blocks would hold up the packet thread.
+/// Logs an event. Only rare events are logged above `debug`, because an embedder's logger may
+/// block, and that would hold up the packet thread.
 pub(super) fn event(event: &Event) {
     match event {
         Event::SetAvailable { .. } => {}

@@ -1,8 +1,9 @@
-//! The packet thread: it owns the protocol, feeds it, and carries out what it asks.
+//! The packet thread. It owns the protocol, feeds it packets and time, and carries out its actions.
 //!
-//! It works in *turns*: take the mail, read the socket, run the timers, send. While packets come
-//! thick it naps between turns and lets them gather, since being woken for each one costs more
-//! than handling it. Otherwise it sleeps until there is something to do.
+//! The thread works in *turns*: it handles its mail, reads the socket, runs the timers, and sends.
+//! While many packets are arriving, it sleeps for about a millisecond between turns and lets them
+//! collect, because waking for each packet costs more than handling it. When the node is quiet, the
+//! thread sleeps until a packet, mail or a timer wakes it.
 
 mod log;
 mod on_mail;
@@ -28,8 +29,8 @@ use crate::stats::{NetworkStats, Stats};
 /// Timers wake the thread no more often than this.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
 
-/// After this many datagrams for each millisecond of its period, a turn sends what it has before
-/// any more are read.
+/// A turn reads at most about this many datagrams for each millisecond of the turn's period. Then
+/// it sends, so that a full socket cannot hold back the shreds that are to be relayed.
 const DATAGRAMS_PER_MS: usize = 256;
 
 /// Everything that the packet thread owns. Other threads reach it through the mailbox.
@@ -39,14 +40,15 @@ pub(crate) struct Driver {
     now: Time,
     subscribers: Subscribers,
     waiters: Waiters,
-    /// The figures that are counted here; [`Self::snapshot_stats`] adds the rest.
+    /// The statistics that the packet thread counts itself. [`Self::snapshot_stats`] adds the rest.
     stats: Stats,
     listener: Listener,
     clock: Clock,
     hook: Option<Box<dyn Hook>>,
     flood_filter: FloodFilter,
     outbox: Outbox,
-    /// How many epochs there were when the outbox got its addresses, and the running one's start.
+    /// The number of epochs, and the first slot of the running epoch, when the outbox was last
+    /// given the validators' addresses. A change in either can change an address.
     addressed_by: Option<(usize, Slot)>,
     disk: DiskThreads,
     running: bool,
@@ -79,21 +81,23 @@ impl Driver {
         }
     }
 
-    /// Takes turns until it is stopped: while it is busy, one in each `period`.
+    /// Runs turns until the node is stopped. A busy node runs one turn in each `period`.
     pub(crate) fn run(mut self, mailbox: Mailbox, period: Duration) {
         let (mut inbox, mut began) = (Inbox::default(), Instant::now());
         let max_datagrams = DATAGRAMS_PER_MS * (period.as_millis() as usize).max(1);
         while self.running {
             let previous = std::mem::replace(&mut began, Instant::now());
             let datagrams = self.turn(&mailbox, &mut inbox, max_datagrams);
-            // Beside so much sending that it takes other threads, waking costs next to nothing.
+            // When the send threads are needed, an extra wake-up costs little beside the sending
+            // itself. So the period is halved, which shortens the delay at this hop.
             let period = if self.outbox.flush() { period / 2 } else { period };
             let took = began.elapsed();
             self.stats.turn_time.record(took);
             if datagrams >= max_datagrams || !self.running {
                 continue;
             }
-            // The protocol's timers pace a leader, so they cut a long turn short. The hook's wait.
+            // Wake early for a protocol timer, because the leader's pacing depends on it. While the
+            // node is busy, a hook's timer waits for the next turn.
             let timer = (self.protocol.next_deadline() - self.now).max(TIMER_GRAIN);
             let is_busy = datagrams > 1 || (datagrams == 1 && began - previous < 2 * period);
             if is_busy || self.flood_filter.is_on() || self.listener.former().is_some() {
@@ -110,7 +114,7 @@ impl Driver {
         self.clock.wall_offset().to_wall(self.now)
     }
 
-    /// Takes one turn as far as the outbox, and says how many datagrams it read.
+    /// Runs one turn, except for flushing the outbox. Returns how many datagrams it read.
     fn turn(&mut self, mailbox: &Mailbox, inbox: &mut Inbox, max_datagrams: usize) -> usize {
         // The clock is read after the mail is taken. Otherwise a call that was made during a pause
         // could be answered as of a time before the pause.
@@ -118,7 +122,8 @@ impl Driver {
         self.now = self.clock.now();
         self.protocol.set_wall_offset(self.now, self.clock.wall_offset());
         mail.into_iter().for_each(|mail| self.handle_mail(mail));
-        // Packets go before timers, so that nothing is asked for that has already arrived.
+        // Packets are read before the timers run, so that repair does not request a shred that is
+        // already waiting in the socket.
         let datagrams = self.receive(inbox, max_datagrams);
         if self.hook_deadline() <= self.now
             && let Some((hook, mut wire)) = self.hook_and_wire()
@@ -137,7 +142,7 @@ impl Driver {
         datagrams
     }
 
-    /// Tells the outbox where everyone is, whenever an epoch has been added or has begun.
+    /// Gives the outbox every validator's address, whenever an epoch has been added or has begun.
     fn follow_addresses(&mut self) {
         let (cluster, now) = (self.protocol.cluster(), self.now);
         let epochs = Some((cluster.epochs().len(), cluster.epoch_at(now).spec().first_slot));
@@ -160,7 +165,8 @@ impl Driver {
         self.read(&self.listener.socket.clone(), inbox, max_datagrams)
     }
 
-    /// Delivers what has arrived at `socket`, until that is `most` datagrams, and says how many.
+    /// Delivers datagrams from `socket` until it is empty or `max_datagrams` have been read.
+    /// Returns how many were read.
     fn read(&mut self, socket: &Socket, inbox: &mut Inbox, max_datagrams: usize) -> usize {
         let mut count = 0;
         while count < max_datagrams {
@@ -195,7 +201,8 @@ impl Driver {
         Some((hook.as_deref_mut()?, Wire { now: *now, protocol, outbox }))
     }
 
-    /// Carries out all that the protocol has asked for. Packets go as far as the outbox.
+    /// Carries out every action that the protocol has queued. Its packets are put in the outbox,
+    /// and are sent at the end of the turn.
     fn drain(&mut self) {
         loop {
             while let Some(transmit) = self.protocol.poll_transmit() {
@@ -228,7 +235,7 @@ impl Driver {
             hook.event(&mut wire, &event);
         }
         self.waiters.observe(&event);
-        self.subscribers.tell(TimedEvent { at: self.wall_time(), event, replayed: false });
+        self.subscribers.deliver(TimedEvent { at: self.wall_time(), event, replayed: false });
     }
 
     fn snapshot_stats(&self) -> Stats {

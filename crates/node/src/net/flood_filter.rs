@@ -1,8 +1,9 @@
 //! Keeping a flood of junk away from the packet thread.
 //!
-//! A socket's buffer holds only milliseconds of a flood, and the packet thread may spend longer
-//! than that on one block. So while junk comes thick, other threads empty the socket, and pass on
-//! only what a validator sealed. The protocol checks that again, and relies on nothing here.
+//! A socket's buffer holds only a few milliseconds of a flood, and the packet thread may spend
+//! longer than that on one block. So during a flood, filter threads read the socket instead, and
+//! forward only the packets whose MAC is a validator's. The protocol checks each MAC again, so no
+//! safety property depends on this filter.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -15,26 +16,26 @@ use kestrel_protocol::{Authenticator, Cluster, Counter, Counters, Packet, Protoc
 use crate::joiner::Joiner;
 use crate::net::socket::{Inbox, Socket};
 
-/// This much junk in one window is a flood: 50,000 datagrams a second.
+/// This many junk datagrams in one `WINDOW` are a flood. That is 50,000 a second.
 const FLOOD_THRESHOLD: u64 = 5000;
 const WINDOW: Duration = Duration::from_millis(100);
 
-/// How long after a flood the threads stay, in case it comes in bursts.
+/// How long the filter threads keep running after a flood, in case it comes in bursts.
 const LINGER: Duration = Duration::from_secs(5);
 
-/// The datagrams that may wait for the packet thread: half of a full block's.
+/// The most authenticated datagrams that may wait for the packet thread: half of an 8 MB block's.
 const QUEUED_DATAGRAMS: usize = 8192;
 
-/// How long a thread lets datagrams gather, once it has emptied the socket.
+/// How long a filter thread sleeps once it has emptied the socket.
 const IDLE_SLEEP: Duration = Duration::from_micros(250);
 
 const JUNK: [Counter; 3] =
     [Counter::PacketUnauthenticated, Counter::PacketMalformed, Counter::PacketUnknownVersion];
 
-/// What the threads have dropped.
+/// The junk that the filter threads have dropped.
 #[derive(Clone, Default)]
 pub(crate) struct Dropped {
-    /// By outcome, as the protocol would have counted them.
+    /// The datagrams by the reason for dropping them, as the protocol would have counted them.
     pub(crate) outcomes: Counters,
     pub(crate) packets: u64,
     pub(crate) bytes: u64,
@@ -45,19 +46,20 @@ pub(crate) struct FloodFilter {
     socket: Arc<Socket>,
     max_threads: usize,
     dropped: Arc<Mutex<Dropped>>,
-    /// When the window began, and all the junk that had come by then.
+    /// When the current window began, and the total count of junk datagrams at that time.
     window: (Time, u64),
     needed_until: Time,
     threads: Option<FilterThreads>,
 }
 
-/// The running threads. Dropping it ends them.
+/// The running filter threads. Dropping this stops them.
 struct FilterThreads {
-    /// The validators that they know.
+    /// The cluster whose validators they accept. They are restarted when an epoch is added.
     cluster: Arc<Cluster>,
     stop: Arc<AtomicBool>,
     passed: Receiver<Vec<u8>>,
-    /// Last, so that no thread is left waiting for room in the queue.
+    /// Declared last, so that `passed` is closed first. Otherwise a thread that is waiting for room
+    /// in that queue could never be joined.
     _handles: Joiner,
 }
 
@@ -78,12 +80,13 @@ impl FloodFilter {
         (self.socket, self.threads) = (socket, None);
     }
 
-    /// Whether the threads have the socket.
+    /// Whether the filter threads are reading the socket. The packet thread must then use
+    /// [`Self::take`].
     pub(crate) fn is_on(&self) -> bool {
         self.threads.is_some()
     }
 
-    /// Up to `most` of the datagrams that they have passed.
+    /// Takes up to `most` of the datagrams that have passed the filter.
     pub(crate) fn take(&self, most: usize) -> Vec<Vec<u8>> {
         self.threads.iter().flat_map(|threads| threads.passed.try_iter().take(most)).collect()
     }
@@ -92,7 +95,8 @@ impl FloodFilter {
         self.dropped.lock().expect("no holder panics").clone()
     }
 
-    /// Starts the threads or ends them, as the junk comes and goes. Call it in every turn.
+    /// Starts the filter threads when a flood begins, and stops them when it is over. Call this in
+    /// every turn.
     pub(crate) fn adjust(&mut self, now: Time, protocol: &Protocol) {
         if now < self.window.0 + WINDOW {
             return;
@@ -135,13 +139,13 @@ impl FloodFilter {
     }
 }
 
-/// One thread's means of sifting.
+/// The state of one filter thread.
 #[derive(Clone)]
 struct FilterWorker {
     socket: Arc<Socket>,
     cluster: Arc<Cluster>,
     authenticator: Authenticator,
-    /// Whoever was a validator then is let through.
+    /// When the thread started. It accepts the validators that the protocol accepted at that time.
     started: Time,
     stop: Arc<AtomicBool>,
     dropped: Arc<Mutex<Dropped>>,
@@ -165,7 +169,7 @@ impl FilterWorker {
         for (datagram, packet) in datagrams.iter().zip(Packet::parse_each(datagrams)) {
             let open = |packet| self.authenticator.open(&self.cluster, self.started, &packet);
             match packet.map(open) {
-                // That fails only once the threads are stop.
+                // Sending fails only when the threads are being stopped.
                 Ok(Some(_)) => drop(self.pass.send(datagram.to_vec())),
                 Ok(None) => junk.push((Counter::PacketUnauthenticated, datagram.len())),
                 Err(why) => junk.push((why.into(), datagram.len())),

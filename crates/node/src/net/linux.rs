@@ -20,7 +20,7 @@ struct Control<T> {
     value: T,
 }
 
-/// The arguments of one batched call.
+/// The arguments of one `recvmmsg` or `sendmmsg` call.
 struct Headers<T> {
     messages: [mmsghdr; BATCH],
     vectors: [iovec; BATCH],
@@ -33,7 +33,8 @@ impl<T: Into<c_int>> Headers<T> {
         unsafe { mem::zeroed() }
     }
 
-    /// Points the first `count` messages at their vectors and, if `wanted`, their controls.
+    /// Points each of the first `count` messages at its `iovec`, and at its control message if that
+    /// is `wanted`. Returns the pointer to pass to the system call.
     fn link(&mut self, count: usize, wanted: impl Fn(&Control<T>) -> bool) -> *mut mmsghdr {
         let parts = self.vectors.iter_mut().zip(&mut self.controls);
         for (message, (vector, control)) in self.messages[..count].iter_mut().zip(parts) {
@@ -48,7 +49,7 @@ impl<T: Into<c_int>> Headers<T> {
     }
 }
 
-/// Takes what has arrived, one arrival into each of up to [`BATCH`] buffers.
+/// Receives into up to [`BATCH`] of the `buffers`, and appends to `metas` what each one got.
 pub fn receive<'a>(
     socket: &UdpSocket,
     buffers: impl Iterator<Item = &'a mut [u8]>,
@@ -74,7 +75,8 @@ pub fn receive<'a>(
     Ok(())
 }
 
-/// Sends some of `gso_batches`, from the first on, and says how many. An error is the first one's.
+/// Sends as many of `gso_batches` as the kernel takes, in order, and returns how many. An error
+/// means that the first could not be sent.
 pub fn send(socket: &UdpSocket, gso_batches: &[GsoBatch]) -> io::Result<usize> {
     let mut headers = Headers::<u16>::zeroed();
     let count = gso_batches.len().min(BATCH);
@@ -98,17 +100,18 @@ pub fn send(socket: &UdpSocket, gso_batches: &[GsoBatch]) -> io::Result<usize> {
     checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), messages, count as _, 0) })
 }
 
-/// Whether the kernel can cut one gso_batch into many datagrams.
+/// Whether the kernel supports GSO, which cuts one buffer into many datagrams.
 pub fn has_gso(socket: &UdpSocket) -> bool {
     set_option(socket, libc::SOL_UDP, libc::UDP_SEGMENT, 0)
 }
 
-/// Lets the kernel join a peer's datagrams into one arrival, and says whether it can.
+/// Turns on GRO, which joins a peer's datagrams into one buffer. Returns whether the kernel
+/// supports it.
 pub fn enable_gro(socket: &UdpSocket) -> bool {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
 }
 
-/// How many metas the kernel has dropped, since the receive buffer was full.
+/// How many datagrams or GRO batches the kernel has dropped because the receive buffer was full.
 pub fn overflows(socket: &UdpSocket) -> u64 {
     let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
     let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);

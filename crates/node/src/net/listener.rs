@@ -1,4 +1,4 @@
-//! Listening where the epochs say that this validator is.
+//! Keeping the socket bound to the port that the epochs list for this validator.
 //!
 //! An epoch may move a validator to another port, and peers switch when it starts, each by its own
 //! clock. So the new port is opened a little early, and the old one is read for a while longer.
@@ -14,8 +14,9 @@ use tokio::sync::watch;
 
 use crate::net::socket::Socket;
 
-/// How long before an epoch its port is opened, and for how long the old one is read from then on.
+/// How long before an epoch starts its port is opened.
 const OPEN_AHEAD: Duration = Duration::from_secs(2);
+/// For how long the old port is still read after the new one has been opened.
 const OVERLAP: Duration = Duration::from_secs(4);
 
 /// How often a port that cannot be opened is tried again.
@@ -47,7 +48,7 @@ impl SocketOptions {
 
 pub(crate) struct Listener {
     pub(crate) socket: Arc<Socket>,
-    /// The socket that it replaced, and when that is closed.
+    /// The socket that `socket` replaced, and when to close it.
     former: Option<(Arc<Socket>, Instant)>,
     /// The listed address that `socket` is known to serve.
     serves: Option<SocketAddr>,
@@ -110,7 +111,8 @@ impl Listener {
     }
 }
 
-/// Where the node with `key` listens if it is not told; `None` if no epoch lists it.
+/// The address on which the node with `key` listens unless it is configured otherwise; `None` if no
+/// epoch lists the key.
 pub fn default_bind(cluster: &Cluster, key: &PublicKey, now: Time) -> Option<SocketAddr> {
     let listed = cluster.address(cluster.index_of(key)?, now);
     let mut members = cluster.epochs().iter().flat_map(|epoch| epoch.members());

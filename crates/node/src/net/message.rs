@@ -2,22 +2,23 @@
 
 use std::net::SocketAddr;
 
-/// The most metas or gso_batches that one system call moves.
+/// The most messages that one system call sends or receives.
 pub const BATCH: usize = 64;
 
-/// One or more datagrams for one peer, end to end. More than one needs [`Socket::has_gso`](crate::net::Socket::has_gso).
+/// One or more datagrams of equal length for one peer, laid end to end. To hold more than one, it
+/// needs [`Socket::has_gso`](crate::net::Socket::has_gso).
 #[derive(Clone, Copy, Debug)]
 pub struct GsoBatch<'a> {
-    /// The peer, as [`Socket::route`](crate::net::Socket::route) gives it.
+    /// The peer's address, as [`Socket::route`](crate::net::Socket::route) gives it.
     pub to: SocketAddr,
     /// The datagrams.
     pub bytes: &'a [u8],
-    /// The length of each.
+    /// The length of each datagram.
     pub datagram_len: usize,
 }
 
 impl GsoBatch<'_> {
-    /// The most datagrams in a gso_batch: as many full ones as fit in 64 KiB.
+    /// The most datagrams in a GSO batch: as many full-sized ones as fit in 64 KiB.
     pub const MAX_DATAGRAMS: usize = 44;
 
     /// How many datagrams it holds.
@@ -26,7 +27,8 @@ impl GsoBatch<'_> {
     }
 }
 
-/// What the kernel put in one buffer: datagrams of one length, the last perhaps shorter.
+/// What the kernel put in one receive buffer: `len` bytes in all, as datagrams of `datagram_len`
+/// bytes. The last datagram may be shorter.
 pub struct RecvMeta {
     pub len: usize,
     pub datagram_len: usize,

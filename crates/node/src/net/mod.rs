@@ -1,7 +1,8 @@
 //! Datagrams in and out, in batches.
 //!
-//! System calls are most of a node's CPU time, so everything here works on many datagrams at once,
-//! and uses the kernel's offloads where it finds them. Nothing here knows what a datagram means.
+//! System calls take most of a node's CPU time, so everything here works on many datagrams at once.
+//! Where the kernel offers them, the socket also uses UDP segmentation offload (GSO) and receive
+//! offload (GRO), which pass several datagrams for one peer through the kernel as one buffer.
 
 pub(crate) mod flood_filter;
 pub(crate) mod listener;

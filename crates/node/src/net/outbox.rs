@@ -1,8 +1,9 @@
-//! Sending: gathers one turn's datagrams, joins those for one peer, and chunks out the work.
+//! Sending: collects one turn's datagrams, and joins those for the same peer into GSO batches.
 //!
-//! The packet thread sends for itself as long as that is quick. Whatever would hold it up, be it a
-//! large batch or a full socket buffer, goes to send threads, which start when first needed. A
-//! datagram is sent or counted as dropped; datagrams may leave in any order, and bulk ones go last.
+//! The packet thread sends them itself as long as that is quick. If there are too many, or the
+//! socket buffer is full, it hands them in *chunks* to send threads, which start when first needed.
+//! Every datagram is either sent or counted as lost. Datagrams may leave in any order, but those
+//! that the protocol marks as bulk go after the urgent ones.
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -21,22 +22,23 @@ use crate::net::message::{BATCH, GsoBatch};
 use crate::net::socket::Socket;
 use crate::stats::NetworkStats;
 
-/// The packet thread sends inline_limit if each gso_batch has this much of a turn, which is about what it takes.
+/// About how long the kernel takes to send one GSO batch. The packet thread sends for itself only
+/// as many batches as fit in one turn.
 const TIME_PER_GSO_BATCH: Duration = Duration::from_micros(10);
 
-/// Otherwise they all go to the send threads, in chunks of this many.
+/// How many GSO batches a send thread is handed at a time.
 const GSO_BATCHES_PER_CHUNK: usize = 32;
 
-/// The chunks of each lane that may wait for a send thread: a tenth of a second of sending, or so.
+/// The most chunks of one lane that may wait for a send thread: about 100 ms of sending.
 const MAX_QUEUED_CHUNKS: usize = 2048;
 
-/// Another send thread is started when this many chunks are waiting for each that there is.
+/// Another send thread is started when this many chunks are waiting for each running one.
 const CHUNKS_PER_THREAD: usize = 2;
 
 /// How long a send thread waits for room in the socket buffer, before it drops its chunk.
 const SEND_BUFFER_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
-/// Something to send.
+/// A datagram to send: one of the protocol's packets, or raw bytes from a hook.
 pub(crate) enum Datagram {
     Packet(Packet),
     Raw(Bytes),
@@ -67,13 +69,14 @@ struct QueuedDatagram {
     datagram: Datagram,
 }
 
-/// Where each validator is, by index.
+/// Each validator's address, by validator index.
 type Addresses = Arc<[SocketAddr]>;
 
-/// Letters for a send thread.
+/// Datagrams for a send thread, with the addresses that applied when they were queued.
 type Chunk = (Vec<QueuedDatagram>, Addresses);
 
-/// Cuts `datagrams` into runs that can each go as one gso_batch.
+/// Splits `datagrams` into runs that have one peer and one length, so that each can be one GSO
+/// batch.
 fn runs(datagrams: &[QueuedDatagram], gso: bool) -> impl Iterator<Item = &[QueuedDatagram]> {
     let joins = move |a: &QueuedDatagram, b: &QueuedDatagram| {
         gso && (a.peer, a.len) == (b.peer, b.len)
@@ -95,17 +98,17 @@ fn add(counter: &AtomicU64, amount: usize) {
     counter.fetch_add(amount as u64, Relaxed);
 }
 
-/// One thread's means of sending.
+/// Sends datagrams in batched system calls. Each thread that sends has its own.
 #[derive(Clone)]
 struct BatchSender {
     socket: Arc<Socket>,
     counters: Arc<SendCounters>,
-    /// The bytes of one batch.
+    /// The bytes for one system call, copied end to end.
     staging: Vec<u8>,
 }
 
 impl BatchSender {
-    /// Sends `datagrams` until the socket buffer is full, and says how many it got through.
+    /// Sends `datagrams` until the socket buffer is full. Returns how many were sent or refused.
     fn send(&mut self, datagrams: &[QueuedDatagram], addresses: &Addresses) -> usize {
         let mut done = 0;
         while done < datagrams.len() {
@@ -141,7 +144,8 @@ impl BatchSender {
         }
     }
 
-    /// Tries a refused gso_batch's datagrams one by one. If they go, it was GSO that was refused.
+    /// Sends the datagrams of a refused GSO batch one by one. If that works, the network device was
+    /// refusing GSO itself, so the socket stops using it.
     fn send_singly(&self, refused: &GsoBatch) -> usize {
         let singles = refused.bytes.chunks(refused.datagram_len.max(1));
         let singles = Vec::from_iter(singles.map(|bytes| GsoBatch { bytes, ..*refused }));
@@ -162,7 +166,7 @@ impl BatchSender {
         sizes().sum()
     }
 
-    /// The life of a send thread.
+    /// The main loop of a send thread. It takes a bulk chunk only when no urgent one is waiting.
     fn serve(mut self, [urgent, bulk]: [Receiver<Chunk>; 2]) {
         let next =
             || select_biased! { recv(urgent) -> chunk => chunk, recv(bulk) -> chunk => chunk };
@@ -180,7 +184,8 @@ impl BatchSender {
     }
 }
 
-/// Datagrams of one urgency: this turn's, and those that wait for a send thread.
+/// The urgent datagrams, or the bulk ones: those of this turn, and those that wait for a send
+/// thread.
 struct Lane {
     datagrams: Vec<QueuedDatagram>,
     queue: Sender<Chunk>,
@@ -196,12 +201,12 @@ impl Lane {
 
 /// The datagrams of the current turn, and the threads that help to send them.
 pub(crate) struct Outbox {
-    /// The driver keeps these up to date.
+    /// The driver updates these when the epoch changes.
     pub(crate) addresses: Addresses,
-    /// The urgent one, then the bulk.
+    /// The urgent lane, then the bulk lane.
     lanes: [Lane; 2],
     sender: BatchSender,
-    /// The most gso_batches of a lane that the packet thread sends itself.
+    /// The most GSO batches of a lane that the packet thread sends itself in one turn.
     inline_limit: usize,
     threads: Vec<JoinHandle<()>>,
     max_threads: usize,
@@ -221,7 +226,8 @@ impl Outbox {
         }
     }
 
-    /// Sends from another socket from now on. Bulk that waits for a send thread may be lost.
+    /// Sends from another socket from now on. Bulk datagrams that are waiting for a send thread may
+    /// be lost.
     pub(crate) fn move_to(&mut self, socket: Arc<Socket>) {
         for lane in &mut self.lanes {
             *lane = Lane {
@@ -244,7 +250,8 @@ impl Outbox {
         self.push(transmit.to, Datagram::Packet(transmit.packet), transmit.is_bulk);
     }
 
-    /// Sends all that is queued, or hands it to the send threads. Returns whether they got any.
+    /// Sends every queued datagram, or hands it to the send threads. Returns whether any was handed
+    /// over.
     pub(crate) fn flush(&mut self) -> bool {
         self.flush_lane(0) | self.flush_lane(1)
     }
@@ -284,7 +291,7 @@ impl Outbox {
         }
     }
 
-    /// The figures for sending; those for receiving are left at zero.
+    /// The statistics for sending. Those for receiving are left at zero.
     pub(crate) fn stats(&self) -> NetworkStats {
         let BatchSender { socket, counters, .. } = &self.sender;
         NetworkStats {

@@ -1,4 +1,5 @@
-//! What `linux.rs` does, for any other Unix: one system call for each datagram, and no offloads.
+//! The functions of `linux.rs` for any other Unix, with one system call for each datagram and no
+//! offloads.
 
 use std::io;
 use std::net::UdpSocket;

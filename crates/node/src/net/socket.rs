@@ -10,8 +10,8 @@ use socket2::{Domain, SockRef, Type};
 use crate::net::message::{BATCH, GsoBatch, RecvMeta};
 use crate::net::os;
 
-/// The room for one arrival. With GRO it can be 64 KiB; the odd extra keeps the buffers of a
-/// batch from all falling on the same cache sets.
+/// The size of one receive buffer. GRO can fill 64 KiB. The extra bytes keep the buffers from all
+/// starting at addresses that map to the same CPU cache sets.
 const RECV_BUFFER_BYTES: usize = (64 << 10) + 1472;
 
 /// The buffers that datagrams are received into. Only the pages that get used take memory.
@@ -35,7 +35,7 @@ impl Inbox {
         })
     }
 
-    /// Whether every buffer was used, so that more may be waiting.
+    /// Whether every buffer was used, in which case more datagrams may be waiting in the socket.
     pub fn is_full(&self) -> bool {
         self.metas.len() == BATCH
     }
@@ -51,15 +51,17 @@ pub struct Socket {
 }
 
 impl Socket {
-    /// Binds `address`, with buffers as near to `buffer_bytes` as the system allows. An IPv6
-    /// socket speaks IPv4 too. If `offloads`, it uses GSO and GRO where the kernel has them.
+    /// Binds `address`, with buffers as near to `buffer_bytes` as the system allows. An IPv6 socket
+    /// also handles IPv4. If `offloads` is set, the socket uses GSO and GRO where the kernel has
+    /// them.
     pub fn bind(address: SocketAddr, buffer_bytes: usize, offloads: bool) -> io::Result<Self> {
         let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_nonblocking(true)?;
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }
-        // Linux lowers a size that is too large; other systems refuse it.
+        // Linux caps a size that is too large, but other systems refuse it, so smaller ones are
+        // tried.
         let sizes = || (0..8).map(|halvings| buffer_bytes.min(1 << 30) >> halvings);
         sizes().find(|&size| socket.set_recv_buffer_size(size).is_ok());
         sizes().find(|&size| socket.set_send_buffer_size(size).is_ok());
@@ -69,12 +71,13 @@ impl Socket {
         Ok(Self { address: udp.local_addr()?, udp, gso: gso.into(), gro })
     }
 
-    /// Where it is bound.
+    /// The address to which the socket is bound.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 
-    /// A peer's address in the form that this socket sends to.
+    /// A peer's address in the form that this socket needs. An IPv6 socket reaches an IPv4 peer
+    /// through a mapped address.
     pub fn route(&self, peer: SocketAddr) -> SocketAddr {
         match (self.address, peer) {
             (SocketAddr::V6(_), SocketAddr::V4(v4)) => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
@@ -82,7 +85,8 @@ impl Socket {
         }
     }
 
-    /// Fills `inbox` with up to a batch of what has arrived, which may be nothing.
+    /// Replaces the contents of `inbox` with the waiting datagrams, up to [`BATCH`] buffers of
+    /// them. There may be none.
     pub fn receive(&self, inbox: &mut Inbox) {
         inbox.metas.clear();
         let buffers = inbox.buffers.chunks_mut(RECV_BUFFER_BYTES);
@@ -90,7 +94,7 @@ impl Socket {
         let _ = os::receive(&self.udp, buffers, &mut inbox.metas);
     }
 
-    /// Sends some of `gso_batches`, from the first on, and says how many.
+    /// Sends as many of `gso_batches` as the kernel takes, in order, and returns how many.
     ///
     /// # Errors
     /// If the first could not be sent; [`WouldBlock`](io::ErrorKind) if the buffer is full.
@@ -98,7 +102,7 @@ impl Socket {
         os::send(&self.udp, gso_batches)
     }
 
-    /// Whether a gso_batch may hold several datagrams.
+    /// Whether a [`GsoBatch`] may hold several datagrams.
     pub fn has_gso(&self) -> bool {
         self.gso.load(Relaxed)
     }
@@ -118,7 +122,8 @@ impl Socket {
         SockRef::from(&self.udp).recv_buffer_size().unwrap_or(0)
     }
 
-    /// How many metas were dropped for want of room in the receive buffer, if the system says.
+    /// How many datagrams or GRO batches the kernel has dropped because the receive buffer was
+    /// full. It is 0 on systems that do not report this.
     pub fn overflows(&self) -> u64 {
         os::overflows(&self.udp)
     }

@@ -1,4 +1,5 @@
-//! The two Reed-Solomon libraries, behind one pair of functions. They compute the same bytes.
+//! Reed-Solomon coding of a set's payloads. Either of two libraries does the work, behind the same
+//! pair of functions, and both compute the same bytes.
 //!
 //! - `parity(shape, data)` returns the recovery payloads of `shape.data()` whole data payloads.
 //! - `rebuild(shape, held)` returns the data payloads and the recovery payloads. `held` lists the
@@ -23,14 +24,16 @@ use simd::{parity, rebuild};
 use crate::coder::shared::join;
 use crate::coding::{CodingRule, PAYLOAD_BYTES, Payload, Shape};
 
-/// Builds the code's tables now. Otherwise the first set waits for them, for over 10 ms.
+/// Builds the Reed-Solomon lookup tables now. Otherwise the first set would wait over 10 ms for
+/// them.
 pub fn warm_up() {
     let (shape, payload) = (CodingRule::default().full(), [0; PAYLOAD_BYTES]);
     let every_other = Vec::from_iter(shape.indices().map(|i| (i % 2 == 0).then_some(&payload)));
     decode(shape, &every_other);
 }
 
-/// Every payload of a set. The data is apart, since it is kept for far longer than the parity.
+/// Every payload of a set. The data has its own buffer, because it is kept for far longer than the
+/// parity.
 pub(crate) struct Payloads {
     /// Padded with zeros to a whole payload.
     pub data: Bytes,
@@ -60,7 +63,8 @@ fn with_parity(shape: Shape, data: Vec<u8>) -> Payloads {
     Payloads { data: data.into(), parity }
 }
 
-/// Every payload of a set, from exactly `shape.data()` of them, listed by index.
+/// Rebuilds every payload of a set. `held` lists the payloads by index, and exactly `shape.data()`
+/// of them must be present.
 pub(crate) fn decode(shape: Shape, held: &[Option<&Payload>]) -> Payloads {
     let data = shape.data();
     if held[..data].iter().all(Option::is_some) {

@@ -1,8 +1,8 @@
 //! The rooted chain, as a list that can be searched by slot.
 //!
-//! Its newest blocks are part of the state. They move to the chain file a full page at a time, so
-//! most roots cost that file nothing. The file is only an index: a page that is damaged or missing
-//! is made again from the parents that the blocks after it name.
+//! The chain's newest blocks are saved with the state. They move to the chain file a full page at a
+//! time, so most new roots do not touch that file. The chain file is only an index: a damaged or
+//! missing page can be rebuilt by following parents back from the blocks after it.
 
 use bytes::{Buf, BufMut};
 use kestrel_protocol::BlockInfo;
@@ -13,10 +13,11 @@ use crate::format::folder::{CHAIN, Folder};
 use crate::io::files::Files;
 use crate::io::page::{self, PAGE, Pages};
 
-/// The blocks in each page of the chain file. As many must fit in one page of the state.
+/// The number of blocks in each page of the chain file. The same number must fit in one page of the
+/// state.
 pub const PAGE_BLOCKS: usize = 32;
 
-/// A block, its parent and its length.
+/// The encoded size of a block's name, its parent's name and its length.
 const BLOCK_BYTES: usize = 40 + 40 + 4;
 
 /// Stands for `None` where a slot is written.
@@ -25,9 +26,9 @@ const NO_SLOT: u64 = u64::MAX;
 /// The chain as of one root. It stays valid when the root moves on.
 #[derive(Clone, Debug, Default)]
 pub struct Chain {
-    /// The pages of the chain file that count.
+    /// How many pages of the chain file belong to this chain.
     pub pages: u64,
-    /// The blocks after those pages: at most a page's worth, and always the root.
+    /// The blocks after those pages: at most `PAGE_BLOCKS`, and always including the root.
     pub recent: Vec<BlockInfo>,
 }
 
@@ -36,7 +37,8 @@ impl Chain {
         self.recent.last().map(|info| info.block)
     }
 
-    /// The chain up to the last sound page of its file.
+    /// Recovers the chain from its file alone, up to the last intact page. This is for when both
+    /// state files are lost.
     pub fn salvage(folder: &Folder) -> Result<Self> {
         let path = folder.path.join(CHAIN);
         let size = folder.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path)?;
@@ -48,7 +50,8 @@ impl Chain {
         Ok(Self::default())
     }
 
-    /// Durably moves what `recent` has too many of to the chain file.
+    /// Durably moves full pages of blocks from `recent` to the chain file. The root always stays in
+    /// `recent`.
     pub fn spill(&mut self, folder: &Folder, files: &mut Files) -> Result<()> {
         let full = self.recent.len().saturating_sub(1) / PAGE_BLOCKS;
         if full > 0 {

@@ -1,8 +1,9 @@
-//! The validator sets of a folder, and the list by which a lost one is noticed.
+//! A folder's epoch files, and the list of epochs by which a lost file is detected.
 //!
-//! Without an epoch a node would believe the leaders of the one before, so the absence of its file
-//! must not look like an epoch that was never given. The list lies outside the epochs' directory,
-//! and is written after each epoch's own file. If the list is lost, it is made again from the files.
+//! A node that lacks an epoch would accept blocks from the previous epoch's leaders, so a lost file
+//! must not look like an epoch that was never given. The list is kept outside the epochs'
+//! directory, and is written after each epoch's own file. If the list itself is lost, it is rebuilt
+//! from the files.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,5 @@
-//! A data folder: where each thing lives in it, and what binds it to a cluster and a format.
+//! A data folder: the path of each file in it, and the identity that ties it to a cluster and a
+//! format.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,7 +22,8 @@ pub const PROOFS: &str = "proofs";
 pub const EPOCHS: &str = "epochs";
 pub const EPOCH_LIST: &str = "epoch-list";
 
-/// Slots whose files share a directory. Opening lists the root's directory and those after it.
+/// How many consecutive slots share one directory, or *bucket*. Opening a folder lists only the
+/// root's bucket and later ones.
 const BUCKET_SLOTS: u64 = 8192;
 
 /// The secret under which a folder's manifests are authenticated. It never leaves the folder.
@@ -86,7 +88,8 @@ impl Folder {
     /// Opens the folder for `cluster`, and gives it an identity if it is new.
     pub fn open_or_create(files: &mut Files, path: &Path, cluster: ClusterId) -> Result<Self> {
         let disk = files.disk().clone();
-        // Under a new salt, blocks that are already here would all look like debris.
+        // A folder that has blocks is never given a new identity. Its manifests would fail their
+        // checks under the new salt, and recovery would delete the blocks.
         let is_new = || disk.list(&path.join(BLOCKS)).is_err();
         let folder = match Self::open(disk.clone(), path) {
             Err(Error::NoIdentity(_)) if is_new() => {
@@ -144,7 +147,8 @@ impl Folder {
         if_found(self.disk.open(path, Access::Read)).at(path)
     }
 
-    /// The payload of a file that is one record twice over, if the file exists.
+    /// Reads a *document*, which is a file that holds two copies of one record. Returns `None` if
+    /// the file does not exist.
     pub fn document(&self, path: &Path) -> Result<Option<Bytes>> {
         let Some(file) = self.file(path)? else { return Ok(None) };
         let record = page::last_record(&*file, self.salt, 0..file.size().at(path)?).at(path)?;

@@ -1,10 +1,11 @@
 //! A slot's manifest: the record at the end of its file that says where each claimed set lies.
 //!
-//! It lists only sets that belong to a completed block. The blocks themselves are not listed, since
-//! each follows from its last set by the links in the headers.
+//! A manifest lists only sets that belong to a completed block. It does not list the blocks,
+//! because each can be found from its last set by following the links in the headers.
 //!
-//! The rest of the file is block data, which the slot's leader chose, and which can end the file
-//! after a crash. So a manifest ends in a MAC under the folder's secret key.
+//! The rest of the file is block data, which the slot's leader chose. After a crash that data can
+//! be at the end of the file, where it could imitate a manifest. So a manifest ends in a MAC under
+//! the folder's secret key.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +18,7 @@ use crate::format::folder::Folder;
 use crate::io::disk::DiskFile;
 use crate::io::page::{self, PAGE, Pages};
 
-/// A header, a signature, an offset and a checksum.
+/// The encoded size of an [`Entry`]: a header, a signature, an offset and a checksum.
 const ENTRY_BYTES: usize = Header::BYTES + 64 + 8 + 4;
 
 const MAC_BYTES: usize = blake3::OUT_LEN;
@@ -52,7 +53,7 @@ impl Entry {
         Set::from_storage_unchecked(self.header, data).ok()
     }
 
-    /// The bytes of the file that it takes.
+    /// The space that the set occupies in its file.
     pub fn space(&self) -> u64 {
         page::padded(self.header.len as usize)
     }
@@ -61,15 +62,17 @@ impl Entry {
 /// The completed blocks of one slot. The default is a slot that has none.
 #[derive(Clone, Debug, Default)]
 pub struct Manifest {
-    /// The commit that wrote it. Only the latest commit of a folder can be torn.
+    /// The number of the commit that wrote this manifest. Only a folder's latest commit can be
+    /// torn.
     pub commit: u64,
     pub sets: BTreeMap<SetId, Entry>,
-    /// Where it ends in its file.
+    /// The offset in the file at which the manifest ends.
     pub end: u64,
 }
 
 impl Manifest {
-    /// The last sound manifest in a slot's file; `None` if there is no such file.
+    /// The last valid manifest in a slot's file, or an empty one if the file has none. `None` if
+    /// there is no such file.
     pub fn load(folder: &Folder, slot: Slot) -> Result<Option<Self>> {
         let path = folder.slot_file(slot);
         let Some(file) = folder.file(&path)? else { return Ok(None) };
@@ -82,7 +85,8 @@ impl Manifest {
             {
                 return Ok(Some(Self::decode(bytes, record.extent.end).unwrap_or_default()));
             }
-            // A false record may claim any length, so only its last page is passed over.
+            // A forged record may claim any length, and so could hide the real manifest. Only its
+            // last page is skipped.
             end = record.extent.end - PAGE as u64;
         }
         Ok(Some(Self::default()))
@@ -143,7 +147,8 @@ impl Manifest {
         self.sets.values().filter_map(|entry| self.block(entry.header.block()?))
     }
 
-    /// The manifest that is left when some blocks go. Sets that others share with them stay.
+    /// This manifest without the blocks in `gone`. Sets that those share with other blocks are
+    /// kept.
     pub fn without(&self, gone: &[BlockRef]) -> Self {
         let kept = self.blocks().filter(|(info, _)| !gone.contains(&info.block));
         let sets = kept.flat_map(|(_, sets)| sets).map(|entry| (entry.header.id(), *entry));

@@ -1,8 +1,9 @@
-//! The state: the end of the rooted chain and the slots led, which change every slot.
+//! The state that changes in every slot: the end of the rooted chain, and the slots that this node
+//! has led.
 //!
-//! Two files take turns, so a torn save leaves the one before. Each holds its record twice, so
-//! damage to the latest save does not move the root back. A save overwrites pages that already
-//! exist: it costs one small sync, and needs no free space.
+//! Saves alternate between two files, so a torn save leaves the previous state intact. Each file
+//! holds its record twice, so damage to one copy does not move the root back. A save overwrites
+//! pages that already exist, so it costs one small sync and needs no free space.
 
 use bytes::{Buf, BufMut};
 use kestrel_protocol::LedSlots;
@@ -18,25 +19,27 @@ pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
 
 #[derive(Clone, Debug, Default)]
 pub struct State {
-    /// The commit that saved it.
+    /// The number of the commit that saved this state.
     pub commit: u64,
     pub led: LedSlots,
     pub chain: Chain,
-    /// The slots up to the root whose files may hold anything but a rooted block. Opening looks at
-    /// these and at the slots after the root, and at no others.
+    /// The slots up to the root whose files may hold something besides a rooted block, such as a
+    /// fork or loose sets. Opening a folder scans only these slots and those after the root.
     pub unsettled: Vec<Slot>,
     /// Which of the two files the next save goes to.
     turn: usize,
 }
 
 impl State {
-    /// The latest sound state. If none is left, the chain file gives a root that is a little older.
+    /// Loads the latest intact state. If there is none, the chain file gives a root that is a
+    /// little older.
     pub fn load(folder: &Folder) -> Result<Self> {
         let mut states = Vec::new();
         for (index, name) in STATE_FILES.iter().enumerate() {
             let path = folder.path.join(name);
             let Some(file) = folder.file(&path)? else { continue };
-            // Copies of an older, longer state may follow the latest.
+            // A save does not truncate its file, so records of an older, longer state may follow
+            // the latest. Every record is therefore read.
             let mut end = file.size().at(&path)?;
             while let Some(record) = page::last_record(&*file, folder.salt, 0..end).at(&path)? {
                 states.extend(Self::decode(&record.payload, 1 - index));
@@ -51,7 +54,8 @@ impl State {
 
     /// Durably saves the state. If that fails, the next save goes to the same file.
     pub fn save(&mut self, folder: &Folder, files: &mut Files) -> Result<()> {
-        // A slot that was left out of `unsettled` must not get its old file back.
+        // Sync earlier removals and renames first. Otherwise a crash could bring back the old file
+        // of a slot that this state no longer lists as unsettled.
         files.sync_names()?;
         let pages = Pages::twice(folder.salt, &self.encode());
         files.overwrite(&folder.path.join(STATE_FILES[self.turn]), &pages, 0)?;

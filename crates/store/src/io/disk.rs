@@ -1,7 +1,7 @@
 //! The file operations that the store needs, and the operating system's version of them.
 //!
-//! The store assumes no more than POSIX promises: after a power cut, any part of what was written
-//! since a file's last sync may be lost, as may any name changed since its directory's last sync.
+//! The store assumes only what POSIX promises. A power cut may lose any part of what was written
+//! since a file's last sync, and any name that was changed since its directory's last sync.
 
 use std::fmt::Debug;
 use std::fs::{self, File, OpenOptions};
@@ -20,7 +20,8 @@ pub enum Access {
 
 /// A file system. Tests and fault injectors supply their own, or wrap [`OsDisk`].
 ///
-/// Files are opened anew for each use, so to refuse [`Access::Write`] is to act as a full disk.
+/// The store opens a file anew for each use, so a test can imitate a full disk by refusing
+/// [`Access::Write`].
 pub trait Disk: Debug + Send + Sync {
     /// Opens a file.
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>>;
@@ -32,7 +33,7 @@ pub trait Disk: Debug + Send + Sync {
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
     /// Atomically replaces `to` with `from`, which is in the same directory.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
-    /// Removes a file. Those who have it open can go on reading it.
+    /// Removes a file. A reader that already has it open can go on reading it.
     fn remove(&self, path: &Path) -> io::Result<()>;
     /// Locks a directory until the result is dropped. Fails with `WouldBlock` if it is locked.
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>>;
@@ -48,7 +49,8 @@ pub trait DiskFile: Send {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Sets the length.
     fn truncate(&self, size: u64) -> io::Result<()>;
-    /// Makes the contents durable. On failure, unsynced writes may be lost whatever happens later.
+    /// Makes the contents durable. If this fails, the unsynced writes may be lost even if a later
+    /// sync succeeds.
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -123,8 +125,9 @@ impl DiskFile for OsFile {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)?;
-        // Cached bytes would all wait for the block's last sync, and a failure to write them back
-        // can be forgotten once this file is closed.
+        // Sync at once, for two reasons. Cached bytes would otherwise all be flushed at the end of
+        // the block, which delays it. And the kernel may forget a failed write-back once this file
+        // is closed.
         if self.cached { self.sync() } else { Ok(()) }
     }
 

@@ -1,4 +1,4 @@
-//! Creating, replacing and removing files, and remembering which directories that leaves unsynced.
+//! Creating, replacing and removing files, while tracking the directories that then need a sync.
 //!
 //! Nothing is acknowledged as durable until [`Files::sync_names`] has succeeded.
 
@@ -14,11 +14,12 @@ use crate::io::page::Pages;
 /// In any directory, the file that is being built to replace another.
 const SCRATCH: &str = "scratch";
 
-/// The writer's way to the disk.
+/// Changes files on behalf of the writer.
 #[derive(Debug)]
 pub struct Files {
     disk: Arc<dyn Disk>,
-    /// Emptied by every durable write, so it holds a handful.
+    /// The directories whose names have changed since they were last synced. Every durable write
+    /// empties this set, so it stays small.
     unsynced: BTreeSet<PathBuf>,
 }
 
@@ -31,9 +32,10 @@ impl Files {
         &self.disk
     }
 
-    /// Takes over a directory from a process that may have died while changing it.
+    /// Takes over a directory from an earlier process, which may have died while changing it. This
+    /// removes any scratch file, and marks the directory as needing a sync.
     pub fn adopt(&mut self, dir: &Path) {
-        // A scratch file that stays only wastes space.
+        // If this fails, the scratch file only wastes space.
         let _ = self.disk.remove(&dir.join(SCRATCH));
         self.unsynced.insert(dir.into());
     }
@@ -74,7 +76,7 @@ impl Files {
         self.sync_names()
     }
 
-    /// Durably gives a file new contents. A crash leaves the old or the new.
+    /// Durably replaces a file's contents. A crash leaves either the old contents or the new.
     pub fn replace(&mut self, path: &Path, pages: &Pages) -> Result<()> {
         self.prepare(path, |file| file.write_at(pages, 0))?;
         self.install(path)?;
@@ -88,7 +90,9 @@ impl Files {
         fill: impl FnOnce(&dyn DiskFile) -> std::io::Result<T>,
     ) -> Result<T> {
         let scratch = path.with_file_name(SCRATCH);
-        // Never reused: until its directory is synced, it may also be the file that it replaced.
+        // An old scratch file is removed, never overwritten. If its last rename is not yet synced,
+        // a crash could leave both names on one file, and overwriting it would then damage the
+        // installed copy.
         self.remove(&scratch)?;
         let file = self.open(&scratch)?;
         let result = fill(&*file).and_then(|filled| file.sync().map(|()| filled));

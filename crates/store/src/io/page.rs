@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::io::disk::DiskFile;
 
-/// What direct I/O needs everything to be aligned to.
+/// The alignment that direct I/O requires of offsets, lengths and buffers.
 pub const PAGE: usize = 4096;
 
 const HUGE_PAGE: usize = 2 << 20;
@@ -20,15 +20,16 @@ const HUGE_PAGE: usize = 2 << 20;
 /// From this size on, a read is worth a [contiguous](Pages::contiguous) buffer.
 const LARGE_READ: usize = 64 << 10;
 
-/// The payload's length, its checksum, and a mark that vouches for the length.
+/// The size of a record's trailer: the payload's length, the payload's checksum, and a checksum of
+/// the length, by which a trailer is recognized.
 const TRAILER: usize = 12;
 
-/// The bytes of the whole pages that hold `len` bytes.
+/// `len` rounded up to a whole number of pages.
 pub fn padded(len: usize) -> u64 {
     len.next_multiple_of(PAGE) as u64
 }
 
-/// The bytes that a record with a payload of `len` bytes takes.
+/// The size on disk of a record whose payload is `len` bytes.
 pub fn record_bytes(len: usize) -> u64 {
     padded(len + TRAILER)
 }
@@ -38,14 +39,14 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 
-/// Goes into a record's checksum, and binds the record to its folder and its place. A CRC has only
-/// 32 bits of state, so a salt can be guessed: a record that shares a file with bytes from a peer
-/// needs a MAC as well, as a manifest has.
+/// A value that is mixed into a record's checksum, so that a record copied from another folder or
+/// position is not valid. A CRC has only 32 bits of state, so a salt can be guessed. A record that
+/// shares a file with a peer's bytes therefore needs a MAC as well, which a manifest has.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Salt(pub u64);
 
 impl Salt {
-    /// The salt for a record that is only valid as number `place` of its kind.
+    /// The salt for a record that is valid only at `place`, which is a slot or a page number.
     pub fn at(self, place: u64) -> Self {
         Self(self.0 ^ place)
     }
@@ -67,8 +68,8 @@ pub struct Pages {
 }
 
 impl Pages {
-    /// An empty buffer whose first 2 MiB are one huge page, if the system has one to give. A disk
-    /// then gets each transfer as one piece of memory instead of hundreds, which can halve its cost.
+    /// An empty buffer whose first 2 MiB are one huge page, if the system can provide one. Each
+    /// transfer is then one piece of physical memory instead of hundreds, which can halve its cost.
     pub fn contiguous() -> Self {
         let mut buffer = vec![0; 2 * HUGE_PAGE];
         let start = buffer.as_ptr().addr().wrapping_neg() % HUGE_PAGE;
@@ -82,7 +83,8 @@ impl Pages {
         if len == 0 {
             return Ok(Bytes::new());
         }
-        /// As many as have ever been in use at once, which is at most one for each thread.
+        /// Reusable huge-page buffers. There are as many as have ever been in use at once, which is
+        /// at most one for each thread.
         static READ_BUFFERS: Mutex<Vec<Pages>> = Mutex::new(Vec::new());
         if !(LARGE_READ..=HUGE_PAGE).contains(&len) {
             return Self::default().fill(file, offset, len).map(Bytes::copy_from_slice);
@@ -94,7 +96,8 @@ impl Pages {
         bytes
     }
 
-    /// The same, into the start of this buffer, where they are aligned for writing.
+    /// Like [`Self::read`], but reads into the start of this buffer, where the bytes are aligned
+    /// for writing.
     pub fn fill(&mut self, file: &dyn DiskFile, offset: u64, len: usize) -> io::Result<&[u8]> {
         let whole = padded(len) as usize;
         let more = whole.saturating_sub(self.len());
@@ -104,7 +107,7 @@ impl Pages {
         Ok(&self[..len])
     }
 
-    /// A record twice over, so that damage to one copy loses nothing.
+    /// Two copies of a record, so that damage to one copy loses nothing.
     pub fn twice(salt: Salt, payload: &[u8]) -> Self {
         let mut pages = Self::default();
         pages.push_record(salt, payload);
@@ -138,7 +141,8 @@ impl Pages {
         self.buffer.extend_from_slice(back);
     }
 
-    /// Grows by hand, since a vector that moved itself would lose its alignment.
+    /// Makes room for `more` bytes. This reallocates explicitly, because a vector that reallocated
+    /// itself would lose its alignment.
     fn reserve(&mut self, more: usize) {
         if self.buffer.len() + more > self.buffer.capacity() {
             let mut buffer: Vec<u8> = Vec::with_capacity(2 * self.len() + more + PAGE);
@@ -170,20 +174,21 @@ impl Deref for Pages {
 
 /// A record that passed its checksum.
 pub struct Record {
-    /// What it says.
+    /// The record's contents.
     pub payload: Bytes,
-    /// The bytes of its file that it takes.
+    /// The range of its file that the record occupies.
     pub extent: Range<u64>,
 }
 
-/// The last sound record within `range` of a file. Anything else there is passed over.
+/// The last record within `range` of a file that passes its checksum. Any other bytes are skipped.
 pub fn last_record(
     file: &dyn DiskFile,
     salt: Salt,
     range: Range<u64>,
 ) -> io::Result<Option<Record>> {
     let mut high = range.end - range.end % PAGE as u64;
-    // A record nearly always ends the range. Only the search past torn data reads much.
+    // The range nearly always ends in a record, so the first read is small. Larger reads follow
+    // only when the search has to pass torn data.
     let mut window = 4 * PAGE as u64;
     while high > range.start {
         let low = high.saturating_sub(window).max(range.start);

@@ -55,7 +55,7 @@ impl Chain {
         Ok(found)
     }
 
-    /// The page where `slot` would be.
+    /// The number of the page that holds `slot`, or would if it were rooted.
     fn page_of(&self, index: &Index, slot: Slot) -> Result<u64> {
         if self.recent.first().is_none_or(|first| first.block.slot <= slot) {
             return Ok(self.pages);
@@ -72,7 +72,8 @@ impl Chain {
         Ok(low)
     }
 
-    /// The blocks of one page. The recent ones count as the page after the file's last.
+    /// The blocks of one page, which is rebuilt if it is damaged. `recent` counts as the page after
+    /// the file's last.
     pub fn page(&self, index: &Index, number: u64) -> Result<Vec<BlockInfo>> {
         let (mut at, mut page) = (number, index.lock().rebuilt_pages.get(&number).cloned());
         while page.is_none() && at < self.pages {
@@ -84,7 +85,7 @@ impl Chain {
     }
 }
 
-/// Makes a page again from the ancestors of the block that follows it.
+/// Rebuilds a page by following parents back from `child`, the first block after the page.
 fn rebuild_page(index: &Index, number: u64, mut child: BlockInfo) -> Result<Vec<BlockInfo>> {
     let path = index.folder.path.join(CHAIN);
     let mut blocks = Vec::new();
@@ -98,8 +99,8 @@ fn rebuild_page(index: &Index, number: u64, mut child: BlockInfo) -> Result<Vec<
     if index.access == Access::Read {
         index.lock().rebuilt_pages.insert(number, blocks.clone());
     } else {
-        // Any reader may do this, as all would write the same bytes. If the write is lost, the
-        // page is just mended again.
+        // Any reader may write the page back, because all would write the same bytes. If the write
+        // is lost, the page is simply rebuilt again.
         let mut pages = Pages::default();
         pages.push_record(index.folder.salt.at(number), &encode(&blocks));
         let file = index.folder.disk.open(&path, Access::Write);

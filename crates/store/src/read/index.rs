@@ -1,8 +1,8 @@
-//! What the writer and its readers share in memory, and the reading of one set.
+//! The in-memory index that the writer and its readers share, and the reading of sets through it.
 //!
-//! Nothing here grows with the rooted chain. The lock is held to load a manifest and to open,
-//! rename or remove a slot's file, so an entry always matches the file opened with it. It is never
-//! held to read a set, to write or to sync.
+//! Nothing here grows with the rooted chain. The lock is held while a manifest is loaded, and while
+//! a slot's file is opened, renamed or removed. So a set's location always matches the file that
+//! was opened with it. The lock is never held while a set is read, or during a write or a sync.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,35 +20,38 @@ use crate::io::disk::Access;
 use crate::io::page::Pages;
 use crate::read::recent_sets::RecentSets;
 
-/// The manifests kept for readers. That of an 8 MB block takes about 25 kB.
+/// How many manifests are cached for readers. The manifest of an 8 MB block takes about 25 kB.
 const CACHED_MANIFESTS: usize = 32;
 
-/// The damaged blocks that can wait to be taken. Others are found again by the next read or scrub.
+/// The most damaged blocks that may wait to be reported. Any others are found again by a later read
+/// or scrub.
 const MAX_DAMAGED: usize = 1024;
 
-/// The most that is read at once. Waiting for the disk costs more CPU than the bytes of a set do.
+/// The most bytes in a *run*: consecutive sets that are read with one system call. Each call costs
+/// more CPU time than copying a set does.
 const RUN_BYTES: u64 = 1 << 20;
 
-/// The most sets that make a run when they come from memory.
+/// The most sets in a run that comes from the cache of recent sets.
 const MAX_CACHED_RUN: usize = 4;
 
-/// Where a set is.
+/// Where a set's data is.
 #[derive(Clone, Debug)]
 pub enum SetLocation {
-    /// In memory, until there is enough for a write.
+    /// In memory, until enough sets have collected for one write.
     Waiting(Set),
     /// In its slot's file.
     Written(Entry),
 }
 
-/// A slot whose file may hold more than its manifest lists.
+/// A slot that is being written, so its file may hold more than its manifest lists.
 #[derive(Debug, Default)]
 pub struct OpenSlot {
     /// The last manifest that is known to be durable.
     pub manifest: Arc<Manifest>,
-    /// The sets that no block has claimed yet. They take the place of those in the manifest.
+    /// The sets that no block has claimed yet. A loose set overrides the manifest's entry with the
+    /// same id, which is how a damaged set is replaced.
     pub loose: BTreeMap<SetId, SetLocation>,
-    /// Where the next write goes.
+    /// The offset in the file for the next write.
     pub end: u64,
 }
 
@@ -58,9 +61,11 @@ pub struct Tables {
     pub chain: Arc<Chain>,
     /// The completed blocks off the rooted chain. The protocol bounds them, and prunes them.
     pub forks: BTreeMap<BlockRef, BlockInfo>,
-    /// The protocol bounds these too: it ends each slot with a block or a discard.
+    /// The slots that are being written. The protocol bounds these too, because it ends each slot
+    /// with a block or a discard.
     pub open: BTreeMap<Slot, OpenSlot>,
-    /// Pages of the chain that were made again by a process that may not write them back.
+    /// Damaged pages of the chain file that a read-only process has rebuilt, and may not write
+    /// back.
     pub rebuilt_pages: BTreeMap<u64, Vec<BlockInfo>>,
     /// The manifests of closed slots, the most recently used first.
     cache: VecDeque<(Slot, Arc<Manifest>)>,
@@ -111,7 +116,7 @@ impl Tables {
     }
 }
 
-/// What came of reading a set.
+/// The result of reading a set.
 pub enum Found {
     Intact(Set),
     Damaged(Entry),
@@ -124,7 +129,8 @@ pub struct Index {
     /// Whether this process may change the folder.
     pub access: Access,
     tables: Mutex<Tables>,
-    /// Apart from the tables, so that taking them never waits for the disk.
+    /// The blocks found damaged. They have their own lock, so that taking them never waits for the
+    /// disk.
     damaged: Mutex<BTreeSet<BlockRef>>,
     pub recent_sets: Mutex<RecentSets>,
 }
@@ -154,7 +160,7 @@ impl Index {
         }))
     }
 
-    /// Reads a set, and tells no one if it is damaged.
+    /// Reads a set from where it is stored. Unlike [`Self::set`], this does not report damage.
     pub fn find(&self, slot: Slot, id: SetId) -> Result<Found> {
         let mut tables = self.lock();
         let entry = match tables.locate(&self.folder, slot, id)? {
@@ -167,7 +173,8 @@ impl Index {
         Ok(file.and_then(|file| entry.read(&*file)).map_or(Found::Damaged(entry), Found::Intact))
     }
 
-    /// Reads a set. If it is damaged, so is every block that has claimed it.
+    /// Reads a set, from the cache if it is there. If the set is damaged, every block that has
+    /// claimed it is reported as damaged.
     pub fn set(&self, slot: Slot, id: SetId) -> Result<Option<Set>> {
         let cached = self.recent_sets.lock().get(Instant::now(), id);
         if cached.is_some() && self.header(slot, id)?.is_some() {
@@ -190,8 +197,8 @@ impl Index {
         Ok(None)
     }
 
-    /// Reads as many of the first of these sets as lie end to end, with one call to the disk.
-    /// It stops short of any set that is not sound, and leaves that one for [`Self::set`] to judge.
+    /// Reads the leading sets of `ids` that are adjacent in the file, with one system call. It
+    /// stops before any damaged set, and leaves that one for [`Self::set`] to report.
     pub fn run(&self, slot: Slot, ids: &[SetId]) -> Option<Vec<Set>> {
         let (recent_sets, now) = (self.recent_sets.lock(), Instant::now());
         let run = Vec::from_iter(

@@ -1,7 +1,7 @@
 //! Reading a store, from any thread, while it is written.
 //!
-//! Every byte that is given out has just passed its checksum, or has never left memory. A block
-//! shows here only once it is durable; a set shows as soon as it is written.
+//! Every byte that a reader returns has just passed its checksum, or has never left memory. A block
+//! is visible only once it is durable, but a set is visible as soon as it has been written.
 
 use std::ops::{Bound, Range, RangeBounds};
 use std::path::{Path, PathBuf};
@@ -33,8 +33,9 @@ impl Reader {
         Self { index }
     }
 
-    /// Looks at a folder without locking or changing it. If a node is running there, the root and
-    /// the forks stay as they were at this call, and a fork that it prunes will look damaged.
+    /// Opens a folder without locking or changing it. If a node is running in the folder, this
+    /// reader keeps the root and the forks as they were at this call, and a fork that the node
+    /// prunes later will look damaged.
     pub fn open(folder: &Path) -> Result<Self> {
         let folder = Folder::open(Arc::new(OsDisk), &std::path::absolute(folder).at(folder)?)?;
         Ok(Self::new(FolderScan::new(folder, Access::Read)?.index))
@@ -81,7 +82,7 @@ impl Reader {
     pub fn blocks_at(&self, slot: Slot) -> Result<Vec<BlockInfo>> {
         let mut blocks = Vec::from_iter(self.index.manifest(slot)?.blocks().map(|(info, _)| info));
         if blocks.is_empty() {
-            // Nothing may say that a rooted block does not exist, even if its file is lost.
+            // A rooted block whose file is lost must be reported as damaged, never as absent.
             blocks.extend(self.rooted(slot)?);
         }
         Ok(blocks)
@@ -94,7 +95,8 @@ impl Reader {
             if !self.holds(block)? {
                 return Err(Error::NotHeld(block));
             }
-            // It is damaged, unless it has been completed this very moment.
+            // The store holds the block, but the manifest did not list it. Either the file is
+            // damaged, or the block was completed after the manifest was read, so look once more.
             manifest = self.index.manifest(block.slot)?;
         }
         let (info, entries) = manifest.block(block).ok_or_else(|| self.explain_loss(block))?;
@@ -112,12 +114,12 @@ impl Reader {
         Ok(bytes)
     }
 
-    /// A set, whether or not a block has claimed it, unless it is damaged.
+    /// Reads a set, whether or not a block has claimed it. `None` if the set is absent or damaged.
     pub fn read_set(&self, slot: Slot, id: SetId) -> Option<Set> {
         self.index.set(slot, id).ok()?
     }
 
-    /// The proof for a slot, unless it is damaged.
+    /// Reads the proof for a slot. `None` if there is none, or it is damaged.
     pub fn read_proof(&self, slot: Slot) -> Option<EquivocationProof> {
         let folder = &self.index.folder;
         let proof =
@@ -140,8 +142,8 @@ impl Reader {
         }
     }
 
-    /// The blocks that any reader has found damaged since the last call, for
-    /// `Protocol::handle_damage`. This never waits for the disk.
+    /// Takes the blocks that any reader has found damaged since the last call, so that the protocol
+    /// can fetch them again. This never waits for the disk.
     pub fn take_damaged(&self) -> Vec<BlockRef> {
         self.index.take_damaged()
     }
@@ -160,7 +162,8 @@ impl Reader {
         Ok(is_fork || self.index.is_rooted(block)?)
     }
 
-    /// Why part of a block that was held cannot be read.
+    /// The error for a block of which a part cannot be read: it has either been pruned or is
+    /// damaged.
     fn explain_loss(&self, block: BlockRef) -> Error {
         match self.holds(block) {
             Ok(false) => Error::NotHeld(block),
@@ -188,7 +191,8 @@ impl StoreReader for Reader {
     }
 }
 
-/// The sets of a block, in order. It holds no lock and no file, so it may be kept for long.
+/// The sets of a block, in order. This holds no lock and no open file, so it may be kept for a long
+/// time.
 #[derive(Debug)]
 pub struct BlockSets {
     reader: Reader,
@@ -202,7 +206,8 @@ impl BlockSets {
         self.info
     }
 
-    /// The next sets, up to 1 MiB of them, far more cheaply than one by one. Empty after the last.
+    /// Reads the next sets, up to 1 MiB of them, which is much cheaper than reading them one by
+    /// one. The result is empty after the last set.
     pub fn next_run(&mut self) -> Result<Vec<Set>> {
         let Some(run) = self.reader.index.run(self.info.block.slot, self.ids.as_slice()) else {
             return self.next().into_iter().collect();

@@ -1,14 +1,15 @@
-//! The sets that were written a moment ago.
+//! A cache of the sets that were written in the last second.
 //!
 //! Writes bypass the page cache, and a client reads nearly every block as soon as it is complete.
-//! Without this, the disk would carry each block twice.
+//! Without this cache, every block would be read back from the disk just after it was written.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use kestrel_shred::{Set, SetId};
 
-/// After this a set is read from the disk, so that damage there cannot stay hidden.
+/// How long a set stays in the cache. After that it is read from the disk, so that the cache cannot
+/// hide damage there.
 const LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
@@ -16,7 +17,7 @@ pub struct RecentSets {
     /// The most bytes of data to keep.
     pub limit: usize,
     bytes: usize,
-    /// Oldest first, each with when it goes stale.
+    /// The sets, oldest first, each with the time at which it expires.
     sets: VecDeque<(Instant, Set)>,
 }
 

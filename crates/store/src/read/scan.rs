@@ -14,13 +14,13 @@ use crate::format::state::State;
 use crate::io::disk::Access;
 use crate::read::index::Index;
 
-/// What a folder holds. Taking it changes nothing.
+/// What a folder holds when it is opened.
 pub struct FolderScan {
     pub index: Arc<Index>,
     pub state: State,
-    /// The latest commit of which anything reached the disk.
+    /// The number of the latest commit of which any part reached the disk.
     pub commit: u64,
-    /// Each slot that was looked at, and the commit of its manifest.
+    /// Each slot that was scanned, with the number of the commit that wrote its manifest.
     pub slots: Vec<(Slot, u64)>,
 }
 

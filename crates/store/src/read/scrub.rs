@@ -5,13 +5,16 @@ use kestrel_protocol::BlockInfo;
 use crate::io::page::PAGE;
 use crate::read::reader::Reader;
 
-/// Goes round the store for ever: the forks, then the rooted chain from the root back.
+/// Checks every stored block in endless rounds: first the forks, then the rooted chain from the
+/// root backwards.
 ///
-/// What it finds goes to [`Reader::take_damaged`]. It mends the chain's index as it passes.
+/// Damaged blocks are reported through [`Reader::take_damaged`]. Damaged pages of the chain file
+/// are rebuilt on the way.
 #[derive(Debug)]
 pub struct Scrubber {
     reader: Reader,
-    /// The forks, or one page of the chain. The last is next.
+    /// The blocks to check next, last first: the forks and the newest rooted blocks, or one page of
+    /// the chain.
     queue: Vec<BlockInfo>,
     /// The pages of the chain that this round has yet to queue.
     pages_left: u64,
@@ -23,13 +26,14 @@ impl Scrubber {
         Self { reader, queue: Vec::new(), pages_left: 0 }
     }
 
-    /// Checks one block. Gives about how many bytes that read, never 0, for the caller to pace by.
+    /// Checks one block. Returns about how many bytes that read, and never 0, so that the caller
+    /// can pace the scrub.
     pub fn step(&mut self) -> u64 {
         if self.queue.is_empty() {
             self.refill();
         }
         let Some(info) = self.queue.pop() else { return PAGE as u64 };
-        // The manifest on disk is to be checked too.
+        // Drop the cached manifest, so that the copy on disk is checked too.
         self.reader.index.lock().uncache(info.block.slot);
         if let Ok(mut sets) = self.reader.block_sets(info.block) {
             sets.find(Result::is_err);

@@ -13,13 +13,13 @@ pub enum Flaw {
     /// A block or file cannot be read, or fails its checksum.
     #[error(transparent)]
     Unreadable(#[from] Error),
-    /// The chain's index is damaged. A node mends that by itself.
+    /// Pages of the chain file are damaged. A running node rebuilds them by itself.
     #[error("{0} pages of the chain's index are damaged, and can be made again from the blocks")]
     Index(usize),
     /// The chain's index and the block's own headers disagree.
     #[error("block {0} is not the child of the rooted block before it")]
     BrokenChain(BlockRef),
-    /// The data of a set, coded again, does not give the Merkle root in its header.
+    /// Encoding a set's data again does not give the Merkle root in its header.
     #[error("set {1} of block {0} does not match its signed Merkle root")]
     WrongData(BlockRef, u16),
     /// The header of a set has the wrong signature.
@@ -34,13 +34,14 @@ pub enum Flaw {
 #[derive(Debug, Default)]
 #[non_exhaustive]
 pub struct VerifyReport {
-    /// The blocks, rooted or not.
+    /// The number of blocks checked, rooted or not.
     pub blocks: u64,
-    /// Their bytes.
+    /// The total size of those blocks.
     pub bytes: u64,
-    /// The proofs.
+    /// The number of proofs checked.
     pub proofs: u64,
-    /// At most one flaw for each block or proof. With none, the folder is sound.
+    /// What is wrong, with at most one flaw for each block or proof. If this is empty, the folder
+    /// is intact.
     pub flaws: Vec<Flaw>,
 }
 

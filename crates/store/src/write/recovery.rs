@@ -16,7 +16,7 @@ use crate::read::scan::FolderScan;
 use crate::write::slot_writer::SlotWriter;
 
 impl FolderScan {
-    /// Drops torn blocks and unclaimed sets, and syncs what a killed process left unsynced.
+    /// Drops torn blocks and loose sets, and syncs whatever a killed process left unsynced.
     ///
     /// A failure to write is not an error: a node must start on a full disk.
     pub fn clean_up(&self, slots: &mut SlotWriter) -> Result<()> {

@@ -1,8 +1,10 @@
-//! Writing slot files: sets are appended as they come, and a manifest after them makes a block.
+//! Writing slot files. Sets are appended as they arrive, and a manifest after them turns them into
+//! a block.
 //!
-//! Until a manifest is synced, readers see the one before. Whatever a failed write or sync leaves
-//! in doubt is cut off and forgotten, never synced again. Space comes back by removing the file,
-//! or, where another version of the slot lives on, by copying what is left to a new one.
+//! Until a new manifest has been synced, readers see the previous one. After a failed write or
+//! sync, the bytes in doubt are truncated and forgotten, because a second sync could succeed
+//! without saving them. Space is reclaimed by removing the file or, if another version of the slot
+//! survives, by copying the remaining sets to a new file.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,10 +21,11 @@ use crate::io::files::Files;
 use crate::io::page::{self, Pages};
 use crate::read::index::{Found, Index, OpenSlot, SetLocation};
 
-/// The most that waits in memory. Sets wait, since a write costs more than its bytes do.
+/// The most set data that is buffered in memory. Sets are buffered because each write has a fixed
+/// cost that is greater than that of one set's bytes.
 const WRITE_BYTES: u64 = 1 << 20;
 
-/// A file is copied once more than one part in this many of it is waste.
+/// A file is compacted once more than `1 / WASTE_SHARE` of it is unused.
 const WASTE_SHARE: u64 = 8;
 
 /// A block that has been written, and awaits [`SlotWriter::sync`].
@@ -37,10 +40,12 @@ pub struct Sealed {
 pub struct SlotWriter {
     pub index: Arc<Index>,
     pub files: Files,
-    /// The sets that are only in memory: under [`WRITE_BYTES`] between calls.
+    /// The sets that are buffered and not yet written. Between calls they total less than
+    /// [`WRITE_BYTES`].
     waiting: Vec<Set>,
     buffer: Pages,
-    /// After a failure no set waits, so that a set's success means that the disk works again.
+    /// Whether the last write failed. If so, sets are not buffered, so that a set is acknowledged
+    /// only when the disk really works again.
     failing: bool,
 }
 
@@ -49,7 +54,7 @@ impl SlotWriter {
         Self { index, files, waiting: Vec::new(), buffer: Pages::contiguous(), failing: false }
     }
 
-    /// Starts writing a slot, unless that has been done.
+    /// Opens a slot for writing, unless it is open already.
     pub fn open(&self, slot: Slot) -> Result<()> {
         let (folder, mut tables) = (&self.index.folder, self.index.lock());
         if !tables.open.contains_key(&slot) {
@@ -62,14 +67,15 @@ impl SlotWriter {
         Ok(())
     }
 
-    /// Keeps a set of an open slot, in place of any other copy.
+    /// Buffers or writes a set of an open slot. It replaces any other copy of that set.
     pub fn put(&mut self, set: &Set) -> Result<()> {
         let (slot, id) = (set.header().slot, set.header().id());
         self.slot(slot).loose.insert(id, SetLocation::Waiting(set.clone()));
         self.waiting.push(set.clone());
         let bytes: u64 = self.waiting.iter().map(|set| page::padded(set.data().len().max(1))).sum();
-        // Each write doubles a short file, so that at most half of a block is left for its end.
-        // The last set waits for its block, which is usually right behind it.
+        // Write when the buffer is as large as the file so far, up to `WRITE_BYTES`. Then at most
+        // half of a small block is still unwritten when it ends. The last set stays buffered,
+        // because its block's manifest usually follows at once, and the two can share a write.
         let enough = if set.header().last { WRITE_BYTES } else { self.slot(slot).end };
         if bytes < enough.min(WRITE_BYTES) && !self.failing {
             return Ok(());
@@ -85,11 +91,12 @@ impl SlotWriter {
             let entries = self.stage(slot);
             self.append(slot, entries)?;
         }
-        // Done now, a new file's name is not something that its block has to wait for.
+        // Sync a new file's name now, so that its block does not have to wait for that later.
         self.files.sync_names()
     }
 
-    /// Fills the buffer with a slot's waiting sets, and says where they will be.
+    /// Copies a slot's waiting sets into the buffer, and returns the entries that they will have in
+    /// the file.
     fn stage(&mut self, slot: Slot) -> BTreeMap<SetId, Entry> {
         let end = self.slot(slot).end;
         self.buffer.clear();
@@ -109,7 +116,7 @@ impl SlotWriter {
         let start = self.slot(slot).end;
         self.slot(slot).end += self.buffer.len() as u64;
         file.write_at(&self.buffer, start).at(&path).inspect_err(|_| {
-            // If it cannot be cut off, the next write goes after it.
+            // If the partial write cannot be truncated, the next write goes after it.
             if file.truncate(start).is_ok() {
                 self.slot(slot).end = start;
             }
@@ -132,7 +139,8 @@ impl SlotWriter {
                 (Some(&entry), _) | (_, Some(SetLocation::Written(entry))) => {
                     manifest.sets.insert(id, entry);
                 }
-                // Claimed before, and perhaps the very reason for mending the block.
+                // Another block, or an earlier copy of this one, has claimed the set. Check that it
+                // is intact, since damage may be why the block is being written again.
                 _ if matches!(self.index.find(slot, id)?, Found::Intact(_)) => {}
                 _ => return Err(not_held),
             }
@@ -171,8 +179,9 @@ impl SlotWriter {
         Ok(())
     }
 
-    /// Forgets everything since a slot's last sync: the kernel may have dropped those pages, and
-    /// would let a second sync succeed without them.
+    /// Forgets everything that was written to a slot since its last successful sync. After a failed
+    /// sync the kernel may have dropped those pages, and would let a second sync succeed without
+    /// them.
     fn undo(&mut self, slot: Slot, file: &dyn DiskFile) {
         self.failing = true;
         self.slot(slot).loose.clear();
@@ -189,7 +198,8 @@ impl SlotWriter {
         was_open.map_or(Ok(()), |()| self.tidy(slot))
     }
 
-    /// Closes an open slot that has no loose sets, and first gives back any space that it wastes.
+    /// Closes an open slot, unless it has loose sets. If its file wastes space, the file is
+    /// compacted first.
     pub fn tidy(&mut self, slot: Slot) -> Result<()> {
         if !self.slot(slot).loose.is_empty() {
             return Ok(());
@@ -201,14 +211,14 @@ impl SlotWriter {
         Ok(())
     }
 
-    /// Durably drops some forks of one slot, after the next [`Files::sync_names`].
+    /// Drops some forks of one slot. That is durable after the next [`Files::sync_names`].
     pub fn prune(&mut self, slot: Slot, forks: &[BlockRef]) -> Result<()> {
         self.open(slot)?;
         self.rewrite(slot, forks)?;
         self.tidy(slot)
     }
 
-    /// Replaces an open slot's file with one that has no waste, and none of the blocks in `gone`.
+    /// Replaces an open slot's file with a compact copy that leaves out the blocks in `gone`.
     fn rewrite(&mut self, slot: Slot, gone: &[BlockRef]) -> Result<()> {
         let index = self.index.clone();
         let path = index.folder.slot_file(slot);
@@ -241,7 +251,7 @@ impl SlotWriter {
         Ok(())
     }
 
-    /// An open slot. This locks the index, so it must not be held over any I/O.
+    /// The state of an open slot. The guard locks the index, so it must not be held during any I/O.
     fn slot(&self, slot: Slot) -> MappedMutexGuard<'_, OpenSlot> {
         MutexGuard::map(self.index.lock(), |tables| {
             tables.open.get_mut(&slot).expect("only the writer opens and closes slots")
@@ -254,8 +264,9 @@ fn is_wasteful(open: &OpenSlot) -> bool {
         || open.end.saturating_sub(open.manifest.space()) > open.end / WASTE_SHARE
 }
 
-/// Copies sets to the start of a new file, moves their entries, and says where they end.
-/// A set that was cut off or removed stays as a hole, which fails its checksum as it did before.
+/// Copies sets to the start of a new file, updates their entries, and returns the offset at which
+/// they end. A set that is missing from the old file becomes a hole, so it still fails its
+/// checksum.
 fn copy<'a>(
     entries: impl Iterator<Item = &'a mut Entry>,
     old: Option<&dyn DiskFile>,

@@ -1,4 +1,4 @@
-//! The writer: applies the protocol's writes in order, and lets neighbours share their syncs.
+//! The writer. It applies the protocol's writes in order, and lets consecutive writes share a sync.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -21,16 +21,19 @@ use crate::read::reader::Reader;
 use crate::read::scan::FolderScan;
 use crate::write::slot_writer::SlotWriter;
 
-/// The blocks in one commit. Each holds a file open, and is read back if a crash follows.
+/// The most blocks in one commit. Each holds a file open until the commit ends, and is reread by
+/// recovery if a crash follows.
 const COMMIT_BLOCKS: usize = 16;
 
-/// The one writer of a data folder. It starts no threads, and keeps only the lock open.
+/// The only writer of a data folder. It starts no threads, and between calls it holds no open file
+/// but the folder's lock.
 pub struct Store {
     index: Arc<Index>,
     slots: SlotWriter,
-    /// As last saved.
+    /// The state as it was last saved.
     state: State,
-    /// Counts the groups of writes that were synced together. One ends before the next starts.
+    /// The number of the current commit. Each commit is fully synced before the next starts, so a
+    /// crash can tear only the latest.
     commit: u64,
     _lock: Box<dyn Send + Sync>,
 }
@@ -65,12 +68,13 @@ impl Store {
         let mut slots = SlotWriter::new(scan.index.clone(), files);
         scan.clean_up(&mut slots)?;
         let recovered = scan.recovered()?;
-        // A crash may have come between an epoch's file and the list. A full disk must not stop the node.
+        // A crash may have come between writing an epoch's file and adding it to the list. A
+        // failure here is ignored, because a node must start on a full disk.
         let _ = epochs::enlist(&scan.index.folder, &mut slots.files, &recovered.epochs);
         let FolderScan { index, state, commit, .. } = scan;
         let mut store = Self { index, slots, state, commit, _lock: lock };
         if commit == 0 {
-            // Whatever fails here is made when it is first needed.
+            // Anything that cannot be created now is created when it is first needed.
             let _ = store.create_initial_files();
         }
         Ok((store, recovered))
@@ -82,7 +86,8 @@ impl Store {
         STATE_FILES.iter().try_for_each(|_| self.save(self.state.clone()))
     }
 
-    /// Has up to `bytes` of the sets written in the last second read from memory. At first none are.
+    /// Sets the size of the cache that serves the sets written in the last second. The default is
+    /// 0.
     pub fn set_cache_bytes(&mut self, bytes: usize) {
         self.index.recent_sets.lock().limit = bytes;
     }
@@ -92,10 +97,12 @@ impl Store {
         Reader::new(self.index.clone())
     }
 
-    /// Applies writes in order, and gives one result for each. Hand it all that are queued.
+    /// Applies writes in order, and returns one result for each. Pass all the writes that are
+    /// queued, so that they can share syncs.
     ///
-    /// After an error the store stays usable, and the write may be tried again. A block whose sync
-    /// failed has lost its sets. A write that failed may yet be found there after a restart.
+    /// After an error the store stays usable, and the write may be tried again. If a block's sync
+    /// failed, its sets must be written again too. A write that was reported as failed may still
+    /// turn out to be on disk after a restart.
     pub fn apply(&mut self, mut writes: &[Write]) -> Vec<Result<()>> {
         let mut results = Vec::with_capacity(writes.len());
         while let Some(first) = writes.first() {
@@ -144,7 +151,7 @@ impl Store {
 
     fn put(&mut self, set: &Set) -> Result<()> {
         let (slot, id) = (set.header().slot, set.header().id());
-        // A sound copy is never replaced: a crash could tear the new one.
+        // An intact copy is never replaced, because a crash could tear the new one.
         if let Found::Intact(_) = self.index.find(slot, id)? {
             return Ok(());
         }
@@ -152,7 +159,8 @@ impl Store {
         self.slots.put(set).map(|()| self.index.recent_sets.lock().keep(Instant::now(), set))
     }
 
-    /// Whether the slot's file would be looked at after a restart.
+    /// Whether recovery would scan the slot's file after a restart. Only such a file may be written
+    /// to, so any other slot is first saved as unsettled.
     fn is_scanned_on_open(&self, slot: Slot) -> bool {
         Some(slot) > self.state.chain.root().map(|root| root.slot)
             || self.state.unsettled.contains(&slot)
@@ -163,7 +171,7 @@ impl Store {
         if self.is_scanned_on_open(slot) { Ok(()) } else { self.save(self.state.clone()) }
     }
 
-    /// Applies the roots and leads that `writes` starts with, in one save.
+    /// Applies the `Root` and `Lead` writes that `writes` starts with, in one save of the state.
     fn commit_state(&mut self, writes: &[Write]) -> Vec<Result<()>> {
         let mut state = self.state.clone();
         let checked = Vec::from_iter(writes.iter().map_while(|write| match write {
@@ -181,7 +189,8 @@ impl Store {
         checked.into_iter().map(|result| result.and(saved.clone())).collect()
     }
 
-    /// Adds all the blocks to the chain of `state`, or none. It passes over any that are there.
+    /// Appends all the blocks to the chain of `state`, or on an error none of them. Blocks that are
+    /// already on the chain are skipped.
     fn extend_chain(&self, state: &mut State, blocks: &[BlockRef]) -> Result<()> {
         let mut chain = state.chain.clone();
         for &block in blocks {
@@ -212,7 +221,8 @@ impl Store {
 
         state.unsettled = Vec::from_iter(unsettled);
         state.commit = self.commit;
-        // Any blocks that follow in this group are written after the save, so they count as later.
+        // Blocks that follow in this call are written after the save, so they belong to a later
+        // commit.
         self.commit += 1;
         state.chain.spill(&self.index.folder, &mut self.slots.files)?;
         state.save(&self.index.folder, &mut self.slots.files)?;
@@ -224,7 +234,8 @@ impl Store {
         Ok(())
     }
 
-    /// Gives back the space that mended blocks and failed writes have left in finished slots.
+    /// Reclaims the space that refetched blocks and failed writes have left in the slots up to the
+    /// root.
     fn tidy_behind_root(&mut self) {
         for slot in &self.state.unsettled {
             if self.index.lock().open.contains_key(slot) {
@@ -244,15 +255,15 @@ impl Store {
             }
         }
         forks.sort();
-        // Files that can simply be removed make room for those that must be copied, so a failure
-        // does not stop the rest.
+        // Go on after a failure. On a full disk, a file that needs copying fails, but removing the
+        // other files makes room for the next try.
         let slots = forks.chunk_by(|a, b| a.slot == b.slot);
         let pruned = Vec::from_iter(slots.map(|forks| self.slots.prune(forks[0].slot, forks)));
         self.slots.files.sync_names()?;
         pruned.into_iter().collect()
     }
 
-    /// Drops the forks, loose sets and proofs of the slots that change hands.
+    /// Drops the forks, loose sets and proofs of the slots whose leader a late epoch changes.
     fn void(&mut self, handover: &Handover) -> Result<()> {
         let tables = self.index.lock();
         let mut forks = Vec::from_iter(tables.forks.keys().copied());
@@ -276,13 +287,14 @@ impl Store {
         epochs::enlist(&self.index.folder, &mut self.slots.files, std::slice::from_ref(spec))
     }
 
-    /// Durably keeps a proof or an epoch.
+    /// Durably writes a proof or an epoch, as a file that holds two copies of it.
     fn write_document(&mut self, dir: &str, slot: Slot, payload: &[u8]) -> Result<()> {
         let (folder, files) = (&self.index.folder, &mut self.slots.files);
         let path = folder.numbered(dir, slot);
         let is_new = folder.file(&path)?.is_none();
         files.replace(&path, &Pages::twice(folder.salt, payload)).inspect_err(|_| {
-            // An epoch that was refused must not come back to contradict a later one.
+            // If an epoch's write was reported as failed, its file must not reappear after a
+            // restart, where it could contradict an epoch that was given later.
             if is_new {
                 let _ = files.remove(&path);
             }
