@@ -99,7 +99,11 @@ impl Snapshot {
         chain.retain(|info| Some(info.block.slot) <= root);
         let proofs = reader.proof_slots()?;
         let mut events = Vec::new();
-        for slot in (slots.start.0..slots.end.0).map(Slot) {
+        // The slot that was asked for comes first. The few before it come next, so that a
+        // subscriber has had them before it sees a later root.
+        let mut slots = Vec::from_iter((slots.start.0..slots.end.0).map(Slot));
+        slots.sort_by_key(|&slot| (slot != self.from, slot));
+        for slot in slots {
             let before = events.len();
             for &info in chain.iter().filter(|info| info.block.slot == slot) {
                 events.extend([complete(info), Event::Connected(info.block)]);
