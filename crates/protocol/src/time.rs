@@ -92,6 +92,19 @@ pub(crate) const fn ms(millis: u64) -> Duration {
 /// Clocks that differ by no more than this count as agreeing.
 pub(crate) const CLOCK_TOLERANCE: Duration = ms(400);
 
+/// A slot is reported missing this long after it starts. A whole block may leave at the slot's
+/// start, and the report is promised 3 s later, so this leaves 400 ms for clock error.
+const MISSING_AFTER_START: Duration = ms(2600);
+
+/// A long slot is not reported missing until this long after it ends, since its block may take the
+/// whole slot to send.
+const MISSING_AFTER_END: Duration = ms(800);
+
+/// A slot is *live* from this long before it starts, which allows for a leader whose clock is
+/// ahead, until `LIVE_AFTER_END` after it ends, which leaves time for repair.
+const LIVE_BEFORE_START: Duration = ms(1500);
+const LIVE_AFTER_END: Duration = ms(4000);
+
 /// Says when each slot is. Its methods take and give monotonic time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotClock {
@@ -129,16 +142,13 @@ impl SlotClock {
         self.slot_at(time).map_or(Slot(0), Slot::next)
     }
 
-    /// When a node that has not completed `slot` reports it missing.
-    ///
-    /// A whole block may leave at the slot's start, and the report is due 3 s later, so this
-    /// leaves 400 ms for clock error. Long slots stretch it, so as not to outrun the block.
+    /// When a node that has not completed `slot` reports it missing (T1).
     pub fn missing_at(&self, slot: Slot) -> Time {
         self.start(slot) + self.missing_after()
     }
 
     fn missing_after(&self) -> Duration {
-        ms(2600).max(self.slot_len + ms(800))
+        MISSING_AFTER_START.max(self.slot_len + MISSING_AFTER_END)
     }
 
     /// The first slot that is not yet due to be reported missing at `time`.
@@ -148,6 +158,6 @@ impl SlotClock {
 
     /// When a node takes and relays the shreds of `slot` without having asked for them.
     pub fn live(&self, slot: Slot) -> Range<Time> {
-        self.start(slot) - ms(1500)..self.end(slot) + ms(4000)
+        self.start(slot) - LIVE_BEFORE_START..self.end(slot) + LIVE_AFTER_END
     }
 }

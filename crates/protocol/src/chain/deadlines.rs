@@ -26,7 +26,7 @@ const REPORTS_PER_TICK: usize = 1024;
 const BLOCK_DELAY: Duration = ms(1000);
 
 /// For how long after such a block a clock is preferred to a newer one that has no evidence.
-const EVIDENCE_LIFETIME: Duration = ms(60_000);
+const CONFIRMATION_LIFETIME: Duration = ms(60_000);
 
 /// How long a new clock must stand to be adopted, if there is no evidence for the old one either.
 const SETTLING_TIME: Duration = ms(2500);
@@ -40,7 +40,7 @@ pub(crate) struct Deadlines {
     /// The clock that the reports go by.
     clock: SlotClock,
     /// Until when blocks vouch for `clock`.
-    vouched_until: Time,
+    confirmed_until: Time,
     /// When the wall clock last stepped, for as long as it disagrees with `clock`.
     stepped_at: Option<Time>,
     /// The first slot whose deadline has not passed.
@@ -59,7 +59,14 @@ impl Deadlines {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
         let (clock, next) = (env.clock(), env.clock().first_undue(env.now));
-        Self { clock, vouched_until: Time(0), stepped_at: None, next, jumped: next..next, settled }
+        Self {
+            clock,
+            confirmed_until: Time(0),
+            stepped_at: None,
+            next,
+            jumped: next..next,
+            settled,
+        }
     }
 
     /// Returns whether the slot was unsettled until now.
@@ -121,7 +128,7 @@ impl Deadlines {
             env.clock().start(slot) - CLOCK_TOLERANCE..env.clock().end(slot) + BLOCK_DELAY;
         if expected.contains(&env.now) {
             self.adopt_wall_clock(env, forks, CONFIRMED_LOOKBACK);
-            self.vouched_until = env.now + EVIDENCE_LIFETIME;
+            self.confirmed_until = env.now + CONFIRMATION_LIFETIME;
         }
     }
 
@@ -146,12 +153,12 @@ impl Deadlines {
 
     /// When the wall clock is adopted even without evidence.
     fn adopt_at(&self) -> Time {
-        self.stepped_at.map_or(Time::NEVER, |at| self.vouched_until.max(at + SETTLING_TIME))
+        self.stepped_at.map_or(Time::NEVER, |at| self.confirmed_until.max(at + SETTLING_TIME))
     }
 
     /// When the next slot is to be reported.
     fn report_at(&self) -> Time {
-        let is_in_doubt = self.stepped_at.is_some_and(|at| at >= self.vouched_until);
+        let is_in_doubt = self.stepped_at.is_some_and(|at| at >= self.confirmed_until);
         if is_in_doubt { Time::NEVER } else { self.clock.missing_at(self.next) }
     }
 

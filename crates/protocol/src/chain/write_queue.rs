@@ -14,7 +14,7 @@ use crate::time::{Time, ms};
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 /// How long after a failure the disk is left alone.
-const REST: Duration = ms(500);
+const FAILURE_BACKOFF: Duration = ms(500);
 
 #[derive(Default)]
 pub(crate) struct WriteQueue {
@@ -30,7 +30,8 @@ impl WriteQueue {
 
     /// Whether it is worth fetching more for the store to keep.
     pub(crate) fn has_room(&self, now: Time) -> bool {
-        self.queued_bytes < MAX_QUEUED_BYTES / 4 && self.failed_at.is_none_or(|at| now > at + REST)
+        self.queued_bytes < MAX_QUEUED_BYTES / 4
+            && self.failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
     }
 
     /// Hands a set to the store, unless that is too far behind.
@@ -58,7 +59,11 @@ impl WriteQueue {
             if self.failed_at.replace(env.now).is_none() {
                 out.emit(Event::DiskFault);
             }
-        } else if self.failed_at.take_if(|at| took_space && env.now > *at + REST).is_some() {
+        } else if self
+            .failed_at
+            .take_if(|at| took_space && env.now > *at + FAILURE_BACKOFF)
+            .is_some()
+        {
             out.emit(Event::DiskRecovered);
         }
     }

@@ -24,6 +24,9 @@ pub(crate) const MAX_WAITING_EPOCHS: usize = 64;
 /// The largest block that any cluster may allow.
 pub const MAX_BLOCK_BYTES: usize = 32 << 20;
 
+/// The shortest slot that any cluster may have, in milliseconds.
+const MIN_SLOT_MS: u32 = 10;
+
 /// The most members of one epoch, followers included.
 pub const MAX_VALIDATORS: usize = 1 << 16;
 
@@ -88,7 +91,7 @@ impl ValidatorFile {
 pub enum BadCluster {
     #[error(transparent)]
     Settings(#[from] BadSettings),
-    #[error("slot_ms is {0}, and must be at least 10")]
+    #[error("slot_ms is {0}, and must be at least {MIN_SLOT_MS}")]
     SlotLength(u32),
     /// The start is so late that the slots' times would overflow.
     #[error("genesis_unix_ms is {0}, which is centuries away; it must be in milliseconds")]
@@ -138,7 +141,7 @@ impl Cluster {
     /// Checks a validator file.
     pub fn new(file: ValidatorFile) -> Result<Self, BadCluster> {
         file.protocol.check()?;
-        if file.slot_ms < 10 {
+        if file.slot_ms < MIN_SLOT_MS {
             return Err(BadCluster::SlotLength(file.slot_ms));
         }
         if !(1..=MAX_BLOCK_BYTES).contains(&file.max_block_bytes) {

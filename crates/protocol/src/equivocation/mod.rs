@@ -42,7 +42,7 @@ const OLD_PROOF_BURST: Duration = ms(4000);
 
 /// A second burst is kept for leaders against whom no old proof was adopted in this time, so that
 /// one leader's flood cannot hide another leader's equivocation.
-const LEADER_REST: Duration = ms(10_000);
+const REPEAT_OFFENDER_PERIOD: Duration = ms(10_000);
 
 /// First halves that one peer may have waiting for their second, and for how long.
 const HALVES_PER_PEER: usize = 4;
@@ -95,7 +95,7 @@ impl Equivocations {
     /// Shows a few peers the end of a block that has just been completed. A leader can keep two
     /// versions apart, by going round the trees or by shortcuts, and this is where they meet. The
     /// slot's age does not matter, since the leader also chooses when its versions complete.
-    pub(crate) fn compare_notes(&self, env: &Env, out: &mut Outputs, last: &Shred) {
+    pub(crate) fn show_completed(&self, env: &Env, out: &mut Outputs, last: &Shred) {
         let slot = last.signed_header().slot;
         if !self.has(slot) {
             for peer in some_peers(env, out, COMPARE_WITH) {
@@ -169,8 +169,9 @@ impl Equivocations {
     }
 
     fn has_room_for_old_proof(&self, now: Time, leader: ValidatorIndex) -> bool {
-        let is_rested = self.last_convicted.get(&leader).is_none_or(|&at| now >= at + LEADER_REST);
-        let bursts = if is_rested { 2 } else { 1 };
+        let is_new_offender =
+            self.last_convicted.get(&leader).is_none_or(|&at| now >= at + REPEAT_OFFENDER_PERIOD);
+        let bursts = if is_new_offender { 2 } else { 1 };
         self.old_proofs.backlog(now) <= OLD_PROOF_BURST * bursts
             && self.unsaved() < MAX_UNSAVED / 2 * bursts as usize
     }
@@ -191,7 +192,6 @@ impl Equivocations {
     /// Tells the client, even if the write failed: a proof is true wherever it is kept.
     pub(crate) fn handle_write_result(
         &mut self,
-
         out: &mut Outputs,
         proof: EquivocationProof,
         result: Result<(), WriteFailed>,

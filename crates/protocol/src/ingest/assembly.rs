@@ -20,6 +20,9 @@ use crate::time::{Time, ms};
 /// How long an unfinished block that is being repaired is kept without a new shred.
 const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
 
+/// How long a slot whose sets all belong to stored blocks is kept after its last useful shred.
+const FINISHED_SLOT_TIMEOUT: std::time::Duration = ms(1000);
+
 /// How far a set has got.
 pub(crate) enum Stage {
     PartialSet(PartialSet),
@@ -253,7 +256,6 @@ impl Assembly {
     /// Hands to the store each block of `slot` that has become whole, if it is `welcome`.
     pub(crate) fn commit(
         &mut self,
-
         out: &mut Outputs,
         slot: Slot,
         welcome: impl Fn(BlockRef) -> bool,
@@ -327,7 +329,9 @@ impl Assembly {
     ) {
         let (now, clock) = (env.now, env.clock());
         let over = |&slot: &Slot, state: &mut SlotState| {
-            let finished = || state.sets().all(|set| set.claimed) && now > state.touched + ms(1000);
+            let finished = || {
+                state.sets().all(|set| set.claimed) && now > state.touched + FINISHED_SLOT_TIMEOUT
+            };
             let is_writing = |set: &SetState| set.claimed && set.header.block().is_some_and(&lacks);
             let is_over =
                 now > clock.live(slot).end && !refetching(slot) && !state.sets().any(is_writing);

@@ -102,7 +102,7 @@ impl Protocol {
             self.deadlines.note_broadcast(env, &self.forks, block.slot);
         }
         if let Some(last) = self.assembly.find(block.slot, None, block.id.into()) {
-            self.equivocations.compare_notes(env, out, &last.witness);
+            self.equivocations.show_completed(env, out, &last.witness);
         }
         let repaired = self.assembly.was_repaired(block);
         if repaired {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use strum::VariantArray;
 
 use crate::protocol::Protocol;
-use crate::repair::Holdings;
+use crate::repair::walk::Holdings;
 use crate::time::{Time, ms};
 
 /// How often old state is dropped, and failed writes are tried again.

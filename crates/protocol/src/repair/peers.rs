@@ -12,6 +12,21 @@ const REMEMBERED: usize = 32;
 /// The round trip assumed of a peer that has never answered.
 const UNKNOWN_ROUND_TRIP: Duration = ms(200);
 
+/// A longer round trip counts as this long.
+const LONGEST_ROUND_TRIP: Duration = ms(2000);
+
+/// A request times out after the peer's round trip, this margin on it, and `SERVING_TIME` for the
+/// peer to read its disk.
+const TIMEOUT_MARGIN_PERCENT: u32 = 25;
+const SERVING_TIME: Duration = ms(40);
+
+/// Added to each round trip when peers are compared, so that misses count even against a peer that
+/// is very near.
+const BASE_COST: Duration = ms(10);
+
+/// Misses are counted up to this number.
+const MAX_MISSES: u32 = 16;
+
 struct Known {
     peer: ValidatorIndex,
     round_trip: Duration,
@@ -22,7 +37,7 @@ struct Known {
 impl Known {
     /// Loss alone causes a miss or two. A run of them is a dead or useless peer.
     fn cost(&self) -> Duration {
-        (self.round_trip + ms(10)) * (1 + self.misses * self.misses)
+        (self.round_trip + BASE_COST) * (1 + self.misses * self.misses)
     }
 }
 
@@ -51,11 +66,13 @@ impl Peers {
     /// How long to wait for `peer` to answer.
     pub(super) fn timeout(&self, peer: ValidatorIndex) -> Duration {
         let known = self.known.iter().find(|known| known.peer == peer);
-        known.map_or(UNKNOWN_ROUND_TRIP, |known| known.round_trip) * 5 / 4 + ms(40)
+        known.map_or(UNKNOWN_ROUND_TRIP, |known| known.round_trip) * (100 + TIMEOUT_MARGIN_PERCENT)
+            / 100
+            + SERVING_TIME
     }
 
     pub(super) fn answered(&mut self, peer: ValidatorIndex, round_trip: Duration) {
-        let fresh = Known { peer, round_trip: round_trip.min(ms(2000)), misses: 0 };
+        let fresh = Known { peer, round_trip: round_trip.min(LONGEST_ROUND_TRIP), misses: 0 };
         if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
             *known = Known { round_trip: (known.round_trip + fresh.round_trip) / 2, ..fresh };
         } else if self.known.len() < REMEMBERED {
@@ -69,7 +86,7 @@ impl Peers {
 
     pub(super) fn missed(&mut self, peer: ValidatorIndex) {
         if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
-            known.misses = (known.misses + 1).min(16);
+            known.misses = (known.misses + 1).min(MAX_MISSES);
         }
     }
 }

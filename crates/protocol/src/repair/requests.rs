@@ -9,20 +9,38 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::io::query::HEADERS_PER_ANSWER;
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::repair::peers::{self, Peers};
 use crate::time::{Time, ms};
-use crate::wire::message::{Message, Request};
+use crate::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
 /// Answers are asked for at this rate at most, and at half the link, so that they neither overflow
 /// the socket nor crowd out the trees.
 const MAX_RATE: Rate = Rate::mbit(1000);
+const LINK_SHARE: f64 = 0.5;
 const BURST: Duration = ms(15);
 
 /// A request for a few packets goes to several peers at once, since a timeout costs far more.
 const HEDGE: usize = 3;
+
+/// A request for shreds goes to this many peers if it is for fewer than `FEW_SHREDS`, or if the
+/// last attempt timed out. Otherwise it goes to one.
+const SHREDS_HEDGE: usize = 2;
+const FEW_SHREDS: u8 = 4;
+
+/// One request in this many goes to a peer drawn at random, not to a known one.
+const EXPLORE_ONE_IN: u32 = 8;
+const EXPLORE_ONE_IN_AFTER_REFUSAL: u32 = 2;
+
+/// One unhedged request in this many passes over the known holder of a rare block, to find another.
+const SKIP_HOLDER_ONE_IN: u8 = 3;
+
+/// If every node is refused a block at once, about this many requests for each hedged copy go to
+/// the block's leader.
+const ASKERS_OF_LEADER: usize = 32;
 
 /// After this many refusals, few have what is needed, and everyone is asked in turn.
 const REFUSALS_BEFORE_FULL_SEARCH: u32 = 6;
@@ -45,6 +63,27 @@ const MAX_SETBACKS: u32 = 10;
 
 /// Loss does not bring an answer below this share of what was asked for; a peer that drips does.
 const LEAST_ANSWER: f64 = 0.2;
+
+/// The estimate of the share of shreds that arrive: its first value, its least, the weight of each
+/// attempt that fell short, and what it gains from each attempt that had shreds to spare.
+const INITIAL_DELIVERY: f64 = 0.9;
+const LEAST_DELIVERY: f64 = 0.5;
+const DELIVERY_WEIGHT: f64 = 0.2;
+const DELIVERY_RECOVERY: f64 = 0.005;
+
+/// Each of the first `EARLY_FAILURES` failed attempts adds a short step to the wait before the next
+/// attempt. Each later failure adds a long step, up to `LONGEST_LATE_BACKOFF` in all.
+const EARLY_FAILURES: u32 = 40;
+const EARLY_BACKOFF_STEP: Duration = ms(5);
+const LATE_BACKOFF_STEP: Duration = ms(100);
+const LONGEST_LATE_BACKOFF: Duration = ms(2000);
+
+/// The longest that an attempt stays open while its answer trickles in, or if there is no peer to
+/// ask.
+const LONGEST_ATTEMPT: Duration = ms(1000);
+
+/// An attempt is forgotten this long after it was due to be repeated.
+const ATTEMPT_LIFETIME: Duration = ms(2000);
 
 /// Something that is lacking.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,8 +113,9 @@ struct Attempt {
 impl Attempt {
     /// What nobody has is asked for ever more rarely.
     fn backoff(&self) -> Duration {
-        (ms(5) * self.failures).min(ms(200))
-            + (ms(100) * self.failures.saturating_sub(40)).min(ms(2000))
+        let early = self.failures.min(EARLY_FAILURES);
+        EARLY_BACKOFF_STEP * early
+            + (LATE_BACKOFF_STEP * (self.failures - early)).min(LONGEST_LATE_BACKOFF)
     }
 }
 
@@ -100,7 +140,7 @@ pub(super) struct Requests {
 impl Default for Requests {
     fn default() -> Self {
         let (attempts, peers, pace) = Default::default();
-        Self { attempts, peers, pace, holder: None, delivery: 0.9 }
+        Self { attempts, peers, pace, holder: None, delivery: INITIAL_DELIVERY }
     }
 }
 
@@ -157,14 +197,17 @@ impl Requests {
         }
         let (slot, packets, hedge) = match request {
             Request::Shreds { slot, count, .. } => {
-                (slot, count.into(), if count < 4 || self.timed_out(key) { 2 } else { 1 })
+                let is_hedged = count < FEW_SHREDS || self.timed_out(key);
+                (slot, count.into(), if is_hedged { SHREDS_HEDGE } else { 1 })
             }
-            Request::Headers { slot, .. } => (slot, 16, HEDGE),
+            Request::Headers { slot, .. } => {
+                (slot, HEADERS_PER_ANSWER / HEADERS_PER_MESSAGE, HEDGE)
+            }
             Request::Tail(slot)
             | Request::RelayMap(slot, _)
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
-        let rate = env.link_rate.times(0.5).min(MAX_RATE);
+        let rate = env.link_rate.times(LINK_SHARE).min(MAX_RATE);
         if !self.pace.admit(env.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
             return self.pace.drains_to(BURST / 2);
         }
@@ -175,7 +218,8 @@ impl Requests {
         asked.extend((asked.len()..hedge).filter_map(|_| self.search(env, out, &mut attempt)));
         asked.sort();
         asked.dedup();
-        let wait = asked.iter().map(|&peer| self.peers.timeout(peer)).min().unwrap_or(ms(1000));
+        let wait =
+            asked.iter().map(|&peer| self.peers.timeout(peer)).min().unwrap_or(LONGEST_ATTEMPT);
         let (nonce, retry_at) = (out.nonce(env), env.now + wait + attempt.backoff());
         let request = Message::Request(nonce, request).encode();
         asked.iter().for_each(|&peer| out.send(env, peer, request.clone()));
@@ -196,7 +240,8 @@ impl Requests {
         }
         let share = attempt.packets_got as f64 / attempt.packets_asked.max(1) as f64;
         if matches!(key, RequestKey::Shreds(..)) && share >= LEAST_ANSWER {
-            self.delivery = (0.8 * self.delivery + 0.2 * share).clamp(0.5, 1.0);
+            let average = (1.0 - DELIVERY_WEIGHT) * self.delivery + DELIVERY_WEIGHT * share;
+            self.delivery = average.clamp(LEAST_DELIVERY, 1.0);
             (attempt.failures, attempt.refusals) = (0, 0);
         } else if !attempt.asked.is_empty() {
             attempt.failures += 1;
@@ -214,12 +259,12 @@ impl Requests {
         attempt: &Attempt,
     ) -> Option<ValidatorIndex> {
         if let Some(holder) = self.holder.filter(|holder| holder.slot == slot)
-            && (hedge > 1 || out.rng.u8(..3) > 0)
+            && (hedge > 1 || out.rng.u8(..SKIP_HOLDER_ONE_IN) > 0)
         {
             return Some(holder.peer);
         }
         let leader = env.cluster.leader(slot);
-        let one_in = (env.cluster.epoch(slot).members().len() / 32).max(2);
+        let one_in = (env.cluster.epoch(slot).members().len() / ASKERS_OF_LEADER).max(2);
         let is_due = attempt.refusals > 0 && out.rng.usize(..one_in) < hedge;
         (is_due && Some(leader) != env.me).then_some(leader)
     }
@@ -232,8 +277,10 @@ impl Requests {
         attempt: &mut Attempt,
     ) -> Option<ValidatorIndex> {
         match attempt.refusals {
-            0 => self.peers.choose(env, out, 8),
-            1..REFUSALS_BEFORE_FULL_SEARCH => self.peers.choose(env, out, 2),
+            0 => self.peers.choose(env, out, EXPLORE_ONE_IN),
+            1..REFUSALS_BEFORE_FULL_SEARCH => {
+                self.peers.choose(env, out, EXPLORE_ONE_IN_AFTER_REFUSAL)
+            }
             _ => peers::next_in_turn(env, out, &mut attempt.turn),
         }
     }
@@ -254,7 +301,8 @@ impl Requests {
                 self.holder = Some(Holder { slot, peer: from, gave_at: env.now });
             }
             // A peer that drips out an answer must not hold up the next try for long.
-            attempt.retry_at = (env.now + STRAGGLER_TIMEOUT).min(attempt.nonce.time() + ms(1000));
+            attempt.retry_at =
+                (env.now + STRAGGLER_TIMEOUT).min(attempt.nonce.time() + LONGEST_ATTEMPT);
         }
         Some(attempt.retry_at)
     }
@@ -287,13 +335,13 @@ impl Requests {
     /// A set is whole. If it had a shred to spare, fewer extras will do.
     pub(super) fn met(&mut self, key: RequestKey) {
         if self.attempts.remove(&key).is_some_and(|a| a.packets_got < a.packets_asked) {
-            self.delivery = (self.delivery + 0.005).min(1.0);
+            self.delivery = (self.delivery + DELIVERY_RECOVERY).min(1.0);
         }
     }
 
     /// Forgets what has not been pursued lately.
     pub(super) fn sweep(&mut self, now: Time) {
-        self.attempts.retain(|_, attempt| now < attempt.retry_at + ms(2000));
+        self.attempts.retain(|_, attempt| now < attempt.retry_at + ATTEMPT_LIFETIME);
         self.holder.take_if(|holder| now > holder.gave_at + PEER_AFFINITY);
     }
 }

@@ -28,6 +28,7 @@ use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 
 const MAX_RATE: Rate = Rate::mbit(800);
+const LINK_SHARE: f64 = 0.25;
 const BURST: Duration = ms(60);
 
 /// One peer's rate is such that all its peers together could give it this, or else the least.
@@ -68,6 +69,9 @@ const NONCES_PER_PEER: usize = 64;
 const COMPARISON_COST: Duration = ms(50);
 const COMPARISON_BURST: Duration = ms(13_000);
 
+/// How many of the sets that were compared are remembered for each peer.
+const REMEMBERED_COMPARISONS: usize = 8;
+
 /// A leader probes a validator at most 25 times a second.
 const PROBE_COST: Duration = ms(10);
 const PROBE_BURST: Duration = ms(1000);
@@ -92,7 +96,7 @@ struct Asker {
     /// Its queries that the store has not answered yet.
     open_queries: usize,
     /// The last few sets of its that were compared, by the first bytes of their ids.
-    compared: [u64; 8],
+    compared: [u64; REMEMBERED_COMPARISONS],
 }
 
 /// What the server looks at to answer a request without the store.
@@ -183,20 +187,14 @@ impl Server {
                     return Err(DropReason::OverBudget);
                 }
                 let map = relay_maps.get(slot, number).cloned();
-                out.send_message(
-                    env,
-                    peer,
-                    &map.map_or(Message::Nothing(nonce), Message::RelayMap),
-                );
+                let reply = map.map_or(Message::Nothing(nonce), Message::RelayMap);
+                out.send_message(env, peer, &reply);
                 return Ok(());
             }
             Request::Status { from, proofs } => {
                 // A starting peer waits for this block, and there may be no other copy.
-                out.send_message(
-                    env,
-                    peer,
-                    &Message::Tip(nonce, forks.undamaged_tip(wants.damaged()), is_ready),
-                );
+                let tip = forks.undamaged_tip(wants.damaged());
+                out.send_message(env, peer, &Message::Tip(nonce, tip, is_ready));
                 let mut absent = equivocations.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
                 return absent
                     .try_for_each(|slot| self.serve(env, out, peer, Lookup::Proof(slot), 0));
@@ -220,9 +218,9 @@ impl Server {
         if charged.is_err() || shreds.is_empty() {
             out.send_message(env, peer, &Message::Nothing(nonce));
         } else {
-            shreds
-                .into_iter()
-                .for_each(|shred| out.send(env, peer, Body::Shred(Route::Repair, shred)));
+            for shred in shreds {
+                out.send(env, peer, Body::Shred(Route::Repair, shred));
+            }
         }
         charged
     }
@@ -251,7 +249,7 @@ impl Server {
         bytes: usize,
     ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
-        let rate = env.link_rate.times(0.25).min(MAX_RATE);
+        let rate = env.link_rate.times(LINK_SHARE).min(MAX_RATE);
         let share = Rate(rate.0 / peers(env));
         // The second half of the common burst is kept for light users, so heavy ones cannot shut
         // them out. The lighter may go further into it: a heavy user turns just light again each
@@ -281,7 +279,7 @@ impl Server {
         let asker = self.askers.entry(peer).or_default();
         let header = shred.signed_header();
         let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
-        let last = &mut asker.compared[usize::from(header.number) % 8];
+        let last = &mut asker.compared[usize::from(header.number) % REMEMBERED_COMPARISONS];
         if *last != mark
             && self.open_queries < MAX_OPEN_QUERIES / 2
             && asker.comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST)
@@ -318,11 +316,11 @@ impl Server {
     /// Forgets the peers whose budgets are full, and whose requests could no longer be replayed.
     pub(crate) fn sweep(&mut self, env: &Env) {
         self.askers.retain(|_, asker| {
-            let meters = [asker.spent, asker.favoured, asker.comparisons];
+            let budgets = [asker.spent, asker.favoured, asker.comparisons];
             // A nonce may come early by as much as it may come late.
             env.now <= asker.heard_at + 2 * FRESHNESS
                 || asker.open_queries > 0
-                || meters.iter().any(|meter| !meter.backlog(env.now).is_zero())
+                || budgets.iter().any(|budget| !budget.backlog(env.now).is_zero())
         });
     }
 }

@@ -25,6 +25,9 @@ const MAX_OPEN: usize = 64;
 const ROUND_TRIPS: usize = 31;
 const FIRST_ROUND_TRIPS: usize = 9;
 
+/// How many of the latest polls are looked at to tell whether peers have gone silent.
+const RECENT_POLLS: u32 = 8;
+
 pub(crate) struct StatusPoller {
     wake_at: Time,
     open: VecDeque<(ValidatorIndex, Nonce)>,
@@ -45,9 +48,9 @@ impl StatusPoller {
         Self { wake_at: env.now + delay, open, round_trips, page_from: Slot(0) }
     }
 
-    /// How many of the last eight polls are unanswered, not counting one that has just been sent.
+    /// How many of the [`RECENT_POLLS`] are unanswered, not counting one that has just been sent.
     pub(crate) fn silences(&self, now: Time) -> usize {
-        let ages = PERIOD..9 * PERIOD;
+        let ages = PERIOD..(RECENT_POLLS + 1) * PERIOD;
         self.open.iter().filter(|&&(_, sent)| ages.contains(&(now - sent.time()))).count()
     }
 

@@ -1,0 +1,295 @@
+//! One round of repair: working out which shreds and headers are lacking.
+//!
+//! Every set names the one before it, and a block's id names its last set. So repair is a *walk*
+//! backwards from a known id, which asks for the shreds of each set that is not whole, and for
+//! headers where it cannot see further. Walks start from wanted blocks, and from whatever is known
+//! of a recent slot that is overdue. Everything that comes back is checked against an id that was
+//! known beforehand, so a lying peer costs only time.
+//!
+//! A leader can name ancestors that do not exist, or begin a block and never finish it. So the sets
+//! behind a *hopeless* set, one that no peer seems to have, get only the capacity that other walks
+//! leave over.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_shred::{BlockRef, Header, SetId, Slot};
+
+use crate::chain::deadlines::Deadlines;
+use crate::chain::forks::Forks;
+use crate::equivocation::Equivocations;
+use crate::ingest::assembly::{Assembly, Stage};
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::repair::requests::{RequestKey, Requests};
+use crate::repair::wants::{Reason, Wants};
+use crate::time::{Time, ms};
+use crate::wire::message::Request;
+use crate::wire::shred_bitmap::ShredBitmap;
+
+/// The sets that may be on their way at once: enough to fill a link across the world.
+const WINDOW: usize = 192;
+
+/// How many may be on their way from behind hopeless sets.
+const LEFTOVER_WINDOW: usize = 64;
+
+/// How far one walk looks ahead, and how far all the walks of one round go together.
+const STEPS_PER_WALK: usize = 512;
+const STEPS_PER_ROUND: usize = 4096;
+
+/// The versions of a slot that are fetched without consensus having asked for them.
+pub(super) const MAX_VERSIONS: usize = 4;
+
+/// A slot of which nothing was seen counts as skipped once this many peers have nothing either.
+const REFUSALS_FOR_SKIPPED: u32 = 6;
+
+/// The trees count as still delivering for this long after their last useful shred. That can put
+/// off repair by `LONGEST_TREE_EXTENSION` at most.
+const TREE_SILENCE: Duration = ms(150);
+const LONGEST_TREE_EXTENSION: Duration = ms(400);
+
+/// What repair looks at to find out what is lacking.
+#[derive(Clone, Copy)]
+pub(crate) struct Holdings<'a> {
+    pub(crate) assembly: &'a Assembly,
+    pub(crate) forks: &'a Forks,
+    pub(crate) deadlines: &'a Deadlines,
+    pub(crate) equivocations: &'a Equivocations,
+}
+
+/// A set that a walk visits.
+#[derive(Clone, Copy)]
+struct Step {
+    slot: Slot,
+    /// The set's number; `None` if it is only known to be the last set of its block.
+    number: Option<u16>,
+    set: SetId,
+}
+
+impl Step {
+    fn last_set_of(block: BlockRef) -> Self {
+        Self { slot: block.slot, number: None, set: block.id.into() }
+    }
+}
+
+/// The parts of a round, in order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Priority {
+    /// What consensus or the store vouches for.
+    Asked,
+    /// Everything else. Each walk stops at its first hopeless set.
+    Normal,
+    /// The same, without stopping.
+    Leftover,
+}
+
+pub(super) struct Round<'a> {
+    env: &'a Env,
+    out: &'a mut Outputs,
+    held: Holdings<'a>,
+    /// How long after a slot's end its repair may start.
+    delay: Duration,
+    wants: &'a Wants,
+    catalogue: &'a BTreeMap<SetId, Header>,
+    requests: &'a mut Requests,
+    /// The unseen sets that were visited at [`Priority::Asked`].
+    exempt: BTreeSet<SetId>,
+    /// How many more sets may be requested, and how many more may be visited.
+    window: usize,
+    steps: usize,
+    priority: Priority,
+    /// Whether a wary walk has stopped short.
+    held_back: bool,
+    wake_at: Time,
+}
+
+impl<'a> Round<'a> {
+    pub(super) fn new(
+        env: &'a Env,
+        out: &'a mut Outputs,
+        held: Holdings<'a>,
+        wants: &'a Wants,
+        catalogue: &'a BTreeMap<SetId, Header>,
+        requests: &'a mut Requests,
+    ) -> Self {
+        Self {
+            env,
+            out,
+            held,
+            delay: ms(env.cluster.settings().repair_delay_ms.into()),
+            wants,
+            catalogue,
+            requests,
+            exempt: BTreeSet::new(),
+            window: WINDOW,
+            steps: STEPS_PER_ROUND,
+            priority: Priority::Asked,
+            held_back: false,
+            wake_at: Time::NEVER,
+        }
+    }
+
+    /// Sends the requests that are due. Returns when the next round is needed, and the unseen sets
+    /// that are exempt from [`MAX_VERSIONS`].
+    pub(super) fn run(mut self) -> (Time, BTreeSet<SetId>) {
+        let clock = self.env.clock();
+        let running = clock.slot_at(self.env.now - self.delay).unwrap_or_default();
+        self.wake_at = clock.end(running) + self.delay;
+        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason >= Reason::Asked) {
+            self.block(block, reason);
+        }
+        self.unasked(Priority::Normal, running);
+        if self.held_back {
+            self.window = self.window.min(LEFTOVER_WINDOW);
+            self.unasked(Priority::Leftover, running);
+        }
+        (self.wake_at, self.exempt)
+    }
+
+    /// Repairs the live slots before `running`, and then the blocks that peers or blocks have
+    /// named.
+    fn unasked(&mut self, priority: Priority, running: Slot) {
+        self.priority = priority;
+        let (now, clock) = (self.env.now, self.env.clock());
+        let ended = (0..running.0).rev().map(Slot);
+        ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| self.slot(slot));
+        // Any of these may be imaginary, so none may always be first in line for the pace.
+        let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
+        self.out.rng.shuffle(&mut wants);
+        for (block, reason) in wants {
+            self.block(block, reason);
+        }
+    }
+
+    /// Whether the trees of `slot` are unlikely to bring more. If not, comes back when they are.
+    fn trees_are_done(&mut self, slot: Slot) -> bool {
+        let due = self.env.clock().end(slot) + self.delay;
+        let quiet = (self.held.assembly.fed_by_tree(slot) + TREE_SILENCE)
+            .clamp(due, due + LONGEST_TREE_EXTENSION);
+        let before_start = self.env.clock().start(slot) < self.env.started;
+        let done = self.env.now >= quiet || before_start || self.held.equivocations.has(slot);
+        if !done {
+            self.wake_at = self.wake_at.min(quiet);
+        }
+        done
+    }
+
+    /// Repairs a recent slot from what is known of it. Of an equivocated one, only the versions
+    /// that the chain needs are worth fetching.
+    fn slot(&mut self, slot: Slot) {
+        let Holdings { assembly, forks, deadlines, equivocations } = self.held;
+        let pointless =
+            deadlines.is_settled(slot) || forks.is_final(slot) || equivocations.has(slot);
+        if pointless || !self.trees_are_done(slot) {
+            return;
+        }
+        let latest = assembly.sets(slot).next_back().map(|set| set.header);
+        let refused = self.requests.refusals(RequestKey::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
+        if latest.map_or(!refused && !self.env.is_idle(), |header| !header.last) {
+            self.pursue(RequestKey::Tail(slot), Request::Tail(slot));
+        }
+        let mut unvisited = u16::MAX;
+        for header in assembly.sets(slot).rev().map(|set| set.header) {
+            if header.number < unvisited {
+                let start = Step { slot, number: Some(header.number), set: header.id() };
+                unvisited = self.walk(start, slot, |_, _| false).unwrap_or(0).min(header.number);
+            }
+        }
+    }
+
+    /// Repairs a wanted block and, so as not to pay a round trip for each, its lacking ancestors.
+    fn block(&mut self, block: BlockRef, reason: Reason) {
+        let forks = self.held.forks;
+        let room = |slot| reason >= Reason::Asked || forks.versions(slot) < MAX_VERSIONS;
+        let start = Step::last_set_of(block);
+        if reason == Reason::Damaged {
+            self.walk(start, block.slot, |_, _| false);
+        } else if room(block.slot) && self.trees_are_done(block.slot) {
+            let oldest = forks.root().map_or(Slot(0), |root| root.slot.next());
+            self.walk(start, oldest, |round, parent| {
+                let is_new = forks.lacks(parent) && round.wants.reason(parent) < Some(reason);
+                is_new && room(parent.slot) && round.trees_are_done(parent.slot)
+            });
+        }
+    }
+
+    /// Walks back from `start`, into each parent that `enter` allows. Returns the number of the
+    /// last set that it could see, unless it was held back.
+    fn walk(
+        &mut self,
+        start: Step,
+        oldest: Slot,
+        enter: impl Fn(&mut Self, BlockRef) -> bool,
+    ) -> Option<u16> {
+        let (mut step, mut reached) = (start, None);
+        for _ in 0..STEPS_PER_WALK.min(self.steps) {
+            self.steps -= 1;
+            let Some(header) = self.visit(step, oldest) else { break };
+            if self.priority == Priority::Normal
+                && self.requests.is_hopeless(RequestKey::Shreds(step.slot, step.set))
+            {
+                self.held_back = true;
+                return None;
+            }
+            reached = Some(header.number);
+            step = match header.number.checked_sub(1) {
+                Some(number) => {
+                    Step { slot: header.slot, number: Some(number), set: header.previous }
+                }
+                None => match header.parent().filter(|&parent| enter(self, parent)) {
+                    Some(parent) => Step::last_set_of(parent),
+                    None => break,
+                },
+            };
+        }
+        reached
+    }
+
+    /// Asks for what one set lacks. Returns its header, if there is any use in going on.
+    fn visit(&mut self, Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
+        let known = self.held.assembly.find(slot, number, set);
+        let Some(header) = known.map(|known| **known.header).or(self.catalogue.get(&set).copied())
+        else {
+            self.pursue(RequestKey::Headers(slot, set), Request::Headers { slot, set, oldest });
+            return None;
+        };
+        let cluster = &self.env.cluster;
+        let in_place = header.slot == slot && number.map_or(header.last, |n| n == header.number);
+        if !in_place || !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
+            return None;
+        }
+        if self.priority == Priority::Asked && known.is_none() {
+            self.exempt.insert(set);
+        }
+        // Versions that are never finished take room too.
+        let crowded = self.priority != Priority::Asked
+            && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
+        match known.map(|known| &known.stage) {
+            None if crowded => return None,
+            None => self.fetch(&header, set, ShredBitmap::default()),
+            Some(Stage::PartialSet(partial_set)) => self.fetch(&header, set, partial_set.held),
+            Some(Stage::Invalid) => return None,
+            Some(_) => {}
+        }
+        Some(header)
+    }
+
+    fn fetch(&mut self, header: &Header, set: SetId, held: ShredBitmap) {
+        if self.window == 0 {
+            return;
+        }
+        let (slot, have) = (header.slot, held.count());
+        let enough = self.requests.allow_for_loss(header.shape.data() - have);
+        let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
+        let key = RequestKey::Shreds(slot, set);
+        self.pursue(key, Request::Shreds { slot, set, held, count });
+        // A set that nobody seems to have takes no room, or it could block those behind it.
+        if have > 0 || self.requests.is_awaited(key) {
+            self.window -= 1;
+        }
+    }
+
+    fn pursue(&mut self, key: RequestKey, request: Request) {
+        self.wake_at = self.wake_at.min(self.requests.pursue(self.env, self.out, key, request));
+    }
+}
