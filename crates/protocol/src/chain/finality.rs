@@ -101,7 +101,7 @@ impl Finality {
         forks: &mut Forks,
         path: &[BlockRef],
     ) {
-        self.writing = None;
+        assert_eq!(self.writing.take(), path.last().copied(), "the store confirmed another root");
         for block in path {
             self.waiting.remove(block);
             out.emit(Event::Rooted(*block));
@@ -132,7 +132,14 @@ impl Finality {
     }
 
     /// Prunes a loser that the store was given again after the root had passed it.
-    pub(crate) fn prune_again(&mut self, env: &Env, out: &mut Outputs, loser: BlockRef) {
+    pub(crate) fn prune_again(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        loser: BlockRef,
+    ) {
+        assert!(!forks.keeps(loser), "D2: {loser} has not lost, and must not be pruned");
         self.pruning.add(env, out, vec![loser]);
     }
 

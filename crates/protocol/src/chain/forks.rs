@@ -128,11 +128,14 @@ impl Forks {
         let entries = std::iter::successors(self.blocks.get(&block), parent);
         let mut path = Vec::from_iter(entries.map(|entry| entry.info.block));
         path.reverse();
+        debug_assert!(path.first().is_none_or(|first| self.blocks[first].info.parent == self.root));
         path
     }
 
     /// Adds a block, and returns those that it connects, parents first.
     pub(crate) fn insert(&mut self, info: BlockInfo) -> Vec<BlockRef> {
+        assert!(self.lacks(info.block), "I6: {} is already held, or is final", info.block);
+        debug_assert!(info.parent.is_none_or(|parent| parent.slot < info.block.slot));
         self.blocks.insert(info.block, Entry { info, connected: false });
         if self.is_connected(info.parent) { self.connect_from(info.block.slot) } else { Vec::new() }
     }
@@ -162,7 +165,13 @@ impl Forks {
     /// Moves the root along `path`, which may be empty, and removes and returns the losers.
     pub(crate) fn advance(&mut self, path: &[BlockRef]) -> Vec<BlockRef> {
         for block in path {
-            self.blocks.remove(block);
+            let entry = self.blocks.remove(block);
+            let parent = entry.map(|entry| entry.info.parent);
+            debug_assert_eq!(
+                parent,
+                Some(self.root),
+                "D1: {block} is not a held child of the root"
+            );
             self.root = Some(*block);
         }
         let Some(root) = self.root else { return Vec::new() };

@@ -55,6 +55,7 @@ impl Pruning {
         batch: &[BlockRef],
         result: Result<(), WriteFailed>,
     ) {
+        debug_assert!(self.began.is_some(), "no batch was with the store");
         let now = env.now;
         let took = now - self.began.take().unwrap_or(now);
         self.rest_until = now + (took * PAUSE_FACTOR).min(LONGEST_PAUSE);

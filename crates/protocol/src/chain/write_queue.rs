@@ -52,6 +52,7 @@ impl WriteQueue {
         result: Result<(), WriteFailed>,
     ) {
         if let Write::Set(set) = write {
+            debug_assert!(self.queued_bytes >= set.data().len(), "the set was never queued");
             self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len());
         }
         let took_space = !matches!(write, Write::Prune(_) | Write::Discard(_) | Write::Void(_));

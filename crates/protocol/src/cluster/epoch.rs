@@ -171,6 +171,7 @@ impl Epoch {
             Some(*sum)
         });
         let stake_so_far = stake_so_far.collect();
+        assert!(members.first().is_some_and(|member| member.stake > 0), "the epoch has no stake");
         let leaders = spec.leaders.iter().map(index_of).collect();
         Self { spec, members, ranks, stake_so_far, leaders }
     }

@@ -221,6 +221,7 @@ impl Equivocations {
 
     /// Tries the failed writes again, and drops the halves that nothing followed.
     pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
+        debug_assert!(self.unsaved() <= MAX_UNSAVED && self.untold.is_subset(&self.proven));
         self.waiting.extend(self.failed.drain(..));
         self.write_next(out);
         self.halves.retain(|_, waiting| {

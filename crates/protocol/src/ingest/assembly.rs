@@ -112,6 +112,7 @@ impl SlotState {
     fn block(&self, last: &SetState) -> Option<(BlockInfo, Vec<SetId>)> {
         let chain = Vec::from_iter(self.chain(last).take_while(|set| set.stage.is_whole()));
         let first = chain.last().filter(|set| set.header.number == 0)?;
+        assert_eq!(chain.len(), usize::from(last.header.number) + 1, "I5: a set is missing");
         let len = chain.iter().map(|set| set.header.len).sum();
         let info = BlockInfo { block: last.header.block()?, parent: first.header.parent(), len };
         Some((info, chain.iter().rev().map(|set| set.header.id()).collect()))
@@ -229,10 +230,14 @@ impl Assembly {
         let state = self.slots.get_mut(&header.slot).expect("the set is known");
         let set = state.get_mut(header.number, header.id()).expect("the set is known");
         let Stage::PartialSet(partial_set) = &mut set.stage else { return InsertOutcome::Spare };
+        debug_assert!(!set.claimed, "a block claims a set that is not whole");
         let outcome = add(out, partial_set);
         match outcome {
             InsertOutcome::Spare => return outcome,
-            InsertOutcome::Rebuilt(_) => set.stage = Stage::Writing,
+            InsertOutcome::Rebuilt(ref coded) => {
+                assert_eq!(coded.header().id(), header.id(), "I3: another set was rebuilt");
+                set.stage = Stage::Writing;
+            }
             InsertOutcome::Invalid => set.stage = Stage::Invalid,
             InsertOutcome::New | InsertOutcome::Recheck(_) => {}
         }

@@ -17,7 +17,7 @@ use crate::time::Time;
 use crate::wire::freshness;
 use crate::wire::message::Message;
 use crate::wire::nonce::Nonce;
-use crate::wire::packet::Body;
+use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES};
 
 /// What IPv4 and UDP add to each datagram.
 pub(crate) const IP_UDP_BYTES: usize = 28;
@@ -65,6 +65,7 @@ impl Outputs {
 
     fn transmit(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
         let packet = self.auth.seal(to, freshness::to_wire(body, env.cluster.clock().wall));
+        debug_assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES, "the datagram would be fragmented");
         self.link.charge(env.now, env.link_rate.time_for(packet.wire_len() + IP_UDP_BYTES));
         self.count(Counter::SentPackets);
         self.count_many(Counter::SentBytes, packet.wire_len());

@@ -95,7 +95,7 @@ impl Protocol {
         }
         if !self.forks.lacks(block) {
             // It was pruned while it was being mended.
-            return self.finality.prune_again(env, out, block);
+            return self.finality.prune_again(env, out, &self.forks, block);
         }
         self.deadlines.settle(block.slot);
         if !self.assembly.was_repaired(block) && Some(env.cluster.leader(block.slot)) != env.me {

@@ -145,6 +145,7 @@ impl Repair {
         for id in self.catalogue_order.drain(..excess) {
             self.catalogue.remove(&id);
         }
+        assert_eq!(self.catalogue.len(), self.catalogue_order.len());
         self.schedule_round(env.now);
         Ok(())
     }

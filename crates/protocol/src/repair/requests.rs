@@ -224,6 +224,7 @@ impl Requests {
         let request = Message::Request(nonce, request).encode();
         asked.iter().for_each(|&peer| out.send(env, peer, request.clone()));
         out.count_many(Counter::RepairRequests, asked.len());
+        debug_assert!(asked.iter().all(|&peer| Some(peer) != env.me), "a node asked itself");
         let awaited = asked.clone();
         let (packets_asked, packets_got) = (packets, 0);
         let next =

@@ -301,6 +301,7 @@ impl Server {
     fn query(&mut self, out: &mut Outputs, peer: ValidatorIndex, lookup: Lookup) {
         self.open_queries += 1;
         self.extra_reads += lookup.extra_reads();
+        assert!(self.open_queries <= MAX_OPEN_QUERIES && self.extra_reads <= MAX_EXTRA_READS);
         self.askers.entry(peer).or_default().open_queries += 1;
         out.query(Query { peer, lookup });
     }
@@ -315,6 +316,10 @@ impl Server {
 
     /// Forgets the peers whose budgets are full, and whose requests could no longer be replayed.
     pub(crate) fn sweep(&mut self, env: &Env) {
+        debug_assert_eq!(
+            self.open_queries,
+            self.askers.values().map(|it| it.open_queries).sum::<usize>()
+        );
         self.askers.retain(|_, asker| {
             let budgets = [asker.spent, asker.favoured, asker.comparisons];
             // A nonce may come early by as much as it may come late.
