@@ -1,10 +1,12 @@
-//! Reports each slot missing that is not settled in time. It runs by the slot clock alone, so it
-//! works for skipped slots, and on a node that hears nothing.
+//! Reports a slot as missing if it is not *settled* (complete or invalid) by its deadline (T1).
+//! Reports go by the slot clock alone, so they also cover skipped slots, and a node that hears
+//! nothing.
 //!
-//! A report cannot be taken back, so a step of the wall clock is not believed at once. The evidence
-//! for a clock is a broadcast block that arrives when that clock says it should. The new clock is
-//! adopted as soon as a block bears it out, or else when it has stood for some time. Until then
-//! reports go by the old clock if recent blocks bore that out, and otherwise they wait.
+//! A report cannot be taken back, so a step of the wall clock is not believed at once. A clock is
+//! *confirmed* by a broadcast block that arrives when that clock says it should. The new clock is
+//! adopted as soon as a block confirms it, or else when it has not stepped again for some time.
+//! Until then, reports go by the old clock if recent blocks confirmed that clock, and otherwise
+//! they wait.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -22,24 +24,25 @@ use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
 /// After a long pause, the overdue slots are reported this many at a time.
 const REPORTS_PER_TICK: usize = 1024;
 
-/// A block bears out a clock if it completes no later than this after its slot's end.
+/// A block confirms a clock if it completes no later than this after its slot's end.
 const BLOCK_DELAY: Duration = ms(1000);
 
-/// For how long after such a block a clock is preferred to a newer one that has no evidence.
+/// How long a confirmed clock is preferred to a newer clock that no block has confirmed.
 const CONFIRMATION_LIFETIME: Duration = ms(60_000);
 
-/// How long a new clock must stand to be adopted, if there is no evidence for the old one either.
+/// How long a new clock must go without another step to be adopted, if the old clock is not
+/// confirmed either.
 const SETTLING_TIME: Duration = ms(2500);
 
-/// How far back the slots that a forward step skipped are reported at once: under a clock that a
-/// block has borne out, and under one that has merely stood. Earlier ones wait for the root.
+/// A forward step skips slots. They are still reported if they fell due within this time, which is
+/// longer if a block has confirmed the new clock.
 const CONFIRMED_LOOKBACK: Duration = ms(60_000);
 const UNCONFIRMED_LOOKBACK: Duration = SETTLING_TIME;
 
 pub(crate) struct Deadlines {
     /// The clock that the reports go by.
     clock: SlotClock,
-    /// Until when blocks vouch for `clock`.
+    /// When the last block's confirmation of `clock` expires.
     confirmed_until: Time,
     /// When the wall clock last stepped, for as long as it disagrees with `clock`.
     stepped_at: Option<Time>,
@@ -54,7 +57,7 @@ pub(crate) struct Deadlines {
 }
 
 impl Deadlines {
-    /// Answers for the slots whose deadlines are still to come.
+    /// Starts with the first slot whose deadline is still to come.
     pub(crate) fn new(env: &Env, recovered: &Recovered) -> Self {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
@@ -69,7 +72,7 @@ impl Deadlines {
         }
     }
 
-    /// Returns whether the slot was unsettled until now.
+    /// Marks `slot` as complete or invalid. Returns whether it was unsettled until now.
     pub(crate) fn settle(&mut self, slot: Slot) -> bool {
         self.settled.insert(slot)
     }
@@ -113,7 +116,8 @@ impl Deadlines {
         self.clock
     }
 
-    /// The wall clock has stepped. A small step, or one that undoes the last, is taken at once.
+    /// Notes a step of the wall clock. A small step, or one that undoes the last, is adopted at
+    /// once.
     pub(crate) fn follow_clock(&mut self, env: &Env) {
         if env.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
             (self.clock, self.stepped_at) = (env.clock(), None);
@@ -122,7 +126,8 @@ impl Deadlines {
         }
     }
 
-    /// Another leader's block of `slot` has just been completed without repair.
+    /// Notes that another leader's block of `slot` has just been completed without repair, which
+    /// may confirm the wall clock.
     pub(crate) fn note_broadcast(&mut self, env: &Env, forks: &Forks, slot: Slot) {
         let expected =
             env.clock().start(slot) - CLOCK_TOLERANCE..env.clock().end(slot) + BLOCK_DELAY;
@@ -137,7 +142,8 @@ impl Deadlines {
         let Some(stepped_at) = self.stepped_at.take() else { return };
         let before = std::mem::replace(&mut self.clock, env.clock());
         if self.clock.wall < before.wall {
-            // The slots that began after the step are owed an answer, even if they had one early.
+            // The slots that began after the step are reported again, even if the fast clock had
+            // them reported early.
             let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
             let after_step = self.clock.next_after(stepped_at);
             self.next = self.next.min(after_step.max(after_root));

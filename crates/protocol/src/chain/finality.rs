@@ -1,4 +1,5 @@
-//! Moving the root: check that it stays on one chain, make it durable, and only then prune.
+//! Moving the root. A new root must descend from the current one (D1). It is made durable first,
+//! and only then are the losing forks pruned (D2).
 
 use std::collections::BTreeSet;
 
@@ -13,14 +14,15 @@ use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::time::Time;
 
-/// Roots that wait for blocks. Beyond this the oldest is forgotten: a later one covers it.
+/// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
+/// forgotten, since writing a later root makes its ancestors durable too.
 const MAX_WAITING: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Finality {
     /// The roots that consensus has asked for, and that are not durable yet.
     waiting: BTreeSet<BlockRef>,
-    /// The one that is being written.
+    /// The root that the store is writing. Only one is written at a time.
     writing: Option<BlockRef>,
     pruning: Pruning,
 }
@@ -36,11 +38,13 @@ impl Finality {
         self.waiting.iter().map(|root| root.slot).find(|&slot| Some(slot) > tip)
     }
 
-    /// The latest root that is certain to be written.
+    /// The latest pending root whose blocks are all held, and which is therefore certain to be
+    /// written.
     pub(crate) fn promised(&self, forks: &Forks) -> Option<BlockRef> {
         self.waiting.iter().copied().rfind(|&root| forks.is_connected(Some(root)))
     }
 
+    /// Accepts `asked` as the next root, unless it conflicts with the root or with a pending one.
     pub(crate) fn set_root(
         &mut self,
         env: &Env,
@@ -83,7 +87,8 @@ impl Finality {
         if self.writing.is_some() {
             return;
         }
-        // The earliest decides the chain; go as far along it as has been asked.
+        // The earliest pending root decides which fork wins. Write the latest that descends from
+        // it.
         let ready = self.waiting.iter().filter(|&&root| forks.is_connected(Some(root)));
         let Some(earliest) = ready.clone().next() else { return };
         let mut paths = ready.rev().map(|&root| forks.path_to(root));
@@ -93,7 +98,8 @@ impl Finality {
         }
     }
 
-    /// The store has made `path` durable.
+    /// Moves the root along `path`, which the store has made durable, and starts pruning the
+    /// losers.
     pub(crate) fn rooted(
         &mut self,
         env: &Env,
@@ -118,6 +124,7 @@ impl Finality {
         }
     }
 
+    /// Notes that the store failed to write the root. The next sweep tries again.
     pub(crate) fn root_failed(&mut self) {
         self.writing = None;
     }

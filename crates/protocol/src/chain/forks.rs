@@ -1,4 +1,7 @@
 //! The tree of completed blocks above the root. Their bytes are on disk, not here.
+//!
+//! A block is *connected* if all its ancestors back to the root are held. It is a *loser* if the
+//! root has moved to a chain that does not include it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,17 +9,18 @@ use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::io::storage::BlockInfo;
 
-/// How many losers are remembered after the root has passed them, for reads that were under way.
+/// How many losers are remembered after the root has passed their slots. A read or write that was
+/// under way may still name one, and it must not be mistaken for a rooted block.
 const REMEMBERED_LOSERS: usize = 1024;
 
 /// Where following a block's parents leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trace {
-    /// To the root.
+    /// The parents lead to the root.
     Connected,
-    /// To a block that is not held.
+    /// The parents lead to this block, which is not held.
     Lacks(BlockRef),
-    /// Past the root: the block can never be rooted.
+    /// The parents lead past the root, so the block can never be rooted.
     Lost,
 }
 
@@ -25,12 +29,12 @@ struct Entry {
     connected: bool,
 }
 
-/// Holds a few versions of each slot above the root, so moving the root is what bounds it.
+/// Repair limits the versions of each slot, so the size is bounded as long as the root moves.
 pub(crate) struct Forks {
     root: Option<BlockRef>,
     /// In slot order, so every parent comes before its children.
     blocks: BTreeMap<BlockRef, Entry>,
-    /// The pruned blocks whose slots are above the root, and the latest of the others.
+    /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
 }
 
@@ -56,7 +60,8 @@ impl Forks {
         self.iter().rfind(|(_, connected)| *connected).map(|(info, _)| info.block).or(self.root)
     }
 
-    /// The latest connected block that is not `damaged`, and has no such ancestor above the root.
+    /// The latest connected block that is not `damaged`, and that has no damaged ancestor above the
+    /// root.
     pub(crate) fn undamaged_tip(
         &self,
         damaged: impl Iterator<Item = BlockRef>,
@@ -90,7 +95,8 @@ impl Forks {
         !(self.holds(block) || self.is_final(block.slot) || self.losers.contains(&block))
     }
 
-    /// Whether `block`, which the store has lately had, is one that it is to keep.
+    /// Whether the store should go on holding `block`, which it is known to have held lately. Such
+    /// a block at or below the root is on the rooted chain, unless it is a remembered loser.
     pub(crate) fn keeps(&self, block: BlockRef) -> bool {
         self.holds(block) || (self.is_final(block.slot) && !self.losers.contains(&block))
     }
@@ -100,10 +106,12 @@ impl Forks {
         self.blocks.range(first_of(slot)..).take_while(|(block, _)| block.slot == slot).count()
     }
 
+    /// Whether `block` is the root or is connected to it. `None` stands for genesis.
     pub(crate) fn is_connected(&self, block: Option<BlockRef>) -> bool {
         block == self.root || block.and_then(|b| self.blocks.get(&b)).is_some_and(|e| e.connected)
     }
 
+    /// Follows the parents of `block` as far as they are held.
     pub(crate) fn trace(&self, block: BlockRef) -> Trace {
         let mut reached = Some(block);
         while !self.is_connected(reached) {
@@ -132,7 +140,7 @@ impl Forks {
         path
     }
 
-    /// Adds a block, and returns those that it connects, parents first.
+    /// Adds a block, and returns the blocks that have become connected, parents first.
     pub(crate) fn insert(&mut self, info: BlockInfo) -> Vec<BlockRef> {
         assert!(self.lacks(info.block), "I6: {} is already held, or is final", info.block);
         debug_assert!(info.parent.is_none_or(|parent| parent.slot < info.block.slot));
@@ -151,6 +159,7 @@ impl Forks {
         gone
     }
 
+    /// Connects whatever can be connected from `slot` on, and returns those blocks, parents first.
     fn connect_from(&mut self, slot: Slot) -> Vec<BlockRef> {
         let entries = self.blocks.range(first_of(slot)..).map(|(_, entry)| entry);
         let mut loose = Vec::from_iter(entries.filter(|e| !e.connected).map(|entry| entry.info));
@@ -192,7 +201,7 @@ impl Forks {
     }
 }
 
-/// Sorts before every block of `slot`.
+/// A key that sorts before every block of `slot`.
 pub(crate) fn first_of(slot: Slot) -> BlockRef {
     BlockRef { slot, id: BlockId::default() }
 }

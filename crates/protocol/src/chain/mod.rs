@@ -1,5 +1,5 @@
-//! The completed blocks: the tree of forks, the root, pruning, the reports of missing slots, and the
-//! state of the store that holds them.
+//! The completed blocks: the tree of forks, the root, pruning, the reports of missing slots, and
+//! the state of the store that holds them.
 
 pub(crate) mod deadlines;
 pub(crate) mod finality;

@@ -1,8 +1,9 @@
-//! Dropping the losing forks from the store, no faster than it can bear.
+//! Dropping the losing forks from the store, slowly enough not to delay new blocks.
 //!
-//! Freeing a large file can keep a disk busy for long, and twenty at once would hold up the blocks
-//! that are arriving. So losers go a few at a time, and after each batch the store is left alone
-//! for several times as long as that took. An idle disk is done at once, and a busy one is spared.
+//! Freeing a large file can keep a disk busy for a long time, and twenty at once would hold up the
+//! blocks that are arriving. So losers are pruned in small batches, and each batch is followed by a
+//! pause several times as long as the batch took. An idle disk finishes at once, and a busy disk
+//! spends most of its time on other writes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,17 +15,18 @@ use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::time::{Time, ms};
 
-/// The pause after a batch, as a multiple of the time that it took, and at most.
+/// The pause after a batch is this multiple of the time that the batch took, up to `LONGEST_PAUSE`.
 const PAUSE_FACTOR: u32 = 8;
 const LONGEST_PAUSE: Duration = ms(500);
 
-/// A batch is this share of the losers that wait, so that they cannot pile up without bound.
+/// A batch is one part in this many of the waiting losers. Batches grow with the backlog, so the
+/// backlog cannot grow without bound.
 const BATCHES: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct Pruning {
     losers: VecDeque<BlockRef>,
-    /// When the batch that is with the store was given to it.
+    /// When the current batch was handed to the store; `None` between batches.
     began: Option<Time>,
     rest_until: Time,
 }
@@ -47,7 +49,7 @@ impl Pruning {
         }
     }
 
-    /// Takes the store's answer. A batch that failed is tried again.
+    /// Handles the store's answer for a batch. A batch that failed is tried again.
     pub(crate) fn handle_write_result(
         &mut self,
         env: &Env,

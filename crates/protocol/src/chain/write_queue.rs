@@ -1,4 +1,5 @@
-//! How the store is doing: whether it keeps up, and whether its writes work.
+//! Tracks the writes that wait for the store: whether the store keeps up, and whether its writes
+//! succeed.
 
 use std::time::Duration;
 
@@ -10,16 +11,18 @@ use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::time::{Time, ms};
 
-/// The block bytes that may wait for the disk. More are dropped, and fetched again later.
+/// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
+/// later.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
-/// How long after a failure the disk is left alone.
+/// After a failed write, repair fetches nothing for this long. Only a write that succeeds later
+/// than this ends the disk fault.
 const FAILURE_BACKOFF: Duration = ms(500);
 
 #[derive(Default)]
 pub(crate) struct WriteQueue {
     queued_bytes: usize,
-    /// While there is a fault, when the latest write failed.
+    /// When the latest write failed; `None` unless there is a disk fault.
     failed_at: Option<Time>,
 }
 
@@ -28,13 +31,14 @@ impl WriteQueue {
         self.failed_at.is_some()
     }
 
-    /// Whether it is worth fetching more for the store to keep.
+    /// Whether repair should fetch more. It stops at a quarter of the queue's limit, to leave room
+    /// for the blocks that the trees bring.
     pub(crate) fn has_room(&self, now: Time) -> bool {
         self.queued_bytes < MAX_QUEUED_BYTES / 4
             && self.failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
     }
 
-    /// Hands a set to the store, unless that is too far behind.
+    /// Hands a set to the store, unless the store is too far behind. Returns whether it did.
     pub(crate) fn offer(&mut self, out: &mut Outputs, set: Set) -> bool {
         let taken = self.queued_bytes < MAX_QUEUED_BYTES;
         if taken {

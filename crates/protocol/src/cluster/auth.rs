@@ -1,7 +1,7 @@
-//! Hop authentication: each packet carries a MAC under a key that only its two ends know.
+//! Hop authentication: each packet carries a MAC under a key that only its two ends know (I1).
 //!
-//! The MAC has no nonce, so there is none to repeat after a restart. A replayed packet is
-//! therefore authentic, and every handler must be safe against seeing it again.
+//! The MAC has no nonce, so there is no nonce that a restart could repeat. A replayed packet is
+//! therefore authentic, and every handler must be safe against seeing a packet again.
 
 use std::hash::Hasher;
 use std::sync::{Arc, Mutex};
@@ -15,9 +15,9 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::time::Time;
 use crate::wire::packet::{Body, KeyPrefix, Packet, WIRE_VERSION};
 
-/// How many of the members that share a prefix are tried for one packet, besides those that are
-/// known to hold their keys. Anyone can list many keys that start like another's, and then send
-/// junk.
+/// A packet names its sender by a key prefix. If several members share that prefix, this many of
+/// them are tried for one packet, besides those known to hold their secret keys. The limit is
+/// needed because anyone can list many keys that start like another's, and then send junk.
 const NAMESAKES_TRIED: usize = 16;
 
 /// The key that two validators share.
@@ -37,7 +37,7 @@ pub fn pair_key(cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> PairKe
 #[derive(Clone)]
 pub struct Authenticator {
     prefix: KeyPrefix,
-    /// By validator index.
+    /// The key shared with each validator, by validator index.
     keys: Arc<[PairKey]>,
     /// Of the members that share a prefix, those that have sealed a packet. Finding even three
     /// secret keys with one prefix takes 2^43 tries, so each list stays short.
@@ -66,7 +66,8 @@ impl Authenticator {
         Packet { sender: self.prefix, tag: tag(&self.keys[to.get()], self.prefix, &body), body }
     }
 
-    /// Who sealed `packet` for this validator, if any other member of `cluster` did.
+    /// The member of `cluster` that sealed `packet` for this validator; `None` if the packet is not
+    /// authentic.
     pub fn open(&self, cluster: &Cluster, now: Time, packet: &Packet) -> Option<ValidatorIndex> {
         let from = match cluster.senders(packet.sender) {
             _ if packet.sender == self.prefix => None,
@@ -82,8 +83,9 @@ impl Authenticator {
         packet.tag == tag(key, packet.sender, &packet.body)
     }
 
-    /// Tells members that share a prefix apart by the MAC. The one that joined first is always
-    /// tried. Among very many, the tag picks which others are, so the true one is found in the end.
+    /// Finds which of the members that share a prefix sealed `packet`, by trying their keys. The
+    /// member that joined first is always tried. Among very many, the tag picks which others are
+    /// tried, so one of the true sender's packets is soon recognized.
     fn find_sealer(&self, namesakes: &[ValidatorIndex], packet: &Packet) -> Option<ValidatorIndex> {
         let sealed_it = |member: &ValidatorIndex| self.is_sealed_by(*member, packet);
         let mut key_holders = self.key_holders.lock().expect("no holder panics");
@@ -98,7 +100,8 @@ impl Authenticator {
     }
 }
 
-/// Covering the sender fixes the direction, so a packet cannot be reflected back at it.
+/// The MAC of a packet. It covers the sender's prefix, so a packet cannot be reflected back at its
+/// sender.
 fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
     let mut mac = SipHasher24::new_with_key(key);
     mac.write(&sender.0.to_le_bytes());

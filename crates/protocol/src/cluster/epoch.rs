@@ -6,14 +6,15 @@ use std::net::SocketAddr;
 use kestrel_shred::{ClusterId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
-/// A validator's place in the validator file. Those who join later follow, in order of joining.
+/// A validator's position in the validator file. Validators that join later are numbered on, in
+/// order of joining.
 ///
-/// It is never sent or signed, so nodes need not agree on it.
+/// The index is never sent or signed, so nodes need not agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ValidatorIndex(pub u32);
 
 impl ValidatorIndex {
-    /// The index, for looking up.
+    /// The index as a `usize`, for indexing a table.
     pub fn get(self) -> usize {
         self.0 as usize
     }
@@ -23,19 +24,20 @@ impl ValidatorIndex {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Validator {
-    /// Its identity.
+    /// The validator's identity.
     pub key: PublicKey,
-    /// Its stake. With none it is a follower: it gets every block, and never leads or relays.
+    /// The validator's stake. With no stake it is a follower, which gets every block, and never
+    /// leads or relays.
     pub stake: u64,
-    /// Where it receives UDP.
+    /// Where the validator receives UDP.
     pub address: SocketAddr,
-    /// Its link's capacity each way, in Mbit/s; 0 if it is not to be limited.
+    /// The capacity of the validator's link in each direction, in Mbit/s; 0 for no limit.
     #[serde(default)]
     pub link_mbit: u32,
 }
 
-/// A validator set as consensus gives it. It holds from `first_slot` until the next one's, and
-/// never beyond its `last_slot`.
+/// A validator set as consensus gives it. It governs the slots from `first_slot` until the next
+/// epoch starts, and never beyond its `last_slot`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EpochSpec {
@@ -49,7 +51,8 @@ pub struct EpochSpec {
     /// may list them as the validator file does.
     #[serde(alias = "validator")]
     pub validators: Vec<Validator>,
-    /// Who leads each slot from `first_slot` on, repeated; if empty, leaders are drawn by stake.
+    /// The leaders of the slots from `first_slot` on, as a list that repeats. If it is empty,
+    /// leaders are drawn by stake.
     #[serde(default)]
     pub leaders: Vec<PublicKey>,
 }
@@ -71,17 +74,18 @@ pub enum BadEntry {
     UnusableKey(PublicKey),
 }
 
-/// Names one epoch exactly, so that a node which has lost it knows it when it is given again.
+/// Identifies one epoch exactly, so that a node which has lost the epoch can recognize it when it
+/// is given again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EpochDigest {
     /// The epoch's first slot.
     pub first_slot: Slot,
-    /// A hash of the rest of it.
+    /// A hash of the epoch's other fields.
     pub hash: [u8; 16],
 }
 
 impl EpochSpec {
-    /// Its digest.
+    /// The epoch's digest.
     pub fn digest(&self) -> EpochDigest {
         let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
         hasher.update(&self.last_slot.map_or(u64::MAX, |slot| slot.0).to_le_bytes());
@@ -95,7 +99,7 @@ impl EpochSpec {
         EpochDigest { first_slot: self.first_slot, hash }
     }
 
-    /// What is wrong with its entries, for warning an operator.
+    /// What is wrong with the epoch's entries, for warning an operator.
     pub fn bad_entries(&self) -> Vec<BadEntry> {
         let (mut keys, mut addresses, mut bad) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         for &Validator { key, address, .. } in &self.validators {
@@ -127,7 +131,7 @@ impl EpochSpec {
 /// A member of an epoch.
 #[derive(Clone, Copy, Debug)]
 pub struct Member {
-    /// Who it is.
+    /// The member's validator index.
     pub index: ValidatorIndex,
     /// Its stake in this epoch.
     pub stake: u64,
@@ -137,12 +141,13 @@ pub struct Member {
     pub address: SocketAddr,
 }
 
-/// A checked validator set. A member's *rank* is its place by falling stake, then by rising key.
+/// A checked validator set. A member's *rank* is its position when members are sorted by falling
+/// stake, and then by rising key.
 #[derive(Debug)]
 pub struct Epoch {
     spec: EpochSpec,
     members: Vec<Member>,
-    /// By validator index.
+    /// The rank of each member, by validator index.
     ranks: Vec<Option<u32>>,
     /// By rank: the stake of this member and all before it.
     stake_so_far: Vec<u128>,

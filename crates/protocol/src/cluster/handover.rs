@@ -8,8 +8,9 @@ use crate::cluster::Cluster;
 
 /// The leader schedule before and after one epoch is added.
 ///
-/// Whatever a node holds of a slot was checked against that slot's leader at the time. So when a
-/// slot changes hands, all that is held of it was signed by someone who does not lead it.
+/// Whatever a node holds of a slot was checked against the leader that the node then knew for that
+/// slot. So when a slot *changes hands*, everything that the node holds of it was signed by someone
+/// who does not lead it.
 #[derive(Clone)]
 pub struct Handover {
     first_slot: Slot,
@@ -23,8 +24,8 @@ impl Handover {
         Self { first_slot, before, after }
     }
 
-    /// Whether the epoch changes who leads `slot`. One that was lost and is given again changes
-    /// nothing, since what is held of its slots was checked against it.
+    /// Whether the epoch changes who leads `slot`. An epoch that was lost and is given again
+    /// changes nothing, since what the node holds of its slots was checked against that very epoch.
     pub fn changes(&self, slot: Slot) -> bool {
         slot >= self.first_slot
             && !self.before.lost_epochs().any(|lost| lost == self.first_slot)

@@ -18,7 +18,7 @@ use crate::cluster::settings::{BadSettings, Settings};
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::packet::KeyPrefix;
 
-/// The epochs that may wait for the disk. Each holds a copy of the cluster's keys.
+/// The most epochs that may wait for the disk. Each holds a copy of the cluster's keys.
 pub(crate) const MAX_WAITING_EPOCHS: usize = 64;
 
 /// The largest block that any cluster may allow.
@@ -30,18 +30,19 @@ const MIN_SLOT_MS: u32 = 10;
 /// The most members of one epoch, followers included.
 pub const MAX_VALIDATORS: usize = 1 << 16;
 
-/// How long a validator that has left is still heard, so that its last blocks can be finished.
+/// How long packets are still accepted from a validator that has left, so that its last blocks can
+/// be finished.
 const REMOVED_VALIDATOR_GRACE: std::time::Duration = ms(60_000);
 
 /// The file that defines a cluster. Every node must be given the same one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorFile {
-    /// Tells this cluster from all others.
+    /// Distinguishes this cluster from all others. Every signature covers it.
     pub cluster: ClusterId,
     /// When slot 0 starts, in milliseconds since the Unix epoch.
     pub genesis_unix_ms: u64,
-    /// The length of a slot.
+    /// The length of a slot, in milliseconds.
     #[serde(default = "ValidatorFile::default_slot_ms")]
     pub slot_ms: u32,
     /// The largest block, up to [`MAX_BLOCK_BYTES`].
@@ -50,10 +51,11 @@ pub struct ValidatorFile {
     /// The last slot of the first validator set, as [`EpochSpec::last_slot`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_slot: Option<Slot>,
-    /// Who leads each slot, repeated; if empty, leaders are drawn by stake.
+    /// The leaders of the slots from 0 on, as a list that repeats. If it is empty, leaders are
+    /// drawn by stake.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leaders: Vec<PublicKey>,
-    /// The fanout, the coding rule and the rest.
+    /// The protocol's settings, such as the fanout and the coding rule.
     #[serde(default, deserialize_with = "Settings::deserialize_table")]
     pub protocol: Settings,
     /// The first validator set.
@@ -123,14 +125,14 @@ pub struct Cluster {
     clock: SlotClock,
     max_block_bytes: usize,
     settings: Settings,
-    /// In order; the first starts at slot 0.
+    /// The epochs, in order. The first starts at slot 0.
     epochs: Vec<Arc<Epoch>>,
     /// The epochs that the node once had, and must be given again.
     lost: Vec<EpochDigest>,
-    /// Of everyone who was ever a member, by validator index.
+    /// The key of everyone who is a member of any epoch, by validator index.
     keys: Vec<PublicKey>,
     indices: BTreeMap<PublicKey, ValidatorIndex>,
-    /// By validator index: the wall time until which each is heard.
+    /// The wall time until which each validator's packets are accepted, by validator index.
     heard_until: Vec<Time>,
     /// The usable keys that start with each prefix, in order of joining. There is one, unless
     /// somebody has listed a key that is made to look like another.
@@ -171,8 +173,8 @@ impl Cluster {
         }
     }
 
-    /// This cluster with one more epoch, wherever it falls among the others. Giving a known epoch
-    /// again changes nothing. No one entry can have an epoch refused: see
+    /// This cluster with one more epoch, wherever that falls among the others. Adding a known epoch
+    /// again changes nothing. A fault in a single validator's entry never makes this fail: see
     /// [`EpochSpec::bad_entries`].
     pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
         let mut next = self.clone();
@@ -198,8 +200,8 @@ impl Cluster {
         Ok(next)
     }
 
-    /// This cluster, knowing that these epochs exist. Nobody leads their slots until they are
-    /// added.
+    /// This cluster, with a note that the `lost` epochs exist. Nobody leads their slots until they
+    /// are added again.
     pub(crate) fn with_lost_epochs(&self, lost: &[EpochDigest]) -> Self {
         let is_held = |first| self.epoch(first).spec().first_slot == first;
         let lost = lost.iter().copied().filter(|lost| !is_held(lost.first_slot)).collect();
@@ -211,13 +213,13 @@ impl Cluster {
         self.lost.iter().map(|lost| lost.first_slot)
     }
 
-    /// The same validators under other settings, to see what those would do.
+    /// The same validators under other settings, for working out what those settings would do.
     pub fn with_settings(&self, settings: Settings) -> Result<Self, BadSettings> {
         settings.check()?;
         Ok(Self { settings, ..self.clone() })
     }
 
-    /// The same cluster, as a node sees it whose wall clock stands at `wall`.
+    /// The same cluster, with its slots placed by a wall clock whose offset is `wall`.
     pub fn with_wall_offset(self, wall: WallOffset) -> Self {
         Self { clock: SlotClock { wall, ..self.clock }, ..self }
     }
@@ -246,7 +248,7 @@ impl Cluster {
         &self.clock
     }
 
-    /// The largest block.
+    /// The size of the largest block that the cluster allows, in bytes.
     pub fn max_block_bytes(&self) -> usize {
         self.max_block_bytes
     }
@@ -261,8 +263,9 @@ impl Cluster {
         &self.epochs
     }
 
-    /// The latest epoch that has begun by `slot`. It governs the slot, unless it has ended: then
-    /// its members are still the node's peers, but [`signer`](Self::signer) names nobody.
+    /// The latest epoch that has begun by `slot`. It governs the slot unless it has ended. After
+    /// its end, its members are still the node's peers, but [`signer`](Self::signer) returns
+    /// `None`.
     pub fn epoch(&self, slot: Slot) -> &Arc<Epoch> {
         &self.epochs[self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot) - 1]
     }
@@ -300,18 +303,19 @@ impl Cluster {
         self.indices.get(key).copied()
     }
 
-    /// Where to reach `validator`: by the current epoch, or else by the latest that lists it.
+    /// The address of `validator` in the running epoch, or else in the latest epoch that lists it.
     pub fn address(&self, validator: ValidatorIndex, now: Time) -> SocketAddr {
         let mut epochs = [self.epoch_at(now)].into_iter().chain(self.epochs.iter().rev());
         epochs.find_map(|epoch| epoch.member(validator)).expect("an index has an epoch").address
     }
 
-    /// Who may have sent a packet that bears `prefix`.
+    /// The validators whose keys start with `prefix`.
     pub(crate) fn senders(&self, prefix: KeyPrefix) -> &[ValidatorIndex] {
         self.senders.get(&prefix).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether `validator` is a member, will be one, or has only just left.
+    /// Whether packets from `validator` are accepted: it is a member, will be one, or has only just
+    /// left.
     pub(crate) fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
         self.clock.wall.to_wall(now) < self.heard_until[validator.get()]
     }

@@ -1,4 +1,4 @@
-//! The protocol's settings. They stand in the validator file, so that every node agrees on them.
+//! The protocol's settings. They are part of the validator file, so that every node agrees on them.
 
 use kestrel_shred::CodingRule;
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,8 @@ pub struct Settings {
     pub sets_per_tree: u16,
     /// Whether a node asks peers for what the trees did not bring.
     pub repair: bool,
-    /// How long after a slot's end its trees are given up on, and repair starts.
+    /// How long after a slot's end a node stops waiting for the trees and starts repair, in
+    /// milliseconds.
     pub repair_delay_ms: u32,
 }
 
@@ -77,8 +78,9 @@ impl Settings {
     /// The names that the `preset` key takes.
     pub const PRESETS: [&str; 3] = ["default", "agave-shape", "rotor-shape"];
 
-    /// Settings by name. The two shapes copy those designs' trees and code rates, for comparison.
-    /// They are not those projects' code, and say nothing about its speed.
+    /// The preset called `name`. `agave-shape` and `rotor-shape` copy the trees and code rates of
+    /// Agave's Turbine and Alpenglow's Rotor, for comparison. They are not those projects' code,
+    /// and say nothing about its speed.
     pub fn preset(name: &str) -> Option<Self> {
         let agave = Self {
             coding: CodingRule::new(32, 32).ok()?,

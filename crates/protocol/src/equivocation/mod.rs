@@ -1,7 +1,8 @@
-//! Proofs of equivocation: keeping one for each slot, and getting it to everyone.
+//! Proofs of equivocation: keeping one for each slot, and getting it to every node (E1 to E4).
 //!
-//! A node that learns of a proof pushes it to a few peers, who do the same. Those that the push
-//! misses, or that were away, get it when they next ask a peer for its status.
+//! A node that learns of a proof pushes it to a few peers, who do the same. A node that the pushes
+//! miss, or that was away, gets the proof when it next asks a peer for its status. A proof is two
+//! shreds, which do not fit one datagram, so it travels as two *halves*.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -21,18 +22,21 @@ use crate::time::{Time, ms};
 use crate::wire::message::PROOF_SLOTS_PER_MESSAGE;
 use crate::wire::packet::{Body, Route};
 
-/// With 15% loss and a tenth of the nodes down, this many pushes miss one node in a million.
+/// A new proof is pushed to this many random peers. With 15% loss and a tenth of the nodes down,
+/// the pushes miss one node in a million.
 const PUSH_TO: usize = 24;
 
-/// Those who keep quiet may be most of the nodes, but cannot be most of the stake.
+/// It is also pushed to this many peers drawn by stake. Dishonest validators that do not pass
+/// proofs on may be most of the nodes, but cannot hold most of the stake.
 const PUSH_BY_STAKE: usize = 12;
 
-/// A lone node with another version sends this many notes, and gets about as many.
+/// How many peers are shown each completed block. A node that alone holds another version sends
+/// this many shreds to be compared, and receives about as many.
 const COMPARE_WITH: usize = 4;
 
 /// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
-/// all its past slots at once, so old proofs are rationed. Slots pass too slowly for others to
-/// flood.
+/// all its past slots at once, so old proofs are rationed. Recent proofs need no ration, since each
+/// slot has at most one.
 const OLD_AFTER: Duration = ms(4000);
 
 /// A node adopts ten old proofs a second, from all its peers together, and 40 in a burst. Any that
@@ -44,26 +48,28 @@ const OLD_PROOF_BURST: Duration = ms(4000);
 /// one leader's flood cannot hide another leader's equivocation.
 const REPEAT_OFFENDER_PERIOD: Duration = ms(10_000);
 
-/// First halves that one peer may have waiting for their second, and for how long.
+/// How many first halves one peer may have waiting for their second halves, and for how long.
 const HALVES_PER_PEER: usize = 4;
 const HALF_LIFETIME: Duration = ms(2000);
 
-/// Proofs kept in memory while the disk is slow or failing.
+/// The most proofs that are kept in memory while the disk is slow or failing.
 const MAX_UNSAVED: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Equivocations {
     /// Every slot that has a proof. The proofs themselves are on disk.
     proven: BTreeSet<Slot>,
-    /// Those whose first write is under way.
+    /// The slots whose proofs the client has not been told of yet, because their first write has
+    /// not finished.
     untold: BTreeSet<Slot>,
-    /// Old proofs, and those to be tried again. They go to the store one at a time, because blocks
-    /// wait in the same queue, and each proof costs two syncs.
+    /// Old proofs, and proofs whose write is to be tried again. They go to the store one at a time,
+    /// because blocks wait in the same queue, and each proof costs two syncs.
     waiting: VecDeque<EquivocationProof>,
     /// The slot of the proof from `waiting` that the store has now.
     writing: Option<Slot>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
+    /// The unpaired halves that each peer has sent, and when each arrived.
     halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
     old_proofs: RateLimiter,
     /// When an old proof against each leader was last adopted; at most one entry for each
@@ -85,16 +91,19 @@ impl Equivocations {
         self.proven.range(from..).take(PROOF_SLOTS_PER_MESSAGE).copied().collect()
     }
 
-    /// The slots, latest first, that have a proof here and are not on a peer's page.
+    /// The slots, latest first, that have a proof here and are missing from a peer's `page` (E3). A
+    /// full page says nothing about the slots after its end.
     pub(crate) fn absent_from(&self, from: Slot, page: &[Slot]) -> impl Iterator<Item = Slot> {
         let end =
             page.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(u64::MAX), |&end| end.max(from));
         self.proven.range(from..=end).rev().copied().filter(|slot| !page.contains(slot))
     }
 
-    /// Shows a few peers the end of a block that has just been completed. A leader can keep two
-    /// versions apart, by going round the trees or by shortcuts, and this is where they meet. The
-    /// slot's age does not matter, since the leader also chooses when its versions complete.
+    /// Sends a few peers a shred from the last set of a block that has just been completed (E4).
+    ///
+    /// A leader can keep two versions apart by sending them outside the trees, and this makes the
+    /// versions meet. The slot's age does not matter, since the leader also chooses when its
+    /// versions complete.
     pub(crate) fn show_completed(&self, env: &Env, out: &mut Outputs, last: &Shred) {
         let slot = last.signed_header().slot;
         if !self.has(slot) {
@@ -104,7 +113,7 @@ impl Equivocations {
         }
     }
 
-    /// Takes half of a proof. Signatures are checked only once two halves conflict.
+    /// Handles half of a proof. Signatures are checked only once two halves from one peer conflict.
     pub(crate) fn handle_half(
         &mut self,
         env: &Env,
@@ -133,7 +142,8 @@ impl Equivocations {
         Ok(())
     }
 
-    /// Adopts a proof that stems from `from`, if its signatures are good.
+    /// Adopts a proof if both its signatures are good (E2), and then stores it and pushes it on
+    /// (E1). A bad signature is charged to `from`, who sent at least one of the two shreds.
     pub(crate) fn consider(
         &mut self,
         env: &Env,
@@ -189,7 +199,8 @@ impl Equivocations {
         }
     }
 
-    /// Tells the client, even if the write failed: a proof is true wherever it is kept.
+    /// Tells the client of the proof, even if the write failed: the proof is valid whether or not
+    /// it is on disk.
     pub(crate) fn handle_write_result(
         &mut self,
         out: &mut Outputs,
@@ -203,13 +214,14 @@ impl Equivocations {
         match result {
             Ok(()) => {}
             Err(_) if self.unsaved() < MAX_UNSAVED => self.failed.push(proof),
-            // Peers will offer it again.
+            // There is no room to keep the proof. Peers will offer it again.
             Err(_) => drop(self.proven.remove(&proof.slot())),
         }
         self.write_next(out);
     }
 
-    /// Forgets the proofs of the slots that `voided` picks. Returns those that the client knows of.
+    /// Forgets the proofs of the slots that `voided` picks. Returns the slots whose proofs the
+    /// client had been told of.
     pub(crate) fn void(&mut self, voided: impl Fn(Slot) -> bool) -> Vec<Slot> {
         self.waiting.retain(|proof| !voided(proof.slot()));
         self.failed.retain(|proof| !voided(proof.slot()));
@@ -219,7 +231,7 @@ impl Equivocations {
         gone.filter(|slot| !self.untold.remove(slot)).collect()
     }
 
-    /// Tries the failed writes again, and drops the halves that nothing followed.
+    /// Tries the failed writes again, and drops the halves whose second half never came.
     pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
         debug_assert!(self.unsaved() <= MAX_UNSAVED && self.untold.is_subset(&self.proven));
         self.waiting.extend(self.failed.drain(..));
@@ -237,7 +249,7 @@ fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex>
 }
 
 fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
-    // A small cluster has too few peers for one of them to be sure to hear, so they get repeats.
+    // In a small cluster, one push to each peer could easily all be lost, so peers get several.
     let mut peers = Vec::from_iter(some_peers(env, out, PUSH_TO).into_iter().cycle().take(PUSH_TO));
     peers.extend((0..PUSH_BY_STAKE).filter_map(|_| out.peer_by_stake(env)));
     for peer in peers {

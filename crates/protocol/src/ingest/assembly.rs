@@ -1,8 +1,9 @@
 //! Turns verified shreds into sets, and sets into blocks.
 //!
-//! Everything is keyed by set id, so versions of a slot are never combined. A set's shreds are kept
-//! only until it is rebuilt; after that its bytes live in the store, and one shred stays here as a
-//! witness against any conflicting version. What may enter is decided, and bounded, by the caller.
+//! Everything is keyed by set id, so versions of a slot are never combined (I3). A set's shreds are
+//! kept only until the set is rebuilt. After that its bytes live in the store, and one shred stays
+//! here as a *witness*, to make a proof with if a conflicting version appears. The caller decides
+//! which sets may enter, and so bounds the memory.
 
 use std::collections::BTreeMap;
 
@@ -245,7 +246,8 @@ impl Assembly {
         if repaired {
             state.touched = env.now;
         } else {
-            // Or a trickle of shreds that nobody asked for would keep the slot here for hours.
+            // Shreds that nobody asked for keep a slot in memory only while it is live. Otherwise a
+            // trickle of them would keep it here for hours.
             state.touched = env.now.min(env.clock().live(header.slot).end).max(state.touched);
             state.fed_by_tree = env.now;
         }

@@ -15,14 +15,15 @@ pub struct Transmit {
     pub to: ValidatorIndex,
     /// The datagram.
     pub packet: Packet,
-    /// It is one of many that fell due at once. If they have to queue, others should go first.
+    /// Whether the packet is one of many that fell due at once. If packets have to queue, bulk
+    /// packets should wait for the others.
     pub is_bulk: bool,
 }
 
-/// Anything else that the driver must do.
+/// Something that the driver must do, other than sending a packet.
 #[derive(Debug)]
 pub enum Action {
-    /// Tell the client.
+    /// Tell the client of this event.
     Event(Event),
     /// Apply this to the store, off the packet path and after all earlier writes. Then hand it
     /// back to [`Protocol::handle_write_result`](crate::Protocol::handle_write_result), in the same
@@ -30,7 +31,7 @@ pub enum Action {
     Write(Write),
     /// Run [`Query::answer`] against the store, off the packet path, and hand the answer to
     /// [`Protocol::handle_answer`](crate::Protocol::handle_answer). Queries may be answered in any
-    /// order, but each must be.
+    /// order, but every query must be answered.
     Query(Query),
 }
 
@@ -44,7 +45,7 @@ pub enum Event {
         slot: Slot,
         /// The set's place in the block.
         number: u16,
-        /// The set. It names the version, as far as it goes.
+        /// The set's id, which identifies the version up to this set.
         set: SetId,
     },
     /// The node holds exactly the bytes that the leader signed, synced to disk.
@@ -57,24 +58,26 @@ pub enum Event {
         /// built with a shred of a later wave. A later wave is not repair: nobody asked for it.
         later_wave: bool,
     },
-    /// The block and all its ancestors back to the root are held. Parents are told of first.
+    /// The block and all its ancestors back to the root are held. A parent is reported before its
+    /// children.
     Connected(BlockRef),
     /// No block of the slot was completed here in time, or before the root passed the slot.
     /// `Complete` may still follow.
     Missing(Slot),
     /// A version of the slot is badly coded, and no node will ever complete that version.
     Invalid(Slot),
-    /// The slot's leader signed two versions. Told once for each slot.
+    /// The slot's leader signed two versions. This is reported once for each slot.
     Equivocation(EquivocationProof),
-    /// The block is durably on the rooted chain. Told for each block, oldest first.
+    /// The block is durably on the rooted chain. This is reported for each block, oldest first.
     Rooted(BlockRef),
-    /// A root that was asked for, and had to be fetched first, is not on the rooted chain.
+    /// A root that the client asked for, and that had to be fetched first, turned out not to
+    /// descend from the current root.
     RootRefused(BlockRef),
-    /// The block lost to the root, and is gone from memory and disk.
+    /// The block is on a fork that lost to the root, and is gone from memory and disk.
     Pruned(BlockRef),
     /// This node, as leader, has sent every shred of its block once.
     Sent(BlockRef),
-    /// This node's block, which had been accepted, will not be finished.
+    /// A block that this node had accepted for publishing will not be finished.
     PublishFailed(Slot, PublishError),
     /// The node has caught up with its peers, for the first time or again.
     Ready,
@@ -88,7 +91,8 @@ pub enum Event {
     ProofVoided(Slot),
     /// The epoch that starts at this slot is on disk and in force.
     EpochAdded(Slot),
-    /// Writes have begun to fail. The node goes on relaying, and claims nothing that it loses.
+    /// Writes have begun to fail. The node goes on relaying, and reports no block as complete that
+    /// it could not store.
     DiskFault,
     /// Writes work again.
     DiskRecovered,

@@ -1,4 +1,5 @@
-//! The protocol's costly pure functions, behind a trait so that a simulator can remember them.
+//! The protocol's costly pure functions, behind a trait so that a simulator can cache their
+//! results.
 
 use std::sync::Arc;
 
@@ -12,8 +13,8 @@ use crate::cluster::auth::{self, PairKey};
 use crate::tree::SlotTrees;
 use crate::wire::relay_map::RelayMap;
 
-/// Work whose result depends on its arguments alone. Every method has the real thing as its
-/// default; an implementation may cache it, share it between nodes, or measure it.
+/// Work whose result depends on its arguments alone. Every method does the real work by default. An
+/// implementation may cache the results, share them between nodes, or measure the work.
 pub trait Compute: Send + Sync {
     /// Checks a leader's signature.
     fn verify(
@@ -44,7 +45,7 @@ pub trait Compute: Send + Sync {
         CodedSet::rebuild_on_trust(header, checked, unchecked).map(Arc::new)
     }
 
-    /// Computes a stored set's parity again.
+    /// Computes a stored set's recovery shreds again.
     fn encode(&self, set: &Set) -> Result<Arc<CodedSet>, BadCode> {
         CodedSet::encode(set).map(Arc::new)
     }
@@ -65,7 +66,7 @@ pub trait Compute: Send + Sync {
     }
 }
 
-/// Does all the work, every time.
+/// The [`Compute`] of a real node, which does all the work every time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Uncached;
 

@@ -16,11 +16,12 @@ pub enum Counter {
     PacketShredRepaired,
     /// A shred was already held, or its set already rebuilt.
     PacketShredSpare,
-    /// A shred was of a slot that is over here.
+    /// A shred that nobody had asked for belonged to a slot that is no longer live, or is already
+    /// stored.
     PacketShredLate,
     /// A shred or a relay map was of a slot that is too far ahead: look at the clocks.
     PacketEarly,
-    /// Of a slot that no epoch stored here governs.
+    /// A packet belonged to a slot that no epoch on this node's disk governs.
     PacketNoEpoch,
     /// A shred was of a further version of an equivocated slot.
     PacketShredOtherVersion,
@@ -47,7 +48,7 @@ pub enum Counter {
 
     /// Datagrams sent, of every kind.
     SentPackets,
-    /// Their UDP payload bytes.
+    /// The UDP payload bytes of all datagrams sent.
     SentBytes,
     /// Shreds that were relayed as they arrived.
     RelayedShreds,
@@ -87,7 +88,7 @@ impl Counter {
         self.into()
     }
 
-    /// What is counted, as its comment above says.
+    /// What the counter counts, which is the text of its documentation.
     pub fn meaning(self) -> &'static str {
         self.get_documentation().unwrap_or_default()
     }

@@ -1,4 +1,4 @@
-//! Why a client's call is refused.
+//! Why the protocol refuses a client's call, cannot start, or is not ready.
 
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 
@@ -45,12 +45,13 @@ pub enum PublishError {
 /// How far a new root has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RootStatus {
-    /// It is the root already.
+    /// The block is the root already.
     Rooted,
-    /// It is being written, and [`Event::Rooted`](crate::Event::Rooted) follows. A write that
-    /// fails is tried again until it works.
+    /// The root is being written, and [`Event::Rooted`](crate::Event::Rooted) follows. A write that
+    /// fails is tried again until it succeeds.
     Writing,
-    /// It, or an ancestor, is being fetched. Then it is rooted, or refused.
+    /// The block or one of its ancestors is being fetched. After that, the block is either rooted
+    /// or refused.
     Fetching,
 }
 

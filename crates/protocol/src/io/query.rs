@@ -42,14 +42,14 @@ pub(crate) enum Lookup {
         slot: Slot,
     },
     Proof(Slot),
-    /// Does this shred, whose signature is unchecked, conflict with a stored block?
+    /// Whether this shred, whose signature is unchecked, conflicts with a stored block (E1).
     Conflict(Shred),
-    /// A shred of a stored block that is of this block's slot, and is not this block.
+    /// A shred of any stored version of this block's slot, other than this block (E4).
     Rival(BlockRef),
 }
 
 impl Lookup {
-    /// The most slots that it reads from beyond the first. Each slot is a file of its own.
+    /// The most slots that the lookup reads from, beyond the first. Each slot is a file of its own.
     pub(crate) fn extra_reads(&self) -> usize {
         match self {
             Self::Headers { slots, .. } => slots - 1,
@@ -70,7 +70,8 @@ pub struct Answer {
 #[derive(Debug)]
 pub(crate) enum Found {
     Reply(Vec<Body>),
-    /// The signatures are unchecked.
+    /// A conflict with a stored block, if there is one. The new shred's signature is still
+    /// unchecked.
     Conflict(Option<EquivocationProof>),
 }
 
@@ -119,7 +120,7 @@ impl Query {
     }
 }
 
-/// A proof as it travels: two shreds exceed one datagram.
+/// The two packets in which a proof travels, since two shreds exceed one datagram.
 pub(crate) fn halves(proof: &EquivocationProof) -> [Body; 2] {
     proof.shreds().clone().map(|shred| Body::Shred(Route::Evidence, shred))
 }
@@ -131,7 +132,7 @@ struct Reader<'a> {
 
 impl Reader<'_> {
     fn shreds(&mut self, slot: Slot, set: SetId, held: ShredBitmap, count: u8) -> Vec<Shred> {
-        // Coding checks the data against the signed Merkle root, so damage is never served.
+        // Coding checks the data against the signed Merkle root, so damage is never served (D3).
         let coded = self.store.set(slot, set).and_then(|set| self.compute.encode(&set).ok());
         let Some(coded) = coded else { return Vec::new() };
         let lacking = coded.header().shape.indices().filter(|&index| !held.contains(index));

@@ -1,4 +1,5 @@
-//! The contract between the protocol and whatever keeps its blocks.
+//! The contract between the protocol and the store that keeps its blocks.
+//! `tests/protocol/store_contract.rs` checks every implementation against it.
 
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
 
@@ -17,15 +18,17 @@ pub struct BlockInfo {
     pub len: u32,
 }
 
-/// One change to the store. All but `Set` and `Discard` must be durable before they are
-/// acknowledged. Any may be repeated, and a failed one must leave everything else as it was.
+/// One change to the store. Every write except `Set` and `Discard` must be durable before it is
+/// acknowledged. Any write may be repeated, and a write that fails must leave everything else as it
+/// was.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Write {
-    /// Keep a verified set, readable at once. It replaces a damaged copy. Until a block claims it,
-    /// a restart may drop it.
+    /// Keep a verified set, and make it readable at once. It replaces a damaged copy. Until a block
+    /// claims the set, a restart may drop it.
     Set(Set),
-    /// Make a block of these sets, given in order. Fails if any of them is not held. For a block
-    /// that is already held, this mends it, and leaves it on the rooted chain if it was there.
+    /// Make a block of these sets, given in order. The write fails if any of the sets is not held.
+    /// If the block is already held, this replaces its damaged sets, and a rooted block stays
+    /// rooted.
     Block(BlockInfo, Vec<SetId>),
     /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
     Root(Vec<BlockRef>),
@@ -37,8 +40,8 @@ pub enum Write {
     Proof(EquivocationProof),
     /// Remember that this node may have signed this slot.
     Lead(Slot),
-    /// Drop the proof, and every set and block off the rooted chain, of each slot that changes
-    /// hands. If it fails, some of them may be gone.
+    /// For each slot whose leader the handover changes, drop the proof, and every set and block
+    /// that is not on the rooted chain. If the write fails, some of them may be gone.
     Void(Handover),
     /// Keep a validator set, for ever.
     Epoch(EpochSpec),
@@ -64,11 +67,12 @@ pub struct Recovered {
     pub led: LedSlots,
     /// The validator sets given to [`Write::Epoch`], in order.
     pub epochs: Vec<EpochSpec>,
-    /// Those that were given, and that the store no longer has.
+    /// The epochs that were given to [`Write::Epoch`], and that the store no longer has.
     pub lost_epochs: Vec<EpochDigest>,
 }
 
-/// The reads that answering peers needs. Whatever is damaged or unreadable counts as absent.
+/// The reads that are needed to answer peers. Whatever is damaged or unreadable counts as absent
+/// (D3).
 pub trait StoreReader {
     /// A set, whether or not a block has claimed it.
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set>;

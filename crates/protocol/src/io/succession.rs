@@ -1,11 +1,12 @@
 //! The epochs that are on their way to the disk.
 //!
-//! Each takes two writes. The first drops the blocks and proofs of the slots that change hands, and
-//! only when that is durable does the second store the epoch. So no crash can leave an epoch on
-//! disk beside something that its leaders did not sign. Meanwhile nothing is accepted for those
-//! slots.
+//! Each epoch takes two writes. The first drops the blocks and proofs of the slots whose leaders
+//! the epoch changes. Only when that is durable does the second write store the epoch. So no crash
+//! can leave an epoch on disk beside something that its leaders did not sign. Meanwhile nothing is
+//! accepted for those slots.
 //!
-//! A write that fails may have reached the disk all the same, so it is tried until it works.
+//! A write that fails may have reached the disk all the same, so it is tried again until it
+//! succeeds.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -24,13 +25,14 @@ const REMEMBERED_ROOTS: usize = 4096;
 struct Waiting {
     spec: EpochSpec,
     handover: Handover,
-    /// What the client is told once the store has dropped it; `None` after that.
+    /// The events for what the epoch voids, which the client gets once the store has dropped it;
+    /// `None` after that.
     voided: Option<Vec<Event>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Succession {
-    /// In the order given. Only the first is being written.
+    /// The epochs in the order in which they were given. Only the first is being written.
     waiting: VecDeque<Waiting>,
     is_writing: bool,
     /// The slots of the last blocks of the rooted chain.

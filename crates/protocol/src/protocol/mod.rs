@@ -1,6 +1,9 @@
-//! The whole protocol as one state machine: it composes the parts, and holds no logic of its own
-//! beyond what one part tells another. [`on_packet`] follows a packet; [`on_write`] follows a
-//! write; [`on_epoch`] follows a new validator set; [`on_clock`] follows a step of the wall clock.
+//! The whole protocol as one state machine. [`Protocol`] owns the parts, hands each input to them,
+//! and passes on what one part must tell another.
+//!
+//! This file has the client's calls. [`on_packet`] follows a packet, [`on_write`] the result of a
+//! write, [`on_epoch`] a new validator set, and [`on_clock`] a step of the wall clock. [`timers`]
+//! lists what happens as time passes.
 
 mod on_clock;
 mod on_epoch;
@@ -40,12 +43,12 @@ use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
 use crate::time::Time;
 
-/// Who a node is.
+/// A node's key, and the seed of its random choices.
 #[derive(Clone, Debug)]
 pub struct Identity {
-    /// Its key. If no epoch lists the key yet, the node waits for one that does.
+    /// The node's key. If no epoch lists the key yet, the node waits for an epoch that does.
     pub key: SecretKey,
-    /// Seeds its choices of peers, which others should not be able to predict.
+    /// Seeds the node's choices of peers, which other nodes should not be able to predict.
     pub seed: u64,
 }
 
@@ -80,7 +83,7 @@ pub struct Protocol {
 }
 
 impl Protocol {
-    /// Starts from what the store holds.
+    /// Starts a validator from what its store holds.
     pub fn new(
         mut cluster: Arc<Cluster>,
         identity: Identity,
@@ -148,9 +151,9 @@ impl Protocol {
         self.out.next_action()
     }
 
-    /// Opens this node's block for `slot`, up to 1.5 s early; its bytes wait for the slot to start.
-    /// In the end comes [`Event::Sent`](crate::Event::Sent) or
-    /// [`Event::PublishFailed`](crate::Event::PublishFailed), unless the block is aborted.
+    /// Opens this node's block for `slot`, up to 1.5 s early. Nothing is signed until the slot
+    /// starts (L1). Unless the block is aborted, it ends in [`Event::Sent`](crate::Event::Sent) or
+    /// [`Event::PublishFailed`](crate::Event::PublishFailed).
     pub fn begin_block(
         &mut self,
         now: Time,
@@ -169,7 +172,7 @@ impl Protocol {
         } else if self.led.contains(slot) {
             Err(PublishError::AlreadySigned(slot))
         } else if self.assembly.sets(slot).next().is_some() || self.forks.versions(slot) > 0 {
-            // Perhaps by another process with this key, such as a hot spare.
+            // Another process with this key, such as a hot spare, may have signed the slot.
             Err(PublishError::AlreadySigned(slot))
         } else {
             self.leader
@@ -211,7 +214,7 @@ impl Protocol {
         Ok(status)
     }
 
-    /// Gets this version and its ancestors, however many other versions of their slots are held.
+    /// Fetches this version and its ancestors, however many other versions of their slots are held.
     pub fn fetch(&mut self, now: Time, block: BlockRef) {
         self.repair.want_chain(&self.forks, block, Reason::Asked);
         self.repair.schedule_round(now);
@@ -241,12 +244,13 @@ impl Protocol {
         self.readiness.state(now)
     }
 
-    /// Whether a block that the store does not hold may be reported as not existing. Without an
-    /// `id`, that is any block of `slot`. If not, the node must say that it does not know yet.
+    /// Whether a block that the store does not hold may be reported as not existing (D6). Without
+    /// an `id`, the question is about any block of `slot`. If this is false, the node must say that
+    /// it does not know yet.
     ///
-    /// Only the root settles this: the node holds the whole rooted chain, so it knows of the slots
-    /// up to the root, and of the later blocks that lost to the root. Ask before looking in the
-    /// store, since the root may move in between.
+    /// Only the root settles the question. The node holds the whole rooted chain, so it knows about
+    /// the slots up to the root, and about the later blocks that lost to the root. Call this before
+    /// looking in the store, since the root may move in between.
     pub fn can_deny(&self, now: Time, slot: Slot, id: Option<BlockId>) -> bool {
         let has_lost = |id| self.forks.trace(BlockRef { slot, id }) == Trace::Lost;
         self.readiness(now).is_ok() && (self.forks.is_final(slot) || id.is_some_and(has_lost))
@@ -278,7 +282,7 @@ impl Protocol {
         self.forks.iter()
     }
 
-    /// What has been counted.
+    /// The protocol's counters.
     pub fn counters(&self) -> &Counters {
         self.out.counters()
     }

@@ -1,12 +1,15 @@
-//! The way of a step of the wall clock. It moves the slots, and leaves every timer as it was.
+//! Handling a step of the wall clock. A step moves the slots in monotonic time, and leaves every
+//! timer as it was.
 //!
-//! Only the parts that keep a place in the slots, or sleep until a slot, need to hear of it.
+//! Only the parts that remember which slot they have reached, or that sleep until a slot, need to
+//! be told.
 
 use crate::protocol::Protocol;
 use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, WallOffset};
 
 impl Protocol {
-    /// Says where the wall clock stands against monotonic time. Repeating the last value is cheap.
+    /// Tells the protocol how far the wall clock is ahead of monotonic time. Repeating the last
+    /// value is cheap.
     pub fn set_wall_offset(&mut self, now: Time, wall: WallOffset) {
         let before = self.env.clock().wall;
         if wall == before {

@@ -1,9 +1,9 @@
-//! The way of a new validator set: check it against the rooted chain, void whatever its leaders did
-//! not sign, store it, and enter it.
+//! Handling a new validator set: check it against the rooted chain, void whatever its leaders did
+//! not sign, store it, and put it in force.
 //!
-//! A node that is given an epoch late has judged that epoch's slots by the schedule before it, so
-//! former leaders may have sent it anything. Only the rooted chain, which no peer can move, is a
-//! reason to refuse the epoch. Everything else gives way to it.
+//! A node that is given an epoch late has judged that epoch's slots by the previous leader
+//! schedule, so former leaders may have sent it anything. Only the rooted chain, which no peer can
+//! move, is a reason to refuse the epoch. Everything else that conflicts with the epoch is dropped.
 
 use std::sync::Arc;
 
@@ -17,7 +17,8 @@ use crate::protocol::Protocol;
 use crate::repair::wants::Reason;
 use crate::time::Time;
 
-/// Two schedules are compared over this many slots at most, since packets wait meanwhile.
+/// The old and new leader schedules are compared over this many slots at most, since packets wait
+/// meanwhile.
 const COMPARED_SLOTS: usize = 1 << 16;
 
 impl Protocol {
@@ -43,8 +44,9 @@ impl Protocol {
         Ok(())
     }
 
-    /// The slots that an epoch from `first` on must leave to their leaders: those of the rooted
-    /// chain, and of the blocks that consensus has finalized and the store is about to add to it.
+    /// The slots whose leaders an epoch that starts at `first` must not change: those of the rooted
+    /// chain, and those of the blocks that consensus has finalized and the store is about to add to
+    /// it.
     fn final_slots(&self, first: Slot) -> impl Iterator<Item = Slot> {
         let root = self.forks.root().map(|root| root.slot);
         let passed = (first.0..=u64::MAX).map(Slot).take_while(move |&slot| Some(slot) <= root);
@@ -53,7 +55,8 @@ impl Protocol {
         rooted.chain(promised.into_iter().flatten().map(|block| block.slot))
     }
 
-    /// Forgets all that is held of the slots that change hands. Returns the events that say so.
+    /// Forgets everything of the slots whose leaders change. Returns the events that tell the
+    /// client so.
     fn void(&mut self, handover: &Handover) -> Vec<Event> {
         let changes = |slot| handover.changes(slot);
         self.leader.resign(&mut self.out, changes);
@@ -63,7 +66,8 @@ impl Protocol {
         for &block in &blocks {
             self.repair.cancel_want(block);
         }
-        // As after a restart, a block that stays has its parent looked for.
+        // A block that stays may have lost its parent, which is then wanted, as it would be after a
+        // restart.
         for parent in self.forks.iter().filter_map(|(info, _)| info.parent) {
             if changes(parent.slot) && self.forks.lacks(parent) {
                 self.repair.want(parent, Reason::Ancestor);
@@ -73,20 +77,21 @@ impl Protocol {
         blocks.into_iter().map(Event::Voided).chain(proofs).collect()
     }
 
-    /// Hands the store the next step of the waiting epochs, or the one that failed last.
+    /// Hands the store the next write for the waiting epochs, or repeats the write that failed
+    /// last.
     pub(super) fn write_next_epoch(&mut self) {
         if let Some(write) = self.env.succession.next_write() {
             self.out.write(write);
         }
     }
 
-    /// The store has dropped what the next epoch voids.
+    /// Tells the client what the next epoch has voided, now that the store has dropped it.
     pub(super) fn tell_voided(&mut self) {
         self.env.succession.voided().into_iter().for_each(|event| self.out.emit(event));
         self.write_next_epoch();
     }
 
-    /// The store has kept the epoch that starts at `first`.
+    /// Puts in force the epoch that starts at `first`, now that the store has kept it.
     pub(super) fn enter_epoch(&mut self, first: Slot) {
         let known = self.env.cluster.epochs().len();
         if let Some(cluster) = self.env.succession.stored().filter(|it| it.epochs().len() > known) {

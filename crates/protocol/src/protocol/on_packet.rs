@@ -19,7 +19,7 @@ use crate::wire::message::{Message, Request};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Batch, Body, Packet, Route, UnhashedPacket};
 
-/// How long a peer's tip is worth chasing.
+/// How long repair tries to fetch a block that only a peer's tip has named.
 const HINT_LIFETIME: std::time::Duration = ms(5000);
 
 /// For how long nothing is taken on trust after trust was misplaced. So whoever alters shreds can
@@ -225,7 +225,8 @@ impl Protocol {
         Ok(false)
     }
 
-    /// Takes half of a proof, or a peer's word on what it completed. Either may be enough alone.
+    /// Handles half of a proof, or a shred of a block that a peer completed. If either conflicts
+    /// with what this node holds, that one shred is enough for a proof.
     fn handle_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), DropReason> {
         if self.assembly.header_of(&shred).is_some() || self.look_for_conflict(from, &shred)? {
             return Ok(());
@@ -314,7 +315,7 @@ impl Protocol {
         !is_held && self.is_stored(block.slot) && !self.equivocations.has(block.slot)
     }
 
-    /// Takes the answer to an [`Action::Query`](crate::Action::Query).
+    /// Handles the answer to an [`Action::Query`](crate::Action::Query).
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
         self.env.now = now;
         self.server.handle_answer(&answer);
@@ -322,7 +323,8 @@ impl Protocol {
             Found::Reply(bodies) => {
                 bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
             }
-            // The packet has had its outcome counted, and a forgery is charged to the peer.
+            // The packet's outcome was counted when it arrived, and a forgery is charged to the
+            // peer.
             Found::Conflict(Some(proof)) => {
                 _ = self.equivocations.consider(
                     &self.env,

@@ -1,4 +1,5 @@
-//! The way to the disk and back. Nothing is told to the client until the store has confirmed it.
+//! Handing sets and blocks to the store, and handling the results. The client is told of nothing
+//! until the store has confirmed it (I5).
 
 use kestrel_shred::{BlockRef, CodedSet};
 
@@ -11,7 +12,7 @@ use crate::repair::wants::Reason;
 use crate::time::Time;
 
 impl Protocol {
-    /// Stores a whole set and, right behind it, any block that it finishes.
+    /// Stores a whole set, followed at once by any block that the set completes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
         let header = coded.header();
         if !self.write_queue.offer(&mut self.out, coded.set()) {
@@ -24,7 +25,7 @@ impl Protocol {
         });
     }
 
-    /// Takes the result of an [`Action::Write`](crate::Action::Write).
+    /// Handles the result of an [`Action::Write`](crate::Action::Write).
     pub fn handle_write_result(
         &mut self,
         now: Time,
@@ -33,15 +34,17 @@ impl Protocol {
     ) {
         self.env.now = now;
         let (env, out) = (&self.env, &mut self.out);
-        // Versions that share sets share a parent. So when a prune takes the sets of an unfinished
-        // one, that is lost too, and the failure to make a block of it says nothing of the disk.
+        // Pruning a block can remove sets that an unfinished version shares with it. Such versions
+        // share a parent, so the unfinished one has lost too, and a failure to store it is no disk
+        // fault.
         let is_lost =
             |info: &BlockInfo| self.forks.lacks(info.block) && self.forks.is_dead_end(info.parent);
         if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
         match (write, result) {
-            // These were on their way when an epoch voided them, and the store drops them next.
+            // These writes were already queued when an epoch voided their slots. The store drops
+            // them next.
             (Write::Block(info, _), _) if env.succession.is_changing_hands(info.block.slot) => {
                 self.env.succession.void_too(info.block.slot, Event::Voided(info.block));
             }
@@ -81,20 +84,22 @@ impl Protocol {
             (Write::Void(_), Ok(())) => self.tell_voided(),
             (Write::Epoch(spec), Ok(())) => self.enter_epoch(spec.first_slot),
             (Write::Void(_) | Write::Epoch(_), Err(_)) => self.env.succession.write_failed(),
-            // What a failed discard leaves behind goes when the store is next opened.
+            // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
         }
     }
 
+    /// Adds a block that the store has made durable to the forks, and tells the client.
     fn completed(&mut self, info: BlockInfo) {
         let (block, env, out) = (info.block, &self.env, &mut self.out);
         let reason = self.repair.cancel_want(block);
-        // A block can be written more than once, and may have been rooted between the writes.
+        // A block can be written more than once, and may have been rooted between the writes (D2,
+        // I6).
         if reason == Some(Reason::Damaged) || self.forks.keeps(block) {
             return;
         }
         if !self.forks.lacks(block) {
-            // It was pruned while it was being mended.
+            // The block lost to the root while a damaged copy of it was being fetched again.
             return self.finality.prune_again(env, out, &self.forks, block);
         }
         self.deadlines.settle(block.slot);
@@ -122,8 +127,8 @@ impl Protocol {
         }
     }
 
-    /// Fetches a held block again, since the store has found it damaged. The client is not told
-    /// of it a second time.
+    /// Fetches a held block again, since the store has found it damaged (D3). The client is not
+    /// told of the block a second time.
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
         self.env.now = now;
         if self.forks.keeps(block) && self.repair.want(block, Reason::Damaged) {

@@ -61,8 +61,8 @@ const MINORITY_TIP_TIMEOUT: Duration = ms(60_000);
 pub(crate) struct Observed {
     /// The slot of this node's latest connected block.
     pub(crate) tip: Option<Slot>,
-    /// The slot of the earliest root that consensus has named beyond `tip`. The latest would not do:
-    /// where the root follows the running slot closely, that one is never overdue.
+    /// The slot of the earliest root that consensus has named beyond `tip`. The latest would not
+    /// do: where the root follows the running slot closely, that one is never overdue.
     pub(crate) pending_root: Option<Slot>,
     /// How many of the last eight status polls are unanswered.
     pub(crate) silences: usize,

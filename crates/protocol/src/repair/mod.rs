@@ -1,13 +1,9 @@
-//! Asking peers for what the trees did not bring.
+//! Asking peers for what the trees did not bring (T2, T3), and answering their requests (T4).
 //!
-//! Every set names the one before it, and a block's id names its last set. So repair is a *walk*
-//! backwards from a known id, which asks for the shreds of each set that is not whole, and for
-//! headers where it cannot see further. Walks start from wanted blocks, and from whatever is known
-//! of a recent slot that is overdue. Everything that comes back is checked against an id that was
-//! known beforehand, so a lying peer costs only time.
-//!
-//! A leader can name ancestors that do not exist, or begin a block and never finish it. So what
-//! lies behind a set that nobody will give gets only the capacity that other walks leave over.
+//! [`wants`] lists the blocks that are wanted by id. In each round, [`walk`] works out which shreds
+//! and headers those blocks and the overdue slots lack, [`requests`] paces and retries the requests
+//! for them, and [`peers`] chooses whom to ask. [`server`] is the other end. [`status`] polls peers
+//! for their tips, which is how a node learns of blocks that it missed altogether.
 
 mod peers;
 mod requests;
@@ -33,10 +29,10 @@ use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
 use crate::wire::nonce::Nonce;
 
-/// Headers that peers have sent, ahead of their shreds.
+/// The most headers that are kept for sets whose shreds have not arrived yet.
 const CATALOGUE_SIZE: usize = 4096;
 
-/// Answers come in bursts, so the round that follows one waits this long for the rest.
+/// Answers come in bursts, so after one packet the next round waits this long for the rest.
 const ROUND_DELAY: Duration = ms(3);
 
 /// How long after a skipped round the next is tried.
@@ -47,8 +43,10 @@ pub(crate) struct Repair {
     wake_at: Time,
     wants: Wants,
     requests: Requests,
-    /// Keyed by their hashes, so whoever sent them need not be trusted.
+    /// Headers that peers have sent. They are keyed by their hashes, so the sender need not be
+    /// trusted.
     catalogue: BTreeMap<SetId, Header>,
+    /// The keys of `catalogue`, oldest first.
     catalogue_order: VecDeque<SetId>,
     /// The unseen sets that the last round wanted for consensus or the store, which are exempt from
     /// `MAX_VERSIONS`. `STEPS_PER_ROUND` bounds it.
@@ -79,12 +77,12 @@ impl Repair {
         self.wants.remove(block)
     }
 
-    /// Has a round start shortly, since something has changed.
+    /// Schedules a round for the near future, because something has changed.
     pub(crate) fn schedule_round(&mut self, now: Time) {
         self.wake_at = self.wake_at.min(now + ROUND_DELAY);
     }
 
-    /// Whether this very set is being asked for.
+    /// Whether there is an open request for the shreds of this set.
     pub(crate) fn is_fetching(&self, header: &SignedHeader) -> bool {
         self.requests.is_open(RequestKey::Shreds(header.slot, header.id()))
     }
@@ -102,7 +100,7 @@ impl Repair {
             || (header.last && self.requests.is_open(RequestKey::Tail(header.slot)))
     }
 
-    /// Notes a useful shred that `from` sent in answer.
+    /// Notes a useful shred that `from` sent in answer to a request.
     pub(crate) fn got_shred(&mut self, env: &Env, from: ValidatorIndex, header: &SignedHeader) {
         match self.requests.got(env, from, RequestKey::Shreds(header.slot, header.id())) {
             Some(due) => self.wake_at = self.wake_at.min(due),
@@ -121,6 +119,7 @@ impl Repair {
         }
     }
 
+    /// Adds the headers that `from` sent to the catalogue, if they were asked for.
     pub(crate) fn got_headers(
         &mut self,
         env: &Env,
@@ -150,8 +149,9 @@ impl Repair {
         Ok(())
     }
 
-    /// Whether an answer that starts with `first` is still of use, though its request has timed
-    /// out. Without this, peers that are further away than the timeout could never help.
+    /// Whether an answer that starts with the header `first` is still of use, although its request
+    /// has timed out. Without this, peers whose round trip is longer than the timeout could never
+    /// help.
     fn is_lacking(&self, first: Option<&Header>) -> bool {
         first.is_some_and(|header| {
             let id = header.id();
@@ -160,6 +160,7 @@ impl Repair {
         })
     }
 
+    /// Notes that `from` has refused the request with this nonce.
     pub(crate) fn got_nothing(
         &mut self,
         env: &Env,
@@ -173,18 +174,20 @@ impl Repair {
         Ok(())
     }
 
-    /// Notes a round trip that was measured for another purpose.
+    /// Notes a round trip to `peer` that a status request measured, for choosing whom to ask.
     pub(crate) fn timed(&mut self, peer: ValidatorIndex, round_trip: Duration) {
         self.requests.peers.answered(peer, round_trip);
     }
 
-    /// Skips a round, since repair is off or the disk could not take what it would bring.
+    /// Skips a round, because repair is switched off or the disk could not take what it would
+    /// bring.
     pub(crate) fn skip_round(&mut self, now: Time, forks: &Forks) {
         self.wants.sweep(now, forks);
         self.wake_at = now + SKIPPED_ROUND_DELAY;
     }
 
-    /// One round: finds what is lacking, most important first, and asks for what is due.
+    /// Runs one round: finds what is lacking, most important first, and sends the requests that are
+    /// due.
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings) {
         self.wants.sweep(env.now, held.forks);
         self.requests.sweep(env.now);

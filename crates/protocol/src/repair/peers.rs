@@ -1,4 +1,5 @@
-//! Whom to ask: mostly peers that have lately answered quickly, and now and then someone new.
+//! Choosing whom to ask for repair: mostly peers that have lately answered quickly, and now and
+//! then a new one.
 
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::ms;
 
+/// The most peers whose round trips are remembered.
 const REMEMBERED: usize = 32;
 
 /// The round trip assumed of a peer that has never answered.
@@ -30,12 +32,13 @@ const MAX_MISSES: u32 = 16;
 struct Known {
     peer: ValidatorIndex,
     round_trip: Duration,
-    /// Requests in a row that brought nothing.
+    /// How many requests in a row the peer has refused or left unanswered.
     misses: u32,
 }
 
 impl Known {
-    /// Loss alone causes a miss or two. A run of them is a dead or useless peer.
+    /// How undesirable the peer is. Packet loss alone causes a miss or two, but a run of misses
+    /// means a dead or useless peer, so the cost grows with their square.
     fn cost(&self) -> Duration {
         (self.round_trip + BASE_COST) * (1 + self.misses * self.misses)
     }
@@ -47,14 +50,14 @@ pub(super) struct Peers {
 }
 
 impl Peers {
-    /// The better of two known peers; or, one time in `explore`, anyone.
+    /// Chooses the better of two known peers, or, one time in `explore`, any peer.
     pub(super) fn choose(
         &self,
         env: &Env,
         out: &mut Outputs,
         explore: u32,
     ) -> Option<ValidatorIndex> {
-        // A short list is mostly luck, and would put all the load on a few.
+        // While few peers are known, explore more often, or those few would get all the requests.
         let short = out.rng.usize(..REMEMBERED / 2) >= self.known.len();
         if short || out.rng.u32(..explore) == 0 {
             return if out.rng.bool() { out.any_peer(env) } else { out.peer_by_stake(env) };
@@ -71,6 +74,7 @@ impl Peers {
             + SERVING_TIME
     }
 
+    /// Notes an answer from `peer`, which may replace the worst of the known peers.
     pub(super) fn answered(&mut self, peer: ValidatorIndex, round_trip: Duration) {
         let fresh = Known { peer, round_trip: round_trip.min(LONGEST_ROUND_TRIP), misses: 0 };
         if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
@@ -91,8 +95,9 @@ impl Peers {
     }
 }
 
-/// Goes through all the peers, which finds a rare one far more surely than drawing does. Each
-/// search keeps its own `turn`, or it would skip the peers that other searches had taken.
+/// Takes the staked peers in order of rank, which finds the one holder of a rare block far more
+/// surely than random draws do. Each search keeps its own `turn`, or it would skip the peers that
+/// other searches had taken.
 pub(super) fn next_in_turn(
     env: &Env,
     out: &mut Outputs,

@@ -1,4 +1,4 @@
-//! The requests that are out: pacing them, timing them out, and trying someone else.
+//! The open repair requests: pacing them, timing them out, and trying other peers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,13 +17,14 @@ use crate::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
-/// Answers are asked for at this rate at most, and at half the link, so that they neither overflow
-/// the socket nor crowd out the trees.
+/// Requests are paced so that their answers come at no more than this rate, or `LINK_SHARE` of this
+/// node's link. Answers then neither overflow the socket nor crowd out the trees.
 const MAX_RATE: Rate = Rate::mbit(1000);
 const LINK_SHARE: f64 = 0.5;
 const BURST: Duration = ms(15);
 
-/// A request for a few packets goes to several peers at once, since a timeout costs far more.
+/// A request for headers or for a block's tail goes to this many peers at once, since a timeout
+/// costs far more than the duplicate answers.
 const HEDGE: usize = 3;
 
 /// A request for shreds goes to this many peers if it is for fewer than `FEW_SHREDS`, or if the
@@ -42,26 +43,28 @@ const SKIP_HOLDER_ONE_IN: u8 = 3;
 /// the block's leader.
 const ASKERS_OF_LEADER: usize = 32;
 
-/// After this many refusals, few have what is needed, and everyone is asked in turn.
+/// After this many refusals, few peers can have the block, so every peer is asked in turn.
 const REFUSALS_BEFORE_FULL_SEARCH: u32 = 6;
 
-/// A set of which nothing has come after this many setbacks may not exist, so only a sample is
-/// asked for: every shred asked for is charged to the pace, and by the peer, whether it is sent or
-/// not.
+/// A *setback* is a failed attempt or a refusal. If no shred of a set has come after this many, the
+/// set may not exist, so only `SAMPLE_SHREDS` are asked for. Every shred that is asked for counts
+/// against this node's pace and against its budget at the peer, whether or not it is sent.
 const SETBACKS_BEFORE_SAMPLING: u32 = 2;
 const SAMPLE_SHREDS: u8 = 16;
 
-/// A peer also refuses when it is only busy, so a holder is kept to for this long after it last
-/// gave.
+/// How long to go on preferring a peer after it last sent part of a rare block. A refusal does not
+/// end the preference, because `Nothing` can also mean that the peer is busy.
 const PEER_AFFINITY: Duration = ms(1000);
 
-/// An answer's packets come together, so after one of them the rest are not long.
+/// The packets of an answer arrive together, so after one of them the rest are awaited only this
+/// long.
 const STRAGGLER_TIMEOUT: Duration = ms(25);
 
-/// The setbacks after which it seems that nobody will give a set.
+/// After this many setbacks a set is *hopeless*: it seems that no peer will send it.
 const MAX_SETBACKS: u32 = 10;
 
-/// Loss does not bring an answer below this share of what was asked for; a peer that drips does.
+/// An attempt fails if it brings less than this share of the shreds that it asked for. Packet loss
+/// does not cause so small an answer, but a peer that sends one shred at a time on purpose does.
 const LEAST_ANSWER: f64 = 0.2;
 
 /// The estimate of the share of shreds that arrive: its first value, its least, the weight of each
@@ -85,7 +88,7 @@ const LONGEST_ATTEMPT: Duration = ms(1000);
 /// An attempt is forgotten this long after it was due to be repeated.
 const ATTEMPT_LIFETIME: Duration = ms(2000);
 
-/// Something that is lacking.
+/// What a request is for. There is at most one open request for each key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum RequestKey {
     Shreds(Slot, SetId),
@@ -93,15 +96,15 @@ pub(super) enum RequestKey {
     Tail(Slot),
 }
 
-/// The latest try at one need.
+/// The latest attempt at one [`RequestKey`].
 #[derive(Default)]
 struct Attempt {
     nonce: Nonce,
-    /// Those who were asked, and have not answered.
+    /// The peers that were asked, and have not answered.
     awaited: Vec<ValidatorIndex>,
     asked: Vec<ValidatorIndex>,
     retry_at: Time,
-    /// Tries in a row that brought next to nothing, and the refusals that they brought.
+    /// How many attempts in a row have failed, and how many refusals they brought.
     failures: u32,
     refusals: u32,
     packets_asked: usize,
@@ -111,7 +114,7 @@ struct Attempt {
 }
 
 impl Attempt {
-    /// What nobody has is asked for ever more rarely.
+    /// The extra wait before the next attempt. What no peer has is asked for ever more rarely.
     fn backoff(&self) -> Duration {
         let early = self.failures.min(EARLY_FAILURES);
         EARLY_BACKOFF_STEP * early
@@ -119,7 +122,7 @@ impl Attempt {
     }
 }
 
-/// The peer that last gave part of a block which others had refused.
+/// The peer that last sent part of a block which other peers had refused.
 #[derive(Clone, Copy)]
 struct Holder {
     slot: Slot,
@@ -128,12 +131,13 @@ struct Holder {
 }
 
 pub(super) struct Requests {
-    /// One for each need of the last two seconds; the walk that finds needs is bounded.
+    /// One entry for each key that was pursued within `ATTEMPT_LIFETIME`. Each round visits a
+    /// bounded number of sets, which bounds the entries.
     attempts: BTreeMap<RequestKey, Attempt>,
     pub(super) peers: Peers,
     pace: RateLimiter,
     holder: Option<Holder>,
-    /// The share of the packets asked for that arrive, when any do.
+    /// An estimate of the share of requested shreds that arrive, from peers that answer at all.
     delivery: f64,
 }
 
@@ -154,7 +158,7 @@ impl Requests {
         self.attempts.get(&key).is_some_and(|attempt| !attempt.awaited.is_empty())
     }
 
-    /// Whether the last try has brought no word at all.
+    /// Whether no peer has answered the last attempt at all.
     fn timed_out(&self, key: RequestKey) -> bool {
         self.attempts.get(&key).is_some_and(|attempt| attempt.awaited == attempt.asked)
     }
@@ -163,7 +167,7 @@ impl Requests {
         self.attempts.get(&key).map_or(0, |attempt| attempt.refusals)
     }
 
-    /// Failed tries and refusals, added up.
+    /// The failed attempts and the refusals, added up.
     fn setbacks(&self, key: RequestKey) -> u32 {
         self.attempts.get(&key).map_or(0, |attempt| attempt.failures + attempt.refusals)
     }
@@ -172,12 +176,13 @@ impl Requests {
         self.setbacks(key) >= MAX_SETBACKS
     }
 
-    /// How many shreds to ask for so that `lacking` arrive.
+    /// How many shreds to ask for, so that `lacking` of them arrive despite packet loss (T2).
     pub(super) fn allow_for_loss(&self, lacking: usize) -> usize {
         (lacking as f64 / self.delivery).ceil() as usize
     }
 
-    /// Asks for `key` if it is time to, and returns when to call again.
+    /// Sends `request` if its last attempt has timed out and the pace allows. Returns when to call
+    /// again.
     pub(super) fn pursue(
         &mut self,
         env: &Env,
@@ -233,7 +238,7 @@ impl Requests {
         retry_at
     }
 
-    /// Learns what there is to learn from a try that did not meet its need.
+    /// Updates the peers' records and the delivery estimate after an attempt that was not enough.
     fn close(&mut self, out: &mut Outputs, key: RequestKey, attempt: &mut Attempt) {
         for &peer in &attempt.awaited {
             out.count(Counter::RepairTimeouts);
@@ -249,8 +254,9 @@ impl Requests {
         }
     }
 
-    /// Who gets the first of a request's `hedge` places. Once found, a holder is mostly kept to.
-    /// Until then, a refused block is asked of its leader, though not so often as to swamp it.
+    /// The peer, if any, that gets the first of a request's `hedge` copies. A known holder of the
+    /// slot is usually asked again. Until one is found, a block that has been refused is sometimes
+    /// asked of its leader, though rarely enough that a whole cluster does not swamp the leader.
     fn favourite(
         &self,
         env: &Env,
@@ -270,7 +276,8 @@ impl Requests {
         (is_due && Some(leader) != env.me).then_some(leader)
     }
 
-    /// The more a block has been refused, the further afield it is looked for.
+    /// Chooses a peer. The more often a request has been refused, the likelier it goes to an
+    /// unknown peer.
     fn search(
         &self,
         env: &Env,
@@ -286,7 +293,8 @@ impl Requests {
         }
     }
 
-    /// Notes one packet of an answer. Returns when the need is next due, if it is open.
+    /// Notes one packet of an answer. Returns when to try again, or `None` if the request is not
+    /// open.
     pub(super) fn got(&mut self, env: &Env, from: ValidatorIndex, key: RequestKey) -> Option<Time> {
         let attempt = self.attempts.get_mut(&key)?;
         if let Some(at) = attempt.awaited.iter().position(|&peer| peer == from) {
@@ -301,21 +309,23 @@ impl Requests {
             if attempt.refusals > 0 || self.holder.is_some_and(|holder| holder.slot == slot) {
                 self.holder = Some(Holder { slot, peer: from, gave_at: env.now });
             }
-            // A peer that drips out an answer must not hold up the next try for long.
+            // A peer that sends its answer slowly must not put off the next attempt for long.
             attempt.retry_at =
                 (env.now + STRAGGLER_TIMEOUT).min(attempt.nonce.time() + LONGEST_ATTEMPT);
         }
         Some(attempt.retry_at)
     }
 
-    /// The need that `from` was asked about under `nonce`, unless its answer is over-long.
+    /// What `from` was asked for under `nonce`, unless more packets have already come than were
+    /// asked for.
     pub(super) fn asked(&self, from: ValidatorIndex, nonce: Nonce) -> Option<RequestKey> {
         let (&key, attempt) = self.attempts.iter().find(|(_, attempt)| attempt.nonce == nonce)?;
         let within = attempt.packets_got < attempt.asked.len() * attempt.packets_asked;
         (within && attempt.asked.contains(&from)).then_some(key)
     }
 
-    /// Notes that `from` has nothing. Returns when the need is next due.
+    /// Notes that `from` has refused. Returns when to try again, or `None` if no answer from that
+    /// peer was awaited.
     pub(super) fn refused(
         &mut self,
         env: &Env,
@@ -333,14 +343,15 @@ impl Requests {
         Some(attempt.retry_at)
     }
 
-    /// A set is whole. If it had a shred to spare, fewer extras will do.
+    /// Closes the request for a set that is now whole. If the set did not need all the shreds that
+    /// were asked for, later requests ask for fewer extra shreds.
     pub(super) fn met(&mut self, key: RequestKey) {
         if self.attempts.remove(&key).is_some_and(|a| a.packets_got < a.packets_asked) {
             self.delivery = (self.delivery + DELIVERY_RECOVERY).min(1.0);
         }
     }
 
-    /// Forgets what has not been pursued lately.
+    /// Forgets the requests that have not been pursued lately, and a holder that has gone quiet.
     pub(super) fn sweep(&mut self, now: Time) {
         self.attempts.retain(|_, attempt| now < attempt.retry_at + ATTEMPT_LIFETIME);
         self.holder.take_if(|holder| now > holder.gave_at + PEER_AFFINITY);

@@ -1,7 +1,7 @@
-//! Answering peers' requests, within budgets.
+//! Answering peers' requests, within budgets (T4).
 //!
-//! Answers go only to the address that the validator file gives for the authenticated asker, so
-//! they cannot be aimed at a third party. Each peer has its own budget, and all together get a
+//! Answers go only to the address that the validator set gives for the authenticated asker, so they
+//! cannot be aimed at a third party. Each peer has its own budget, and all peers together get a
 //! quarter of the link, so serving never starves relaying.
 
 use std::time::Duration;
@@ -27,23 +27,28 @@ use crate::wire::message::{Message, Request};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 
+/// All peers together are served at this rate at most, or at `LINK_SHARE` of this node's link.
 const MAX_RATE: Rate = Rate::mbit(800);
 const LINK_SHARE: f64 = 0.25;
 const BURST: Duration = ms(60);
 
-/// One peer's rate is such that all its peers together could give it this, or else the least.
+/// The total rate at which a lagging node can catch up. Each server gives one peer `CATCH_UP_RATE /
+/// peers`, and never less than `LEAST_PEER_RATE`.
 const CATCH_UP_RATE: Rate = Rate::mbit(1600);
 const LEAST_PEER_RATE: Rate = Rate::mbit(64);
 const PEER_BURST: Duration = ms(250);
 
-/// A light user is one that has had no more than this beyond an equal share of all that is served.
+/// A peer is a *light user* until it has been served this many bytes beyond an equal share of the
+/// common rate.
 const LIGHT_BYTES: usize = 512 << 10;
 
-/// What reading and coding a set is charged as, in bytes sent; and what any request is.
+/// Reading and coding a set is charged as at least `READ_COST` bytes sent. Every request, even one
+/// that is refused, is also charged as `REQUEST_COST` bytes.
 const READ_COST: usize = 32 << 10;
 const REQUEST_COST: usize = 2 << 10;
 
-/// Comparisons may fill only half of these, and so cannot shut out requests.
+/// The most queries that may wait for the store. Comparisons of late shreds may take only half of
+/// these places, and so cannot shut out requests.
 const MAX_OPEN_QUERIES: usize = 512;
 
 /// The store answers in order, so this bounds how long one peer's requests can delay another's,
@@ -59,13 +64,14 @@ const HEADER_READ_COST: usize = 4 << 10;
 /// answer to `Request::Headers` covers fewer slots, so the asker is slowed down and never shut out.
 const MAX_EXTRA_READS: usize = 128;
 
+/// The most proofs that are sent in answer to one status request.
 const PROOFS_PER_STATUS: usize = 4;
 
-/// How far out of order a peer's requests may arrive, once they are over a second old.
+/// How many places out of order a peer's requests may arrive, once they are over a second old.
 const NONCES_PER_PEER: usize = 64;
 
-/// Comparing a late shred with the store is allowed twenty times a second for each peer, and at
-/// once for every set of a block.
+/// Each peer may have twenty of its late shreds a second compared with the store. The burst allows
+/// one for every set of the largest block.
 const COMPARISON_COST: Duration = ms(50);
 const COMPARISON_BURST: Duration = ms(13_000);
 
@@ -81,21 +87,24 @@ const PROBE_BURST: Duration = ms(1000);
 const RELAY_MAP_COST: Duration = ms(10);
 const RELAY_MAP_BURST: Duration = ms(200);
 
+/// The budgets and the replay protection for one peer.
 #[derive(Default)]
 struct Asker {
-    /// When it last sent a new nonce.
+    /// When the peer last sent a new nonce.
     heard_at: Time,
     probe_nonces: SeenNonces<0>,
     probes: RateLimiter,
     relay_maps: RateLimiter,
     spent: RateLimiter,
-    /// What it has had as a light user.
+    /// What the peer has been served as a light user, which drains at an equal share of the common
+    /// rate.
     favoured: RateLimiter,
     nonces: SeenNonces<NONCES_PER_PEER>,
     comparisons: RateLimiter,
-    /// Its queries that the store has not answered yet.
+    /// The peer's queries that the store has not answered yet.
     open_queries: usize,
-    /// The last few sets of its that were compared, by the first bytes of their ids.
+    /// The sets from this peer that were last compared with the store, by the first bytes of their
+    /// ids. Further shreds of those sets are not compared again.
     compared: [u64; REMEMBERED_COMPARISONS],
 }
 
@@ -111,7 +120,7 @@ pub(crate) struct Servable<'a> {
 
 #[derive(Default)]
 pub(crate) struct Server {
-    /// Those who have asked lately; at most one entry for each validator.
+    /// The peers that have asked lately; at most one entry for each validator.
     askers: FxHashMap<ValidatorIndex, Asker>,
     spent: RateLimiter,
     open_queries: usize,
@@ -149,13 +158,14 @@ impl Server {
         request: Request,
     ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
-        // What was made before this process started, an earlier one may have answered.
+        // An earlier process may have answered a request that was made before this one started.
         let started = env.clock().wall.to_wall(env.started);
         if nonce.time() < started || !asker.nonces.admit(env.wall_time(), nonce) {
             return Err(DropReason::Replayed);
         }
         asker.heard_at = env.now;
-        // Even being told to go elsewhere has a limit.
+        // Even refusals cost something to send, so a peer that is far over its budget gets no
+        // answer.
         if !asker.spent.admit(env.now, peer_rate(env).time_for(REQUEST_COST), 2 * PEER_BURST) {
             return Err(DropReason::OverBudget);
         }
@@ -192,7 +202,8 @@ impl Server {
                 return Ok(());
             }
             Request::Status { from, proofs } => {
-                // A starting peer waits for this block, and there may be no other copy.
+                // A starting peer waits until it has this tip, so do not name a block that cannot
+                // be served.
                 let tip = forks.undamaged_tip(wants.damaged());
                 out.send_message(env, peer, &Message::Tip(nonce, tip, is_ready));
                 let mut absent = equivocations.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
@@ -204,8 +215,9 @@ impl Server {
             .inspect_err(|_| out.send_message(env, peer, &Message::Nothing(nonce)))
     }
 
-    /// Answers with shreds of a set that this node has not finished either. When the trees leave
-    /// everyone a little short, the nodes have enough between them, and only the leader has it all.
+    /// Answers with shreds of a set that this node has not rebuilt either. When the trees leave
+    /// every node a little short, the nodes have enough shreds between them, although only the
+    /// leader has the whole set.
     fn share(
         &mut self,
         env: &Env,
@@ -225,7 +237,7 @@ impl Server {
         charged
     }
 
-    /// Answers from the store.
+    /// Has the store answer a request whose answer is at most `bytes` long, if the budgets allow.
     fn serve(
         &mut self,
         env: &Env,
@@ -241,6 +253,7 @@ impl Server {
         self.charge(env, out, peer, bytes.max(READ_COST)).map(|()| self.query(out, peer, lookup))
     }
 
+    /// Charges `bytes` to the peer's budget and to the common budget, unless either is spent.
     fn charge(
         &mut self,
         env: &Env,
@@ -251,9 +264,10 @@ impl Server {
         let asker = self.askers.entry(peer).or_default();
         let rate = env.link_rate.times(LINK_SHARE).min(MAX_RATE);
         let share = Rate(rate.0 / peers(env));
-        // The second half of the common burst is kept for light users, so heavy ones cannot shut
-        // them out. The lighter may go further into it: a heavy user turns just light again each
-        // time that its share comes round, and a few of those would otherwise fill it.
+        // The second half of the common burst is kept for light users, so that heavy users cannot
+        // shut them out. The less a peer has used, the further into that half it may go. A heavy
+        // user becomes barely light whenever its share has drained a little, and a few such users
+        // would otherwise fill the reserved half.
         let used = asker.favoured.backlog(env.now).div_duration_f64(share.time_for(LIGHT_BYTES));
         let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
         if asker.spent.backlog(env.now) > PEER_BURST || self.spent.backlog(env.now) > burst {
@@ -314,7 +328,8 @@ impl Server {
         }
     }
 
-    /// Forgets the peers whose budgets are full, and whose requests could no longer be replayed.
+    /// Forgets the peers that owe nothing to any budget, and whose requests are too old to be
+    /// replayed.
     pub(crate) fn sweep(&mut self, env: &Env) {
         debug_assert_eq!(
             self.open_queries,
@@ -322,7 +337,7 @@ impl Server {
         );
         self.askers.retain(|_, asker| {
             let budgets = [asker.spent, asker.favoured, asker.comparisons];
-            // A nonce may come early by as much as it may come late.
+            // A nonce may be ahead of the clock by `FRESHNESS`, and stays fresh for as long again.
             env.now <= asker.heard_at + 2 * FRESHNESS
                 || asker.open_queries > 0
                 || budgets.iter().any(|budget| !budget.backlog(env.now).is_zero())
@@ -330,6 +345,7 @@ impl Server {
     }
 }
 
+/// How many other members the running epoch has; at least 1.
 fn peers(env: &Env) -> u64 {
     env.cluster.epoch_at(env.now).members().len().max(2) as u64 - 1
 }

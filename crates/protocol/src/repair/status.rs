@@ -1,4 +1,5 @@
-//! Keeping in step with peers: twice a second, ask one for its tip and for proofs.
+//! Polling for status: twice a second, a node asks one peer for its tip and for proofs that it
+//! lacks.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,10 +19,11 @@ const PERIOD: Duration = ms(500);
 /// The period while the first few round trips are being measured.
 const HURRIED_PERIOD: Duration = ms(100);
 
-/// Requests that may still be answered.
+/// The most polls whose answers are still accepted.
 const MAX_OPEN: usize = 64;
 
-/// The round trips from which a node tells how remote it is. It is in a hurry for the first few.
+/// A node's remoteness is the median of this many round trips. It polls faster until it has
+/// `FIRST_ROUND_TRIPS`.
 const ROUND_TRIPS: usize = 31;
 const FIRST_ROUND_TRIPS: usize = 9;
 
@@ -71,7 +73,8 @@ impl StatusPoller {
 
         let (from, proofs) = (self.page_from, equivocations.page(self.page_from));
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
-        // Half go by stake, so that a crowd of silent small validators cannot cut this node off.
+        // Half the polls go to a peer drawn by stake, so that a crowd of silent small validators
+        // cannot cut this node off.
         let peer = if out.rng.bool() { out.any_peer(env) } else { out.peer_by_stake(env) };
         let Some(peer) = peer else { return };
         let nonce = out.nonce(env);

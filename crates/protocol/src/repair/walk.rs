@@ -27,20 +27,21 @@ use crate::time::{Time, ms};
 use crate::wire::message::Request;
 use crate::wire::shred_bitmap::ShredBitmap;
 
-/// The sets that may be on their way at once: enough to fill a link across the world.
+/// The most sets that may be requested at once: enough to fill a link across the world.
 const WINDOW: usize = 192;
 
-/// How many may be on their way from behind hopeless sets.
+/// The most sets that may be requested at once from behind hopeless sets.
 const LEFTOVER_WINDOW: usize = 64;
 
-/// How far one walk looks ahead, and how far all the walks of one round go together.
+/// The most sets that one walk visits, and that all the walks of one round visit together.
 const STEPS_PER_WALK: usize = 512;
 const STEPS_PER_ROUND: usize = 4096;
 
-/// The versions of a slot that are fetched without consensus having asked for them.
+/// The most versions of a slot that are fetched without consensus having asked for them.
 pub(super) const MAX_VERSIONS: usize = 4;
 
-/// A slot of which nothing was seen counts as skipped once this many peers have nothing either.
+/// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
+/// either.
 const REFUSALS_FOR_SKIPPED: u32 = 6;
 
 /// The trees count as still delivering for this long after their last useful shred. That can put
@@ -72,14 +73,15 @@ impl Step {
     }
 }
 
-/// The parts of a round, in order.
+/// The passes of a round, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Priority {
-    /// What consensus or the store vouches for.
+    /// The blocks that consensus has asked for, and the damaged blocks that the store must get
+    /// again.
     Asked,
-    /// Everything else. Each walk stops at its first hopeless set.
+    /// All other wants, and the overdue slots. Each walk stops at its first hopeless set.
     Normal,
-    /// The same, without stopping.
+    /// The same walks again, going on past their hopeless sets with the capacity that is left.
     Leftover,
 }
 
@@ -98,7 +100,7 @@ pub(super) struct Round<'a> {
     window: usize,
     steps: usize,
     priority: Priority,
-    /// Whether a wary walk has stopped short.
+    /// Whether a walk of normal priority has stopped at a hopeless set.
     held_back: bool,
     wake_at: Time,
 }
@@ -146,14 +148,15 @@ impl<'a> Round<'a> {
         (self.wake_at, self.exempt)
     }
 
-    /// Repairs the live slots before `running`, and then the blocks that peers or blocks have
-    /// named.
+    /// Repairs the live slots before `running`, and then the blocks that are wanted only because a
+    /// peer or a held block named them.
     fn unasked(&mut self, priority: Priority, running: Slot) {
         self.priority = priority;
         let (now, clock) = (self.env.now, self.env.clock());
         let ended = (0..running.0).rev().map(Slot);
         ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| self.slot(slot));
-        // Any of these may be imaginary, so none may always be first in line for the pace.
+        // Any of these blocks may not exist. They are shuffled, so that none is always first to use
+        // the limited request rate.
         let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
         self.out.rng.shuffle(&mut wants);
         for (block, reason) in wants {
@@ -161,7 +164,8 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Whether the trees of `slot` are unlikely to bring more. If not, comes back when they are.
+    /// Whether the trees of `slot` are unlikely to bring more shreds (T2). If they still may, this
+    /// schedules a round for when they will be done.
     fn trees_are_done(&mut self, slot: Slot) -> bool {
         let due = self.env.clock().end(slot) + self.delay;
         let quiet = (self.held.assembly.fed_by_tree(slot) + TREE_SILENCE)
@@ -174,8 +178,9 @@ impl<'a> Round<'a> {
         done
     }
 
-    /// Repairs a recent slot from what is known of it. Of an equivocated one, only the versions
-    /// that the chain needs are worth fetching.
+    /// Repairs a recent slot, starting from the sets that are known of it. An equivocated slot is
+    /// skipped, since only the version that the chain needs is worth fetching, and that is wanted
+    /// by id.
     fn slot(&mut self, slot: Slot) {
         let Holdings { assembly, forks, deadlines, equivocations } = self.held;
         let pointless =
@@ -197,7 +202,8 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Repairs a wanted block and, so as not to pay a round trip for each, its lacking ancestors.
+    /// Repairs a wanted block (T3). The walk goes on into the block's lacking ancestors, so that
+    /// they do not cost a round trip each.
     fn block(&mut self, block: BlockRef, reason: Reason) {
         let forks = self.held.forks;
         let room = |slot| reason >= Reason::Asked || forks.versions(slot) < MAX_VERSIONS;
@@ -213,8 +219,8 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Walks back from `start`, into each parent that `enter` allows. Returns the number of the
-    /// last set that it could see, unless it was held back.
+    /// Walks back from `start`, and into each parent block that `enter` allows. Returns the number
+    /// of the last set that it visited, or `None` if it stopped at a hopeless set.
     fn walk(
         &mut self,
         start: Step,
@@ -245,7 +251,8 @@ impl<'a> Round<'a> {
         reached
     }
 
-    /// Asks for what one set lacks. Returns its header, if there is any use in going on.
+    /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not
+    /// go on.
     fn visit(&mut self, Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
         let known = self.held.assembly.find(slot, number, set);
         let Some(header) = known.map(|known| **known.header).or(self.catalogue.get(&set).copied())
@@ -261,7 +268,7 @@ impl<'a> Round<'a> {
         if self.priority == Priority::Asked && known.is_none() {
             self.exempt.insert(set);
         }
-        // Versions that are never finished take room too.
+        // Unfinished versions count towards the limit too, since they take memory and disk.
         let crowded = self.priority != Priority::Asked
             && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
         match known.map(|known| &known.stage) {
@@ -283,7 +290,8 @@ impl<'a> Round<'a> {
         let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
         let key = RequestKey::Shreds(slot, set);
         self.pursue(key, Request::Shreds { slot, set, held, count });
-        // A set that nobody seems to have takes no room, or it could block those behind it.
+        // A set that nobody seems to have does not count against the window, or it could block the
+        // sets behind it.
         if have > 0 || self.requests.is_awaited(key) {
             self.window -= 1;
         }

@@ -1,5 +1,5 @@
-//! The blocks that are wanted by id. Each entry is the first block lacking on some chain, and
-//! moves on to an ancestor as blocks arrive.
+//! The blocks that are wanted by id (T3). Each entry is the latest block that is lacking on some
+//! chain. When that block arrives, the want moves on to its first lacking ancestor.
 
 use std::collections::BTreeMap;
 
@@ -8,19 +8,22 @@ use kestrel_shred::{BlockRef, Slot};
 use crate::chain::forks::{Forks, Trace, first_of};
 use crate::time::Time;
 
+/// The most blocks that are wanted as hints, and for consensus. Beyond these limits the oldest is
+/// dropped.
 const MAX_HINTS: usize = 8;
 const MAX_ASKED: usize = 1024;
 
 /// Why a block is wanted, from the weakest reason up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reason {
-    /// A peer gave it as its tip. It may not exist, so it is wanted only until this time.
+    /// A peer named the block as its tip. The block may not exist, so it is wanted only until this
+    /// time.
     Hint(Time),
-    /// A held block descends from it. There is at most one of these for each held block.
+    /// A held block descends from the block. There is at most one such want for each held block.
     Ancestor,
-    /// Consensus asked for it, or for a descendant.
+    /// Consensus asked for the block, or for a descendant.
     Asked,
-    /// It is held, and damaged.
+    /// The block is held, but the store has found it damaged (D3).
     Damaged,
 }
 
@@ -37,7 +40,7 @@ impl Wants {
         trace
     }
 
-    /// Wants `block` itself. Returns whether that reason for it is new.
+    /// Wants `block` itself. Returns whether it was not already wanted for so strong a reason.
     pub(crate) fn add(&mut self, block: BlockRef, reason: Reason) -> bool {
         let (alike, most): (fn(&Reason) -> bool, _) = match reason {
             Reason::Hint(_) => (|reason| matches!(reason, Reason::Hint(_)), MAX_HINTS),
@@ -48,7 +51,8 @@ impl Wants {
             return false;
         }
         self.0.insert(block, reason);
-        // Hints go in the order that they came: by slot, a liar could always outbid the truth.
+        // Hints are dropped in the order in which they came. If the lowest slot were dropped, a
+        // liar could always push out true hints by naming later slots.
         let rivals = || self.0.iter().filter(|(_, reason)| alike(reason));
         if rivals().count() > most
             && let Some((&oldest, _)) = rivals().min_by_key(|&(block, reason)| (reason, block))
@@ -77,7 +81,8 @@ impl Wants {
         self.0.remove(&block)
     }
 
-    /// Drops the hints that have run out, and whatever the root has made pointless.
+    /// Drops the hints that have expired, and the wants for blocks that are held or can no longer
+    /// be rooted.
     pub(super) fn sweep(&mut self, now: Time, forks: &Forks) {
         self.0.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
