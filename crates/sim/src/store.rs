@@ -219,3 +219,31 @@ impl StoreReader for Store {
         self.slots.get(&slot)?.proof.clone()
     }
 }
+
+#[cfg(test)]
+#[path = "../../protocol/tests/protocol/store_contract.rs"]
+mod store_contract;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl store_contract::Subject for Store {
+        fn write(&mut self, write: Write) -> bool {
+            self.apply(&write).is_ok()
+        }
+
+        fn reader(&mut self) -> &mut dyn StoreReader {
+            self
+        }
+
+        fn reopen(&mut self) -> Recovered {
+            self.recover()
+        }
+    }
+
+    #[test]
+    fn the_simulated_store_keeps_the_protocols_contract() {
+        store_contract::check(Store::default);
+    }
+}

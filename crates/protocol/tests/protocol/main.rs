@@ -1,6 +1,7 @@
 //! The protocol's behaviour, seen through its public interface, in virtual time.
 
 mod clocks;
+mod disk;
 mod entries;
 mod epochs;
 mod equivocation;
@@ -13,5 +14,6 @@ mod readiness;
 mod relaying;
 mod repair;
 mod starving;
+mod store_contract;
 mod trees;
 mod trust;

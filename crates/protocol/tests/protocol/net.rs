@@ -62,14 +62,15 @@ pub struct Disk {
 }
 
 impl Disk {
-    fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
+    pub fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
         match write {
             Write::Prune(losers) => losers.iter().for_each(|loser| self.prune(loser)),
-            Write::Discard(_) => {}
+            Write::Discard(slot) => self.discard(|it| it == slot),
             Write::Void(handover) => {
                 let forks = self.blocks.keys().filter(|block| !self.rooted.contains(block));
                 let voided = Vec::from_iter(forks.filter(|b| handover.changes(b.slot)).copied());
                 voided.iter().for_each(|block| self.prune(block));
+                self.discard(|slot| handover.changes(slot));
                 self.proofs.retain(|&slot, _| !handover.changes(slot));
             }
             _ if self.full => return Err(WriteFailed),
@@ -77,13 +78,22 @@ impl Disk {
             Write::Block(info, sets) if sets.iter().all(|id| self.sets.contains_key(id)) => {
                 self.blocks.insert(info.block, (info, sets));
             }
-            Write::Block(..) => return Err(WriteFailed),
-            Write::Root(path) => self.rooted.extend(path),
+            Write::Root(path) if path.iter().all(|block| self.blocks.contains_key(block)) => {
+                self.rooted.extend(path)
+            }
+            Write::Block(..) | Write::Root(_) => return Err(WriteFailed),
             Write::Proof(proof) => drop(self.proofs.insert(proof.slot(), proof)),
             Write::Lead(slot) => self.rest.led.insert(slot, self.rooted.last().map(|it| it.slot)),
+            Write::Epoch(spec) if self.rest.epochs.contains(&spec) => {}
             Write::Epoch(spec) => self.rest.epochs.push(spec),
         }
         Ok(())
+    }
+
+    /// Drops the sets that no block claims, in the slots that `picked` picks.
+    fn discard(&mut self, picked: impl Fn(Slot) -> bool) {
+        let is_claimed = |id: &SetId| self.blocks.values().any(|(_, sets)| sets.contains(id));
+        self.sets.retain(|id, set| !picked(set.header().slot) || is_claimed(id));
     }
 
     fn prune(&mut self, loser: &BlockRef) {
@@ -94,7 +104,7 @@ impl Disk {
         }
     }
 
-    fn recovered(&self) -> Recovered {
+    pub fn recovered(&self) -> Recovered {
         let loose = self.blocks.values().filter(|(info, _)| !self.rooted.contains(&info.block));
         Recovered {
             root: self.rooted.last().copied(),

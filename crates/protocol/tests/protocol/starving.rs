@@ -1,6 +1,6 @@
 //! Peers that keep within the formats and the signatures, and try to use up what others need.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
@@ -102,11 +102,28 @@ fn a_trickle_of_shreds_does_not_keep_an_unfinished_block_in_memory() {
     let mut net = Net::of(3);
     net.run_to_slot(0);
     let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
+    let served = Rc::new(Cell::new(0));
+    let tally = served.clone();
+    net.meddler = Box::new(move |from, _, body| {
+        tally.set(
+            tally.get()
+                + usize::from(from == VICTIM && matches!(body, Body::Shred(Route::Repair, _))),
+        );
+        None
+    });
+    // A node serves whatever shreds of an unfinished set it has in memory.
+    let (slot, id, held) = (Slot(0), set.header().id(), ShredBitmap::default());
+    let request = Request::Shreds { slot, set: id, held, count: 100 };
+    let mut in_memory = Vec::new();
     for index in 0..6 {
         net.inject(0, VICTIM, by_tree(&set, index));
+        net.inject(2, VICTIM, Message::Request(Nonce::at(net.now), request.clone()).encode());
+        in_memory.push(served.take());
         net.run(5000);
     }
-    assert!(net.nodes[VICTIM].count(Counter::PacketShredLate) > 0);
+    // The slot is live for 4.4 s, and an unfinished one is kept for 10 s more.
+    assert_eq!(in_memory, [1, 2, 3, 0, 0, 0]);
+    assert_eq!(net.nodes[VICTIM].count(Counter::PacketShredLate), 3);
 }
 
 #[test]
@@ -249,7 +266,9 @@ fn asking_for_a_relay_map_again_and_again_gets_few_answers() {
         net.run(1);
         net.inject(2, VICTIM, Message::Request(Nonce::at(net.now + ms(1)), ask.clone()).encode());
     }
-    assert!(net.nodes[VICTIM].count(Counter::SentPackets) - sent < 400);
+    // An honest peer asks up to 50 times a second, and must be answered each time.
+    let answers = net.nodes[VICTIM].count(Counter::SentPackets) - sent;
+    assert!((100..400).contains(&answers), "{answers}");
 }
 
 /// Notes the slots that a query reads from, each of which is a file of its own in the real store.

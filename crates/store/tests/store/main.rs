@@ -1,6 +1,7 @@
 //! The store, through its public interface: on a real disk, and on one that fails on demand.
 
 mod blocks;
+mod contract;
 mod damage;
 mod faults;
 mod frail_disk;

@@ -1,0 +1,251 @@
+//! One test of the contract of [`Write`] and [`StoreReader`], for every implementation of it.
+//!
+//! The real store, the simulator's store and these tests' disk each include this file and run
+//! [`check`], so that a model of the store cannot drift from the real one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kestrel_protocol::{
+    BlockInfo, Cluster, EpochSpec, Handover, Recovered, StoreReader, Validator, ValidatorFile,
+    Write,
+};
+use kestrel_shred::{
+    BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shredder, Slot,
+};
+
+/// The cluster that a store under test must belong to.
+pub const CLUSTER: ClusterId = ClusterId([7; 32]);
+
+/// A store under test.
+pub trait Subject {
+    /// Applies one write, and returns whether it succeeded.
+    fn write(&mut self, write: Write) -> bool;
+
+    /// A reader of the store as it is now.
+    fn reader(&mut self) -> &mut dyn StoreReader;
+
+    /// Opens the store again, as a new process would.
+    fn reopen(&mut self) -> Recovered;
+}
+
+/// Checks each rule of the contract, each on an empty store that `new` makes.
+pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
+    let rules: [fn(&mut dyn Subject); 8] = [
+        a_set_is_readable_before_its_block_is_made,
+        a_block_needs_all_its_sets,
+        discarding_drops_only_unclaimed_sets,
+        pruning_keeps_the_sets_that_another_version_shares,
+        only_held_blocks_can_be_rooted,
+        what_was_acknowledged_is_recovered,
+        any_write_may_be_repeated,
+        voiding_drops_only_what_changes_hands_off_the_rooted_chain,
+    ];
+    for rule in rules {
+        let mut store = new();
+        assert_eq!(store.reopen(), Recovered::default());
+        rule(&mut store);
+    }
+}
+
+fn a_set_is_readable_before_its_block_is_made(store: &mut dyn Subject) {
+    let block = Block::new(3, None, b"end");
+    assert_eq!(block.sets_held(store), [false, false]);
+    apply(store, block.set_writes());
+    assert_eq!(block.sets_held(store), [true, true]);
+    assert!(!block.is_held(store));
+    assert_eq!(store.reopen().blocks, []);
+}
+
+fn a_block_needs_all_its_sets(store: &mut dyn Subject) {
+    let block = Block::new(3, None, b"end");
+    apply(store, [Write::Set(block.sets[1].clone())]);
+    assert!(!store.write(block.claim()));
+    assert!(!block.is_held(store));
+    assert_eq!(block.sets_held(store), [false, true], "a failed write changes nothing");
+    apply(store, [Write::Set(block.sets[0].clone()), block.claim()]);
+    assert!(block.is_held(store));
+}
+
+fn discarding_drops_only_unclaimed_sets(store: &mut dyn Subject) {
+    let (whole, unfinished) = (Block::new(3, None, b"one"), Block::new(3, None, b"two"));
+    let other_slot = Block::new(4, None, b"end");
+    apply(store, [whole.writes(), unfinished.set_writes(), other_slot.set_writes()].concat());
+    apply(store, [Write::Discard(Slot(3))]);
+    assert!(whole.is_held(store));
+    assert_eq!(unfinished.sets_held(store), [true, false]);
+    assert_eq!(other_slot.sets_held(store), [true, true]);
+}
+
+fn pruning_keeps_the_sets_that_another_version_shares(store: &mut dyn Subject) {
+    let (winner, loser) = (Block::new(3, None, b"one"), Block::new(3, None, b"two"));
+    apply(store, [winner.writes(), loser.writes(), vec![Write::Prune(vec![loser.id()])]].concat());
+    assert!(winner.is_held(store) && !loser.is_held(store));
+    assert_eq!(loser.sets_held(store), [true, false]);
+    assert_eq!(store.reopen().blocks, [winner.info]);
+}
+
+fn only_held_blocks_can_be_rooted(store: &mut dyn Subject) {
+    let parent = Block::new(3, None, b"end");
+    let child = Block::new(4, Some(parent.id()), b"end");
+    apply(store, parent.writes());
+    assert!(!store.write(Write::Root(vec![parent.id(), child.id()])));
+    let recovered = store.reopen();
+    assert_eq!((recovered.root, recovered.blocks), (None, vec![parent.info]));
+}
+
+fn what_was_acknowledged_is_recovered(store: &mut dyn Subject) {
+    let history = History::new();
+    apply(store, history.writes());
+    history.check(store);
+}
+
+fn any_write_may_be_repeated(store: &mut dyn Subject) {
+    let history = History::new();
+    apply(store, history.writes().into_iter().flat_map(|write| [write.clone(), write]));
+    // This is how a damaged block is replaced. It must stay on the rooted chain.
+    apply(store, history.rooted[0].writes());
+    history.check(store);
+}
+
+fn voiding_drops_only_what_changes_hands_off_the_rooted_chain(store: &mut dyn Subject) {
+    let (earlier, rooted) = (Block::new(2, None, b"end"), Block::new(3, None, b"one"));
+    let (rival, fork) = (Block::new(3, None, b"two"), Block::new(4, None, b"end"));
+    let unfinished = Block::new(5, None, b"end");
+    apply(store, [&earlier, &rooted, &rival, &fork].map(Block::writes).concat());
+    apply(store, unfinished.set_writes());
+    apply(store, [Write::Root(vec![rooted.id()]), Write::Proof(proof(2)), Write::Proof(proof(4))]);
+
+    let before = Cluster::new(ValidatorFile::new(CLUSTER, 0, epoch(0, 1).validators)).unwrap();
+    let after = before.with_epoch(epoch(3, 2)).unwrap();
+    apply(store, [Write::Void(Handover::new(Slot(3), Arc::new(before), Arc::new(after)))]);
+
+    let held = [&earlier, &rooted, &rival, &fork].map(|block| block.is_held(store));
+    assert_eq!(held, [true, true, false, false]);
+    assert_eq!(unfinished.sets_held(store), [false, false]);
+    let recovered = store.reopen();
+    assert_eq!((recovered.blocks, recovered.proofs), (vec![earlier.info], vec![Slot(2)]));
+}
+
+/// One write of every durable kind.
+struct History {
+    rooted: [Block; 2],
+    fork: Block,
+    /// Below the root, and not pruned yet.
+    passed: Block,
+    pruned: Block,
+}
+
+impl History {
+    fn new() -> Self {
+        let first = Block::new(3, None, b"end");
+        let root = Block::new(6, Some(first.id()), b"end");
+        let fork = Block::new(7, Some(root.id()), b"end");
+        let [passed, pruned] = [4, 5].map(|slot| Block::new(slot, Some(first.id()), b"end"));
+        Self { rooted: [first, root], fork, passed, pruned }
+    }
+
+    fn writes(&self) -> Vec<Write> {
+        let blocks = self.rooted.iter().chain([&self.fork, &self.passed, &self.pruned]);
+        let others = [
+            Write::Root(self.rooted.iter().map(Block::id).collect()),
+            Write::Prune(vec![self.pruned.id()]),
+            Write::Proof(proof(5)),
+            Write::Lead(Slot(9)),
+            Write::Epoch(epoch(100, 1)),
+            Write::Epoch(epoch(200, 2)),
+        ];
+        blocks.flat_map(Block::writes).chain(others).collect()
+    }
+
+    fn check(&self, store: &mut dyn Subject) {
+        let recovered = store.reopen();
+        assert_eq!(recovered.root, Some(self.rooted[1].id()));
+        assert_eq!(recovered.recently_rooted, [Slot(3), Slot(6)]);
+        let blocks = BTreeSet::from_iter(recovered.blocks.iter().map(|info| info.block));
+        assert_eq!(blocks, BTreeSet::from([self.passed.id(), self.fork.id()]));
+        assert_eq!(recovered.proofs, [Slot(5)]);
+        assert_eq!(recovered.led.ranges(), [Slot(9)..=Slot(9)]);
+        assert_eq!(recovered.epochs, [epoch(100, 1), epoch(200, 2)]);
+        assert_eq!(recovered.lost_epochs, []);
+        assert!(self.rooted.iter().chain([&self.fork, &self.passed]).all(|it| it.is_held(store)));
+        assert_eq!(self.pruned.sets_held(store), [false, false]);
+        assert_eq!([5, 6].map(|slot| store.reader().proof(Slot(slot))), [Some(proof(5)), None]);
+    }
+}
+
+/// A block of two sets. Versions of a slot that have the same parent share their first set.
+struct Block {
+    info: BlockInfo,
+    sets: [Set; 2],
+}
+
+impl Block {
+    fn new(slot: u64, parent: Option<BlockRef>, end: &[u8]) -> Self {
+        let rule = CodingRule::new(2, 2).unwrap();
+        let mut shredder = Shredder::new(CLUSTER, key(1), rule, Slot(slot), parent);
+        let sets = [&vec![0; rule.set_bytes()], end].map(|data| shredder.next_set(data).set());
+        let (block, len) = (sets[1].header().block().unwrap(), rule.set_bytes() + end.len());
+        Self { info: BlockInfo { block, parent, len: len as u32 }, sets }
+    }
+
+    fn id(&self) -> BlockRef {
+        self.info.block
+    }
+
+    fn set_writes(&self) -> Vec<Write> {
+        self.sets.iter().cloned().map(Write::Set).collect()
+    }
+
+    fn claim(&self) -> Write {
+        Write::Block(self.info, self.sets.iter().map(|set| set.header().id()).collect())
+    }
+
+    fn writes(&self) -> Vec<Write> {
+        [self.set_writes(), vec![self.claim()]].concat()
+    }
+
+    /// Which of the sets can be read. Each that can must have the right header and bytes.
+    fn sets_held(&self, store: &mut dyn Subject) -> [bool; 2] {
+        self.sets.each_ref().map(|set| {
+            let (slot, id) = (set.header().slot, set.header().id());
+            let (read, header) = (store.reader().set(slot, id), store.reader().header(slot, id));
+            assert_eq!(header, read.as_ref().map(|read| *read.header()));
+            read.inspect(|read| assert_eq!(read, set)).is_some()
+        })
+    }
+
+    /// Whether the store lists the block, in which case it must have all the block's sets.
+    fn is_held(&self, store: &mut dyn Subject) -> bool {
+        let listed = store.reader().blocks(self.id().slot);
+        let times_listed = listed.iter().filter(|&&id| id == self.id().id).count();
+        assert!(times_listed == 0 || (times_listed, self.sets_held(store)) == (1, [true, true]));
+        times_listed == 1
+    }
+}
+
+#[track_caller]
+fn apply(store: &mut dyn Subject, writes: impl IntoIterator<Item = Write>) {
+    for write in writes {
+        assert!(store.write(write.clone()), "{write:?} failed");
+    }
+}
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+fn proof(slot: u64) -> EquivocationProof {
+    let [first, second] = [b"one", b"two"].map(|data| {
+        let mut shredder = Shredder::new(CLUSTER, key(1), CodingRule::default(), Slot(slot), None);
+        shredder.next_set(data).shred(0).into()
+    });
+    EquivocationProof::new(first, second).unwrap()
+}
+
+/// An epoch whose only member, and so whose leader, has the key with this seed.
+fn epoch(first_slot: u64, seed: u8) -> EpochSpec {
+    let address = ([127, 0, 0, 1], 1000).into();
+    let validators = vec![Validator { key: key(seed).public(), stake: 1, address, link_mbit: 0 }];
+    EpochSpec { first_slot: Slot(first_slot), last_slot: None, validators, leaders: Vec::new() }
+}
