@@ -129,6 +129,7 @@ impl TryFrom<proto::Epoch> for EpochSpec {
 }
 
 impl From<NotReady> for proto::NotReady {
+    #[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
     fn from(why: NotReady) -> Self {
         match why {
             NotReady::Starting => Self::Starting,
@@ -136,6 +137,7 @@ impl From<NotReady> for proto::NotReady {
             NotReady::ClockStepped => Self::ClockStepped,
             NotReady::Behind => Self::Behind,
             NotReady::Isolated => Self::Isolated,
+            _ => Self::Unspecified,
         }
     }
 }

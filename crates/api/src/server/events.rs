@@ -9,6 +9,7 @@ use crate::proto::{self, Nothing};
 
 /// Converts an event. Returns `None` for the event about a single set, which `StreamBytes` carries
 /// instead.
+#[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
 pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
     let kind = match timed.event {
         Event::SetAvailable { .. } => return None,
@@ -33,6 +34,7 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         Event::EpochAdded(slot) => Kind::EpochAdded(slot.0),
         Event::DiskFault => Kind::DiskFault(Nothing {}),
         Event::DiskRecovered => Kind::DiskRecovered(Nothing {}),
+        _ => return None,
     };
     Some(proto::Event { unix_nanos: timed.at.0, replayed: timed.replayed, kind: Some(kind) })
 }

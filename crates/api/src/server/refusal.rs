@@ -26,6 +26,7 @@ fn code(error: &Error) -> Code {
     }
 }
 
+#[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
 fn publish_code(error: &PublishError) -> Code {
     match error {
         PublishError::NotLeader { .. }
@@ -38,5 +39,6 @@ fn publish_code(error: &PublishError) -> Code {
         PublishError::BadParent | PublishError::TooLarge(_) => Code::InvalidArgument,
         PublishError::NotReady | PublishError::DiskFault => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,
+        _ => Code::Internal,
     }
 }

@@ -83,11 +83,8 @@ fn slot_of(event: &Event) -> Option<Slot> {
         | Event::Voided(block)
         | Event::Sent(block) => Some(block.slot),
         Event::Equivocation(_) | Event::ProofVoided(_) => None,
-        Event::Ready
-        | Event::NotReady(_)
-        | Event::EpochAdded(_)
-        | Event::DiskFault
-        | Event::DiskRecovered => None,
+        // The rest are about the node, not about a slot.
+        _ => None,
     }
 }
 

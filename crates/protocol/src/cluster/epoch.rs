@@ -62,6 +62,7 @@ pub struct EpochSpec {
 /// Validators write their own entries, so none of these is a reason to refuse an epoch. Only the
 /// validator file, which is checked before there is a ledger to halt, is refused for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum BadEntry {
     /// Only the key's first entry with stake counts.
     #[error("the key {0} is listed twice")]

@@ -90,6 +90,7 @@ impl ValidatorFile {
 /// Why a validator file or an epoch cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
 pub enum BadCluster {
     #[error(transparent)]
     Settings(#[from] BadSettings),

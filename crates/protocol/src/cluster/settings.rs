@@ -62,6 +62,7 @@ impl Default for Settings {
 
 /// Why a `[protocol]` table cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum BadSettings {
     /// A key is unknown, or its value has the wrong type.
     #[error("in [protocol]: {0}")]

@@ -37,6 +37,7 @@ pub enum Action {
 
 /// Something that the client may act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Event {
     /// One more set of a version is verified and readable, as are all the sets before it.
     /// The version may yet prove invalid, or never be finished.

@@ -9,6 +9,7 @@ use crate::wire::packet::BadPacket;
 /// Something that is counted. Those that start with `Packet` are the outcomes of a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, EnumMessage, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
 pub enum Counter {
     /// A shred came down its tree, and was needed.
     PacketShredNew,

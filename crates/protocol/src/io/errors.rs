@@ -6,6 +6,7 @@ use crate::cluster::BadCluster;
 
 /// Why the protocol cannot start.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum StartError {
     /// The data folder and the validator file disagree.
     #[error("a stored epoch does not fit the validator file: {0}")]
@@ -15,6 +16,7 @@ pub enum StartError {
 /// Why a block is not published.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
 pub enum PublishError {
     #[error("slot {slot} is led by {leader}, not by this node")]
     NotLeader { slot: Slot, leader: PublicKey },
@@ -58,6 +60,7 @@ pub enum RootStatus {
 /// Why a root is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
 pub enum RootError {
     #[error("the root is {root}, and cannot go back to {asked}")]
     Backwards { root: BlockRef, asked: BlockRef },
@@ -70,6 +73,7 @@ pub enum RootError {
 /// Why a node is not ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
 pub enum NotReady {
     #[error("the node has just started, and is asking its peers what it has missed")]
     Starting,
