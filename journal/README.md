@@ -21,6 +21,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [epochs](epochs.md) | When may a node accept a validator set whose first slot has passed? |
 | [readiness](readiness.md) | When is a node caught up, and when may it say that a block does not exist? |
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
+| [layout](layout.md) | How is the protocol crate divided, and how was it shown that dividing it changed nothing? |
 
 ## The node
 

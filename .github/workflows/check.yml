@@ -37,6 +37,14 @@ jobs:
           toolchain: ${{ matrix.toolchain }}
       - run: just test test-library
 
+  # The protocol's tests must not pass by luck. The nightly workflow tries more seeds.
+  seeds:
+    runs-on: ubuntu-24.04
+    steps:
+      - uses: actions/checkout@v4
+      - uses: ./.github/actions/setup
+      - run: just seeds 4
+
   # The library's portable sockets, and the coder and hasher on ARM. `kestrel-testnet` needs Linux.
   macos:
     runs-on: macos-latest
