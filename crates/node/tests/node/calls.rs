@@ -1,4 +1,4 @@
-use std::net::UdpSocket;
+use std::net::{Ipv6Addr, UdpSocket};
 
 use kestrel_node::protocol::{PublishError, RootError};
 use kestrel_node::{
@@ -50,7 +50,7 @@ fn blocks_reach_every_node_over_ipv6() {
     if UdpSocket::bind("[::1]:0").is_err() {
         return eprintln!("this machine has no IPv6, so it is not tested");
     }
-    let rig = Rig::on("[::1]:0", 3);
+    let rig = Rig::on(Ipv6Addr::LOCALHOST.into(), 3);
     run(blocks_reach(&rig.start_all()));
 }
 

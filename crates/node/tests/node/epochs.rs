@@ -7,7 +7,7 @@ use kestrel_node::shred::Shredder;
 use kestrel_node::store::{self, Reader, Store};
 use kestrel_node::{EpochSpec, EquivocationProof, Error, Event, Slot};
 
-use crate::rig::{Rig, pause, publish, run, told};
+use crate::rig::{Rig, free_address, pause, publish, run, told};
 
 /// The rig's validators from `first_slot` on, all led by validator 1.
 fn epoch(rig: &Rig, first_slot: Slot) -> EpochSpec {
@@ -95,8 +95,8 @@ fn a_validator_follows_its_port_both_while_running_and_from_an_empty_disk() {
     let rig = Rig::new(2);
     let (mover, leader) = (rig.start(0), rig.start(1));
     // At first the new port is taken.
-    let squatter = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let moved = squatter.local_addr().unwrap();
+    let moved = free_address(mover.address().ip());
+    let squatter = UdpSocket::bind(moved).unwrap();
     run(async {
         let mut spec = epoch(&rig, Slot(1));
         spec.validators[0].address = moved;

@@ -2,7 +2,8 @@
 //!
 //! Nothing here depends on how fast the machine is: a publish that misses its slot tries the next.
 
-use std::net::UdpSocket;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::PublishError;
@@ -12,6 +13,19 @@ use kestrel_node::{
 };
 use tempfile::TempDir;
 
+/// An address that no other test of this process gets. Its port lies below those that the kernel
+/// hands out, so no socket is given it by chance before its node starts, or while that restarts.
+pub fn free_address(ip: IpAddr) -> SocketAddr {
+    const FIRST_PORT: u32 = 24_000;
+    const PORTS: u32 = 8000;
+    static TAKEN: AtomicU32 = AtomicU32::new(0);
+    // Test processes that run side by side start at different places.
+    let own = std::process::id() % PORTS * 211;
+    let ports = (0..PORTS).map(|_| FIRST_PORT + (own + TAKEN.fetch_add(1, Relaxed)) % PORTS);
+    let mut addresses = ports.map(|port| SocketAddr::new(ip, port as u16));
+    addresses.find(|address| UdpSocket::bind(address).is_ok()).expect("a port is free")
+}
+
 pub struct Rig {
     pub file: ValidatorFile,
     pub keys: Vec<SecretKey>,
@@ -20,16 +34,15 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(count: usize) -> Self {
-        Self::on("127.0.0.1:0", count)
+        Self::on(Ipv4Addr::LOCALHOST.into(), count)
     }
 
-    pub fn on(address: &str, count: usize) -> Self {
+    pub fn on(ip: IpAddr, count: usize) -> Self {
         let keys = Vec::from_iter((0..count).map(|_| generate_key()));
-        let sockets = Vec::from_iter(keys.iter().map(|_| UdpSocket::bind(address).unwrap()));
-        let validators = keys.iter().zip(&sockets).map(|(key, socket)| Validator {
+        let validators = keys.iter().map(|key| Validator {
             key: key.public(),
             stake: 1,
-            address: socket.local_addr().unwrap(),
+            address: free_address(ip),
             link_mbit: 0,
         });
         let genesis_unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
