@@ -81,10 +81,9 @@ impl Reader {
     /// The completed blocks of a slot, rooted or not.
     pub fn blocks_at(&self, slot: Slot) -> Result<Vec<BlockInfo>> {
         let mut blocks = Vec::from_iter(self.index.manifest(slot)?.blocks().map(|(info, _)| info));
-        if blocks.is_empty() {
-            // A rooted block whose file is lost must be reported as damaged, never as absent.
-            blocks.extend(self.rooted(slot)?);
-        }
+        // Nothing may say that a rooted block does not exist, even if its file is lost, or is so
+        // damaged that only an earlier manifest, with another version, is left.
+        blocks.extend(self.rooted(slot)?.filter(|rooted| !blocks.contains(rooted)));
         Ok(blocks)
     }
 

@@ -229,3 +229,20 @@ fn after_random_damage_the_store_opens_gives_nothing_wrong_and_can_be_mended() {
         assert_whole(&store.reader(), &blocks);
     }
 }
+
+/// A slot's file holds one manifest for each version that was completed, the latest last.
+#[test]
+fn a_rooted_block_whose_manifest_is_damaged_is_not_hidden_by_a_rival_version() {
+    let [rival, rooted] = [SET, 2 * SET].map(|len| Block::new(0, None, len));
+    let folder = tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    apply(&mut store, &rival.writes());
+    store_rooted(&mut store, std::slice::from_ref(&rooted));
+    let (file, _) = store.reader().locate(rooted.info.block).unwrap();
+    drop(store);
+    flip(&file, fs::metadata(&file).unwrap().len() - 10);
+
+    let reader = open(folder.path()).0.reader();
+    assert!(reader.blocks_at(Slot(0)).unwrap().contains(&rooted.info));
+    assert!(matches!(reader.read_block(rooted.info.block), Err(Error::Damaged(_))));
+}
