@@ -33,6 +33,11 @@ the shares are estimates, so liars that are just under a third can sway a survey
 when it sent a request, so requests that were under way together overshot it: a test found five. The limit is now
 applied again when a version's first shred arrives.
 
+**Where readiness meets epochs and clocks.** A review found four more cases in which a node that was behind said that it was
+ready, and each now has a test. Its epoch had ended or was lost, so that it refused every block. A late epoch had just voided
+its tip. It lacked the finalized block, but held a later block of another fork. Or it held a block that it had signed under a
+fast clock, so that no peer seemed to be ahead and it fetched nobody's tip; tips are now compared among the live slots only.
+
 ## Resuming a subscription
 
 A subscriber resumes from its last root, and lost two kinds of events about earlier slots. Proofs can come at any time.

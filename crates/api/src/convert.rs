@@ -135,6 +135,8 @@ impl From<NotReady> for proto::NotReady {
             NotReady::Starting => Self::Starting,
             NotReady::Paused => Self::Paused,
             NotReady::ClockStepped => Self::ClockStepped,
+            NotReady::NoEpoch => Self::NoEpoch,
+            NotReady::LateEpoch => Self::LateEpoch,
             NotReady::Behind => Self::Behind,
             NotReady::Isolated => Self::Isolated,
             _ => Self::Unspecified,
@@ -148,6 +150,8 @@ pub(crate) fn not_ready(number: i32) -> Result<NotReady, Status> {
         Ok(proto::NotReady::Starting) => Ok(NotReady::Starting),
         Ok(proto::NotReady::Paused) => Ok(NotReady::Paused),
         Ok(proto::NotReady::ClockStepped) => Ok(NotReady::ClockStepped),
+        Ok(proto::NotReady::NoEpoch) => Ok(NotReady::NoEpoch),
+        Ok(proto::NotReady::LateEpoch) => Ok(NotReady::LateEpoch),
         Ok(proto::NotReady::Behind) => Ok(NotReady::Behind),
         Ok(proto::NotReady::Isolated) => Ok(NotReady::Isolated),
         Ok(proto::NotReady::Unspecified) | Err(_) => Err(Status::invalid_argument(format!(

@@ -160,4 +160,10 @@ impl SlotClock {
     pub fn live(&self, slot: Slot) -> Range<Time> {
         self.start(slot) - LIVE_BEFORE_START..self.end(slot) + LIVE_AFTER_END
     }
+
+    /// The latest slot that has become [live](Self::live) by `time`. A node holds a block of a
+    /// later slot only if its wall clock is wrong, or was when it took the block.
+    pub fn latest_live(&self, time: Time) -> Option<Slot> {
+        self.slot_at(time + LIVE_BEFORE_START)
+    }
 }

@@ -33,9 +33,9 @@ impl Finality {
         self.writing.is_some_and(|root| slot <= root.slot)
     }
 
-    /// The slot of the earliest root that consensus has asked for beyond the slot `tip`.
-    pub(crate) fn first_pending_after(&self, tip: Option<Slot>) -> Option<Slot> {
-        self.waiting.iter().map(|root| root.slot).find(|&slot| Some(slot) > tip)
+    /// The earliest root that consensus has asked for, and that is not connected.
+    pub(crate) fn first_lacking(&self, forks: &Forks) -> Option<BlockRef> {
+        self.waiting.iter().copied().find(|&root| !forks.is_connected(Some(root)))
     }
 
     /// The latest pending root whose blocks are all held, and which is therefore certain to be

@@ -57,24 +57,32 @@ impl Forks {
 
     /// The latest connected block.
     pub(crate) fn tip(&self) -> Option<BlockRef> {
-        self.iter().rfind(|(_, connected)| *connected).map(|(info, _)| info.block).or(self.root)
+        self.tip_up_to(Some(Slot(u64::MAX)))
     }
 
-    /// The latest connected block that is not `damaged`, and that has no damaged ancestor above the
-    /// root.
+    /// The latest connected block that is not after the slot `last`, or else the root. Tips are
+    /// compared in this way, since a block from a wrong clock's future is later than all true ones.
+    pub(crate) fn tip_up_to(&self, last: Option<Slot>) -> Option<BlockRef> {
+        let connected = self.iter().filter(|(_, connected)| *connected).map(|(info, _)| info.block);
+        connected.rev().find(|block| Some(block.slot) <= last).or(self.root)
+    }
+
+    /// Like [`Self::tip_up_to`], among the blocks that are not `damaged` and have no damaged
+    /// ancestor above the root.
     pub(crate) fn undamaged_tip(
         &self,
+        last: Option<Slot>,
         damaged: impl Iterator<Item = BlockRef>,
     ) -> Option<BlockRef> {
         let mut unusable = BTreeSet::from_iter(damaged.filter(|&block| self.holds(block)));
         if unusable.is_empty() {
-            return self.tip();
+            return self.tip_up_to(last);
         }
         let mut tip = self.root;
         for (BlockInfo { block, parent, .. }, connected) in self.iter() {
             if parent.is_some_and(|parent| unusable.contains(&parent)) {
                 unusable.insert(block);
-            } else if connected && !unusable.contains(&block) {
+            } else if connected && Some(block.slot) <= last && !unusable.contains(&block) {
                 tip = Some(block);
             }
         }

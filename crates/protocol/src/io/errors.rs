@@ -85,4 +85,8 @@ pub enum NotReady {
     Isolated,
     #[error("the node's wall clock has stepped, and it is asking its peers what it has missed")]
     ClockStepped,
+    #[error("no epoch that the node has stored says who leads the running slot")]
+    NoEpoch,
+    #[error("the node was given an epoch late, and is asking its peers what it has missed")]
+    LateEpoch,
 }

@@ -41,7 +41,7 @@ use crate::repair::Repair;
 use crate::repair::server::Server;
 use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
-use crate::time::Time;
+use crate::time::{SlotClock, Time};
 
 /// A node's key, and the seed of its random choices.
 #[derive(Clone, Debug)]
@@ -66,6 +66,8 @@ pub struct Protocol {
     leader: Leader,
     /// The slots that this process has signed, and those that an earlier one may have.
     led: LedSlots,
+    /// The slot clock as it stood when this process started.
+    clock_at_start: SlotClock,
     relay: Relay,
     assembly: Assembly,
     write_queue: WriteQueue,
@@ -107,6 +109,7 @@ impl Protocol {
         let mut this = Self {
             leader: Leader::new(&env, key),
             led: recovered.led.clone(),
+            clock_at_start: env.clock(),
             relay: Relay::default(),
             assembly: Assembly::default(),
             write_queue: WriteQueue::default(),
@@ -135,10 +138,11 @@ impl Protocol {
     }
 
     fn update_readiness(&mut self) {
-        let tip = self.forks.tip().map(|block| block.slot);
-        let pending_root = self.finality.first_pending_after(tip);
+        let tip = self.forks.tip_up_to(self.env.clock().latest_live(self.env.now));
+        let lacking_root = self.finality.first_lacking(&self.forks);
+        let [tip, lacking_root] = [tip, lacking_root].map(|it| it.map(|block| block.slot));
         let silences = self.status_poller.silences(self.env.now);
-        self.readiness.update(&self.env, &mut self.out, Observed { tip, pending_root, silences });
+        self.readiness.update(&self.env, &mut self.out, Observed { tip, lacking_root, silences });
     }
 
     /// The next packet to send.
@@ -174,6 +178,8 @@ impl Protocol {
         } else if self.assembly.sets(slot).next().is_some() || self.forks.versions(slot) > 0 {
             // Another process with this key, such as a hot spare, may have signed the slot.
             Err(PublishError::AlreadySigned(slot))
+        } else if self.may_precede_start(slot) {
+            Err(PublishError::BeforeStart(slot))
         } else {
             self.leader
                 .begin(&self.env, &mut self.out, slot, parent)

@@ -4,8 +4,16 @@
 //! Only the parts that remember which slot they have reached, or that sleep until a slot, need to
 //! be told.
 
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
 use crate::protocol::Protocol;
-use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, WallOffset};
+use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, WallOffset, ms};
+
+/// After the clock is set back by up to this much, a node waits out the slots that come round again
+/// from before its start. A longer wait would idle a node that had merely booted on a fast clock.
+const LONGEST_WAIT: Duration = ms(4000);
 
 impl Protocol {
     /// Tells the protocol how far the wall clock is ahead of monotonic time. Repeating the last
@@ -25,6 +33,19 @@ impl Protocol {
             self.env.expect_blocks();
             self.readiness.note_clock_step(&mut self.out);
         }
+    }
+
+    /// Whether `slot` lies ahead only because the clock has been set back since this process
+    /// started. An earlier process may then have signed it, on a disk that is lost.
+    ///
+    /// The clock may instead have been fast at the start. So after a large step the slot is barred
+    /// only if the chain shows that the cluster has really reached it.
+    pub(super) fn may_precede_start(&self, slot: Slot) -> bool {
+        let (started, clock) = (self.env.started, self.env.clock());
+        let has_come_round =
+            (self.clock_at_start.start(slot)..clock.start(slot)).contains(&started);
+        let is_step_small = clock.wall.distance(self.clock_at_start.wall) <= LONGEST_WAIT;
+        has_come_round && (is_step_small || self.forks.tip().is_some_and(|tip| tip.slot >= slot))
     }
 
     /// The slot clock by which slots are reported missing. After a step it differs from the

@@ -33,15 +33,25 @@ impl Protocol {
             }
             let before = self.env.succession.coming_cluster().unwrap_or(&self.env.cluster).clone();
             let after = Arc::new(before.with_epoch(spec.clone())?);
+            let is_new = after.epochs().len() > before.epochs().len();
             let handover = Handover::new(spec.first_slot, before, after);
             if let Some(slot) = self.final_slots(spec.first_slot).find(|&s| handover.changes(s)) {
                 return Err(BadCluster::EpochTooLate(slot));
+            }
+            if is_new {
+                self.end_readiness_if_late(spec.first_slot);
             }
             let voided = self.void(&handover);
             self.env.succession.push(spec, handover, voided);
         }
         self.write_next_epoch();
         Ok(())
+    }
+
+    fn end_readiness_if_late(&mut self, first: Slot) {
+        if self.env.now >= self.env.clock().start(first) {
+            self.readiness.note_late_epoch(&mut self.out);
+        }
     }
 
     /// The slots whose leaders an epoch that starts at `first` must not change: those of the rooted
@@ -103,6 +113,8 @@ impl Protocol {
             self.relay.forget(|slot| slot >= first);
             self.leader.reschedule(first);
             self.repair.schedule_round(self.env.now);
+            // A survey that was made while the epoch waited for the disk asked the old validators.
+            self.end_readiness_if_late(first);
         }
         self.out.emit(Event::EpochAdded(first));
         self.write_next_epoch();

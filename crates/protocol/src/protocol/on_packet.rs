@@ -280,7 +280,7 @@ impl Protocol {
         is_ready: bool,
     ) -> Result<(), DropReason> {
         let (now, clock) = (self.env.now, self.env.clock());
-        let own = self.forks.tip();
+        let own = self.forks.tip_up_to(clock.latest_live(now));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         if self.status_poller.answered(&self.env, from, nonce) {
             self.readiness.note_poll(now, tip_slot, own_slot);

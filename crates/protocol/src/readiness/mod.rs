@@ -3,7 +3,9 @@
 //! ```text
 //!   Starting ──────────────┐         ┌── did not run for 2 s ───────────────► Paused
 //!                          ▼         ├── the wall clock stepped ────────────► ClockStepped
-//!   any state ─ survey ─► Ready ─────┼── most stake stays ahead for 3 s, or
+//!   any state ─ survey ─► Ready ─────┼── no epoch governs the running slot ─► NoEpoch
+//!                                    ├── an epoch came after its start ─────► LateEpoch
+//!                                    ├── most stake stays ahead for 3 s, or
 //!                                    │   consensus finalized what it lacks ─► Behind
 //!                                    └── too few peers answer for 3 s ──────► Isolated
 //! ```
@@ -30,6 +32,10 @@ use crate::wire::nonce::Nonce;
 
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
 const PAUSE_THRESHOLD: Duration = ms(2000);
+
+/// A node that starts with no blocks this shortly before genesis is taken to be part of the launch,
+/// and is ready at once. A time that is earlier still more likely comes from a clock that was reset.
+const LAUNCH_WINDOW: Duration = ms(120_000);
 
 /// How long one survey lasts. It is the time that repair is promised to need, so a ready node that
 /// has not reached a reported tip by the end is really behind.
@@ -59,11 +65,11 @@ const MINORITY_TIP_TIMEOUT: Duration = ms(60_000);
 /// What the rest of the protocol knows that bears on readiness.
 #[derive(Clone, Copy)]
 pub(crate) struct Observed {
-    /// The slot of this node's latest connected block.
+    /// The slot of this node's latest connected block, among the slots that have become live.
     pub(crate) tip: Option<Slot>,
-    /// The slot of the earliest root that consensus has named beyond `tip`. The latest would not
-    /// do: where the root follows the running slot closely, that one is never overdue.
-    pub(crate) pending_root: Option<Slot>,
+    /// The slot of the earliest root that consensus has named and that is not connected. The latest
+    /// would not do: where the root follows the running slot closely, that one is never overdue.
+    pub(crate) lacking_root: Option<Slot>,
     /// How many of the last eight status polls are unanswered.
     pub(crate) silences: usize,
 }
@@ -71,6 +77,8 @@ pub(crate) struct Observed {
 pub(crate) struct Readiness {
     state: Result<(), NotReady>,
     has_been_ready: bool,
+    /// Whether a survey has ever found the node ready. Before that, only its clock can have said so.
+    is_confirmed: bool,
     /// When [`Self::update`] last ran.
     updated_at: Time,
     /// The latest survey. It is kept after it has ended, to recognize late answers.
@@ -91,6 +99,7 @@ impl Readiness {
         let mut this = Self {
             state: Err(NotReady::Starting),
             has_been_ready: false,
+            is_confirmed: false,
             updated_at: env.now,
             survey: None,
             resting_since: None,
@@ -100,7 +109,7 @@ impl Readiness {
         };
         // Before genesis there is nothing to catch up with. But a stored block shows that genesis
         // has passed, whatever the clock says.
-        if env.now < genesis && !holds_blocks {
+        if (genesis - LAUNCH_WINDOW..genesis).contains(&env.now) && !holds_blocks {
             this.enter(out, Ok(()));
             this.resting_since = Some(genesis);
         }
@@ -109,11 +118,20 @@ impl Readiness {
 
     /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
     pub(crate) fn note_clock_step(&mut self, out: &mut Outputs) {
-        // A node that has never surveyed was ready only because its clock showed a time before
-        // genesis.
-        self.has_been_ready &= self.survey.is_some();
+        self.has_been_ready &= self.is_confirmed;
+        self.start_over(out, Err(NotReady::ClockStepped));
+    }
+
+    /// An epoch has come after its start. The node may have refused true blocks, taken a false one
+    /// for its tip, and asked the wrong validators.
+    pub(crate) fn note_late_epoch(&mut self, out: &mut Outputs) {
+        self.start_over(out, Err(NotReady::LateEpoch));
+    }
+
+    /// Enters `state`, and discards what peers have said so far.
+    fn start_over(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
         (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
-        self.enter(out, Err(NotReady::ClockStepped));
+        self.enter(out, state);
     }
 
     /// The state at `now`. It allows for a pause that [`Self::update`] has yet to notice.
@@ -163,13 +181,17 @@ impl Readiness {
         let now = env.now;
         if self.was_paused(now) {
             // Whatever peers said before the pause is out of date, even if it is read only now.
-            (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
-            self.enter(out, self.state(now));
+            self.start_over(out, self.state(now));
         }
         self.updated_at = now;
         self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
 
-        let lacks_root = own.pending_root.is_some_and(|root| now >= env.clock().missing_at(root));
+        if env.clock().slot_at(now).is_some_and(|slot| env.cluster.signer(slot).is_none()) {
+            // The node refuses every new block, so no answer from a peer could make it ready.
+            self.resting_since = Some(now);
+            return self.enter(out, Err(NotReady::NoEpoch));
+        }
+        let lacks_root = own.lacking_root.is_some_and(|root| now >= env.clock().missing_at(root));
         if lacks_root && self.state.is_ok() {
             self.enter(out, Err(NotReady::Behind));
         }
@@ -188,6 +210,7 @@ impl Readiness {
             None => {}
         }
         if verdict.is_some() && self.state.is_ok() {
+            self.is_confirmed = true;
             (self.resting_since, self.unreached, self.chasing_since) = (Some(now), None, None);
         } else if let Some(survey) = &mut self.survey {
             if age >= SURVEY_DURATION {
@@ -203,8 +226,12 @@ impl Readiness {
 
     fn is_survey_due(&self, env: &Env, own: Observed) -> bool {
         let Some(since) = self.resting_since else { return self.survey.is_none() };
-        let is_suspicious = own.silences >= SUSPICIOUS_SILENCES
-            || self.unreached.is_some_and(|(_, at)| env.now - at >= LAG_TIMEOUT);
+        let is_lagging = self.unreached.is_some_and(|(_, at)| env.now - at >= LAG_TIMEOUT);
+        if is_lagging && env.now < since {
+            // The clock says that genesis is still to come, but a peer already has a chain.
+            return true;
+        }
+        let is_suspicious = is_lagging || own.silences >= SUSPICIOUS_SILENCES;
         let has_rested = env.now >= since + REST_PER_PEER * Survey::usual_size(env);
         self.state.is_err() || (is_suspicious && has_rested)
     }

@@ -204,7 +204,7 @@ impl Server {
             Request::Status { from, proofs } => {
                 // A starting peer waits until it has this tip, so do not name a block that cannot
                 // be served.
-                let tip = forks.undamaged_tip(wants.damaged());
+                let tip = forks.undamaged_tip(env.clock().latest_live(env.now), wants.damaged());
                 out.send_message(env, peer, &Message::Tip(nonce, tip, is_ready));
                 let mut absent = equivocations.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
                 return absent

@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Cluster, Counter, Event, LedSlots, Message, Nonce, PublishError, Request, Time, WallOffset,
+    Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotReady, PublishError, Request, Time,
+    ValidatorFile, WallOffset,
 };
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::net::{Net, bytes, ms};
+use crate::net::{Disk, Net, bytes, file, key, ms};
 
 const HOUR: i64 = 3_600_000;
 const YEAR: i64 = 365 * 24 * HOUR;
@@ -275,6 +276,97 @@ fn the_record_of_led_slots_is_bounded_loses_none_and_gives_up_the_past_first() {
     assert!(all.iter().all(|&slot| led.contains(slot)));
     assert!((root + 1..root + HOUR_SLOTS).all(|slot| !led.contains(Slot(slot))));
     assert_eq!(LedSlots::from_ranges(led.ranges().to_vec()), Some(led));
+}
+
+#[test]
+fn a_slot_signed_before_the_disk_was_lost_is_not_signed_again_after_a_step_back() {
+    for (has_later_block, back_slots) in [(false, 8), (true, 8), (true, 60)] {
+        let mut net = Net::of(3);
+        net.run_to_slot(65);
+        net.with(0, |protocol, now| {
+            protocol.begin_block(now, Slot(65), None).unwrap();
+            protocol.append_block(now, Slot(65), bytes(140_000, 1).into()).unwrap();
+        });
+        net.run(10);
+        assert_eq!(net.nodes[0].count(Counter::SignedSets), 1);
+        if has_later_block {
+            net.publish(66, None, b"later");
+        }
+        net.run_to_slot(67);
+        net.restart(0, Disk::default());
+        // Its peers would otherwise show it the unfinished block.
+        net.meddler = Box::new(|_, to, body| match body {
+            Body::Shred(_, shred) if to == 0 && shred.signed_header().slot == Slot(65) => None,
+            body => Some(body),
+        });
+        net.run_to_slot(72);
+        assert!(net.is_ready(0));
+        net.set_clock(0, -back_slots * 400);
+        net.run_to_slot(65 + back_slots as u64);
+        assert_eq!(net.lead_now(65), Err(PublishError::BeforeStart(Slot(65))), "{back_slots}");
+    }
+}
+
+#[test]
+fn a_leader_that_boots_on_a_fast_clock_leads_within_5_s_of_its_being_right() {
+    for step in [1000, 3900, 5000, 20_000, HOUR] {
+        let (mut net, mut chain) = (Net::of(3), Vec::new());
+        net.extend_chain(&mut chain, 0..5);
+        net.run_to_slot(6);
+        net.restart_with_clock(0, step);
+        net.run_to_slot(7);
+        net.set_clock(0, 0);
+        net.extend_chain(&mut chain, 19..20);
+    }
+}
+
+#[test]
+fn a_block_signed_under_a_fast_clock_does_not_hide_that_its_leader_is_behind() {
+    let leaders = vec![key(0).public(), key(1).public()];
+    let mut net = Net::new(ValidatorFile { leaders, ..file([1; 4]) });
+    net.run_to_slot(4);
+    // A restart makes it survey its peers, and from then on no step keeps it from leading.
+    net.restart_with_clock(0, 0);
+    net.run(600);
+    net.set_clock(0, HOUR);
+    net.lead_now(HOUR_SLOTS + 6).unwrap();
+    net.run(500);
+    assert_eq!(net.nodes[0].protocol.forks().count(), 1);
+    let missed = net.publish(9, None, b"while the clock was wrong");
+    net.run(10_000);
+    net.nodes[0].events.clear();
+    net.set_clock(0, 0);
+    net.run(3000);
+    let connected = net.nodes[0].when(|event| *event == Event::Connected(missed));
+    let ready = net.nodes[0].when(|event| *event == Event::Ready);
+    assert!(connected.is_some() && connected <= ready, "{connected:?} {ready:?}");
+}
+
+#[test]
+fn an_empty_disk_and_a_clock_far_before_genesis_do_not_make_a_node_ready() {
+    for step in [-HOUR, -30 * YEAR] {
+        let (mut net, mut chain) = (Net::of(5), Vec::new());
+        net.extend_chain(&mut chain, 0..5);
+        net.nodes[1].disk = Disk::default();
+        net.restart_with_clock(1, step);
+        net.run(10_000);
+        assert!(!net.nodes[1].saw(&Event::Ready));
+        net.set_clock(1, 0);
+        assert_recovers(&mut net, &mut chain, step);
+    }
+}
+
+#[test]
+fn a_node_that_takes_the_cluster_for_unlaunched_learns_better_from_its_peers() {
+    let mut net = Net::of(5);
+    // Peers answer only requests that were made after they started.
+    net.now = net.now - ms(30_000);
+    (0..5).for_each(|node| net.restart(node, Disk::default()));
+    net.chain(0..5, 100);
+    net.nodes[1].disk = Disk::default();
+    net.restart_with_clock(1, -20_000);
+    net.run(6000);
+    assert_eq!(net.nodes[1].protocol.readiness(net.now), Err(NotReady::Behind));
 }
 
 #[test]

@@ -1,10 +1,10 @@
 use kestrel_protocol::{
-    BadCluster, Body, Counter, EpochSpec, Event, PublishError, RelayMapId, Route, StoreReader,
-    ValidatorFile,
+    BadCluster, Body, Counter, EpochSpec, Event, NotReady, PublishError, RelayMapId, Route,
+    StoreReader, ValidatorFile,
 };
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::net::{Disk, Net, file, id_of, key, validator};
+use crate::net::{Disk, Net, bytes, file, id_of, key, validator};
 
 /// Three validators, of which `leader` leads every slot from `first` on.
 fn epoch(first: u64, leader: usize) -> EpochSpec {
@@ -234,4 +234,74 @@ fn an_epoch_whose_write_failed_can_be_given_again_after_a_later_one() {
     assert_eq!(net.nodes[1].protocol.tip(), Some(chain[5]));
     let leaders = [1, 3, 5].map(|slot| net.nodes[1].protocol.cluster().leader(Slot(slot)).get());
     assert_eq!(leaders, [0, 3, 2]);
+}
+
+#[test]
+fn a_former_leader_cannot_finish_after_a_late_epoch_a_block_that_it_began_before() {
+    let mut net = Net::of(3);
+    net.run_to_slot(20);
+    let sets = Net::of(1).shred(20, None, &bytes(50_000, 1));
+    let route = Route::Tree(RelayMapId::default());
+    let mut shreds = sets[0].shreds().map(|shred| Body::Shred(route, shred.into()));
+    net.nodes[1].linked = false;
+    net.inject(0, 1, shreds.next().unwrap());
+    assert_eq!(net.nodes[1].count(Counter::PacketShredNew), 1);
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    shreds.for_each(|shred| net.inject(0, 1, shred));
+    assert!(holds_nothing(&mut net, 20));
+}
+
+fn is_ready(net: &Net, node: usize) -> bool {
+    net.nodes[node].protocol.readiness(net.now).is_ok()
+}
+
+#[test]
+fn a_node_is_not_ready_while_no_epoch_governs_the_running_slot() {
+    let mut net = Net::new(ValidatorFile { last_slot: Some(Slot(4)), ..file(vec![1; 3]) });
+    net.run_to_slot(4);
+    assert!(is_ready(&net, 1));
+    net.run(900);
+    assert!(!is_ready(&net, 1));
+    net.restart(0, Disk::default());
+    net.run_to_slot(20);
+    assert!(!net.nodes[0].saw(&Event::Ready));
+    assert!((0..3).all(|node| net.nodes[node].saw(&Event::NotReady(NotReady::NoEpoch))));
+
+    (0..3).for_each(|node| add(&mut net, node, epoch(5, 0)).unwrap());
+    let block = net.publish(21, None, b"the chain goes on");
+    net.run(300);
+    assert!((0..3).all(|node| is_ready(&net, node) && net.nodes[node].completed(block).is_some()));
+}
+
+#[test]
+fn a_node_that_has_lost_the_running_epoch_is_not_ready_until_it_is_given_again() {
+    let mut net = Net::of(3);
+    (0..3).for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
+    net.run_to_slot(5);
+    let mut disk = net.nodes[1].disk.clone();
+    disk.lose_epochs();
+    net.restart(1, disk);
+    net.run(5000);
+    assert!(!net.nodes[1].saw(&Event::Ready));
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    net.run(300);
+    assert!(is_ready(&net, 1));
+}
+
+#[test]
+fn a_node_whose_tip_a_late_epoch_voids_is_not_ready_until_it_has_the_true_chain() {
+    let mut net = Net::of(3);
+    [0, 2].into_iter().for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
+    net.run_to_slot(3);
+    send_stale_block(&mut net, 5, None);
+    let missed = net.publish(4, None, b"by the new leader");
+    net.run(10_000);
+    assert!(is_ready(&net, 1), "it cannot know better yet");
+
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    assert!(!is_ready(&net, 1));
+    net.nodes[1].events.clear();
+    net.run(2000);
+    let connected = net.nodes[1].when(|event| *event == Event::Connected(missed));
+    assert!(connected.is_some() && connected <= net.nodes[1].when(|event| *event == Event::Ready));
 }

@@ -115,6 +115,11 @@ impl Disk {
         }
     }
 
+    /// Deletes the epochs' files, and keeps the list that names them.
+    pub fn lose_epochs(&mut self) {
+        self.rest.lost_epochs = self.rest.epochs.drain(..).map(|spec| spec.digest()).collect();
+    }
+
     pub fn read(&self, block: BlockRef) -> Option<Vec<u8>> {
         let sets = self.blocks.get(&block)?.1.iter();
         let parts: Option<Vec<_>> = sets.map(|id| Some(&self.sets.get(id)?.data()[..])).collect();

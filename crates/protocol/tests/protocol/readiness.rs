@@ -259,3 +259,24 @@ fn a_block_is_denied_only_when_the_root_has_ruled_it_out() {
     restart(&mut net, 1..2);
     assert!(!can_deny(&net, 1, 1, None), "a node answers only after it has caught up");
 }
+
+#[test]
+fn a_node_that_lacks_the_finalized_block_is_behind_even_if_it_holds_a_later_fork() {
+    let mut net = Net::of(5);
+    net.nodes[1].linked = false;
+    let finalized = net.publish(0, None, b"finalized");
+    net.run(300);
+    net.nodes[1].linked = true;
+    net.meddler = Box::new(|_, to, body| match body {
+        Body::Shred(_, shred) if to == 1 && shred.signed_header().slot == Slot(0) => None,
+        body => Some(body),
+    });
+    let fork = net.publish(1, None, b"a fork");
+    net.run(10_000);
+    assert_eq!((net.nodes[1].protocol.tip(), readiness(&net, 1)), (Some(fork), Ok(())));
+    net.set_root(1, finalized);
+    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+    net.meddler = Box::new(|_, _, body| Some(body));
+    net.run(4000);
+    assert_eq!((net.nodes[1].protocol.root(), readiness(&net, 1)), (Some(finalized), Ok(())));
+}
