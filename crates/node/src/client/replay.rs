@@ -21,7 +21,7 @@ use crate::client::subscribers::TimedEvent;
 use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::reply::Reply;
-use crate::status::Forks;
+use crate::status::{Fork, Forks};
 
 /// The slots, or the older proofs, that are read from the store at a time.
 const PAGE: u64 = 256;
@@ -106,10 +106,8 @@ impl Snapshot {
                 events.extend([complete(info), Event::Connected(info.block)]);
                 events.push(Event::Rooted(info.block));
             }
-            for fork in self.forks.blocks.iter().filter(|fork| fork.info.block.slot == slot) {
-                events.push(complete(fork.info));
-                events.extend(fork.connected.then_some(Event::Connected(fork.info.block)));
-            }
+            let forks = self.forks.blocks.iter().filter(|fork| fork.info.block.slot == slot);
+            events.extend(forks.flat_map(fork_events));
             if events.len() == before && !self.undecided.contains(&slot) {
                 events.push(Event::Missing(slot));
             }
@@ -141,12 +139,19 @@ fn complete(info: BlockInfo) -> Event {
     Event::Complete { info, repaired: false, later_wave: false }
 }
 
+fn fork_events(fork: &Fork) -> impl Iterator<Item = Event> + use<> {
+    let connected = fork.connected.then_some(Event::Connected(fork.info.block));
+    [complete(fork.info)].into_iter().chain(connected)
+}
+
 /// The events that a subscriber missed.
 pub(crate) struct Replay {
     reads: Reads,
     snapshot: Arc<Snapshot>,
     /// Of the slots before this one, only the proofs are replayed.
     first: Slot,
+    /// Of the slots from this one on, too. Their blocks are at the front of `recent`.
+    end: Slot,
     /// The slots that are yet to be read from the store.
     unread: Range<Slot>,
     reading: Option<Reply<Page>>,
@@ -168,35 +173,46 @@ impl Replay {
         let recent: VecDeque<_> = recent.iter().filter(wanted).cloned().collect();
         let clock = protocol.reporting_clock();
         let forks = Forks::of(protocol);
-        // The replay ends after every slot that the node holds a block of, or takes shreds of.
-        let held = forks.blocks.iter().map(|fork| fork.info.block).chain(forks.root);
-        let coming = clock.next_after(now);
-        let lookahead = clock.start(coming) - clock.live(coming).start;
-        let end =
-            held.map(|block| block.slot.next()).fold(clock.next_after(now + lookahead), Slot::max);
+        // A wrong clock can put years between the running slot and the root, or the latest block.
+        // So the slots are walked only as far as the root, or as the node takes shreds.
+        let after_root = forks.root.map_or(Slot(0), |root| root.slot.next());
+        let end = clock.latest_live(now).map_or(Slot(0), Slot::next).max(after_root);
         // An overdue slot counts as decided, even if its report is still on its way.
-        let undue = (clock.first_undue(now).0..end.0).map(Slot);
+        let undue = (clock.first_undue(now).max(after_root).0..end.0).map(Slot);
         let snapshot = Snapshot {
             from,
             forks,
             undecided: undue.filter(|&slot| protocol.owes_verdict(slot)).collect(),
             remembered: recent.iter().flat_map(|timed| facts(&timed.event)).collect(),
         };
-        // The earliest slot that may still have been running when `from` became the root.
-        let first = clock.slot_at(clock.live(from).start).unwrap_or_default().min(from);
-        let (unread, page) = (Slot(0)..end, VecDeque::new());
-        Self { reads, snapshot: Arc::new(snapshot), first, unread, reading: None, page, recent }
+        let beyond =
+            (snapshot.forks.blocks.iter()).filter(|it| it.info.block.slot >= end.max(from));
+        let mut last_events = snapshot.unremembered(beyond.flat_map(fork_events).collect());
+        last_events.extend(recent);
+        Self {
+            reads,
+            snapshot: Arc::new(snapshot),
+            // The earliest slot that may still have been running when `from` became the root.
+            first: clock.slot_at(clock.live(from).start).unwrap_or_default().min(from),
+            end,
+            unread: Slot(0)..Slot(u64::MAX),
+            reading: None,
+            page: VecDeque::new(),
+            recent: last_events,
+        }
     }
 
     /// The next event, or `None` after the last. After an error, the next call tries the same read
     /// again.
     pub(crate) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
         while self.page.is_empty() && !self.unread.is_empty() {
-            let (snapshot, first, Range { start, end }) =
-                (self.snapshot.clone(), self.first, self.unread.clone());
+            let (snapshot, unread) = (self.snapshot.clone(), self.unread.clone());
+            let (start, first, end) = (unread.start, self.first, self.end);
             let read = move |reader: &Reader| {
                 if start < first {
                     return snapshot.proof_page(reader, start..first);
+                } else if start >= end {
+                    return snapshot.proof_page(reader, unread);
                 }
                 let end = Slot(start.0.saturating_add(PAGE)).min(end);
                 Ok((snapshot.page(reader, start..end)?, end))

@@ -182,3 +182,19 @@ fn a_slot_whose_only_block_is_pruned_at_a_restart_is_replayed_as_missing() {
         });
     }
 }
+
+#[test]
+fn a_block_and_a_proof_from_a_fast_clocks_future_are_replayed_without_the_slots_before_them() {
+    let (rig, in_thirty_years) = (Rig::new(1), 30 * 365 * 216_000);
+    let set = signed(&rig, Slot(in_thirty_years), None, b"x");
+    let info = BlockInfo { block: set.header().block().unwrap(), parent: None, len: 1 };
+    let [a, b] = [b"a", b"b"].map(|it| signed(&rig, Slot(in_thirty_years + 1), None, it).shred(0));
+    let proof = EquivocationProof::new(a.into(), b.into()).unwrap();
+    let block = Write::Block(info, vec![set.header().id()]);
+    store(&rig, 0, &[Write::Set(set.set()), block, Write::Proof(proof.clone())]);
+    let node = rig.start(0);
+    run(async {
+        told(&node, Event::Connected(info.block)).await?;
+        told(&node, Event::Equivocation(proof)).await
+    });
+}
