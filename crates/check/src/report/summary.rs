@@ -88,16 +88,16 @@ impl Report {
         let (wire, egress) =
             (self.costs.wire_bytes_per_block_byte, self.costs.max_egress_per_block_byte);
         let traffic = [
-            wire.map(|bytes| format!("for each block byte, {bytes:.2} bytes to a live node")),
+            wire.map(|bytes| format!("bytes per block byte: {bytes:.2} to a live node")),
             (self.costs.dead_node_bytes_per_block_byte)
                 .map(|bytes| format!("{bytes:.2} to a dead node")),
-            egress.map(|bytes| format!("{bytes:.2} from the busiest node")),
-            measured_loss.map(|loss| format!("{:.1}% of packets lost", loss * 100.0)),
+            egress.map(|bytes| format!("{bytes:.2} from the busiest")),
         ];
+        let loss = [measured_loss.map(|loss| format!("{:.1}% of packets", loss * 100.0))];
         let processes = [
-            cpu_ms_per_node_per_mb.map(|ms| format!("{ms:.1} ms of CPU per node for each MB")),
+            cpu_ms_per_node_per_mb.map(|ms| format!("{ms:.1} ms of CPU per node per MB")),
             max_rss_mb.map(|mb| format!("at most {mb:.0} MB resident")),
-            uninjected_drops.map(|drops| format!("{drops} packets lost to full queues")),
+            uninjected_drops.map(|drops| format!("{drops} packets hit full queues")),
         ];
         let offsets = self.clock_offsets_ms.values().copied();
         let range = offsets.clone().reduce(f64::min).zip(offsets.reduce(f64::max));
@@ -111,6 +111,7 @@ impl Report {
         for (label, parts) in [
             ("cheating", &cheats[..]),
             ("traffic", &traffic),
+            ("loss", &loss),
             ("processes", &processes),
             ("clocks", &clocks),
         ] {
