@@ -63,14 +63,8 @@ async fn setting_the_root_prunes_the_losing_fork_and_outlives_a_crash() {
     assert!(client.block(base.slot, None).await.unwrap().rooted);
     assert_eq!(net.at(1, &format!("get {}", winner.slot)).ok(), "winner");
     let mut events = client.subscribe(Some(winner.slot)).await.unwrap();
-    // The replay may start with the verdicts on the empty slots just before the requested one.
-    let first = loop {
-        let next = events.next().await.unwrap();
-        assert!(next.replayed);
-        if !matches!(next.event, Event::Missing(slot) if slot < winner.slot) {
-            break next;
-        }
-    };
+    let first = events.next().await.unwrap();
+    assert!(first.replayed);
     assert!(matches!(first.event, Event::Complete { info, .. } if info.block == winner));
 }
 
