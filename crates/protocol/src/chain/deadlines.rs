@@ -61,7 +61,10 @@ impl Deadlines {
     pub(crate) fn new(env: &Env, recovered: &Recovered) -> Self {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
-        let (clock, next) = (env.clock(), env.clock().first_undue(env.now));
+        let clock = env.clock();
+        // A root from the future shows that the clock is slow, and that its slots have been judged.
+        let future_root = recovered.root.filter(|root| env.now < clock.live(root.slot).start);
+        let next = future_root.map_or(clock.first_undue(env.now), |root| root.slot.next());
         Self {
             clock,
             confirmed_until: Time(0),
@@ -142,10 +145,10 @@ impl Deadlines {
         let Some(stepped_at) = self.stepped_at.take() else { return };
         let before = std::mem::replace(&mut self.clock, env.clock());
         if self.clock.wall < before.wall {
-            // The slots that began after the step are reported again, even if the fast clock had
+            // The slots that ended after the step are reported again, even if the fast clock had
             // them reported early.
             let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
-            let after_step = self.clock.next_after(stepped_at);
+            let after_step = self.clock.slot_at(stepped_at).unwrap_or_default();
             self.next = self.next.min(after_step.max(after_root));
             self.jumped.end = self.jumped.end.min(self.next);
         }

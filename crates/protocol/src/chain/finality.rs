@@ -24,6 +24,9 @@ pub(crate) struct Finality {
     waiting: BTreeSet<BlockRef>,
     /// The root that the store is writing. Only one is written at a time.
     writing: Option<BlockRef>,
+    /// The slot of a root that was refused because the clock says that it has not started. Either
+    /// the clock is slow or the client erred, and the next root that is accepted settles which.
+    premature: Option<Slot>,
     pruning: Pruning,
 }
 
@@ -33,9 +36,14 @@ impl Finality {
         self.writing.is_some_and(|root| slot <= root.slot)
     }
 
-    /// The earliest root that consensus has asked for, and that is not connected.
-    pub(crate) fn first_lacking(&self, forks: &Forks) -> Option<BlockRef> {
-        self.waiting.iter().copied().find(|&root| !forks.is_connected(Some(root)))
+    /// Whether consensus has named a root that is not connected, and is not simply still on its way.
+    ///
+    /// The earliest such root counts. Where the root follows the running slot closely, the latest
+    /// is never overdue.
+    pub(crate) fn lacks_root(&self, env: &Env, forks: &Forks) -> bool {
+        let earliest = self.waiting.iter().find(|&&root| !forks.is_connected(Some(root)));
+        earliest.is_some_and(|root| env.now >= env.clock().missing_at(root.slot))
+            || self.premature.is_some_and(|slot| Some(slot) > forks.tip().map(|tip| tip.slot))
     }
 
     /// The latest pending root whose blocks are all held, and which is therefore certain to be
@@ -63,6 +71,7 @@ impl Finality {
             }
             Some(root) if root.slot == asked.slot => return Err(RootError::OffChain(asked)),
             _ if env.now < env.clock().live(asked.slot).start => {
+                self.premature = Some(asked.slot);
                 return Err(RootError::Future(asked.slot));
             }
             _ => {}
@@ -74,6 +83,7 @@ impl Finality {
             }
             _ => return Err(RootError::OffChain(asked)),
         };
+        self.premature = None;
         self.waiting.insert(asked);
         if self.waiting.len() > MAX_WAITING {
             self.waiting.pop_first();

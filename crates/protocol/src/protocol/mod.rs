@@ -139,10 +139,10 @@ impl Protocol {
 
     fn update_readiness(&mut self) {
         let tip = self.forks.tip_up_to(self.env.clock().latest_live(self.env.now));
-        let lacking_root = self.finality.first_lacking(&self.forks);
-        let [tip, lacking_root] = [tip, lacking_root].map(|it| it.map(|block| block.slot));
+        let tip = tip.map(|block| block.slot);
+        let lacks_root = self.finality.lacks_root(&self.env, &self.forks);
         let silences = self.status_poller.silences(self.env.now);
-        self.readiness.update(&self.env, &mut self.out, Observed { tip, lacking_root, silences });
+        self.readiness.update(&self.env, &mut self.out, Observed { tip, lacks_root, silences });
     }
 
     /// The next packet to send.
@@ -212,12 +212,14 @@ impl Protocol {
     /// Finalizes `block`, after fetching it and its ancestors if need be.
     pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
         self.env.now = now;
-        let status = self.finality.set_root(&self.env, &mut self.out, &self.forks, block)?;
-        if status == RootStatus::Fetching {
+        let status = self.finality.set_root(&self.env, &mut self.out, &self.forks, block);
+        if status == Ok(RootStatus::Fetching) {
             self.fetch(now, block);
+        }
+        if matches!(status, Ok(RootStatus::Fetching) | Err(RootError::Future(_))) {
             self.update_readiness();
         }
-        Ok(status)
+        status
     }
 
     /// Fetches this version and its ancestors, however many other versions of their slots are held.

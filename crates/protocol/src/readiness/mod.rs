@@ -67,9 +67,8 @@ const MINORITY_TIP_TIMEOUT: Duration = ms(60_000);
 pub(crate) struct Observed {
     /// The slot of this node's latest connected block, among the slots that have become live.
     pub(crate) tip: Option<Slot>,
-    /// The slot of the earliest root that consensus has named and that is not connected. The latest
-    /// would not do: where the root follows the running slot closely, that one is never overdue.
-    pub(crate) lacking_root: Option<Slot>,
+    /// Whether consensus has named a root that this node should have connected, and has not.
+    pub(crate) lacks_root: bool,
     /// How many of the last eight status polls are unanswered.
     pub(crate) silences: usize,
 }
@@ -191,8 +190,7 @@ impl Readiness {
             self.resting_since = Some(now);
             return self.enter(out, Err(NotReady::NoEpoch));
         }
-        let lacks_root = own.lacking_root.is_some_and(|root| now >= env.clock().missing_at(root));
-        if lacks_root && self.state.is_ok() {
+        if own.lacks_root && self.state.is_ok() {
             self.enter(out, Err(NotReady::Behind));
         }
         if self.is_survey_due(env, own) {
@@ -205,7 +203,7 @@ impl Readiness {
             Err(_) => self.judge_unready_node(now, &tally, age),
         };
         match verdict {
-            Some(Ok(())) if lacks_root => self.enter(out, Err(NotReady::Behind)),
+            Some(Ok(())) if own.lacks_root => self.enter(out, Err(NotReady::Behind)),
             Some(state) => self.enter(out, state),
             None => {}
         }

@@ -7,7 +7,7 @@ use kestrel_protocol::{
     Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotReady, PublishError, Request, Time,
     ValidatorFile, WallOffset,
 };
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::net::{Disk, Net, bytes, file, key, ms};
 
@@ -397,4 +397,47 @@ fn a_fast_clock_that_no_block_contradicts_calls_slots_missing_no_faster_than_the
     net.set_clock(1, HOUR);
     net.run(8000);
     assert!(net.reported_missing(1).len() <= 20, "{:?}", net.reported_missing(1));
+}
+
+#[test]
+fn a_node_whose_slow_clock_makes_it_refuse_a_root_is_not_ready_until_it_has_caught_up() {
+    let mut net = Net::of(4);
+    net.run_to_slot(1);
+    (0..4).for_each(|node| net.set_clock(node, -20_000));
+    net.run(5000);
+    assert!(net.is_ready(1), "its peers have the same clock, and are not ahead of it");
+    let root = BlockRef { slot: Slot(net.next_slot() - 2), id: BlockId([1; 32]) };
+    net.with(1, |protocol, now| protocol.set_root(now, root).unwrap_err());
+    net.run(10_000);
+    assert!(!net.is_ready(1));
+
+    (0..4).for_each(|node| net.set_clock(node, 0));
+    let slot = net.next_slot() + 5;
+    net.extend_chain(&mut Vec::new(), slot..slot + 1);
+    net.run(3000);
+    assert!(net.is_ready(1));
+}
+
+#[test]
+fn the_slot_that_is_running_when_a_fast_clock_is_put_right_gets_a_verdict() {
+    let mut net = Net::of(4);
+    net.run_to_slot(3);
+    net.restart_with_clock(1, HOUR);
+    net.run_to_slot(5);
+    net.set_clock(1, 0);
+    net.run(5000);
+    assert!(net.reported_missing(1).contains(&5), "{:?}", net.reported_missing(1));
+}
+
+#[test]
+fn a_node_that_boots_on_a_slow_clock_calls_no_slot_below_its_root_missing() {
+    let mut net = Net::of(4);
+    let mut chain = Vec::new();
+    net.extend_chain(&mut chain, 20..22);
+    net.run(5000);
+    net.set_root(1, chain[1]);
+    net.restart_with_clock(1, -10_000);
+    net.nodes[1].events.clear();
+    net.run(5000);
+    assert_eq!(net.reported_missing(1), [0; 0]);
 }
