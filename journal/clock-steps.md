@@ -58,9 +58,8 @@ A node that holds a block now knows that genesis has passed, and all 54 pass.
   missing, one for each slot that passes.
 - Requests still need wall clocks within 30 s of each other. Dropping that, while answering each request only once across
   restarts, needs a challenge from the server, which costs a round trip on first contact.
-- A node that boots on an empty disk, with a clock that wrongly shows the last two minutes before genesis, says that it
-  is ready until its peers' tips show otherwise. If the clock is over 30 s out, they do not answer, and that takes until
-  a few seconds after its own genesis. Any earlier time, such as 1970, does not count as a launch.
+- A node that boots on an empty disk, with a clock that wrongly shows the last two minutes before genesis, may lead, and
+  says that it is ready if the first peer to answer it has no block either. Any earlier time, such as 1970, does not count as a launch.
 - A node that has lost its disk cannot know what it signed under a fast clock.
 - A step back reopened the slots from before the process began, and a test had a node with a lost disk begin one that it had
   signed. Barring them all would idle a node that booted an hour fast for an hour. They are barred if the step is at most

@@ -120,7 +120,7 @@ impl Protocol {
             repair: Repair::default(),
             server: Server::default(),
             status_poller: StatusPoller::new(&env, &mut out),
-            readiness: Readiness::new(&env, &mut out, holds_blocks),
+            readiness: Readiness::new(&env, holds_blocks),
             sweep_at: now,
             verify_eagerly_until: now,
             signatures: SignatureBudget::default(),
@@ -169,7 +169,7 @@ impl Protocol {
         let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
         if leader != self.env.public_key {
             Err(PublishError::NotLeader { slot, leader })
-        } else if !self.readiness.has_been_ready() {
+        } else if !self.readiness.may_lead() {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot) {
             Err(PublishError::BadParent)

@@ -283,7 +283,7 @@ impl Protocol {
         let own = self.forks.tip_up_to(clock.latest_live(now));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         if self.status_poller.answered(&self.env, from, nonce) {
-            self.readiness.note_poll(now, tip_slot, own_slot);
+            self.readiness.note_poll(&mut self.out, now, tip_slot, own_slot);
             self.repair.timed(from, now - nonce.time());
         } else {
             let answer = survey::Answer { tip: tip_slot, is_ready };

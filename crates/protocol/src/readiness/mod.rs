@@ -75,9 +75,12 @@ pub(crate) struct Observed {
 
 pub(crate) struct Readiness {
     state: Result<(), NotReady>,
-    has_been_ready: bool,
     /// Whether a survey has ever found the node ready. Before that, only its clock can have said so.
     is_confirmed: bool,
+    may_lead: bool,
+    /// The clock says that genesis is still to come, and no peer has confirmed that yet. One polled
+    /// peer without a block is enough, so a cluster that is launched needs no surveys.
+    awaits_first_poll: bool,
     /// When [`Self::update`] last ran.
     updated_at: Time,
     /// The latest survey. It is kept after it has ended, to recognize late answers.
@@ -93,31 +96,31 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(env: &Env, out: &mut Outputs, holds_blocks: bool) -> Self {
+    pub(crate) fn new(env: &Env, holds_blocks: bool) -> Self {
+        // Before genesis there is nothing to catch up with. But a stored block shows that genesis
+        // has passed, whatever the clock says.
         let genesis = env.clock().start(Slot(0));
-        let mut this = Self {
+        let is_early = (genesis - LAUNCH_WINDOW..genesis).contains(&env.now) && !holds_blocks;
+        let has_peers =
+            env.cluster.epoch_at(env.now).staked().iter().any(|it| Some(it.index) != env.me);
+        let awaits_first_poll = is_early && has_peers;
+        Self {
             state: Err(NotReady::Starting),
-            has_been_ready: false,
             is_confirmed: false,
+            may_lead: is_early,
+            awaits_first_poll,
             updated_at: env.now,
             survey: None,
-            resting_since: None,
+            resting_since: awaits_first_poll.then_some(genesis),
             unreached: None,
             chasing_since: None,
             repaired_at: env.now,
-        };
-        // Before genesis there is nothing to catch up with. But a stored block shows that genesis
-        // has passed, whatever the clock says.
-        if (genesis - LAUNCH_WINDOW..genesis).contains(&env.now) && !holds_blocks {
-            this.enter(out, Ok(()));
-            this.resting_since = Some(genesis);
         }
-        this
     }
 
     /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
     pub(crate) fn note_clock_step(&mut self, out: &mut Outputs) {
-        self.has_been_ready &= self.is_confirmed;
+        self.may_lead &= self.is_confirmed;
         self.start_over(out, Err(NotReady::ClockStepped));
     }
 
@@ -138,9 +141,9 @@ impl Readiness {
         if self.state.is_ok() && self.was_paused(now) { Err(NotReady::Paused) } else { self.state }
     }
 
-    /// Whether the node has been ready at any time since it started.
-    pub(crate) fn has_been_ready(&self) -> bool {
-        self.has_been_ready
+    /// Whether the node started before genesis, or has been ready at any time since it started.
+    pub(crate) fn may_lead(&self) -> bool {
+        self.may_lead
     }
 
     /// When [`Self::update`] is next needed, besides the status poller's two ticks a second.
@@ -153,7 +156,16 @@ impl Readiness {
     }
 
     /// Notes the answer to one of the status poller's requests.
-    pub(crate) fn note_poll(&mut self, now: Time, tip: Option<Slot>, own: Option<Slot>) {
+    pub(crate) fn note_poll(
+        &mut self,
+        out: &mut Outputs,
+        now: Time,
+        tip: Option<Slot>,
+        own: Option<Slot>,
+    ) {
+        if std::mem::take(&mut self.awaits_first_poll) && tip.is_none() {
+            self.enter(out, Ok(()));
+        }
         if self.unreached.is_none() && tip > own {
             self.unreached = tip.map(|tip| (tip, now));
         }
@@ -183,6 +195,8 @@ impl Readiness {
             self.start_over(out, self.state(now));
         }
         self.updated_at = now;
+        let is_early = now < env.clock().start(Slot(0));
+        self.awaits_first_poll &= is_early && self.resting_since.is_some() && !own.lacks_root;
         self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
 
         if env.clock().slot_at(now).is_some_and(|slot| env.cluster.signer(slot).is_none()) {
@@ -231,7 +245,7 @@ impl Readiness {
         }
         let is_suspicious = is_lagging || own.silences >= SUSPICIOUS_SILENCES;
         let has_rested = env.now >= since + REST_PER_PEER * Survey::usual_size(env);
-        self.state.is_err() || (is_suspicious && has_rested)
+        (self.state.is_err() && !self.awaits_first_poll) || (is_suspicious && has_rested)
     }
 
     /// The state that a survey puts an unready node in; `None` if it is too early to say.
@@ -272,7 +286,7 @@ impl Readiness {
     }
 
     fn enter(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
-        self.has_been_ready |= state.is_ok();
+        self.may_lead |= state.is_ok();
         if std::mem::replace(&mut self.state, state) != state {
             out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }

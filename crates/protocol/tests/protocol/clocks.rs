@@ -441,3 +441,17 @@ fn a_node_that_boots_on_a_slow_clock_calls_no_slot_below_its_root_missing() {
     net.run(5000);
     assert_eq!(net.reported_missing(1), [0; 0]);
 }
+
+#[test]
+fn a_node_that_boots_on_an_empty_disk_with_its_clock_before_genesis_is_not_ready() {
+    for step in [-20_000, -HOUR] {
+        let mut net = Net::of(4);
+        net.extend_chain(&mut Vec::new(), 0..5);
+        net.run(1000);
+        net.nodes[1].disk = Default::default();
+        net.nodes[1].events.clear();
+        net.restart_with_clock(1, step);
+        net.run(5000);
+        assert!(!net.nodes[1].saw(&Event::Ready), "step {step}");
+    }
+}
