@@ -151,7 +151,21 @@ fn has_recovered(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) ->
     let nodes = script.world.nodes.len();
     let could_hear = |span: Span| {
         let untouched = |&node: &usize| is_untouched(script, node, span);
-        untouched(&slot.leader) && 2 * (0..nodes).filter(untouched).count() > nodes
+        let heard = (0..nodes).filter(untouched).count();
+        // A bare majority is enough only if the nodes that never stopped can vouch for the chain.
+        let never_crashed = |node| {
+            let is_crash = |fault: &ScriptedFault| matches!(fault.kind, FaultKind::Crash { .. });
+            !script
+                .faults_of(node)
+                .any(|(_, fault)| is_crash(fault) && fault.reach().from < span.until)
+        };
+        let epoch = script.epoch_at(span.from);
+        let is_vouched_for = || {
+            let vouching = epoch.stake_share(|node| untouched(&node) && never_crashed(node));
+            3.0 * vouching > epoch.stake_share(|node| untouched(&node))
+        };
+        untouched(&slot.leader)
+            && (3 * heard >= 2 * nodes || (2 * heard > nodes && is_vouched_for()))
     };
     let just_back = Span::new(reach.until, reach.until + ANSWER_TIME + fetching);
     let is_ready = || {

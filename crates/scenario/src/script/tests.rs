@@ -240,3 +240,22 @@ fn an_epoch_is_given_three_seconds_ahead_unless_a_fault_keeps_it_back() {
     assert_eq!(given(0), [(SECOND, Cue::AddEpochs(1)), (7 * SECOND, Cue::AddEpochs(2))]);
     assert_eq!(given(1), [(12 * SECOND, Cue::AddEpochs(2))]);
 }
+
+#[test]
+fn a_node_that_is_left_alone_need_not_end_ready_whatever_its_stake() {
+    let alone = "validators = { count = 4, stake = 'zipf:4' }\nfault = [{ pick = 'nodes:1-3' }]";
+    assert_eq!(script(alone).must_end_ready(), [0; 0]);
+    assert_eq!(script(&alone.replace("1-3", "2-3")).must_end_ready(), [0, 1]);
+}
+
+#[test]
+fn a_bare_majority_that_has_all_restarted_is_not_relied_on_to_lead() {
+    let script = |down: &str| {
+        script(&format!(
+            "validators.stake = 'equal'
+             fault = [{{ pick = 'nodes:{down}' }}, {{ share = 1.0, from_slot = 10, until_slot = 11 }}]"
+        ))
+    };
+    assert!(chain_slots(&script("0-6")).iter().all(|&slot| slot < 10));
+    assert!(chain_slots(&script("0-5")).iter().any(|&slot| slot > 10));
+}
