@@ -87,7 +87,12 @@ impl Deadlines {
 
     /// Reports the unsettled slots below a new `root` at once, since none of them can complete any
     /// more. A leader may have signed the root early; slots that have not ended still wait.
-    pub(crate) fn pass_root(&mut self, env: &Env, out: &mut Outputs, root: Slot) {
+    pub(crate) fn pass_root(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, root: Slot) {
+        // A step back cannot wait to be confirmed any longer, or the root would pass the slots
+        // since the step while the reports are still far ahead of them.
+        if self.is_in_doubt() && env.clock().wall < self.clock.wall {
+            self.adopt_wall_clock(env, forks, UNCONFIRMED_LOOKBACK);
+        }
         let end = env.clock().slot_at(env.now).unwrap_or_default().min(root);
         self.report_jumped(out, root);
         // Only a wrong clock leaves the reports further behind a root than this.
@@ -165,10 +170,14 @@ impl Deadlines {
         self.stepped_at.map_or(Time::NEVER, |at| self.confirmed_until.max(at + SETTLING_TIME))
     }
 
+    /// Whether the wall clock has stepped, and no block confirms either the old clock or the new.
+    fn is_in_doubt(&self) -> bool {
+        self.stepped_at.is_some_and(|at| at >= self.confirmed_until)
+    }
+
     /// When the next slot is to be reported.
     fn report_at(&self) -> Time {
-        let is_in_doubt = self.stepped_at.is_some_and(|at| at >= self.confirmed_until);
-        if is_in_doubt { Time::NEVER } else { self.clock.missing_at(self.next) }
+        if self.is_in_doubt() { Time::NEVER } else { self.clock.missing_at(self.next) }
     }
 
     pub(crate) fn wake_at(&self) -> Time {

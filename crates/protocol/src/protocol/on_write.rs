@@ -64,7 +64,7 @@ impl Protocol {
             (Write::Root(path), Ok(())) => {
                 self.env.succession.extend_chain(path.iter().map(|block| block.slot));
                 if let Some(root) = path.last() {
-                    self.deadlines.pass_root(&self.env, out, root.slot);
+                    self.deadlines.pass_root(&self.env, out, &self.forks, root.slot);
                 }
                 self.finality.rooted(&self.env, out, &mut self.forks, &path);
             }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotReady, PublishError, Request, Time,
-    ValidatorFile, WallOffset,
+    Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotReady, PublishError, Request,
+    Route, Time, ValidatorFile, WallOffset,
 };
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
@@ -454,4 +454,23 @@ fn a_node_that_boots_on_an_empty_disk_with_its_clock_before_genesis_is_not_ready
         net.run(5000);
         assert!(!net.nodes[1].saw(&Event::Ready), "step {step}");
     }
+}
+
+#[test]
+fn a_root_that_comes_just_after_a_fast_clock_is_put_right_leaves_no_slot_without_a_verdict() {
+    let mut net = Net::of(4);
+    net.run_to_slot(3);
+    net.restart_with_clock(1, HOUR);
+    net.run_to_slot(5);
+    net.set_clock(1, 0);
+    // The block comes by repair, so it does not bear the new clock out.
+    net.meddler = Box::new(|_, to, body| match body {
+        Body::Shred(Route::Tree(_), _) if to == 1 => None,
+        body => Some(body),
+    });
+    let root = net.publish(7, None, b"root");
+    net.set_root(1, root);
+    net.run(5000);
+    assert!(net.nodes[1].saw(&Event::Rooted(root)));
+    assert!(net.reported_missing(1).contains(&6), "{:?}", net.reported_missing(1));
 }
