@@ -44,3 +44,21 @@ were down, and never became ready. Both pass now.
 With late epochs and readiness mended, one of the 300 still failed. In seed 121, consensus rooted each block as its slot
 ended, and four nodes were stuck for 5 s on an equivocated block. They went on saying that they were ready, because only
 the latest root that they lacked was compared with its deadline, and that root was never overdue. The earliest is now compared.
+
+Clock steps and later runs found more. Each defect of the node has a test in `crates/protocol/tests/protocol/`.
+
+| seeds | what was wrong | where |
+| --- | --- | --- |
+| 61, 137, 169 | The slots that a wrong clock jumped over never got a verdict. | node |
+| 191, 293 | A fast clock called slots missing slightly faster than they passed. | node |
+| 200612, 201116 | No verdict came for the slot that was running when a fast clock was put right, or for those that the root passed just afterwards. | node |
+| 200132, 200555 | A node that booted on a slow clock called slots below its own root missing. | node |
+| 201498, 201806 | A node with a slow clock refused every root as premature, and said that it was ready. | node |
+| 200017 and five more | A node on an empty disk, with its clock before genesis, said that it was ready. It now waits for one peer's tip. A full survey would be safer, but would have every node of a new cluster ask 128 peers at once. | node |
+| 300317 | A node that had just been given a late epoch said that it was ready, with 14 slots still to fetch. | node |
+| 68 | A leader was expected to publish 200 ms after its clock was put right, while it said that it was catching up. It is now let off for up to 5 s, unless consensus relied on it. | checker |
+| 92 | A process that had booted on a wrong clock was expected to report earlier slots as live events, which is the replay's task. | checker |
+| 111 | A node that had since lost its disk was blamed for calling a block missing that it once had on time. | checker |
+| 200420 | A node with 83% of the stake and no peers was expected to be ready. | checker |
+| 201291 | Consensus relied on leaders when 65% of the nodes had restarted and the rest were down, but such nodes wait for two thirds. | stand-in consensus |
+| 300411 | The equivocator took a former leader's shred, which its own node was relaying, for one of its own, and panicked. | adversary |

@@ -81,6 +81,10 @@ impl Equivocator {
         if self.versions.is_empty() {
             self.shred_every_version();
         }
+        // A node that lacks the slot's epoch may relay a former leader's block for its own slot.
+        if !self.versions.iter().any(|version| version.ids.contains(&shred.signed_header().id())) {
+            return out.seal(head, Body::Shred(route, shred.clone()));
+        }
         let place @ (number, index) = (shred.signed_header().number, shred.index());
         let versions = self.versions.len();
         let version = match self.how {
