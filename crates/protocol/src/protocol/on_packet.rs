@@ -2,6 +2,7 @@
 
 use kestrel_shred::{BlockRef, EquivocationProof, SetId, Shred, SignedHeader, Slot, VerifiedShred};
 
+use crate::chain::forks::Trace;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::ingest::assembly::Stage;
 use crate::ingest::partial_set::{InsertOutcome, Unverified};
@@ -282,6 +283,9 @@ impl Protocol {
         let (now, clock) = (self.env.now, self.env.clock());
         let own = self.forks.tip_up_to(clock.latest_live(now));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
+        // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
+        let has_lost = tip.is_some_and(|tip| self.forks.trace(tip) == Trace::Lost);
+        let tip_slot = if has_lost { tip_slot.min(own_slot) } else { tip_slot };
         if self.status_poller.answered(&self.env, from, nonce) {
             self.readiness.note_poll(&mut self.out, now, tip_slot, own_slot);
             self.repair.timed(from, now - nonce.time());

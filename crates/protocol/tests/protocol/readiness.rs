@@ -280,3 +280,14 @@ fn a_node_that_lacks_the_finalized_block_is_behind_even_if_it_holds_a_later_fork
     net.run(4000);
     assert_eq!((net.nodes[1].protocol.root(), readiness(&net, 1)), (Some(finalized), Ok(())));
 }
+
+#[test]
+fn peers_whose_tip_has_lost_to_a_nodes_root_are_not_ahead_of_it() {
+    let mut net = Net::of(4);
+    let finalized = net.publish(0, None, b"finalized");
+    net.publish(1, None, b"a later fork");
+    net.run(3000);
+    net.set_root(1, finalized);
+    net.run(20_000);
+    assert_eq!(changes(&net, 1), [Ok(())]);
+}
