@@ -58,6 +58,7 @@ Clock steps and later runs found more. Each defect of the node has a test in `cr
 | 300317 | A node that had just been given a late epoch said that it was ready, with 14 slots still to fetch. | node |
 | 68 | A leader was expected to publish 200 ms after its clock was put right, while it said that it was catching up. It is now let off for up to 5 s, unless consensus relied on it. | checker |
 | 92 | A process that had booted on a wrong clock was expected to report earlier slots as live events, which is the replay's task. | checker |
+| 400673 | A node on a fast clock had called a slot missing before it began, and was blamed for never answering. | checker |
 | 111 | A node that had since lost its disk was blamed for calling a block missing that it once had on time. | checker |
 | 200420 | A node with 83% of the stake and no peers was expected to be ready. | checker |
 | 201291 | Consensus relied on leaders when 65% of the nodes had restarted and the rest were down, but such nodes wait for two thirds. | stand-in consensus |
