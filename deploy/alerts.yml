@@ -57,10 +57,10 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Over 1% of blocks need repair: the trees lose more than parity covers." }
       - alert: KestrelRelaysDown
-        expr: rate(kestrel_validators_marked_down_total[30m]) / rate(kestrel_relay_maps_total[30m]) > 0.1 * kestrel_validators
+        expr: rate(kestrel_validators_without_duty_total[30m]) / rate(kestrel_relay_maps_total[30m]) > 0.1 * kestrel_validators
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "Over a tenth of the validators do not answer this node's probes." }
+        annotations: { summary: "Over a tenth of the validators do not answer this node's probes, or fail to relay." }
       - alert: KestrelSocketOverflow
         expr: rate(kestrel_socket_drops_total[5m]) > 0.001 * rate(kestrel_socket_received_packets_total[5m])
         for: 5m

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import time
+from dataclasses import replace
 
 import pytest
 
@@ -101,6 +102,26 @@ def test_versions_that_are_interleaved_are_never_combined(cluster):
         cluster.due("equivocation", slot)
 
 
+def test_bare_shreds_of_another_version_are_never_combined(cluster):
+    """Each set lacks one shred, and is offered the rival's, under either version's set id."""
+    rogue, slot = cluster.rogue, cluster.rogue.next_slot()
+    known, rival = (rogue.sign(slot, None, [[seed, 2 * SET + 5000]]) for seed in "ab")
+    cluster.network.isolate_all()
+    rogue.wait_live(slot)
+    for node in cluster.nodes:
+        for own, other in zip(known.sets, rival.sets):
+            k, own_id = own[0].header.k, own[0].header.id
+            rogue.send(node.index, own[: k - 1])
+            rogue.send(node.index, [shred.bare for shred in other], wire.BARE)
+            rogue.send(node.index, [replace(s.bare, set_id=own_id) for s in other], wire.BARE)
+    for node in cluster.nodes:
+        wait_for(lambda: node.told("missing", slot), "the slot to be missing")
+        assert not node.told("complete") and not node.told("invalid")
+    cluster.network.isolate_all(False)
+    rogue.serve(known)
+    cluster.finalize(known.block)
+
+
 @pytest.mark.parametrize("minority", [1, 2])
 def test_a_split_that_avoids_the_trees_is_proved_and_either_side_can_be_rooted(cluster, minority):
     """Each node gets a whole version, but no shred that it is the head of, and so would relay."""
@@ -188,7 +209,8 @@ def test_an_honest_leader_cannot_be_framed(make_cluster):
     blocks = [cluster.publish(leader, None, BODY) for _ in range(2)]
     slot = slot_of(blocks[1])
     cluster.wait_complete(blocks[1])
-    true = {(h.body.header.slot, h.body.header.number): h.body for h in rogue.shreds_heard()}
+    whole = (heard.body for heard in rogue.shreds_heard(wire.WHOLE))
+    true = {(shred.header.slot, shred.header.number): shred for shred in whole}
     elsewhere = type(cluster.rules)(cluster.file | dict(cluster="00" * 32))
     rivals = [
         *true.values(),
@@ -198,7 +220,7 @@ def test_an_honest_leader_cannot_be_framed(make_cluster):
     ]
     for node in cluster.nodes:
         for rival in rivals:
-            for kind in wire.HALF_PROOF, wire.TREE, wire.ANSWER:
+            for kind in wire.HALF_PROOF, wire.TREE, wire.ANSWER, wire.PUSHED:
                 rogue.send(node.index, [true[slot, 0], rival], kind)
             time.sleep(0.1)
     cluster.root = cluster.publish(leader, blocks[1], BODY)

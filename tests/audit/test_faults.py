@@ -223,7 +223,7 @@ def test_a_full_disk_relays_claims_nothing_and_recovers(make_cluster, request):
         full_from = cluster.slot()
 
         def relays():
-            slots = {h.body.header.slot for h in rogue.shreds_heard() if h.sender == node.index}
+            slots = {h.body.bare.slot for h in rogue.shreds_heard() if h.sender == node.index}
             return any(
                 slot > full_from + 3 and cluster.leader(slot) != node.index for slot in slots
             )

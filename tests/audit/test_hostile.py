@@ -1,5 +1,6 @@
 """The audit codes badly, forges, replays and floods, as a validator and as a stranger."""
 
+import itertools
 import os
 import random
 import time
@@ -14,7 +15,7 @@ from checker.record import name, payload, slot_of, unname
 from harness import CORES, sleep_until, wait_for
 from harness.flood import Flood
 from harness.ledger import Ledger
-from spec import shreds, wire
+from spec import maps, shreds, wire
 from spec.cluster import Rules
 
 SET = 32 * 1024
@@ -132,7 +133,9 @@ def test_forgeries_are_dropped_and_counted_and_do_not_spoil_the_true_block(make_
             # One true shred makes the header known, so that a lazy node would trust the rest.
             rogue.send(node.index, true[:1] + forged)
             for shred in true:
-                rogue.raw(node.index, flip(rogue.links[node.index].seal(wire.TREE, shred), 1200))
+                link = rogue.links[node.index]
+                rogue.raw(node.index, flip(link.seal(wire.TREE, shred), 1200))
+                rogue.raw(node.index, flip(link.seal(wire.BARE + 1, shred.bare), 1000))
         return leader.publish(slot, None, BODY).block
 
     began = time.monotonic()
@@ -152,6 +155,7 @@ def test_a_strangers_datagrams_cost_no_signature_check(make_cluster):
     true = flat(shreds.cut(cluster.rules, rogue.key, slot, None, payload(BODY)))
     sealed = rogue.links[0].seal(wire.TREE, true[0])
     junk = [stranger.seal(wire.TREE, shred) for shred in true]
+    junk += [stranger.seal(wire.BARE, shred.bare) for shred in true]
     junk += [sealed[:10] + datagram[10:] for datagram in junk]
     junk += [rogue.links[1].seal(wire.TREE, shred) for shred in true]
     junk += [flip(sealed, at) for at in range(len(sealed))]
@@ -173,8 +177,9 @@ def test_late_and_replayed_shreds_change_nothing(make_cluster):
 
     def replay():
         for node in cluster.nodes:
-            for kind in wire.TREE, wire.ANSWER, wire.HALF_PROOF:
+            for kind in wire.TREE, wire.ANSWER, wire.HALF_PROOF, wire.PUSHED, wire.ANCESTOR + 1:
                 rogue.send(node.index, flat(loser.sets + winner.sets), kind)
+            rogue.send(node.index, [s.bare for s in flat(loser.sets + winner.sets)], wire.BARE)
             # Also what the nodes said: back at themselves, and at each other.
             for heard in rogue.heard[-200:]:
                 rogue.raw(node.index, heard.datagram)
@@ -214,8 +219,9 @@ def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster):
         else:
             honest_answer(asker, request, nonce, rest)
 
-    rogue.answer = lie
+    # A liar with this much stake could keep a node from ever being ready (D4), so it starts later.
     cluster.start()
+    rogue.answer = lie
     with Ledger(cluster, 200_000, quorum=3) as ledger:
         ledger.wait_for_progress()
         cluster.nodes[0].kill()
@@ -228,6 +234,8 @@ def test_a_flooding_leader_grows_neither_memory_nor_disk_and_stops_no_honest_blo
     cluster = make_cluster([1000] * 4, rogue=True, leaders=range(4), coding="32:32").start()
     rogue, chance = cluster.rogue, random.Random(6)
     full = shreds.encode(bytes(SET), 32, 32)
+    kinds = [wire.TREE, wire.TREE, wire.ANSWER, wire.HALF_PROOF] * 2
+    kinds += [wire.TREE + 3, wire.PUSHED, wire.BARE, wire.ANCESTOR + 4]
 
     def signed_set(slot, number):
         fields = dict(slot=slot, parent_slot=max(0, slot - 1), number=number, k=32, r=32)
@@ -241,11 +249,10 @@ def test_a_flooding_leader_grows_neither_memory_nor_disk_and_stops_no_honest_blo
             # Endless versions, orphans, far slots, and the slots of others.
             slot = chance.choice([own, own, own, own + 4 * chance.randrange(10**6), own + 1])
             burst = signed_set(slot, chance.randrange(200))[: chance.choice([1, 31, 32])]
-            rogue.send(
-                0, burst, chance.choice([wire.TREE, wire.TREE, wire.ANSWER, wire.HALF_PROOF])
-            )
+            kind = chance.choice(kinds)
+            rogue.send(0, [shred.bare for shred in burst] if kind == wire.BARE else burst, kind)
             junk = chance.randbytes(chance.choice([0, 8, 9, 40, 48, 73, 89, 178]))
-            rogue.say(0, chance.randrange(13), rogue.nonce(), junk)
+            rogue.say(0, chance.randrange(14), rogue.nonce(), junk)
             sent += len(burst)
         ledger.wait_for_progress()
     victim, other = cluster.nodes[:2]
@@ -313,26 +320,54 @@ def test_one_header_under_many_signatures_is_one_version(make_cluster):
     cluster.root = version.block
 
 
-def test_a_view_that_the_leader_did_not_sign_is_not_taken(make_cluster):
+def test_a_map_that_the_leader_did_not_sign_is_not_taken(make_cluster):
     cluster = make_cluster([1000] * 4, rogue=True, leaders=[0, 3]).start()
-    rogue, view = cluster.rogue, wire.encode_view({1, 2}, (), ())
+    rogue, relay_map = cluster.rogue, maps.RelayMap(3, maps.Shape(2, 0), b"\xc1\x01\x01\xc1")
     slots = cluster.next_slot(cluster.nodes[0], 0.8), rogue.next_slot()
     rogue.wait_live(max(slots))
     answers = []
     for slot in slots:
-        signed = (
-            b"\3" + rogue.key.sign(wire.view_to_sign(cluster.rules.id, slot, 3, view)).signature
-        )
-        rogue.say(1, wire.VIEW, slot, signed + view)
+        (part,) = maps.sign_map(cluster.rules.id, rogue.key, slot, relay_map)
+        rogue.say(1, wire.RELAY_MAP, slot, bytes(part))
         nonce = rogue.nonce()
-        rogue.say(1, wire.ASK_VIEW, nonce, wire.u64(slot) + b"\3")
+        rogue.say(1, wire.ASK_RELAY_MAP, nonce, wire.u64(slot) + b"\3")
 
         def answer():
-            taken = (slot, signed + view) in rogue.messages_heard(wire.VIEW)
-            return "taken" if taken else rogue.messages_heard(wire.NOTHING, nonce) and "refused"
+            refused = rogue.messages_heard(wire.NOTHING, nonce)
+            return "taken" if part in rogue.parts else refused and "refused"
 
-        answers.append(wait_for(answer, "an answer about the view"))
+        answers.append(wait_for(answer, "an answer about the map"))
     assert answers == ["refused", "taken"]
+
+
+def test_a_leader_that_signs_nonsense_for_maps_spoils_only_its_own_slots(make_cluster):
+    cluster = make_cluster([1000] * 8, rogue=True, leaders=[7], coding="32:32").start()
+    rogue, chance = cluster.rogue, random.Random(9)
+    earlier = rogue.lead(None, BODY)
+    for _ in range(8):
+        version = rogue.sign(rogue.next_slot(), None, BODY)
+        slot = slot_of(version.block)
+        rogue.serve(version)
+        rogue.wait_live(slot)
+        for map_id, node in itertools.product(range(1, 7), cluster.nodes):
+            shape = maps.Shape(*chance.choices([0, 1, 2, 65535], k=2), chance.randrange(4))
+            members = chance.choice([8, 8, 8, 8, 0, 7, 9, 1_000_000])
+            kinds = chance.sample([0, 1, 0x3F, 0x41, 0x80, 0xC0, 0xC1, 0xFF], 2)
+            assignments = bytes(chance.choices(kinds, k=8) if members == 8 else members)
+            relay_map = maps.RelayMap(map_id, shape, assignments)
+            (part,) = maps.sign_map(cluster.rules.id, rogue.key, slot, relay_map)
+            if chance.random() < 0.1:
+                part = replace(part, deflated=chance.randbytes(20)).signed(
+                    cluster.rules.id, rogue.key
+                )
+            rogue.say(node.index, wire.RELAY_MAP, slot, bytes(part))
+            if map_id == maps.ANCESTOR_WAVE:
+                sets, kind = earlier.sets, wire.ANCESTOR + slot - slot_of(earlier.block)
+            else:
+                sets, kind = version.sets, wire.TREE + map_id
+            rogue.send(node.index, chance.sample(flat(sets), 20), kind)
+        earlier = version
+    cluster.root = rogue.lead(None, BODY).block
 
 
 def test_a_node_keeps_its_promise_under_a_flood_of_junk(make_cluster, benchmark):

@@ -1,14 +1,14 @@
-"""I7: shreds that bear a genuine set's signature, but were altered by a stranger or a validator."""
+"""I2 and I7: whole and bare shreds of a genuine set, altered by a stranger or a validator."""
 
 import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 
 import pytest
 
-from checker.record import name, payload, unname
 from harness import CORES, sleep_until, wait_for
 from harness.flood import Flood
 from spec import shreds, wire
@@ -29,7 +29,7 @@ def with_header(shred, **fields):
 
 
 # Each gives a false shred for the same index, from a true one and the whole of its set.
-ALTERATIONS = (
+WHOLE_ALTERATIONS = (
     lambda s, whole: replace(s, payload=flip(s.payload)),
     lambda s, whole: replace(s, path=flip(s.path)),
     lambda s, whole: replace(whole[s.index - 1], index=s.index),
@@ -38,31 +38,43 @@ ALTERATIONS = (
     lambda s, whole: with_header(s, number=s.header.number ^ 1),
     lambda s, whole: with_header(s, k=s.header.k + 1, r=s.header.r - 1),
 )
+BARE_ALTERATIONS = (
+    lambda s, whole: replace(s.bare, payload=flip(s.payload)),
+    lambda s, whole: replace(whole[s.index - 1].bare, index=s.index),
+    lambda s, whole: replace(s.bare, payload=bytes(len(s.payload))),
+    lambda s, whole: replace(s.bare, number=s.header.number ^ 1),
+    lambda s, whole: replace(s.bare, set_id=flip(s.header.id)),
+    # Unaltered copies, which vetting drops when one of the altered makes their set fail.
+    lambda s, whole: s.bare if s.index % 4 else replace(s.bare, payload=flip(s.payload)),
+)
 # A stranger's copy is false by its tag alone, and must not pass for the true one that follows it.
 COPY = (lambda s, whole: s,)
 
 
-def as_stranger(link, true, false, view=wire.TREE):
+def kind_of(body, map_id):
+    return map_id + (wire.BARE if isinstance(body, shreds.BareShred) else wire.TREE)
+
+
+def as_stranger(link, true, false, map_id=0):
     """The false shred in the name of a member, whose key the sender lacks."""
-    tag = link.seal(view, true)[10:18]
-    return bytes([1, view]) + link.own[:8] + (flip(tag) if false == true else tag) + bytes(false)
+    kind = kind_of(false, map_id)
+    true = true.bare if kind in wire.BARE_IN_TREES else true
+    tag = link.seal(kind, true)[10:18]
+    tag = flip(tag) if false == true else tag
+    return bytes([wire.VERSION, kind]) + link.own[:8] + tag + bytes(false)
 
 
-def as_validator(link, true, false, view=wire.TREE):
-    """The false shred with a right tag, which covers the header that it implies."""
-    return link.seal(view, shreds.Shred.parse(bytes(false)))
-
-
-def sign_as(cluster, leader, slot, parent, recipe):
-    """The block that an honest leader makes of these bytes."""
-    sets = shreds.cut(cluster.rules, cluster.keys[leader], slot, unname(parent), payload(recipe))
-    block = name(slot, sets[-1][0].header.id)
-    cluster.record.note("signed", block=block, parent=parent, recipe=recipe, valid=True)
-    return block, sets
+def as_validator(link, true, false, map_id=0):
+    """The false shred with a right tag. That of a whole one covers the header that it implies."""
+    if isinstance(false, shreds.Shred):
+        # Nothing can be checked of a malformed shred, so any tag will do for that.
+        with suppress(shreds.Malformed):
+            false = shreds.Shred.parse(bytes(false))
+    return link.seal(kind_of(false, map_id), false)
 
 
 class Hops:
-    """Who sends each shred of a slot to a node, under view 0."""
+    """Who sends each shred of a slot to a node, under map 0, and in what form."""
 
     def __init__(self, cluster, slot, node):
         self._cluster, self._trees = cluster, Trees(cluster.rules, slot)
@@ -70,20 +82,33 @@ class Hops:
         self.links = [wire.Link(cluster.rules.id, k, cluster.key(node.index)) for k in cluster.keys]
 
     def parent(self, shred):
-        parents = self._trees.parents(shred.header.number, shred.index)
-        return self._cluster.index_of(parents[self._rank])
+        tree = self._trees.tree(shred.header.number, shred.index)
+        return self._cluster.index_of(tree.parents[self._rank])
+
+    def hop(self, shred):
+        return self._trees.hop(shred, self._rank)
 
     def link(self, shred):
         return self.links[self.parent(shred)]
 
     def datagram(self, shred):
+        return self.link(shred).seal(*self.hop(shred))
+
+    def whole_datagram(self, shred):
         return self.link(shred).seal(wire.TREE, shred)
+
+
+def start_one_node(cluster):
+    """The others start when the test ends. Slot 0 has begun by then, so they repair it at once."""
+    cluster.nodes[0].start("empty")
+    sleep_until(cluster.rules.start_of(0))
+    return cluster.nodes[0]
 
 
 def drain(rogue, node):
     """Returns once the node has read all that was sent to it."""
     nonce = rogue.nonce()
-    rogue.say(node.index, wire.PROBE, nonce)
+    rogue.say(node.index, wire.PROBE, nonce, wire.u64(1))
     wait_for(lambda: rogue.messages_heard(wire.ALIVE, nonce), "an answer to a probe")
 
 
@@ -99,19 +124,19 @@ def ask_for_all(rogue, node, header):
     )
 
 
-@pytest.mark.parametrize("views", [[0], [0, 0, 0, 1]], ids=["one_view", "false_views"])
+@pytest.mark.parametrize("ids", [[0], [0, 0, 0, 1]], ids=["one_map", "false_maps"])
+@pytest.mark.parametrize("form", ["whole", "bare"])
 @pytest.mark.parametrize("forge", [as_stranger, as_validator])
-def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, forge, views):
+def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, forge, form, ids):
     """The audit plays all but one node, which gets just k true shreds of each set, once each."""
     leader, crook = 1, 2
     cluster = make_cluster(
         [1000] * 5, rogue=True, leaders=[leader], slot_ms=LONG_SLOT_MS, coding="32:32", fanout=2
-    ).start()
-    rogue, (node, *played), chance = cluster.rogue, cluster.nodes, random.Random(7)
-    for other in played:
-        other.kill()
-    alterations = ALTERATIONS + COPY if forge is as_stranger else ALTERATIONS
-    block, sets = sign_as(cluster, leader, 0, None, [["body", len(alterations) * SET + 5000]])
+    )
+    rogue, node, chance = cluster.rogue, start_one_node(cluster), random.Random(7)
+    alterations = BARE_ALTERATIONS if form == "bare" else WHOLE_ALTERATIONS
+    alterations += COPY if form == "whole" and forge is as_stranger else ()
+    block, sets = cluster.sign_as(leader, 0, None, [["body", len(alterations) * SET + 5000]])
     hops, onward = Hops(cluster, 0, node), Hops(cluster, 0, rogue)
 
     def give(some):
@@ -123,7 +148,9 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
             number = shred.header.number
             false = alterations[number % len(alterations)](shred, sets[number])
             link = hops.links[crook] if forge is as_validator else hops.link(shred)
-            rogue.raw(node.index, forge(link, shred, false, chance.choice(views)))
+            # A parent's false bare shred cannot be told from a true one. That has its own test.
+            if not (form == "bare" and forge is as_validator and hops.parent(shred) == crook):
+                rogue.raw(node.index, forge(link, shred, false, chance.choice(ids)))
 
     # Every set is under way before any can fail, since a failure ends the trust for a while.
     later = []
@@ -132,7 +159,7 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
         true = chance.sample([shred for shred in whole if hops.parent(shred) != crook], k)
         never = [shred for shred in whole if shred not in true]
         early, few = true[1 : k // 2], k // 4
-        give(true[:1])
+        rogue.raw(node.index, hops.whole_datagram(true[0]))
         drain(rogue, node)
         spoil(never[:few] + early[:few])
         give(early)
@@ -149,10 +176,10 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
 
     cluster.wait_complete(block)
     assert not node.told("complete")[0].repaired
-    assert node.counter("sets_rechecked") or len(views) > 1, "nothing false was taken on trust"
+    assert node.counter("sets_rechecked") or form == "whole", "nothing false was taken on trust"
     genuine = set(itertools.chain(*sets))
     assert {heard.body for heard in rogue.shreds_heard([wire.ANSWER])} <= genuine
-    owed = {(wire.TREE, shred) for shred in genuine if onward.parent(shred) == node.index}
+    owed = {onward.hop(shred) for shred in genuine if onward.parent(shred) == node.index}
     wait_for(lambda: len(rogue.shreds_heard()) >= len(owed), "all that is owed to be relayed")
     drain(rogue, node)
     relayed = [(heard.kind, heard.body) for heard in rogue.shreds_heard()]
@@ -160,8 +187,34 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
     cluster.root = block
 
 
+def test_a_parent_that_garbles_costs_only_spare_shreds_and_is_then_refused(make_cluster):
+    leader, crook = 1, 2
+    cluster = make_cluster(
+        [1000] * 6, rogue=True, leaders=[leader], slot_ms=LONG_SLOT_MS, coding="32:32"
+    )
+    rogue, node = cluster.rogue, start_one_node(cluster)
+    block, sets = cluster.sign_as(leader, 0, None, [["body", 4 * SET + 5000]])
+    hops = Hops(cluster, 0, node)
+    for whole in sets:
+        for shred in whole:
+            kind, body = hops.hop(shred)
+            if hops.parent(shred) == crook and kind == wire.BARE:
+                body = replace(body, payload=flip(body.payload))
+            rogue.raw(node.index, hops.link(shred).seal(kind, body))
+        drain(rogue, node)
+    cluster.wait_complete(block)
+    assert not node.told("complete")[0].repaired
+    assert node.counter("garbled_sets") == 1
+    garbled = [s for s in itertools.chain(*sets) if hops.parent(s) == crook and hops.hop(s)[1] != s]
+    assert 0 < node.counter("from_garbler") < len(garbled), (
+        "it refused too few, or an honest parent"
+    )
+    cluster.root = block
+
+
+@pytest.mark.parametrize("form", ["whole", "bare"])
 @pytest.mark.parametrize("forge", [as_stranger, as_validator])
-def test_altered_shreds_neither_mend_nor_hide_a_bad_code(make_cluster, forge):
+def test_altered_shreds_neither_mend_nor_hide_a_bad_code(make_cluster, forge, form):
     """The false shreds are those of the right code, of which the leader signed one wrongly."""
     cluster = make_cluster(
         [1000] * 4, rogue=True, leaders=[3], slot_ms=LONG_SLOT_MS, coding="32:32"
@@ -178,14 +231,16 @@ def test_altered_shreds_neither_mend_nor_hide_a_bad_code(make_cluster, forge):
     bad = rogue.sign(0, None, [["body", SET + 5000]], spoil, valid=False)
     hops, first = Hops(cluster, 0, node), bad.sets[0]
     for shred in bad.sets[1] + first[:1]:
-        rogue.raw(node.index, hops.datagram(shred))
+        rogue.raw(node.index, hops.whole_datagram(shred))
     drain(rogue, node)
     for shred in first[K:]:
-        false = replace(shred, payload=right[0][shred.index])
+        false = replace(shred.bare if form == "bare" else shred, payload=right[0][shred.index])
         rogue.raw(node.index, forge(hops.link(shred), shred, false))
+    drain(rogue, node)
+    assert not node.told("invalid"), "it judged the leader by shreds that the leader did not sign"
     rogue.send(node.index, first[1:K])
     wait_for(lambda: node.told("invalid", 0), "the block to be found invalid")
-    assert node.counter("sets_rechecked"), "nothing false was taken on trust"
+    assert node.counter("sets_rechecked") or form == "whole", "nothing false was taken on trust"
     for other in others:
         other.start()
         rogue.send(other.index, first)
@@ -203,20 +258,21 @@ def test_blocks_arrive_through_altered_shreds_loss_restarts_and_a_flood(make_clu
             for shred in chance.sample(whole, chance.choice([4, 12, 24])):
                 forge = chance.choice([as_stranger, as_validator])
                 link = hops.link(shred) if forge is as_stranger else rogue.links[node.index]
-                rogue.raw(node.index, forge(link, shred, chance.choice(ALTERATIONS)(shred, whole)))
+                false = chance.choice(WHOLE_ALTERATIONS + BARE_ALTERATIONS)(shred, whole)
+                rogue.raw(node.index, forge(link, shred, false, chance.randrange(2)))
         # Enough to have this set rebuilt from false shreds alone.
         for shred in sets[0]:
-            false = replace(shred, payload=flip(shred.payload))
-            rogue.raw(node.index, as_stranger(hops.link(shred), shred, false))
+            false = replace(shred.bare, payload=flip(shred.payload))
+            rogue.raw(node.index, as_stranger(hops.link(shred), shred, false, map_id=1))
 
     def attack_and_publish(restarting):
         slot = cluster.next_slot(leader, after=0.8)
         recipe = [[slot, 4 * SET + 5000]]
-        _, sets = sign_as(cluster, leader.index, slot, cluster.root, recipe)
+        _, sets = cluster.sign_as(leader.index, slot, cluster.root, recipe)
         victims = {node: Hops(cluster, slot, node) for node in (flooded, *rest)}
         for node, hops in victims.items():
             for shred in (shred for whole in sets for shred in whole[:2]):
-                rogue.raw(node.index, hops.datagram(shred))
+                rogue.raw(node.index, hops.whole_datagram(shred))
         time.sleep(0.1)
         for node, hops in victims.items():
             attack(node, hops, sets)

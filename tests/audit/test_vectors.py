@@ -4,9 +4,10 @@ import json
 from pathlib import Path
 
 import pytest
+from blake3 import blake3
 from nacl.signing import SigningKey
 
-from spec import shreds, wire
+from spec import duty, maps, shreds, wire
 from spec.cluster import Rules
 from spec.trees import Trees
 
@@ -16,7 +17,7 @@ KEYS = [SigningKey(bytes.fromhex(seed)) for seed in VECTORS["test_only_key_seeds
 SLOT = VECTORS["block"]["slot"]
 PARENT = VECTORS["block"]["parent"]["slot"], bytes.fromhex(VECTORS["block"]["parent"]["id"])
 LEADER = KEYS[RULES.leader(SLOT)]
-NONCE = 0x0102030405060708
+NONCE, CHALLENGE = 0x0102030405060708, wire.u64(0x1112131415161718)
 PROOF = bytes.fromhex(VECTORS["proof_against_an_empty_version"])
 
 
@@ -30,6 +31,12 @@ def test_the_schedule_matches():
     assert [RULES.leader(slot) for slot in range(16)] == VECTORS["leaders_of_slots_0_to_15"]
 
 
+def test_landmarks_links_and_budgets_match():
+    assert RULES.landmarks() == VECTORS["landmarks"]
+    assert RULES.common_link() == VECTORS["common_link_mbit"]
+    assert duty.budgets(RULES) == VECTORS["budgets_before_stretching"]
+
+
 def test_headers_and_so_every_recovery_payload_match(sets):
     assert [bytes(s[0].header).hex() for s in sets] == VECTORS["headers"]
     assert [s[0].header.id.hex() for s in sets] == VECTORS["set_ids"]
@@ -39,42 +46,64 @@ def test_datagrams_match(sets):
     link = wire.Link(RULES.id, LEADER, RULES.members[11].key)
     assert VECTORS["from_the_leader_to_validator_11"] == {
         "pair_key": link.pair_key.hex(),
-        "probe": link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE)).hex(),
-        "set_0_shred_200": link.seal(wire.TREE, sets[0][200]).hex(),
-        "set_1_shred_20": link.seal(wire.TREE, sets[1][20]).hex(),
-        "set_1_shred_8": link.seal(wire.TREE, sets[1][8]).hex(),
+        "probe": link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE, CHALLENGE)).hex(),
+        "set_0_shred_200_under_map_0": link.seal(wire.TREE, sets[0][200]).hex(),
+        "set_1_shred_8_under_map_5": link.seal(wire.TREE + 5, sets[1][8]).hex(),
+        "set_1_shred_11_bare_under_map_1": link.seal(wire.BARE + 1, sets[1][11].bare).hex(),
+        "set_1_shred_20_pushed": link.seal(wire.PUSHED, sets[1][20]).hex(),
+        "set_1_shred_0_as_an_ancestor_of_slot_7": link.seal(wire.ANCESTOR + 2, sets[1][0]).hex(),
     }
 
 
 def test_messages_match():
     block = wire.u64(PARENT[0]) + PARENT[1]
-    view = wire.encode_view({2, 9}, (), {1})
-    signature = KEYS[0].sign(wire.view_to_sign(RULES.id, 3, 1, view)).signature
+    report = wire.encode_report(wire.Report([0, 35, None, 900], 83, False, {2, 17}))
     header = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0].header
-    made = [
-        wire.message(wire.PROBE, NONCE),
-        wire.message(wire.ALIVE, NONCE, (300).to_bytes(2, "little")),
-        wire.message(wire.VIEW, 3, b"\1" + signature + view),
-        wire.message(wire.ASK_SHREDS, NONCE, wire.ask_shreds(*PARENT, wire.bits(b"\5" * 32), 7)),
-        wire.message(wire.ASK_HEADERS, NONCE, block + wire.u64(1)),
-        wire.message(wire.ASK_TAIL, NONCE, wire.u64(3)),
-        wire.message(wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
-        wire.message(wire.NOTHING, NONCE),
-        wire.message(wire.HEADERS, NONCE, bytes(header)),
-        wire.message(wire.TIP, NONCE, b"\x01" + block),
-        wire.message(wire.TIP, NONCE, b"\x00"),
-        wire.message(wire.ASK_VIEW, NONCE, wire.u64(3) + b"\1"),
-    ]
-    assert [message.hex() for message in made] == VECTORS["messages"]
+    partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2))
+    made = {
+        "probe": (wire.PROBE, NONCE, CHALLENGE),
+        "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
+        "alive": (wire.ALIVE, NONCE, CHALLENGE),
+        "alive_at_0_35_unknown_900_ms": (wire.ALIVE, NONCE, CHALLENGE + report),
+        "ask_shreds": (wire.ASK_SHREDS, NONCE, wire.ask_shreds(*PARENT, wire.bits(b"\5" * 32), 7)),
+        "ask_headers": (wire.ASK_HEADERS, NONCE, block + wire.u64(1)),
+        "ask_tail": (wire.ASK_TAIL, NONCE, wire.u64(3)),
+        "ask_status": (wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
+        "nothing": (wire.NOTHING, NONCE),
+        "headers_of_the_block_x": (wire.HEADERS, NONCE, bytes(header)),
+        "tip": (wire.TIP, NONCE, b"\x01" + block),
+        "no_tip": (wire.TIP, NONCE, b"\x00"),
+        "ask_relay_map": (wire.ASK_RELAY_MAP, NONCE, wire.u64(3) + b"\1"),
+        "ack_of_sets_0_to_61": (wire.ACK, 3, wire.encode_ack(wire.Ack(range(62)))),
+        "ack_of_sets_0_1_3_12_without_slot_1": (wire.ACK, 3, partial_ack),
+    }
+    assert {name: wire.message(*it).hex() for name, it in made.items()} == VECTORS["messages"]
 
 
-@pytest.mark.parametrize("tree", VECTORS["trees_of_slot_5"], ids=lambda tree: str(tree["index"]))
-def test_trees_match(tree):
-    audience = tree["reached"] if len(tree["reached"]) < len(KEYS) else None
-    trees = Trees(RULES, 5, tree["down"], audience, tree["far"])
-    assert trees.relay_chance == tree["relay_chance"]
-    assert trees.head_chance == tree["head_chance"]
-    assert trees.parents(tree["set"], tree["index"]) == tree["parents"]
+def read_map(messages, members):
+    """The compressed bytes are inputs. Given them, all the rest of each message is fixed."""
+    parts = [maps.Part.parse(*wire.split_message(bytes.fromhex(m))[1:]) for m in messages]
+    signed_here = (bytes(part.signed(RULES.id, LEADER)) for part in parts)
+    assert [wire.message(wire.RELAY_MAP, SLOT, rest).hex() for rest in signed_here] == messages
+    return maps.join(parts, members)
+
+
+def test_a_map_in_two_parts_matches():
+    vector = VECTORS["map_in_two_parts"]
+    expected = maps.RelayMap(1, maps.Shape(39, 200), blake3().digest(vector["members"]))
+    assert read_map(vector["parts"], vector["members"]) == expected
+    assert maps.join(maps.sign_map(RULES.id, LEADER, SLOT, expected, 2), 1501) == expected
+
+
+@pytest.mark.parametrize("wave", VECTORS["waves_of_slot_5"], ids=lambda wave: wave["shows"])
+def test_trees_match(wave):
+    trees = Trees(RULES, 5, read_map(wave["parts"], len(KEYS)) if wave["parts"] else None)
+    assert trees.map.id == wave["id"]
+    assert trees.duty.head_chance == wave["head_chance"]
+    assert trees.duty.relay_chance == wave["relay_chance"]
+    for vector in wave["trees"]:
+        tree = trees.tree(vector["set"], vector["index"])
+        assert (tree.parents, sorted(tree.with_duty)) == (vector["parents"], vector["with_duty"])
 
 
 def test_the_proof_matches(sets):

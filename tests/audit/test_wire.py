@@ -1,13 +1,14 @@
 """The audit listens as a validator: nodes send what the document says, to whom it says."""
 
+import functools
 import time
 from collections import Counter
 
 import pytest
 
 from checker.record import name, payload, slot_of, unname
-from harness import wait_for
-from spec import shreds, wire
+from harness import sleep_until, wait_for
+from spec import maps, shreds, wire
 from spec.trees import Trees
 
 
@@ -23,7 +24,7 @@ def test_a_leaders_shreds_are_those_of_the_second_implementation(make_cluster, c
         assert name(slot, sets[-1][0].header.id) == cluster.root
         expected |= {shred for each_set in sets for shred in each_set}
     heard = {heard.body for heard in cluster.rogue.shreds_heard()}
-    assert heard and heard <= expected
+    assert heard and heard <= expected | {shred.bare for shred in expected}
     # And the other way, with the data withheld as far as the code allows.
     rogue = cluster.rogue
     version = rogue.sign(rogue.next_slot(), cluster.root, [["theirs", full + full // 3]])
@@ -38,23 +39,26 @@ def test_each_shred_comes_once_and_from_its_parent_in_the_tree(make_cluster):
     cluster = make_cluster(stakes, rogue=True, leaders=[0, 1, 2], fanout=2, coding="32:32").start()
     rogue = cluster.rogue
     cluster.nodes[6].kill()
+    whole = {}
     for leader in cluster.nodes[:3] * 2:
-        cluster.root = cluster.publish(leader, cluster.root, [[leader.index, 200_000]])
+        parent, recipe = cluster.root, [[leader.index, 200_000]]
+        cluster.root = cluster.publish(leader, parent, recipe)
+        slot, key = slot_of(cluster.root), cluster.keys[leader.index]
+        sets = shreds.cut(cluster.rules, key, slot, unname(parent), payload(recipe))
+        whole |= {shred.bare: shred for each_set in sets for shred in each_set}
     cluster.wait_complete(cluster.root)
-    trees = {}
-    for slot, rest in rogue.messages_heard(wire.VIEW):
-        signed = wire.view_to_sign(cluster.rules.id, slot, rest[0], rest[65:])
-        assert shreds.verifies(cluster.key(cluster.leader(slot)), signed, rest[1:65])
-        trees[slot, rest[0]] = Trees(cluster.rules, slot, *wire.decode_view(rest[65:]))
-    rank, relayed = cluster.rules.rank_of[cluster.key(rogue.index)], Counter()
-    for sender, view, shred, _ in rogue.shreds_heard():
+    sleep_until(cluster.rules.start_of(slot + 3))
+    trees, relayed, forms = functools.cache(rogue.trees), Counter(), set()
+    for sender, kind, body, _ in rogue.shreds_heard(wire.IN_TREES):
+        shred = whole[body.bare]
         slot, number = shred.header.slot, shred.header.number
-        if view == 0 and (slot, 0) not in trees:
-            trees[slot, 0] = Trees(cluster.rules, slot)
-        if (slot, view) in trees:
-            assert sender == cluster.index_of(trees[slot, view].parents(number, shred.index)[rank])
-            relayed[slot, view, number, shred.index] += sender != cluster.leader(slot)
+        if wave := trees(slot, wire.map_id(kind)):
+            assert sender == cluster.index_of(wave.tree(number, shred.index).parents[rogue.rank])
+            assert (kind, body) == wave.hop(shred, rogue.rank)
+            relayed[slot, wave.map.id, number, shred.index] += sender != cluster.leader(slot)
+            forms.add(kind)
     assert max(relayed.values()) == 1
+    assert {wire.TREE + maps.FIRST_WAVE, wire.BARE + maps.FIRST_WAVE} <= forms
 
 
 def test_a_relay_forwards_at_once_never_twice_and_what_it_rebuilds(make_cluster):
@@ -65,7 +69,7 @@ def test_a_relay_forwards_at_once_never_twice_and_what_it_rebuilds(make_cluster)
     leader.kill()
     link = wire.Link(cluster.rules.id, cluster.keys[1], cluster.key(0))
     slot = cluster.next_slot(leader, after=1)
-    first = shreds.cut(cluster.rules, cluster.keys[1], slot, None, payload([[1, 40_000]]))[0]
+    first = cluster.sign_as(leader.index, slot, None, [[1, 40_000]])[1][0]
     rogue.wait_live(slot)
 
     def hand(some):
@@ -78,7 +82,9 @@ def test_a_relay_forwards_at_once_never_twice_and_what_it_rebuilds(make_cluster)
     wait_for(lambda: len(rogue.shreds_heard()) >= 64, "the rebuilt shreds to be relayed")
     hand(first)
     time.sleep(0.5)
-    assert sorted((h.body for h in rogue.shreds_heard()), key=lambda shred: shred.index) == first
+    heard = sorted(rogue.shreds_heard(), key=lambda heard: heard.body.index)
+    owed = [Trees(cluster.rules, slot).hop(shred, rogue.rank) for shred in first]
+    assert [(h.kind, h.body) for h in heard] == owed
 
 
 def test_requests_are_answered_once_if_fresh_and_at_the_listed_address(make_cluster):
@@ -108,7 +114,7 @@ def test_requests_are_answered_once_if_fresh_and_at_the_listed_address(make_clus
     for nonce in now - 40 * 10**9, now + 40 * 10**9, now, now, now:
         rogue.say(0, wire.ASK_SHREDS, nonce, three)
     wait_for(lambda: len(answers()) >= 3, "three shreds")
-    ask(wire.PROBE, b"", wire.ALIVE)
+    assert ask(wire.PROBE, wire.u64(77), wire.ALIVE) == wire.u64(77)
     time.sleep(0.5)
     assert len(answers()) == 3 and set(answers()) <= set(tail) - {tail[0], tail[2]}
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_protocol::{Body, Cluster, RelayMap, RelayMapId, Route, SlotTrees};
+use kestrel_protocol::{Body, Cluster, RelayMapId, Route, WaveTrees, default_map};
 use kestrel_scenario::script::{Cheat, Script, ScriptedSlot};
 use kestrel_scenario::time::{Micros, NEVER};
 use kestrel_shred::{CodedSet, Header, PAYLOAD_BYTES, Shred};
@@ -44,7 +44,7 @@ impl BrokenBlock {
         }
         let mut unsent = self.unsent.take().unwrap_or_else(|| self.schedule());
         while let Some((_, head, shred)) = unsent.pop_front_if(|next| next.0 <= now) {
-            out.seal(head, Body::Shred(Route::Tree(RelayMapId::default()), shred));
+            out.seal(head, Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred));
         }
         let done = unsent.is_empty();
         out.cheated.extend(done.then_some(self.scripted.slot));
@@ -69,10 +69,11 @@ impl BrokenBlock {
             Some(Cheat::Truncate) => sets.truncate(half),
             _ => self.spoil(&mut sets[half..]),
         }
-        let slot_trees = SlotTrees::new(&self.cluster, self.scripted.slot, &RelayMap::default());
+        let (cluster, slot) = (&self.cluster, self.scripted.slot);
+        let trees = WaveTrees::new(cluster, slot, RelayMapId::DEFAULT, &default_map(cluster, slot));
         let (start, slot_len) = (self.script.publish_at(&self.scripted), self.script.time_of(1.0));
         let timed = |(sent, shred): (Micros, Shred)| {
-            let head = slot_trees.tree(shred.signed_header().number, shred.index()).head();
+            let head = trees.tree(shred.signed_header().number, shred.index()).head();
             (start + slot_len * sent / whole as Micros, head.get(), shred)
         };
         (0..).zip(sets.iter().flat_map(CodedSet::shreds).map(Shred::from)).map(timed).collect()

@@ -40,7 +40,9 @@ pub(crate) struct Equivocator {
     victim: usize,
     /// The versions, which are shredded when the node sends its first shred.
     versions: Vec<Version>,
-    /// The positions that the node has not yet sent for the first time.
+    /// The places that the first wave has sent.
+    sent: BTreeSet<Place>,
+    /// The places of the last set that it has yet to send. It sends all of those.
     unsent: BTreeSet<Place>,
     /// The shreds that [`EquivocationStyle::Late`] has still to send of the later versions, in
     /// order. There is at most one entry for each position.
@@ -58,6 +60,7 @@ impl Equivocator {
             how,
             victim,
             versions: Vec::new(),
+            sent: BTreeSet::new(),
             unsent: BTreeSet::new(),
             postponed: VecDeque::new(),
             over_at: script.span_of(scripted.slot).until + 2 * ANSWER_TIME,
@@ -93,7 +96,7 @@ impl Equivocator {
             EquivocationStyle::Tail | EquivocationStyle::Victim | EquivocationStyle::Late => 0,
         };
         self.send(now, head, version, (route, place), Some(shred), out);
-        let is_first = self.unsent.remove(&place);
+        let is_first = !route.is_later_wave() && self.sent.insert(place);
         match self.how {
             // This applies to a shred that is sent again too, because its first head may have been
             // dead.
@@ -109,7 +112,7 @@ impl Equivocator {
                 self.postponed.push_back((now + LATE_VERSION, head, route, place))
             }
         }
-        if is_first {
+        if self.unsent.remove(&place) {
             self.finish_if_done(now, route, out);
         }
     }
@@ -135,7 +138,8 @@ impl Equivocator {
             let (mut ids, mut sets) = (Vec::new(), Vec::new());
             for set in self.script.shredder(&self.scripted).sets(&bytes) {
                 let header = set.header();
-                self.unsent.extend(header.shape.indices().map(|index| (header.number, index)));
+                let indices = header.shape.indices().filter(|_| header.last);
+                self.unsent.extend(indices.map(|index| (header.number, index)));
                 ids.push(header.id());
                 sets.extend((!is_passed).then_some(set));
             }
@@ -202,7 +206,7 @@ fn is_mute(script: &Script, node: usize, now: Micros) -> bool {
     script.faults_of(node).any(|(_, fault)| match fault.kind {
         // The node still receives what it is sent, so it can pass that on if the fault ends soon.
         Pause {} | Partition { one_way: true } => fault.reach().contains(soon.until),
-        Crash { .. } | Cut {} | Partition { .. } | Withhold {} | Garble {} => {
+        Crash { .. } | Cut {} | Partition { .. } | Withhold { .. } | Garble { .. } => {
             fault.reach().overlaps(soon)
         }
         LateEpoch {} | Absent {} => fault.reach().overlaps(soon),

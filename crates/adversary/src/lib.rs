@@ -8,47 +8,57 @@
 //! - It calls [`Adversary::tick`] at [`Adversary::next_deadline`].
 //! - It sends whatever [`Adversary::poll_send`] returns, and records what
 //!   [`Adversary::poll_cheated`] returns.
-//! - It has the node publish a slot's finalized version as usual, unless the slot
-//!   [is broken](kestrel_scenario::script::ScriptedSlot::is_broken). Then the node is not asked to
-//!   publish.
+//! - It has the node publish a slot's finalized version as usual, if the slot
+//!   [is one that is published](kestrel_scenario::script::ScriptedSlot::is_published).
 //!
 //! All times are true times, not those of the node's own clock.
 
 mod broken;
 mod equivocate;
+mod hoard;
+mod jam;
+mod lie;
 mod noise;
 mod outbox;
 #[cfg(test)]
 mod tests;
 mod usurp;
+mod withhold;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_protocol::{Authenticator, Body, Cluster, Compute, Message, Packet, Route};
+use kestrel_protocol::{Authenticator, Body, Cluster, Compute, Packet, Route};
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
-use kestrel_shred::{Shred, Slot};
+use kestrel_shred::{BareShred, Shred, Slot};
 
 use crate::broken::BrokenBlock;
 use crate::equivocate::Equivocator;
+use crate::hoard::Hoarder;
+use crate::jam::Jammer;
+use crate::lie::Liar;
 use crate::noise::Noise;
 pub use crate::outbox::Datagram;
 use crate::outbox::{Outbox, flipped};
 use crate::usurp::Usurper;
+use crate::withhold::{Withholder, carried_slot};
 
 /// All the misbehaviour that the script has for one node.
 pub struct Adversary {
     cluster: Arc<Cluster>,
     node: usize,
     rng: Rng,
-    withholds: Vec<Span>,
+    withholders: Vec<Withholder>,
+    liars: Vec<Liar>,
     garbles: Vec<Span>,
     noises: Vec<Noise>,
     equivocators: Vec<Equivocator>,
     broken: Vec<BrokenBlock>,
+    hoarders: Vec<Hoarder>,
+    jammers: Vec<Jammer>,
     usurpers: Vec<Usurper>,
     outbox: Outbox,
 }
@@ -69,7 +79,7 @@ impl Adversary {
         if faults().next().is_none() && cheats().next().is_none() {
             return None;
         }
-        let spans = |kind| faults().filter(move |(_, f)| f.kind == kind).map(|(_, f)| f.span);
+        let garbling = faults().filter(|(_, fault)| matches!(fault.kind, FaultKind::Garble { .. }));
         let to_come = || cheats().filter(|slot| script.publish_at(slot) >= now);
         let genesis = cluster.clock().genesis;
         let own = script.test_key(node);
@@ -79,13 +89,16 @@ impl Adversary {
             cluster: cluster.clone(),
             node,
             rng: rng::stream(script.scenario.seed, "mischief", node as u64),
-            withholds: spans(FaultKind::Withhold {}).collect(),
-            garbles: spans(FaultKind::Garble {}).collect(),
+            withholders: faults().filter_map(|(_, fault)| Withholder::new(script, fault)).collect(),
+            liars: faults().filter_map(|(_, fault)| Liar::new(script, cluster, fault)).collect(),
+            garbles: garbling.map(|(_, fault)| fault.span).collect(),
             noises: faults()
                 .filter_map(|(_, fault)| Noise::new(script, node, fault, genesis, now))
                 .collect(),
             equivocators: to_come().filter_map(|slot| Equivocator::new(script, slot)).collect(),
             broken: to_come().filter_map(|slot| BrokenBlock::new(script, cluster, slot)).collect(),
+            hoarders: cheats().filter_map(|slot| Hoarder::new(script, slot, now)).collect(),
+            jammers: to_come().filter_map(|slot| Jammer::new(script, cluster, slot)).collect(),
             usurpers: (script.usurped.iter())
                 .filter(|slot| slot.leader == node && script.publish_at(slot) >= now)
                 .map(|slot| Usurper::new(script, slot))
@@ -100,21 +113,30 @@ impl Adversary {
         let during = |spans: &[Span]| spans.iter().any(|span| span.contains(now));
         let leads =
             |shred: &Shred| self.cluster.leader(shred.signed_header().slot).get() == self.node;
+        if let Some(lie) = self.liars.iter().find_map(|liar| liar.falsify(now, &packet.body)) {
+            return self.outbox.seal(to, lie.encode());
+        }
         match &packet.body {
-            Body::Shred(route @ Route::Tree(_), shred) if leads(shred) => {
+            body if self.hoarders.iter().any(|cheat| cheat.hides(to, body)) => {}
+            body if self.jammers.iter().any(|cheat| cheat.hides(body)) => {}
+            Body::Shred(route @ (Route::Tree(_) | Route::Pushed), shred) if leads(shred) => {
                 let slot = shred.signed_header().slot;
                 match self.equivocators.iter_mut().find(|cheat| cheat.slot() == slot) {
                     Some(cheat) => cheat.pass(now, to, *route, shred, &mut self.outbox),
                     None => self.outbox.send(to, packet),
                 }
             }
-            body if during(&self.withholds) && carries_blocks(body) => {}
-            body if during(&self.garbles) && carries_blocks(body) => {
+            body if self.withholders.iter().any(|it| it.withholds(now, body)) => {}
+            body if during(&self.garbles) && carried_slot(body).is_some() => {
                 self.outbox.seal(
                     to,
                     match body {
                         Body::Shred(route, shred) => {
                             Body::Shred(*route, garbled(shred, &mut self.rng))
+                        }
+                        Body::Bare(map, shred) => {
+                            let payload = flipped(shred.payload(), &mut self.rng).into();
+                            Body::Bare(*map, BareShred::new(shred.place(), payload))
                         }
                         Body::Message(bytes) => Body::Message(flipped(bytes, &mut self.rng).into()),
                     },
@@ -129,6 +151,8 @@ impl Adversary {
         self.noises.iter_mut().for_each(|noise| noise.tick(now, &mut self.rng, &mut self.outbox));
         self.equivocators.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
         self.broken.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
+        self.hoarders.iter_mut().for_each(|cheat| cheat.tick(now, &mut self.outbox));
+        self.jammers.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
         self.usurpers.retain(|cheat| cheat.tick(now, &mut self.outbox));
     }
 
@@ -138,6 +162,8 @@ impl Adversary {
         (self.noises.iter().map(Noise::next_deadline))
             .chain(self.equivocators.iter().map(Equivocator::next_deadline))
             .chain(self.broken.iter().map(BrokenBlock::next_deadline))
+            .chain(self.hoarders.iter().map(Hoarder::next_deadline))
+            .chain(self.jammers.iter().map(Jammer::next_deadline))
             .chain(self.usurpers.iter().map(Usurper::next_deadline))
             .fold(NEVER, Micros::min)
     }
@@ -150,15 +176,6 @@ impl Adversary {
     /// A slot whose cheat has now been sent in full.
     pub fn poll_cheated(&mut self) -> Option<Slot> {
         self.outbox.cheated.pop_front()
-    }
-}
-
-/// Whether `body` holds any part of a block. A withholder lets all other messages pass, so that it
-/// looks alive.
-fn carries_blocks(body: &Body) -> bool {
-    match body {
-        Body::Shred(..) => true,
-        Body::Message(bytes) => matches!(Message::parse(bytes), Ok(Message::Headers(..))),
     }
 }
 

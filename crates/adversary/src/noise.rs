@@ -110,7 +110,9 @@ impl Replay {
     fn send(&self, to: usize, rng: &mut Rng, out: &mut Outbox) {
         let kept = if rng.bool() { &self.latest } else { &self.ever };
         match rng.choice(kept) {
-            Some((_, Packet { body: body @ Body::Shred(..), .. })) => out.seal(to, body.clone()),
+            Some((_, Packet { body: body @ (Body::Shred(..) | Body::Bare(..)), .. })) => {
+                out.seal(to, body.clone())
+            }
             Some((to, packet)) => out.send(*to, packet.clone()),
             None => {}
         }
@@ -133,7 +135,7 @@ impl Flood {
             0 => return out.sends.push_back((to, junk(rng))),
             // Each forgery names a different set, so no cache can spare the receiver a signature
             // check.
-            1 => Body::Shred(Route::Tree(RelayMapId::default()), self.forge(script, slot, rng)),
+            1 => Body::Shred(Route::Tree(RelayMapId::DEFAULT), self.forge(script, slot, rng)),
             _ => {
                 let nonce = Time(self.genesis.0 + now as u64 * 1_000 + rng.u64(..1_000_000));
                 Message::Request(Nonce::at(nonce), costly_ask(script, slot, rng)).encode()

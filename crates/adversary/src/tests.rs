@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use kestrel_protocol::{Nonce, RelayMapId, Time, Uncached, ValidatorIndex};
+use kestrel_protocol::{Message, Nonce, RelayMapId, Time, Uncached, ValidatorIndex};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_scenario::time::{MILLI, SECOND};
 use kestrel_shred::{CodedSet, EquivocationProof, SetId};
@@ -60,7 +60,7 @@ impl Bench {
 
     fn pass_block(&mut self) {
         for shred in self.sets(self.script.slots[0].finalized).iter().flat_map(CodedSet::shreds) {
-            self.pass(Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
+            self.pass(Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.into()));
         }
     }
 
@@ -104,8 +104,8 @@ fn an_honest_node_gets_no_wrapper() {
 fn a_withholder_answers_probes_and_sends_no_shred() {
     let mut bench = Bench::bystander("withhold");
     bench.pass_block();
-    bench.pass(Message::Alive(Nonce(1), 0).encode());
-    assert_eq!(bench.authentic_until(SECOND), [Message::Alive(Nonce(1), 0).encode()]);
+    bench.pass(Message::Alive(Nonce(1), 0, None).encode());
+    assert_eq!(bench.authentic_until(SECOND), [Message::Alive(Nonce(1), 0, None).encode()]);
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn a_flood_is_authentic_only_from_an_insider() {
     assert_eq!(flood(true).sent_until(SECOND).len(), 900);
     assert_eq!(flood(true).authentic_until(SECOND), []);
     let bodies = flood(false).authentic_until(SECOND);
-    let requests = bodies.iter().filter(|body| !carries_blocks(body)).count();
+    let requests = bodies.iter().filter(|body| carried_slot(body).is_none()).count();
     assert!((250..350).contains(&requests) && (250..350).contains(&(bodies.len() - requests)));
 }
 

@@ -31,7 +31,7 @@ impl Usurper {
             let bytes = self.script.contents(&self.scripted, version);
             for set in self.script.shredder(&self.scripted).sets(&bytes) {
                 for shred in set.shreds() {
-                    let body = Body::Shred(Route::Tree(RelayMapId::default()), shred.into());
+                    let body = Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.into());
                     let others =
                         (0..self.script.world.nodes.len()).filter(|&n| n != self.scripted.leader);
                     others.for_each(|node| out.seal(node, body.clone()));

@@ -3,7 +3,7 @@
 //! A message that does not convert gives `INVALID_ARGUMENT`, and names the field at fault.
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, EpochSpec, NotReady, Validator};
+use kestrel_protocol::{BlockInfo, EpochSpec, FirstWaveSummary, NotReady, Validator};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tonic::Status;
 
@@ -52,6 +52,32 @@ impl TryFrom<proto::BlockRef> for BlockRef {
 
     fn try_from(block: proto::BlockRef) -> Result<Self, Status> {
         Ok(Self { slot: Slot(block.slot), id: BlockId(name("a block's id", &block.id)?) })
+    }
+}
+
+impl From<FirstWaveSummary> for proto::FirstWave {
+    fn from(wave: FirstWaveSummary) -> Self {
+        Self {
+            slot: wave.slot.0,
+            shreds_per_set: wave.shreds_per_set as u32,
+            data_shreds_per_set: wave.data_shreds_per_set as u32,
+            zone_sizes: wave.zone_sizes.into_iter().map(|size| size as u32).collect(),
+            own_zone: wave.own_zone.map(|zone| zone as u32),
+            has_duty: wave.has_duty,
+        }
+    }
+}
+
+impl From<proto::FirstWave> for FirstWaveSummary {
+    fn from(wave: proto::FirstWave) -> Self {
+        Self {
+            slot: Slot(wave.slot),
+            shreds_per_set: wave.shreds_per_set as usize,
+            data_shreds_per_set: wave.data_shreds_per_set as usize,
+            zone_sizes: wave.zone_sizes.into_iter().map(|size| size as usize).collect(),
+            own_zone: wave.own_zone.map(|zone| zone as usize),
+            has_duty: wave.has_duty,
+        }
     }
 }
 

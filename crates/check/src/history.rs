@@ -44,6 +44,9 @@ pub(crate) struct SlotEvents {
     pub invalid: Option<Micros>,
     pub sent: Option<Micros>,
     pub cheated: Option<Micros>,
+    pub proved_equivocation: Option<Micros>,
+    /// The shreds for each set and the sizes of the zones, if the node led the slot.
+    pub first_wave: Option<(usize, Vec<usize>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -104,6 +107,14 @@ impl History<'_> {
                 RecordEvent::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
                 RecordEvent::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
                 RecordEvent::Cheated { slot } => &mut self.slots.entry(slot).or_default().cheated,
+                RecordEvent::Equivocation { slot, .. } => {
+                    &mut self.slots.entry(slot).or_default().proved_equivocation
+                }
+                RecordEvent::FirstWave { slot, shreds_per_set, ref zone_sizes } => {
+                    let in_slot = self.slots.entry(slot).or_default();
+                    in_slot.first_wave = Some((shreds_per_set, zone_sizes.clone()));
+                    continue;
+                }
                 RecordEvent::Complete { block, repaired, later_wave, .. } => {
                     let in_slot = self.slots.entry(block.slot).or_default();
                     in_slot.completions.push(Completion { at, block, repaired, later_wave });
@@ -174,6 +185,8 @@ impl History<'_> {
             invalid: None,
             sent: None,
             cheated: None,
+            proved_equivocation: None,
+            first_wave: None,
         };
         self.slots.get(&slot).unwrap_or(&NOTHING)
     }

@@ -60,12 +60,16 @@ struct Node<'a> {
 
 /// How one node fared in one slot. Waits are in milliseconds after the last byte.
 #[derive(Clone, Copy, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 enum Cell {
+    /// On time, with the help of a later wave.
+    LaterWave(Micros),
     Late(Micros),
     Repaired(Micros),
     Never,
     Leader,
+    /// The leader signed two versions. The wait is until the node reported the proof, if it did.
+    Equivocated(Option<Micros>),
     #[serde(untagged)]
     OnTime(Micros),
     #[serde(untagged)]
@@ -135,6 +139,15 @@ fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
             cells: vec![Cell::Unmeasured; script.slots.len()],
         })
         .collect();
+    let equivocated = script.slots.iter().filter(|it| it.versions.len() > 1 && run.was_sent(it));
+    for slot in equivocated {
+        for (node, history) in run.histories() {
+            let proved = history.in_slot(slot.slot).proved_equivocation;
+            let wait = proved.map(|at| (at - script.last_byte_at(slot)) / time::MILLI);
+            nodes[node].cells[slot.slot.0 as usize] =
+                if node == slot.leader { Cell::Leader } else { Cell::Equivocated(wait) };
+        }
+    }
     for block in measured {
         let slot = block.slot.slot.0 as usize;
         nodes[block.slot.leader].cells[slot] = Cell::Leader;
@@ -148,6 +161,7 @@ fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
 fn cell(pair: &Pair) -> Cell {
     match pair.after_last_byte.map(|wait| wait / time::MILLI) {
         None => Cell::Never,
+        Some(ms) if pair.on_time() && pair.later_wave => Cell::LaterWave(ms),
         Some(ms) if pair.on_time() => Cell::OnTime(ms),
         Some(ms) if pair.repaired => Cell::Repaired(ms),
         Some(ms) => Cell::Late(ms),
@@ -186,14 +200,18 @@ fn fate(run: &Run, slot: &ScriptedSlot, block: BlockRef) -> &'static str {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_scenario::record::{Entry, RecordEvent};
     use serde_json::{Value, json};
 
     use super::*;
     use crate::{check, ideal};
 
     fn data_in_page(scenario: &str) -> Value {
-        let record = ideal::record(scenario);
-        let page = page(&record, &check(&record));
+        data_of(&ideal::record(scenario))
+    }
+
+    fn data_of(record: &Record) -> Value {
+        let page = page(record, &check(record));
         let (_, data) = page.split_once(r#"<script id="data" type="application/json">"#).unwrap();
         serde_json::from_str(data.split_once("</script>").unwrap().0).unwrap()
     }
@@ -202,6 +220,38 @@ mod tests {
     fn text_from_a_scenario_cannot_break_out_of_the_page() {
         let data = data_in_page("name = '</script><h1>'\nslots = 1\nblocks.size = '1kB'");
         assert_eq!(data["report"]["name"], "</script><h1>");
+    }
+
+    #[test]
+    fn an_equivocated_slot_shows_as_such_with_each_nodes_wait_for_the_proof() {
+        let data = data_in_page(
+            "slots = 3\nblocks.size = '1kB'
+             fault = [{ kind = 'equivocate', from_slot = 1, until_slot = 2 }]",
+        );
+        let cells = data["nodes"].as_array().unwrap().iter().map(|node| &node["cells"][1]);
+        let (proved, others): (Vec<_>, Vec<_>) = cells.partition(|it| it["equivocated"].is_i64());
+        assert_eq!((proved.len(), others), (19, vec![&json!("leader")]));
+    }
+
+    #[test]
+    fn the_page_shows_each_blocks_rate_and_zones_and_who_needed_a_later_wave() {
+        let mut record = ideal::record("slots = 1\nblocks.size = '1kB'\nnetwork.latency = '40ms'");
+        let leader = record.script.slots[0].leader;
+        let (helped, entries) = ((leader + 1) % 20, &mut record.parts[0].entries);
+        for entry in entries.iter_mut().filter(|entry| entry.node == helped) {
+            if let RecordEvent::Complete { later_wave, .. } = &mut entry.event {
+                *later_wave = true;
+            }
+        }
+        let event =
+            RecordEvent::FirstWave { slot: Slot(0), shreds_per_set: 160, zone_sizes: vec![12, 7] };
+        entries.push(Entry { at: 0, node: leader, event });
+
+        let data = data_of(&record);
+        let block = &data["report"]["per_block"][0];
+        assert_eq!((&block["rate"], &block["zone_sizes"]), (&json!(1.25), &json!([12, 7])));
+        assert_eq!(data["nodes"][helped]["cells"], json!([{ "later_wave": 90 }]));
+        assert!(check(&record).to_string().contains("1.25 shreds for each data shred, in 2 zones"));
     }
 
     #[test]

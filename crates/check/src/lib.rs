@@ -39,7 +39,7 @@ pub fn check(record: &Record) -> Report {
     let mut findings = Findings::default();
     let blocks = pairs::measure(&run);
     let pairs = || blocks.iter().flat_map(|block| &block.pairs);
-    let per_block: Vec<_> = blocks.iter().map(Measured::report).collect();
+    let per_block: Vec<_> = blocks.iter().map(|block| block.report(&run)).collect();
 
     completeness::check(&run, &mut findings);
     let wrong_blocks =

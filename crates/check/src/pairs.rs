@@ -123,9 +123,9 @@ fn is_within_bounds(run: &Run, span: Span) -> bool {
         let members = epoch.members().map(|node| (node, &run.nodes[node]));
         let (mut others, mut withholders, mut their_stake) = (0.0, 0.0, 0.0);
         for (node, history) in members.filter(|(_, history)| !history.untouched(now)) {
-            if history
-                .touched_by(now, |k| matches!(k, FaultKind::Withhold {} | FaultKind::Garble {}))
-            {
+            if history.touched_by(now, |k| {
+                matches!(k, FaultKind::Withhold { .. } | FaultKind::Garble { .. })
+            }) {
                 withholders += 1.0;
                 their_stake += epoch.stakes[node] as f64;
             } else {
@@ -155,7 +155,10 @@ impl Measured<'_> {
         prompt.count() as f64 / self.pairs.len() as f64
     }
 
-    pub fn report(&self) -> BlockReport {
+    pub fn report(&self, run: &Run) -> BlockReport {
+        let wave = run.nodes[self.slot.leader].in_slot(self.slot.slot).first_wave.clone();
+        let (shreds_per_set, zone_sizes) = wave.unzip();
+        let data_shreds = run.script.settings.coding.full().data();
         let pairs = self.pairs.len();
         BlockReport {
             slot: self.slot.slot,
@@ -164,6 +167,9 @@ impl Measured<'_> {
             pairs,
             within_bounds: self.within_bounds,
             on_time: (pairs - self.late_pairs().count()) as f64 / pairs as f64,
+            shreds_per_set,
+            rate: shreds_per_set.map(|shreds| shreds as f64 / data_shreds as f64),
+            zone_sizes,
             later_wave_pairs: self.pairs.iter().filter(|pair| pair.later_wave).count(),
             p99_ms: percentiles(self.pairs.iter().map(|pair| pair.after_last_byte)).p99,
         }

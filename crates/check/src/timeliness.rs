@@ -88,7 +88,9 @@ fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
 fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usize {
     let span = run.script.span_of(slot.slot);
     let leader = run.nodes[slot.leader].in_slot(slot.slot);
-    let last_shred = leader.sent.or(leader.cheated).filter(|_| slot.cheat != Some(Cheat::Truncate));
+    // Under these cheats no whole block is sent to the network.
+    let is_kept_back = matches!(slot.cheat, Some(Cheat::Truncate | Cheat::Hoard { .. }));
+    let last_shred = leader.sent.or(leader.cheated).filter(|_| !is_kept_back);
     let deadline = last_shred.unwrap_or(span.until) + ANSWER_TIME;
     let mut silent = 0;
     for (node, history) in run.histories() {

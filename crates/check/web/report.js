@@ -6,6 +6,7 @@ const data = JSON.parse(byId("data").textContent);
 const { report, nodes, blocks } = data;
 
 const BLUE = "#2563b0", GREY = "#9aa3b0", RED = "#c62f2f", AMBER = "#e8a013", PURPLE = "#8b6bb8";
+const LIME = "#b9cf4a", PINK = "#e07ab1";
 
 const count = (n) => n.toLocaleString("en");
 const digits = (x) => String(Number(x.toPrecision(3)));
@@ -117,6 +118,55 @@ function drawEgress() {
   });
 }
 
+// The report's entry for each slot. A slot in which nothing was measured has none.
+function blockBySlot() {
+  const bySlot = Array.from({ length: report.slots });
+  for (const block of report.per_block) bySlot[block.slot] = block;
+  return bySlot;
+}
+
+function drawRates() {
+  const bySlot = blockBySlot();
+  const helped = (block) => block.later_wave_pairs / block.pairs;
+  chart("rates", {
+    grid: { left: 64, right: 64, top: 36, bottom: 44 },
+    legend: { top: 0 },
+    tooltip: { trigger: "axis", formatter: ([{ dataIndex: slot }]) => {
+      const block = bySlot[slot];
+      if (!block) return lines(`slot ${slot}: not measured`);
+      return lines(`slot ${slot}, led by node ${block.leader}`,
+        block.rate && `${block.shreds_per_set} shreds of each set: ${digits(block.rate)}×`,
+        `${count(block.later_wave_pairs)} of ${count(block.pairs)} nodes needed a later wave`);
+    } },
+    xAxis: axis("slot", 28, { type: "category", data: [...bySlot.keys()] }),
+    yAxis: [
+      axis("shreds per data shred", 40, { min: 1 }),
+      axis("share of nodes", 44, { min: 0, max: 1, splitLine: { show: false }, axisLabel: { formatter: percent } }),
+    ],
+    series: [
+      { name: "rate", type: "line", color: BLUE, z: 3, data: bySlot.map((block) => block?.rate ?? null) },
+      { name: "needed a later wave", type: "bar", color: LIME, yAxisIndex: 1,
+        data: bySlot.map((block) => (block ? helped(block) : null)) },
+    ],
+  });
+}
+
+function drawZones() {
+  const sizes = blockBySlot().map((block) => [...(block?.zone_sizes ?? [])].sort((a, b) => b - a));
+  const most = sizes.reduce((most, zones) => Math.max(most, zones.length), 1);
+  const shades = [BLUE, "#7fb0de", "#4a88c7", "#b5d2ee"];
+  chart("zones", {
+    tooltip: { trigger: "axis", formatter: ([{ dataIndex: slot }]) =>
+      lines(`slot ${slot}`, sizes[slot].length ? `zones of ${sizes[slot].join(", ")}` : "not measured") },
+    xAxis: axis("slot", 28, { type: "category", data: [...sizes.keys()] }),
+    yAxis: axis("nodes", 44, { minInterval: 1 }),
+    series: Array.from({ length: most }, (_, place) => ({
+      type: "bar", stack: "zones", color: shades[place % shades.length], progressive: 0,
+      data: sizes.map((zones) => zones[place] ?? null),
+    })),
+  });
+}
+
 function describe(index) {
   const { city, stake_share } = nodes[index];
   return `node ${index}, ${city}, ${digits(stake_share * 100)}% of stake`;
@@ -125,18 +175,25 @@ function describe(index) {
 // The heat map draws at most this many cells. Where there are more, each shows the worst of a group.
 const MOST_ROWS = 100, MOST_COLUMNS = 150;
 
-// What a cell can show, from the least to the most alarming. Waits on time rank between 0 and LATE.
-const UNMEASURED = -3, LEADER = -2, FAULT = -1, LATE = 1e9, REPAIRED = 2e9, NEVER = 3e9;
+// What a cell can show, from the least to the most alarming. Waits that the first wave alone ended on
+// time rank between 0 and LATER_WAVE.
+const UNMEASURED = -4, LEADER = -3, FAULT = -2, EQUIVOCATED = -1;
+const LATER_WAVE = 5e8, LATE = 1e9, REPAIRED = 2e9, NEVER = 3e9;
 
 function cellAt(index, slot) {
   const { cells, faults } = nodes[index], cell = cells[slot];
   if (typeof cell === "number") return { rank: Math.max(cell, 0), wait: cell };
   if (cell === "never") return { rank: NEVER, says: "never completed" };
   if (cell === "leader") return { rank: LEADER, says: "the leader" };
-  if (cell && "late" in cell) return { rank: LATE + cell.late, says: `late: ${ms(cell.late)}` };
-  if (cell) return { rank: REPAIRED + cell.repaired, says: `repaired: ${ms(cell.repaired)}` };
+  const [kind, wait] = Object.entries(cell ?? {})[0] ?? [];
+  const waited = (rank, how) => ({ rank: rank + Math.max(wait, 0), says: `${how}: ${ms(wait)}` });
+  if (kind === "later_wave") return waited(LATER_WAVE, "needed a later wave");
+  if (kind === "late") return waited(LATE, "late");
+  if (kind === "repaired") return waited(REPAIRED, "repaired");
   const fault = faults.find(([, first, last]) => first <= slot && slot <= last);
-  return fault ? { rank: FAULT, says: `fault: ${fault[0]}` } : { rank: UNMEASURED, says: "not measured" };
+  if (fault) return { rank: FAULT, says: `fault: ${fault[0]}` };
+  if (kind === "equivocated") return { rank: EQUIVOCATED, says: `equivocated; proof reported: ${ms(wait)}` };
+  return { rank: UNMEASURED, says: "not measured" };
 }
 
 function worstCell(indices, slots) {
@@ -178,9 +235,11 @@ function heatLegend() {
   return [
     ...shades.map((color, i) => (i + 1 < shades.length
       ? { gte: i * step, lt: (i + 1) * step, color, label: `< ${(i + 1) * step} ms` }
-      : { gte: i * step, lt: LATE, color, label: `≥ ${i * step} ms` })),
+      : { gte: i * step, lt: LATER_WAVE, color, label: `≥ ${i * step} ms` })),
+    { gte: LATER_WAVE, lt: LATE, color: LIME, label: "later wave" },
     { gte: LATE, lt: NEVER, color: AMBER, label: "late or repaired" },
     { gte: NEVER, color: RED, label: "never" },
+    { value: EQUIVOCATED, color: PINK, label: "equivocated" },
     { value: FAULT, color: PURPLE, label: "fault" },
     { value: LEADER, color: "#35a06b", label: "leader" },
     { value: UNMEASURED, color: "#dcdcdc", label: "not measured" },
@@ -287,5 +346,7 @@ function drawForks() {
 drawSummary();
 drawWaits();
 drawEgress();
+drawRates();
+drawZones();
 drawHeat();
 drawForks();

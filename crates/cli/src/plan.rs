@@ -1,19 +1,19 @@
-//! `kestrel plan`: settings, risks and bandwidth for a ledger that is about to be launched.
+//! `kestrel plan`: the bandwidth and the risks of a ledger that is about to be launched.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use kestrel_protocol::{Cluster, Settings, ValidatorFile};
+use kestrel_protocol::{Settings, ValidatorFile};
 use kestrel_scenario::scenario::{Scenario, Size, Stake, Validators};
-use kestrel_sizing::Conditions;
+use kestrel_sizing::{Conditions, Plan};
 
 use crate::Outcome;
 
-/// Work out a ledger's settings, the chance of a late block, and the bandwidth that it needs
+/// Work out a ledger's bandwidth, the chance of a late block, and what withholding it survives
 ///
-/// It exits with 1 if no settings meet the target, or if a validator's link is too slow.
+/// It exits with 1 if late blocks are likelier than --target, or if a validator's link is too slow.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("who").required(true))]
 pub struct Args {
@@ -44,13 +44,13 @@ pub struct Args {
     /// The share of the nodes that are down
     #[arg(long, default_value_t = 0.1, value_name = "SHARE")]
     down: f64,
-    /// The share of the live stake that looks alive but relays nothing, held by random nodes
+    /// The share of the stake that looks alive but relays nothing, held by random validators
     #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
     withholding: f64,
     /// The largest acceptable chance that a block is late at more than 1% of the live nodes
     #[arg(long, default_value = "1e-6", value_name = "CHANCE")]
     target: f64,
-    /// Change one of the protocol's settings, as in coding=160:96; may be repeated
+    /// Change one of the protocol's settings, as in zones=false; may be repeated
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
     /// Print everything as one JSON object, with each validator's bandwidth
@@ -64,12 +64,11 @@ pub fn run(args: Args) -> Outcome {
     file.max_block_bytes = args.block_size.map_or(file.max_block_bytes, |size| size.0 as usize);
     file.protocol = args.settings(&file.protocol)?;
     let Args { loss, down, withholding, target, .. } = args;
-    let conditions =
-        Conditions { block_bytes: file.max_block_bytes, loss, down, withholding, target };
-    let advice = kestrel_sizing::advise(&Cluster::new(file)?, conditions)?;
-    let text = if args.json { serde_json::to_string_pretty(&advice)? } else { advice.to_string() };
+    let block_bytes = file.max_block_bytes;
+    let plan = Plan::new(file, Conditions { block_bytes, loss, down, withholding, target })?;
+    let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.to_string() };
     writeln!(io::stdout(), "{}", text.trim_end())?;
-    Ok(if advice.feasible { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if plan.feasible { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 impl Args {
@@ -79,7 +78,7 @@ impl Args {
             return read().with_context(|| path.display().to_string());
         }
         let count = self.nodes.context("give a validator file, or --nodes")?;
-        let validators = Validators { count, stake: self.stake.clone() };
+        let validators = Validators { count, stake: self.stake.clone(), ..Validators::default() };
         let mut scenario = Scenario { validators, ..Scenario::default() };
         scenario.network.link_mbit = self.link_mbit;
         scenario.network.top_link_mbit = self.top_link_mbit;

@@ -105,6 +105,8 @@ fn nodes_come_back_from_every_disk_and_hold_the_chain() {
     let bench = Bench::new(&(faults + &["pause", "disk-full", "cut"].map(others).concat()));
     let report = bench.report(bench.cluster(""));
     assert_safe(&report);
+    let blocks = report["per_block"].as_array().unwrap();
+    assert!(blocks.iter().any(|it| it["zone_sizes"][0] == 8 && it["rate"].as_f64() > Some(1.0)));
     assert!(report["cpu_ms_per_node_per_mb"].as_f64().unwrap() > 0.0);
     assert!(report["measured_loss"].as_f64().unwrap() > 0.01);
     assert!(bench.is_clean());

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use kestrel_api::{Address, Token};
 use kestrel_protocol::{
-    Cluster, EpochSpec, Identity, Protocol, Recovered, RelayMap, SlotTrees, Uncached, ValidatorFile,
+    Assignment, Cluster, EpochSpec, Identity, Protocol, Recovered, Uncached, ValidatorFile,
+    default_map,
 };
 use kestrel_scenario::scenario::Scenario;
-use kestrel_shred::Slot;
 
 use crate::cast::{CLUSTER, KEYS};
+use crate::trees;
 
 /// Parses `input` as a validator file, as an epoch, and as each kind of value that a node's config
 /// has.
@@ -29,9 +30,12 @@ pub fn config(input: &[u8]) {
 fn run(cluster: Cluster) {
     let epoch = cluster.epochs().last().unwrap();
     let slot = epoch.spec().first_slot;
-    for map in [RelayMap::default(), RelayMap::new([0, 2], [1])] {
-        check_tree(&cluster, slot, &map);
+    let mut map = default_map(&cluster, slot);
+    trees::check(&cluster, slot, &map);
+    for (rank, member) in map.members.iter_mut().enumerate() {
+        *member = Assignment::new(Some(rank % 2), rank != 0 && rank != 2, rank > 2);
     }
+    trees::check(&cluster, slot, &map);
     let mut now = cluster.clock().live(slot).start;
     let identity = Identity { key: KEYS[0].clone(), seed: 0 };
     let mut node =
@@ -41,21 +45,6 @@ fn run(cluster: Cluster) {
         node.tick(now);
         now = node.next_deadline().max(now);
     }
-}
-
-fn check_tree(cluster: &Cluster, slot: Slot, map: &RelayMap) {
-    let slot_trees = SlotTrees::new(cluster, slot, map);
-    let tree = slot_trees.tree(0, 0);
-    let members = cluster.epoch(slot).members();
-    let mut reached = vec![slot_trees.leader()];
-    for parent in members.iter().map(|member| member.index) {
-        for child in tree.children(parent) {
-            assert_eq!(tree.parent(child), Some(parent));
-            assert!(!reached.contains(&child));
-            reached.push(child);
-        }
-    }
-    assert_eq!(reached.len(), members.len());
 }
 
 /// Parses `input` as a scenario. A scenario that is accepted must read back the same after it is

@@ -9,6 +9,7 @@ mod files;
 mod memory_disk;
 mod node;
 mod recovery;
+mod trees;
 mod wire;
 
 use std::fmt::Debug;
@@ -16,7 +17,7 @@ use std::fmt::Debug;
 use arbitrary::{Arbitrary, Unstructured};
 
 pub use files::{config, scenario};
-pub use node::protocol;
+pub use node::{protocol, protocol_counters};
 pub use recovery::store;
 pub use wire::{datagram, message, proof};
 

@@ -1,10 +1,11 @@
 //! Fuzzes the parsers of what anyone can send: datagrams, messages and proofs. Each value must have
 //! exactly one encoding.
 
-use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES, Message, Packet, Time};
-use kestrel_shred::{EquivocationProof, Shred};
+use kestrel_protocol::{Bitmap, Body, MAX_DATAGRAM_BYTES, Message, Packet, RelayMap, Time};
+use kestrel_shred::{BareShred, EquivocationProof, Shred};
 
-use crate::cast::{self, AUTHENTICATORS, CLUSTER};
+use crate::cast::{self, AUTHENTICATORS, CLUSTER, STAKES};
+use crate::trees;
 
 /// Parses a datagram, alone and in a batch with pieces of itself, as the socket's reader would.
 pub fn datagram(input: &[u8]) {
@@ -20,6 +21,11 @@ pub fn datagram(input: &[u8]) {
         match packet.body {
             Body::Message(bytes) => message(&bytes),
             Body::Shred(_, shred) => check_shred(&shred),
+            Body::Bare(map, shred) => {
+                assert!(!map.is_later_wave(), "later waves carry only whole shreds");
+                let alone = BareShred::new(shred.place(), shred.payload().clone());
+                assert_eq!(alone, shred, "hashing in batches gives another digest");
+            }
         }
     }
 }
@@ -32,10 +38,25 @@ fn check_shred(shred: &Shred) {
     CLUSTER.clock().live(header.slot);
 }
 
-/// Parses the body of an authenticated datagram.
+/// Parses the body of an authenticated datagram, and unpacks what it carries.
 pub fn message(input: &[u8]) {
-    if let Ok(message) = Message::parse(input) {
-        assert_eq!(message.encode().as_bytes(), input);
+    let Ok(message) = Message::parse(input) else { return };
+    assert_eq!(message.encode(), Body::Message(input.to_vec().into()));
+    match message {
+        Message::RelayMap(part) => {
+            if let Some(map) = RelayMap::from_parts([&part], STAKES.len()) {
+                trees::check(&CLUSTER, part.slot, &map);
+            }
+        }
+        Message::Ack(_, ack) => {
+            let sets = 0..usize::from(u16::MAX) + Bitmap::LIMIT;
+            assert_eq!(sets.filter(|&number| ack.has(number)).count(), ack.count());
+        }
+        Message::Alive(_, _, Some(report)) => {
+            assert!(matches!(report.position.distance_ms(&report.position), None | Some(0)));
+            assert!(report.suspects.iter().all(|rank| rank < Bitmap::LIMIT));
+        }
+        _ => {}
     }
 }
 

@@ -20,10 +20,72 @@ mod no_kept_input_breaks {
 }
 
 fn replay(name: &str, target: fn(&[u8])) {
+    inputs(name).for_each(|input| target(&input));
+}
+
+fn inputs(name: &str) -> impl Iterator<Item = Vec<u8>> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(name);
-    for entry in fs::read_dir(folder).unwrap() {
+    fs::read_dir(folder).unwrap().map(|entry| {
         let path = entry.unwrap().path();
         println!("{}", path.display());
-        target(&fs::read(path).unwrap());
+        fs::read(path).unwrap()
+    })
+}
+
+/// A change of format can leave a corpus that passes only because all of it is refused.
+mod the_corpus_still_reaches {
+    use std::collections::HashSet;
+    use std::mem::discriminant;
+
+    use kestrel_protocol::{Body, Cluster, Counter, Message, Packet, RelayMap, ValidatorFile};
+
+    use super::inputs;
+
+    #[test]
+    fn whole_shreds_bare_shreds_and_messages() {
+        let bodies = inputs("datagram").filter_map(|input| Some(Packet::parse(&input).ok()?.body));
+        let kinds = HashSet::<_>::from_iter(bodies.map(|body: Body| discriminant(&body)));
+        assert_eq!(kinds.len(), 3);
+    }
+
+    #[test]
+    fn every_kind_of_message_and_a_relay_map_that_unpacks() {
+        let messages = Vec::from_iter(inputs("message").flat_map(|input| Message::parse(&input)));
+        assert_eq!(HashSet::<_>::from_iter(messages.iter().map(discriminant)).len(), 8);
+        assert!(messages.iter().any(|it| matches!(it, Message::Alive(_, _, Some(_)))));
+        assert!(messages.iter().any(|message| match message {
+            Message::RelayMap(part) => RelayMap::from_parts([part], 7).is_some(),
+            _ => false,
+        }));
+    }
+
+    #[test]
+    fn a_validator_file_that_is_accepted() {
+        let mut files = inputs("config").flat_map(|it| toml::from_slice::<ValidatorFile>(&it));
+        assert!(files.any(|file| Cluster::new(file).is_ok()));
+    }
+
+    #[test]
+    fn the_vetting_of_bare_shreds_the_later_waves_and_repair() {
+        let runs =
+            Vec::from_iter(inputs("protocol").map(|it| kestrel_fuzz::protocol_counters(&it)));
+        for counter in [
+            Counter::PacketShredParked,
+            Counter::PacketShredNotFromParent,
+            Counter::PacketShredFromGarbler,
+            Counter::PacketShredOtherVersion,
+            Counter::PacketShredRepaired,
+            Counter::SetsRechecked,
+            Counter::GarbledSets,
+            Counter::UnknownMapShreds,
+            Counter::RelayedShreds,
+            Counter::RelayedRebuiltShreds,
+            Counter::AcksSent,
+            Counter::RelayMaps,
+            Counter::LaterWaves,
+            Counter::AncestorWaves,
+        ] {
+            assert!(runs.iter().any(|run| run[counter] > 0), "no input reaches {counter:?}");
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::Counters;
+use kestrel_protocol::{Counters, FirstWaveSummary};
 
 /// A snapshot of a node's statistics. Every count starts at zero when the node starts.
 #[derive(Clone, Debug, Default)]
@@ -10,6 +10,8 @@ use kestrel_protocol::Counters;
 pub struct Stats {
     /// The protocol's counters, which record what happened to each packet, set and block.
     pub protocol: Counters,
+    /// The rate and zones of the latest first wave that the node sent or received.
+    pub first_wave: Option<FirstWaveSummary>,
     /// Statistics about the socket.
     pub network: NetworkStats,
     /// Statistics about the store.

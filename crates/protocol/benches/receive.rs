@@ -7,13 +7,10 @@
 #[path = "../tests/protocol/net.rs"]
 mod net;
 
-use std::cell::RefCell;
-use std::rc::Rc;
-
 use divan::Bencher;
 use kestrel_protocol::{Protocol, Time, ValidatorIndex};
 use kestrel_shred::Slot;
-use net::Net;
+use net::{Net, Sent};
 
 const NODES: usize = 40;
 const RECEIVER: usize = NODES - 1;
@@ -27,19 +24,15 @@ fn main() {
 fn receive_datagrams_in_batches_of(bencher: Bencher, batch: usize) {
     let stakes = (0..NODES).map(|node| if node == RECEIVER { 1 } else { 1000 });
     let mut net = Net::new(net::file(stakes));
-    let recorded = Rc::new(RefCell::new(Vec::new()));
-    let recorder = recorded.clone();
-    net.meddler = Box::new(move |from, to, body| {
-        if to == RECEIVER {
-            recorder.borrow_mut().push((from, body.clone()));
-        }
-        Some(body)
-    });
+    net.record();
     let block = net.publish(0, None, &net::bytes(BLOCK_BYTES, 1));
     net.run_to_slot(2);
 
-    let seal = |(from, body)| net.authenticator(from).seal(ValidatorIndex(RECEIVER as u32), body);
-    let datagrams = Vec::from_iter(recorded.take().into_iter().map(|sent| seal(sent).to_bytes()));
+    let recorded = net.recorded().into_iter().filter(|sent| sent.to == RECEIVER);
+    let seal = |Sent { from, body, .. }| {
+        net.authenticator(from).seal(ValidatorIndex(RECEIVER as u32), body)
+    };
+    let datagrams = Vec::from_iter(recorded.map(|sent| seal(sent).to_bytes()));
     let datagrams = Vec::from_iter(datagrams.iter().map(Vec::as_slice));
     let replay = |protocol: &mut Protocol, now: Time| {
         for some in datagrams.chunks(batch) {

@@ -16,6 +16,7 @@
 //! | `equivocation` | keeping and spreading proofs that a leader signed two versions of a slot |
 //! | `relay` | sending shreds on down their trees |
 //! | `ingest` | collecting shreds into sets, and sets into blocks |
+//! | `feedback` | what a node tells the leaders: acknowledgements, its position, and failed relays |
 //! | `repair` | asking peers for what the trees did not bring, and answering their requests |
 //! | `readiness` | deciding whether the node has caught up with its peers |
 //! | `leader` | signing and sending this node's own blocks |
@@ -27,6 +28,7 @@
 mod chain;
 mod cluster;
 mod equivocation;
+mod feedback;
 mod ingest;
 mod io;
 mod leader;
@@ -53,14 +55,18 @@ pub use io::errors::{NotReady, PublishError, RootError, RootStatus, StartError};
 pub use io::led_slots::LedSlots;
 pub use io::query::{Answer, Query};
 pub use io::storage::{BlockInfo, Recovered, StoreReader, Write, WriteFailed};
+pub use leader::forecast;
 pub use protocol::{Identity, Protocol};
+pub use relay::forward::packets_owed;
 pub use time::{SlotClock, Time, WallOffset};
 pub use tree::duty;
-pub use tree::{SlotTrees, Tree};
-pub use wire::message::{Message, Request};
+pub use tree::summary::FirstWaveSummary;
+pub use tree::{Child, Tree, WaveTrees, default_map};
+pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, Report};
+pub use wire::message::{Message, Probe, Request};
 pub use wire::nonce::Nonce;
 pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,
 };
-pub use wire::relay_map::{RelayMap, RelayMapId, SignedRelayMap};
+pub use wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
 pub use wire::shred_bitmap::ShredBitmap;

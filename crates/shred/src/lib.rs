@@ -24,12 +24,15 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod bare;
 mod coder;
 mod coding;
+mod field;
 mod hash;
 mod header;
 mod ids;
 mod keys;
+mod locate;
 mod malformed;
 mod merkle;
 mod proof;
@@ -37,6 +40,7 @@ mod set;
 mod shred;
 mod shredder;
 
+pub use bare::{BareShred, Place, UnhashedBare};
 pub use coder::warm_up;
 pub use coding::{BadRule, CodingRule, MAX_SHREDS, PAYLOAD_BYTES, Payload, Shape};
 pub use header::{Conflict, Header, SignedHeader, VerifiedHeader};

@@ -98,38 +98,51 @@ impl CodedSet {
     /// # Panics
     /// Unless `shreds` holds at least `header.shape.data()` distinct shreds, all of this set.
     pub fn rebuild(header: &VerifiedHeader, shreds: &[VerifiedShred]) -> Result<Self, BadCode> {
-        Self::rebuild_on_trust(header, &shreds[..header.shape.data()], &[])
+        let shreds = &shreds[..header.shape.data()];
+        let is_of_this_set = |shred: &VerifiedShred| shred.signed_header().id == header.id;
+        assert!(shreds.iter().all(is_of_this_set), "versions are never combined");
+        Self::decode(header, shreds.iter().map(|shred| (shred.index(), shred.payload())))
     }
 
-    /// The same from exactly enough shreds, some of which nobody has checked. The check of the
-    /// whole tree covers those too, for less than their own paths would cost. If it fails, that
-    /// may be their fault and not the leader's.
+    /// The same from payloads that nobody has verified, each with its index. The check of the whole
+    /// tree covers them, for less than their own Merkle paths would cost.
+    ///
+    /// It succeeds if the set is well coded, and there are two spare payloads for each wrong one. So
+    /// a failure may be a relay's fault and not the leader's. Whoever garbles payloads must not be
+    /// able to guess `secret`.
     ///
     /// # Panics
-    /// Unless there are `header.shape.data()` distinct indices, and all shreds claim this set.
-    pub fn rebuild_on_trust(
+    /// Unless `payloads` has at least `header.shape.data()` distinct indices of the set's shape.
+    pub fn rebuild_unverified(
         header: &VerifiedHeader,
-        checked: &[VerifiedShred],
-        unchecked: &[(u8, &Payload)],
+        payloads: &[(u8, &Payload)],
+        secret: u64,
     ) -> Result<Self, BadCode> {
-        // With no shred to spare there is exactly one codeword through them, so if it has the
-        // signed root, every other subset gives it too.
-        let total = header.shape.total();
-        let (mut given, mut leaves) = (vec![None; total], vec![None; total]);
-        for &(index, payload) in unchecked {
+        if payloads.len() == header.shape.data() {
+            return Self::decode(header, payloads.iter().copied());
+        }
+        let attempt = |secret| {
+            let wrong = crate::locate::wrong_payloads(header.shape, payloads, secret)?;
+            let right = payloads.iter().filter(|(index, _)| !wrong.contains(index));
+            Some(Self::decode(header, right.copied()))
+        };
+        // Once in 65,536 times a wrong payload escapes notice, so a failure gets a second try.
+        attempt(secret).ok_or(BadCode)?.or_else(|_| attempt(!secret).ok_or(BadCode)?)
+    }
+
+    /// Decodes from just enough payloads. Exactly one codeword passes through those, so if it has the
+    /// signed Merkle root, every other subset of the signed shreds gives it too.
+    fn decode<'a>(
+        header: &VerifiedHeader,
+        payloads: impl Iterator<Item = (u8, &'a Payload)>,
+    ) -> Result<Self, BadCode> {
+        let mut given = vec![None; header.shape.total()];
+        for (index, payload) in payloads.take(header.shape.data()) {
             given[usize::from(index)] = Some(payload);
         }
-        for shred in checked {
-            assert_eq!(shred.signed_header().id, header.id, "versions are never combined");
-            given[usize::from(shred.index())] = Some(shred.payload());
-            leaves[usize::from(shred.index())] = Some(shred.leaf());
-        }
         let payloads = coder::decode(header.shape, &given);
-
-        let unhashed = payloads.iter().zip(&leaves).filter(|(_, leaf)| leaf.is_none());
-        let mut new_leaves = hash::LEAF.hash_each(unhashed.map(|(payload, _)| payload)).into_iter();
-        let leaves = leaves.into_iter().filter_map(|leaf| leaf.or_else(|| new_leaves.next()));
-        Self::checked(**header, payloads, Tree::new(leaves.collect()))
+        let tree = tree_over(&payloads);
+        Self::checked(**header, payloads, tree)
     }
 
     fn checked(header: SignedHeader, payloads: Payloads, tree: Tree) -> Result<Self, BadCode> {
@@ -154,6 +167,11 @@ impl CodedSet {
     /// Every payload, end to end: the data, padded with zeros, then the parity.
     pub fn payloads(&self) -> Vec<u8> {
         [&self.payloads.data[..], &self.payloads.parity].concat()
+    }
+
+    /// The payload at `index`, which must be one of the shape's indices.
+    pub fn payload(&self, index: u8) -> &Payload {
+        self.payloads.get(index)
     }
 
     /// The shred at `index`, which must be one of the shape's indices.

@@ -166,6 +166,11 @@ impl Shred {
         &self.0.digest
     }
 
+    /// The shred as it looks before any hashing.
+    pub fn unhashed(&self) -> Unhashed<'_> {
+        Unhashed::parse(self.as_bytes()).expect("a shred is well formed")
+    }
+
     /// The shred's encoding.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0.bytes[..Self::len_in_set_of(self.0.header.shape.total())]
@@ -175,7 +180,8 @@ impl Shred {
         self.0.leaf
     }
 
-    pub(crate) fn payload(&self) -> &Payload {
+    /// The block bytes, or the parity, that the shred carries.
+    pub fn payload(&self) -> &Payload {
         self.as_bytes().last_chunk().expect("a shred ends in its payload")
     }
 }

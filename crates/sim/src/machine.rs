@@ -149,7 +149,8 @@ impl Machine {
             Cue::AddEpochs(last) => self.peripherals.client.add_epochs(now, last),
             Cue::SetRoot(root) => self.peripherals.client.set_root(now, root),
             Cue::Publish(slot) => {
-                if let Some(scripted) = script.slot(slot).filter(|scripted| !scripted.is_broken()) {
+                if let Some(scripted) = script.slot(slot).filter(|scripted| scripted.is_published())
+                {
                     self.peripherals.client.publish(now, scripted);
                 }
             }

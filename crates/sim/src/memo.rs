@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, RwLock};
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, Compute, PairKey, RelayMap, SlotTrees, Uncached};
+use kestrel_protocol::{Cluster, Compute, PairKey, RelayMap, RelayMapId, Uncached, WaveTrees};
 use kestrel_scenario::digest::Digest;
 use kestrel_shred::{
     BadCode, BadSignature, ClusterId, CodedSet, MAX_SHREDS, Payload, PublicKey, SecretKey, Set,
@@ -59,7 +59,7 @@ pub(crate) struct Memo {
     rebuilt: Table<(SetId, Signature), Coded>,
     encoded: Table<(SetId, Address), (Bytes, Coded)>,
     /// By the first slot of the epoch too, since a node may not have been given the latest.
-    slot_trees: Table<(Slot, Slot, RelayMap), Arc<SlotTrees>>,
+    trees: Table<(Slot, Slot, usize, RelayMap), Arc<WaveTrees>>,
     pair_keys: Table<usize, Arc<[PairKey]>>,
     digests: Table<Vec<Address>, (Arc<[Bytes]>, Digest)>,
 }
@@ -131,14 +131,29 @@ impl Compute for Meter {
             .get((header.id(), *header.signature()), || Uncached.rebuild(header, shreds))
     }
 
-    fn rebuild_on_trust(
+    /// Once any node has rebuilt the set, comparing payloads shows what the real thing would return.
+    fn rebuild_unverified(
         &self,
         header: &VerifiedHeader,
-        checked: &[VerifiedShred],
-        unchecked: &[(u8, &Payload)],
-    ) -> Result<Arc<CodedSet>, BadCode> {
+        payloads: &[(u8, &Payload)],
+        secret: u64,
+    ) -> Coded {
+        let spare = payloads.len() - header.shape.data();
         self.charge(rates::REBUILD, header.shape.total());
-        Uncached.rebuild_on_trust(header, checked, unchecked)
+        self.charge(rates::LOCATE_ERRORS, if spare > 0 { payloads.len() } else { 0 });
+        let mut held = [false; MAX_SHREDS];
+        for &(index, _) in payloads {
+            let repeated = std::mem::replace(&mut held[usize::from(index)], true);
+            assert!(!repeated, "a set is rebuilt from distinct shreds");
+        }
+        let key = (header.id(), *header.signature());
+        let Some(known) = self.memo.rebuilt.known(&key) else {
+            let coded = Uncached.rebuild_unverified(header, payloads, secret)?;
+            return self.memo.rebuilt.get(key, || Ok(coded));
+        };
+        let coded = known?;
+        let wrong = payloads.iter().filter(|&&(index, payload)| coded.payload(index) != payload);
+        if 2 * wrong.count() <= spare { Ok(coded) } else { Err(BadCode) }
     }
 
     fn encode(&self, set: &Set) -> Result<Arc<CodedSet>, BadCode> {
@@ -147,12 +162,16 @@ impl Compute for Meter {
         self.memo.encoded.get(key, || (set.data().clone(), Uncached.encode(set))).1
     }
 
-    fn slot_trees(&self, cluster: &Cluster, slot: Slot, map: &RelayMap) -> Arc<SlotTrees> {
-        self.charge(rates::FOREST, cluster.keys().len());
-        let epoch = cluster.epoch(slot).spec().first_slot;
-        self.memo
-            .slot_trees
-            .get((epoch, slot, map.clone()), || Uncached.slot_trees(cluster, slot, map))
+    fn trees(
+        &self,
+        cluster: &Cluster,
+        slot: Slot,
+        id: RelayMapId,
+        map: &RelayMap,
+    ) -> Arc<WaveTrees> {
+        self.charge(rates::TREES, cluster.keys().len());
+        let key = (slot, cluster.epoch(slot).spec().first_slot, id.get(), map.clone());
+        self.memo.trees.get(key, || Uncached.trees(cluster, slot, id, map))
     }
 
     /// One stand-in key for every pair, which no simulated node takes advantage of. Every MAC is

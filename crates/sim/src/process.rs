@@ -22,10 +22,6 @@ use crate::memo::Meter;
 use crate::rates::{self, MICRO, Nanos};
 use crate::transit::{InFlight, Outbox};
 
-/// A small cluster's nodes get bytes, and take shreds on trust as real ones do. A large one's share
-/// parsed shreds and rebuilt sets, or it would not fit one machine, and so check every shred.
-const MOST_NODES_GIVEN_BYTES: usize = 64;
-
 /// What a process uses, and outlives it.
 pub(crate) struct Peripherals {
     pub node: usize,
@@ -168,12 +164,11 @@ impl Process {
 
     fn drain_socket(&mut self, step: Micros, clock: Time) {
         self.warm_cache(step);
-        let as_bytes = self.protocol.cluster().keys().len() <= MOST_NODES_GIVEN_BYTES;
         while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
             self.thread += rates::RECEIVE;
             match datagram {
-                Datagram::Packet(packet) if !as_bytes => self.protocol.receive(clock, packet),
-                other => self.protocol.receive_datagrams(clock, &[&other.to_bytes()]),
+                Datagram::Packet(packet) => self.protocol.receive(clock, packet),
+                Datagram::Raw(bytes) => self.protocol.receive_datagrams(clock, &[&bytes]),
             }
         }
         if self.inbox.is_empty() {
@@ -190,6 +185,7 @@ impl Process {
                 let header = shred.signed_header();
                 shred.digest()[0] ^ header.id().0[0] ^ header.signature()[0] ^ header.slot.0 as u8
             }
+            Datagram::Packet(Packet { body: Body::Bare(_, shred), .. }) => shred.place().index,
             _ => 0,
         });
         std::hint::black_box(touched.fold(0, u8::wrapping_add));
@@ -267,9 +263,3 @@ impl Process {
 
 // A packet then never arrives in the step that sent it, however near its receiver is.
 const _: () = assert!(rates::SEND >= MICRO);
-
-#[test]
-fn the_readme_says_above_how_many_nodes_deferred_verification_is_skipped() {
-    let readme = Vec::from_iter(include_str!("../../../README.md").split_whitespace()).join(" ");
-    assert!(readme.contains(&format!("above {MOST_NODES_GIVEN_BYTES} nodes it verifies every")));
-}

@@ -17,10 +17,12 @@ pub(crate) const SEND: Nanos = 1_700;
 pub(crate) const VERIFY: Nanos = 40 * MICRO;
 /// Rebuilding a set, for each of its shreds.
 pub(crate) const REBUILD: Nanos = 550;
+/// Searching a set for garbled payloads, for each payload that is held.
+pub(crate) const LOCATE_ERRORS: Nanos = 1_500;
 /// Coding a set and hashing its tree, for each of its shreds.
 pub(crate) const ENCODE: Nanos = 450;
 /// Laying out a slot's trees, for each validator.
-pub(crate) const FOREST: Nanos = 100;
+pub(crate) const TREES: Nanos = 100;
 /// Agreeing on a key with one peer.
 pub(crate) const PAIR_KEY: Nanos = 40 * MICRO;
 /// Starting a process and opening its store.

@@ -52,6 +52,16 @@ fn no_block_is_faster_than_light_or_than_the_leaders_link() {
 }
 
 #[test]
+fn the_report_shows_a_rate_that_rises_with_the_loss() {
+    let last_rate = |loss| {
+        let report = report(&format!("slots = 6\nblocks.size = '300kB'\nnetwork.loss = {loss}"));
+        assert!(report.per_block.iter().all(|block| block.zone_sizes == Some(vec![19])));
+        report.per_block[5].rate.unwrap()
+    };
+    assert!(last_rate(0.15) > last_rate(0.0) + 0.1);
+}
+
+#[test]
 fn nodes_are_charged_for_their_work() {
     let instant = |size| {
         p50(&format!(
@@ -107,8 +117,13 @@ fn the_last_honest_node_must_prove_a_late_version_though_every_head_has_died() {
 #[test]
 fn a_design_that_cannot_keep_the_promise_is_seen_to_break_it() {
     let report = report(
-        "slots = 3\nnetwork.loss = 0.15\n\
-         protocol = { coding = '32:8', fanout = 4, relay_rebuilt = false, repair = false }",
+        "slots = 3\nnetwork.loss = 0.15
+         [protocol]
+         coding = '32:8'
+         fanout = 4
+         relay_rebuilt = false
+         later_waves = false
+         repair = false",
     );
     assert!(!report.promises.timeliness && report.promises.integrity && report.silent == 0);
 }

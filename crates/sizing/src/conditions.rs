@@ -1,11 +1,7 @@
 //! The question that is put to the model: the load and the faults that a cluster must bear.
 
-use kestrel_protocol::MAX_BLOCK_BYTES;
 use kestrel_scenario::scenario::within;
 use serde::Serialize;
-
-/// The loss on a calm day.
-pub(crate) const CALM_LOSS: f64 = 0.01;
 
 /// What a cluster must bear.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -16,15 +12,15 @@ pub struct Conditions {
     pub loss: f64,
     /// The share of the nodes that are down.
     pub down: f64,
-    /// The share of the live stake that withholds, in random nodes.
+    /// The share of the stake that answers probes but relays nothing, held by random validators.
     pub withholding: f64,
-    /// The largest acceptable chance that a block misses the promise.
+    /// The largest acceptable chance that a block is late.
     pub target: f64,
 }
 
 impl Conditions {
-    pub(crate) fn check(&self) -> Result<(), String> {
-        within("block-size", self.block_bytes, 1..=MAX_BLOCK_BYTES)?;
+    pub(crate) fn check(&self, max_block_bytes: usize) -> Result<(), String> {
+        within("block-size", self.block_bytes, 1..=max_block_bytes)?;
         within("loss", self.loss, 0.0..=0.9)?;
         within("down", self.down, 0.0..=0.9)?;
         within("withholding", self.withholding, 0.0..=0.9)?;

@@ -1,58 +1,50 @@
-//! The planner: settings, risks and bandwidth for a ledger, worked out rather than simulated.
+//! The model behind `kestrel plan`: a ledger's bandwidth and risks, calculated rather than simulated.
 //!
-//! It shares out relay duty with the protocol's own code (`layout`), follows one set down the trees
-//! (`cascade`), and turns that into the chance that a block misses the promise (`risk`). The rest
-//! asks that question many times. It takes losses to be independent, and models neither distances
-//! nor queues: it says whether blocks come within the second, not how soon. `journal/planner.md`
-//! compares it with the simulator.
+//! | module | the question that it answers |
+//! | --- | --- |
+//! | `sample` | who leads, who is down, and what would that leader send? |
+//! | `delivery` | how likely are those waves to leave nodes short of a set? |
+//! | `traffic` | how many bytes do they put on each link? |
+//! | `withholding` | how many validators must stop relaying to make a block late? |
+//! | `plan`, `summary` | all of that together, as data and as text |
+//!
+//! What a leader sends is not modelled here. It comes from the protocol's own code, through
+//! [`kestrel_protocol::forecast`]. The model takes losses to be independent, and has no queues: it
+//! says whether a block comes within the second, and not how soon. `journal/planner.md` compares it
+//! with the simulator.
 
-mod advice;
-mod cascade;
 mod conditions;
-mod layout;
-mod links;
+mod delivery;
 mod odds;
-mod risk;
-mod search;
-mod stream;
+mod plan;
+mod sample;
 mod summary;
+mod traffic;
 mod withholding;
 
 use std::net::Ipv4Addr;
 
-use kestrel_protocol::{Cluster, Validator, ValidatorFile};
+use kestrel_protocol::{BadCluster, Validator, ValidatorFile};
 use kestrel_scenario::rng;
 use kestrel_scenario::scenario::{Scenario, ScenarioError};
 use kestrel_scenario::world::World;
 use kestrel_shred::{ClusterId, SecretKey};
 use rayon::prelude::*;
 
-pub use crate::advice::{Advice, Forecast};
 pub use crate::conditions::Conditions;
-pub use crate::links::Need;
-pub use crate::risk::MissChance;
-pub use crate::withholding::Withholding;
+pub use crate::plan::{Plan, Risk};
+pub use crate::traffic::{Bandwidth, Traffic};
+pub use crate::withholding::{Attacker, Threshold, Withholding};
 
-/// A condition is out of range. The text names it.
+/// Why there is no plan.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct BadConditions(String);
-
-/// Plans for the latest validators of `cluster`, starting from its settings.
-pub fn advise(cluster: &Cluster, conditions: Conditions) -> Result<Advice, BadConditions> {
-    conditions.check().map_err(BadConditions)?;
-    let (given, advised) = rayon::join(
-        || Forecast::new(cluster, &conditions),
-        || Forecast::new(&search::cheapest(cluster, &conditions), &conditions),
-    );
-    Ok(Advice {
-        conditions,
-        slot_ms: cluster.clock().slot_len.as_millis() as u64,
-        feasible: advised.miss_chance.worst() <= conditions.target
-            && advised.slow_links().next().is_none(),
-        given,
-        advised,
-    })
+pub enum BadInput {
+    /// A condition is out of range. The text names it.
+    #[error("{0}")]
+    Conditions(String),
+    /// The validator file cannot be used.
+    #[error(transparent)]
+    File(#[from] BadCluster),
 }
 
 /// A validator file with a scenario's stakes and links, for those who have no validators yet.

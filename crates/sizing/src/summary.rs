@@ -1,98 +1,131 @@
-//! The advice as a person reads it in a terminal.
+//! A plan as a person reads it in a terminal.
 
 use std::fmt::{Display, Formatter, Result};
 
 use kestrel_scenario::scenario::Size;
 
-use crate::advice::{Advice, Forecast};
-use crate::conditions::{CALM_LOSS, Conditions};
-use crate::links::Need;
+use crate::conditions::Conditions;
+use crate::plan::{Plan, Risk};
+use crate::traffic::Bandwidth;
+use crate::withholding::Threshold;
 
-/// The links that are too slow which the summary lists. The JSON has all.
+/// How many of the links that are too slow the summary lists. The JSON has them all.
 const LISTED: usize = 5;
 
 /// The model is not to be believed below this.
 const LEAST_CHANCE: f64 = 1e-12;
 
-impl Display for Advice {
+impl Display for Plan {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
-        let Conditions { block_bytes, loss, down, withholding, target } = self.conditions;
-        let (nodes, size) = (self.given.validators.len(), Size(block_bytes as u64));
-        writeln!(f, "{nodes} validators, a block of {size} every {} ms", self.slot_ms)?;
+        let Conditions { block_bytes, loss, down, withholding, .. } = self.conditions;
+        let (nodes, size) = (self.traffic.validators.len(), Size(block_bytes as u64));
+        writeln!(f, "{nodes} validators, with a block of {size} every {} ms", self.slot_ms)?;
         let [loss, down, withholding] = [loss, down, withholding].map(percent);
         writeln!(
             f,
             "{loss} loss, {down} of the nodes down, {withholding} of the stake withholding"
         )?;
-        self.write_comparison(f)?;
+        self.write_first_wave(f)?;
         self.write_bandwidth(f)?;
-        let (miss, target) = (self.advised.miss_chance.worst(), chance(target));
-        if miss <= self.conditions.target {
-            writeln!(
-                f,
-                "\n# The cheapest settings that safely keep the chance of a miss within {target}."
-            )?;
-            writeln!(f, "# Less parity means longer waits, which `kestrel sim` can measure.")?;
-        } else {
-            writeln!(
-                f,
-                "\n# NO SETTINGS keep the chance of a miss within {target}. These come nearest."
-            )?;
-            writeln!(f, "# Try smaller blocks, longer slots or faster links.")?;
-        }
-        let table = toml::to_string(&self.advised.protocol).expect("settings are plain values");
-        write!(f, "[protocol]\n{table}")
+        self.write_risks(f)?;
+        self.write_withholding(f)?;
+        self.write_verdict(f)
     }
 }
 
-impl Advice {
-    fn write_comparison(&self, f: &mut Formatter<'_>) -> Result {
-        writeln!(f, "\n{:<50}{:>12}{:>12}", "", "as given", "advised")?;
-        let mut row = |label: &str, of: &dyn Fn(&Forecast) -> String| {
-            let line = format!("{label:<50}{:>12}{:>12}", of(&self.given), of(&self.advised));
-            writeln!(f, "{}", line.trim_end())
-        };
-        let blank = &|_: &Forecast| String::new();
-        row("coding rule", &|it| it.protocol.coding.to_string())?;
-        row("bytes to a node, for each byte of a block", &|it| {
-            format!("{:.2}", it.wire_bytes_per_block_byte)
-        })?;
-        row("links that are too slow", &|it| it.slow_links().count().to_string())?;
-        row("chance that a block misses the promise", blank)?;
-        row("  if random nodes are down", &|it| chance(it.miss_chance.random))?;
-        row("  if they fail all at once, while it is in flight", &|it| {
-            chance(it.miss_chance.sudden)
-        })?;
-        row("  if those with most stake are down", &|it| chance(it.miss_chance.heaviest))?;
-        let whole = |stake: f64| format!("{}%", (stake * 100.0).floor());
-        row("withholding stake that it survives", blank)?;
-        row("  in random nodes", &|it| whole(it.withholding.random))?;
-        row("  placed by an adversary", &|it| whole(it.withholding.adversarial))?;
-        row(&format!("the same at {} loss, with nobody down", percent(CALM_LOSS)), blank)?;
-        row("  in random nodes", &|it| whole(it.calm_withholding.random))?;
-        row("  placed by an adversary", &|it| whole(it.calm_withholding.adversarial))
+impl Plan {
+    fn write_first_wave(&self, f: &mut Formatter<'_>) -> Result {
+        let (traffic, shape) = (&self.traffic, self.protocol.coding.full());
+        let (sent, total, data) = (traffic.shreds_per_set, shape.total(), shape.data());
+        writeln!(
+            f,
+            "\nThe first wave sends {sent} of each set's {total} shreds, and any {data} rebuild the set."
+        )?;
+        writeln!(
+            f,
+            "It sends a node {:.2} bytes for each byte of a block.",
+            traffic.wire_bytes_per_block_byte
+        )?;
+        let largest = traffic.largest_block_bytes as f64 / 1e6;
+        writeln!(
+            f,
+            "The largest block that the links and the protocol carry is about {largest:.1} MB."
+        )
     }
 
     fn write_bandwidth(&self, f: &mut Formatter<'_>) -> Result {
-        let title = "Mbit/s that a validator needs, as advised";
-        writeln!(f, "\n{title:<44}{:>10}{:>10}{:>10}", "smallest", "median", "largest")?;
-        let mut row = |label: &str, of: fn(&Need) -> f64| {
-            let mut all = Vec::from_iter(self.advised.validators.iter().map(of));
+        writeln!(
+            f,
+            "\n{:<50}{:>10}{:>10}{:>10}",
+            "Mbit/s that a validator uses", "least", "median", "most"
+        )?;
+        let mut row = |label: &str, of: fn(&Bandwidth) -> f64| {
+            let mut all = Vec::from_iter(self.traffic.validators.iter().map(of));
             all.sort_by(f64::total_cmp);
             let [least, median, most] = [0, all.len() / 2, all.len() - 1].map(|place| all[place]);
-            writeln!(f, "  {label:<42}{least:>10.1}{median:>10.1}{most:>10.1}")
+            writeln!(f, "  {label:<48}{least:>10.1}{median:>10.1}{most:>10.1}")
         };
-        row("in", |need| need.in_mbit)?;
-        row("out, usually", |need| need.out_mbit)?;
-        row("out, at worst", |need| need.peak_out_mbit)?;
-        row("out, as leader (twice for second copies)", |need| need.leading_mbit)?;
-        for need in self.advised.slow_links().take(LISTED) {
-            let (key, has, needs) = (need.key, need.link_mbit, need.most_mbit());
+        row("to receive", |it| it.in_mbit)?;
+        row("to relay, in the mean", |it| it.out_mbit)?;
+        row("to relay, in its busiest slots", |it| it.peak_out_mbit)?;
+        row("to lead (twice this allows second copies)", |it| it.leading_mbit)
+    }
+
+    fn write_risks(&self, f: &mut Formatter<'_>) -> Result {
+        writeln!(
+            f,
+            "\n{:<48}{:>16}{:>16}",
+            "Risks for one block, if the nodes that are down", "are known", "fail just then"
+        )?;
+        let mut row = |label: &str, of: fn(&Risk) -> f64| {
+            let [steady, sudden] = [&self.steady, &self.sudden_outage].map(|risk| chance(of(risk)));
+            writeln!(f, "  {label:<46}{steady:>16}{sudden:>16}")
+        };
+        row("chance that some node needs a later wave", |risk| risk.later_wave_chance)?;
+        row("share of the nodes that need one", |risk| risk.later_wave_share)?;
+        row("chance of being late at over 1% of the nodes", |risk| risk.late_chance)
+    }
+
+    fn write_withholding(&self, f: &mut Formatter<'_>) -> Result {
+        writeln!(
+            f,
+            "\n{:<40}{:>20}{:>20}",
+            "Withholding, until it is voted out", "safe up to", "mostly late from"
+        )?;
+        let mut row = |label: &str, threshold: Threshold, amount: &dyn Fn(usize) -> String| {
+            let (safe, fatal) =
+                (amount(threshold.safe), threshold.fatal.map_or("never".into(), amount));
+            writeln!(f, "  {label:<38}{safe:>20}{fatal:>20}")
+        };
+        let stake = |percent: usize| format!("{percent}% of the stake");
+        row("by random validators", self.withholding.random_stake_percent, &stake)?;
+        let keys =
+            |keys: usize| format!("{keys} keys ({}%)", 100 * keys / self.traffic.validators.len());
+        for attacker in &self.withholding.attackers {
+            row(
+                &format!("by an attacker with {}", stake(attacker.stake_percent as usize)),
+                attacker.keys,
+                &keys,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_verdict(&self, f: &mut Formatter<'_>) -> Result {
+        writeln!(f)?;
+        for validator in self.slow_links().take(LISTED) {
+            let (key, has, needs) = (validator.key, validator.link_mbit, validator.needed_mbit());
             writeln!(f, "TOO SLOW: {key} has {has} Mbit/s, and needs {needs:.0}")?;
         }
-        match self.advised.slow_links().count() {
-            count if count > LISTED => writeln!(f, "and {} more: see --json", count - LISTED),
-            _ => Ok(()),
+        if let more @ 1.. = self.slow_links().count().saturating_sub(LISTED) {
+            writeln!(f, "So are {more} more links, which --json lists.")?;
+        }
+        let target = chance(self.conditions.target);
+        if self.meets_target() {
+            writeln!(f, "The chance of a late block is within the target of {target}.")
+        } else {
+            writeln!(f, "TOO RISKY: the chance of a late block is above the target of {target}.")?;
+            writeln!(f, "Try smaller blocks, longer slots or faster links.")
         }
     }
 }

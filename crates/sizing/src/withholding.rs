@@ -1,58 +1,136 @@
-//! How much stake can look alive and relay nothing, before blocks miss more often than they should.
+//! How many validators must answer probes but relay nothing, to make an honest leader's block late.
 //!
-//! Stake that is placed at random has its own share of the duty. An adversary gets more in two
-//! ways: the caps pass duty on from large stakes to small ones, and a relay map passes it on from
-//! far nodes to near ones. It may also prefer the large stakes, since they are the first to
-//! rebuild.
+//! The figures are for the first blocks of an attack, before the other validators have voted the
+//! withholders out, and they count all the later waves.
+//!
+//! No key gets more than a small share of the duty, and no key gets much more than its stake
+//! warrants, so an attacker needs both keys and stake. It does best to split its stake evenly,
+//! declare the fastest links, and choose where its keys stand. Next to the leader they become the
+//! first wave's heads. In a cluster with zones they can instead become all the relays of one zone,
+//! whose honest members then have only the later waves.
 
-use kestrel_protocol::Cluster;
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use kestrel_protocol::{Cluster, ValidatorFile};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::conditions::Conditions;
-use crate::risk::Outage;
+use crate::delivery::{Waves, outcome};
+use crate::sample::{Sample, Trouble, epoch, mean};
 
-/// Halving all stake this often leaves less than half a percent.
-const HALVINGS: usize = 8;
+/// The shares of all stake, in percent, for which an attacker's keys are counted.
+const ATTACKER_STAKE_PERCENTS: [u32; 4] = [1, 5, 20, 33];
 
-/// The most withholding stake at which the target is still met, as shares of the live stake.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+/// The attacker's keys are counted in steps of one part in this many of the validators.
+const KEY_STEPS: usize = 200;
+
+/// Where withholding begins to make blocks late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Threshold {
+    /// Up to this much, the chance of a late block stays within the target.
+    pub safe: usize,
+    /// From this much on, blocks are late more often than not; `None` if no amount does that.
+    pub fatal: Option<usize>,
+}
+
+/// An attacker who chooses its keys, their links and their places.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Attacker {
+    /// Its share of all stake, in percent.
+    pub stake_percent: u32,
+    /// How many of the cluster's keys it must hold.
+    pub keys: Threshold,
+}
+
+/// The withholding that a cluster survives, on top of the loss and of the nodes that are down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Withholding {
-    /// If it is in random nodes.
-    pub random: f64,
-    /// If it is in the nodes where it does most harm, none of which is taken to be far.
-    pub adversarial: f64,
+    /// If random validators withhold: their share of all stake, in percent.
+    pub random_stake_percent: Threshold,
+    /// If one attacker does, for several shares of the stake.
+    pub attackers: Vec<Attacker>,
 }
 
 impl Withholding {
-    /// What `cluster` survives on top of the loss, with random nodes down and in the relay map.
-    pub fn new(cluster: &Cluster, conditions: &Conditions) -> Self {
-        let [outage, ..] = Outage::all(cluster, conditions);
-        let random = most_stake(|stake| outage.miss(stake) <= conditions.target);
-
-        let (slot, layout) = (&outage.slot, outage.slot.layout(Vec::new()));
-        let largest = Vec::from_iter(slot.receivers().filter(|&rank| slot.stake(rank) > 0.0));
-        let (mut best_value, live_stake) = (largest.clone(), slot.live_stake());
-        let value = |rank| layout.share(rank) / slot.stake(rank) * live_stake;
-        // Rounded, so that the uncapped tie, and the smallest of them come first.
-        best_value.sort_by_key(|&rank| (value(rank) * 20.0).round() as u64);
-        best_value.reverse();
-
-        let survives = |order: &Vec<usize>, stake: f64| {
-            let withholders = slot.up_to(stake * live_stake, order.iter().copied());
-            outage.miss_against(&withholders) <= conditions.target
-        };
-        let orders = [best_value, largest];
-        let adversarial = most_stake(|stake| orders.iter().all(|order| survives(order, stake)));
-        // Among few nodes, the normal tail of random placements runs on past the worst placement.
-        Self { random: random.max(adversarial), adversarial }
+    pub(crate) fn new(
+        file: &ValidatorFile,
+        cluster: &Arc<Cluster>,
+        conditions: &Conditions,
+    ) -> Self {
+        let conditions = &Conditions { withholding: 0.0, ..*conditions };
+        let random_stake_percent = Threshold::find(90, conditions.target, |percent| {
+            let conditions = Conditions { withholding: percent as f64 / 100.0, ..*conditions };
+            let samples = Sample::draw_all(cluster, &conditions, Trouble::None);
+            mean(&samples, |sample| outcome(cluster, sample, conditions.loss, Waves::All).late)
+        });
+        let attackers = ATTACKER_STAKE_PERCENTS
+            .par_iter()
+            .map(|&percent| Attacker::new(file, conditions, percent));
+        Self { random_stake_percent, attackers: attackers.collect() }
     }
 }
 
-fn most_stake(survives: impl Fn(f64) -> bool) -> f64 {
-    let (mut fine, mut fatal) = (0.0, 1.0);
-    for _ in 0..HALVINGS {
-        let middle = (fine + fatal) / 2.0;
-        *(if survives(middle) { &mut fine } else { &mut fatal }) = middle;
+impl Attacker {
+    fn new(file: &ValidatorFile, conditions: &Conditions, stake_percent: u32) -> Self {
+        // The leader and one other validator stay honest and up, or there is nobody to be late.
+        let count = file.validators.len();
+        let most = count.saturating_sub(2 + (conditions.down * count as f64).round() as usize);
+        let step = count.div_ceil(KEY_STEPS);
+        let Threshold { safe, fatal } = Threshold::find(most / step, conditions.target, |steps| {
+            let (cluster, is_attacker) = infiltrate(file, steps * step, stake_percent);
+            let has_zones = cluster.settings().uses_zones(count) && steps > 0;
+            let waves = if has_zones { Waves::LaterOnly } else { Waves::All };
+            let samples = Sample::draw_all(&cluster, conditions, Trouble::Attack(&is_attacker));
+            mean(&samples, |sample| outcome(&cluster, sample, conditions.loss, waves).late)
+        });
+        Self {
+            stake_percent,
+            keys: Threshold { safe: safe * step, fatal: fatal.map(|it| it * step) },
+        }
     }
-    fine
+}
+
+impl Threshold {
+    /// Searches the amounts up to `most`, for which `late_chance` rises.
+    fn find(most: usize, target: f64, late_chance: impl Fn(usize) -> f64 + Sync) -> Self {
+        let amounts = Vec::from_iter(0..=most);
+        let first_above =
+            |limit: f64| amounts.partition_point(|&amount| late_chance(amount) <= limit);
+        let (risky, fatal) = rayon::join(|| first_above(target), || first_above(0.5));
+        Self { safe: risky.saturating_sub(1), fatal: (fatal <= most).then_some(fatal) }
+    }
+}
+
+/// The cluster in which an attacker holds `keys` of the file's keys, and which ranks those are.
+///
+/// The keys are taken evenly from large validators and small, so that the honest stakes keep their
+/// proportions. The largest validator stays honest.
+fn infiltrate(file: &ValidatorFile, keys: usize, stake_percent: u32) -> (Arc<Cluster>, Vec<bool>) {
+    const ALL_STAKE: f64 = 1e15;
+    let mut file = ValidatorFile { leaders: Vec::new(), ..file.clone() };
+    file.validators.sort_by_key(|validator| Reverse(validator.stake));
+    let count = file.validators.len();
+    let is_taken = |place: usize| (place + 1) * keys / count > place * keys / count;
+    let honest = (0..count).filter(|&place| !is_taken(place));
+    let honest_stake: f64 = honest.map(|place| file.validators[place].stake as f64).sum();
+    let (share, mut taken) = (f64::from(stake_percent) / 100.0, Vec::new());
+    for (place, validator) in file.validators.iter_mut().enumerate() {
+        let new_share = if is_taken(place) {
+            validator.link_mbit = 0;
+            taken.push(validator.key);
+            share / keys as f64
+        } else {
+            (1.0 - share) * validator.stake as f64 / honest_stake
+        };
+        validator.stake = (new_share * ALL_STAKE).ceil() as u64;
+    }
+    let cluster =
+        Cluster::new(file).expect("only the stakes and links of a valid file were changed");
+    taken.sort_unstable();
+    let members = epoch(&cluster).members().iter();
+    let is_attacker =
+        members.map(|it| taken.binary_search(cluster.key(it.index)).is_ok()).collect();
+    (Arc::new(cluster), is_attacker)
 }

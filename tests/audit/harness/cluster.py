@@ -13,11 +13,12 @@ from pathlib import Path
 from nacl.signing import SigningKey
 
 from checker import liveness
-from checker.record import History, Record
+from checker.record import History, Record, name, payload, unname
 from harness import PATIENCE, sleep_until, wait_for
 from harness.network import Network
 from harness.node import Node
 from harness.rogue import Rogue
+from spec import shreds
 from spec.cluster import Rules
 
 _WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
@@ -115,6 +116,13 @@ class Cluster:
             return result.block
 
         return wait_for(once, f"node {node.index} to publish")
+
+    def sign_as(self, leader, slot, parent, recipe):
+        """The name and the sets of the block that an honest leader makes of these bytes."""
+        sets = shreds.cut(self.rules, self.keys[leader], slot, unname(parent), payload(recipe))
+        block = name(slot, sets[-1][0].header.id)
+        self.record.note("signed", block=block, parent=parent, recipe=recipe, valid=True)
+        return block, sets
 
     def wait_complete(self, block, nodes=None):
         for node in nodes or self.running():

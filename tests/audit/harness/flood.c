@@ -14,7 +14,7 @@
 #include <sys/socket.h>
 #include <time.h>
 
-enum { KINDS = 1024, BATCH = 32, LARGEST = 1452, SLOT_AT = 18, MESSAGE = 0x20 };
+enum { KINDS = 1024, BATCH = 32, LARGEST = 1452, SLOT_AT = 18, VERSION = 2, MESSAGE = 0x20 };
 
 static struct {
     uint8_t bytes[LARGEST];
@@ -52,7 +52,7 @@ static void load(int at, uint32_t source) {
 // A shred of a dead slot could be dropped before it is hashed, so each names the present one.
 static void make_current(uint8_t *datagram, uint64_t slot) {
     uint64_t slot_and_parent[2] = {slot, slot - 1};
-    if (datagram[0] == 1 && datagram[1] < MESSAGE)
+    if (datagram[0] == VERSION && datagram[1] < MESSAGE)
         memcpy(datagram + SLOT_AT, slot_and_parent, sizeof slot_and_parent);
 }
 

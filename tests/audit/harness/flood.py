@@ -20,12 +20,18 @@ _MARGIN = 16 / 15
 def _junk(cluster, victim, chance):
     """Nine in ten are the dearest junk: a whole shred in a member's name, with a wrong tag.
 
-    No two share a payload or a path, so each must be hashed to the top. The rest are random bytes.
+    No two share a payload or a path, so each must be hashed to the top. The rest are bare shreds in
+    a member's name, and random bytes.
     """
     full = shreds.cut(cluster.rules, cluster.keys[0], 0, None, bytes(cluster.rules.set_bytes))[0]
     members = [cluster.key(n) for n in range(len(cluster.keys)) if n != victim.index]
     for at in range(_KINDS):
-        if at % 10 == 9:
+        sender_and_tag = chance.choice(members)[:8] + chance.randbytes(8)
+        if at % 20 == 19:
+            bare = replace(chance.choice(full).bare, set_id=chance.randbytes(32))
+            yield bytes([wire.VERSION, wire.BARE + 1]) + sender_and_tag + bytes(bare)
+            continue
+        if at % 20 == 9:
             yield chance.randbytes(chance.randint(1, wire.MAX_DATAGRAM))
             continue
         model = chance.choice(full)
@@ -35,8 +41,7 @@ def _junk(cluster, victim, chance):
             path=chance.randbytes(len(model.path)),
             payload=chance.randbytes(len(model.payload)),
         )
-        envelope = bytes([1, wire.TREE]) + chance.choice(members)[:8] + chance.randbytes(8)
-        yield envelope + bytes(shred)
+        yield bytes([wire.VERSION, wire.TREE]) + sender_and_tag + bytes(shred)
 
 
 def _socket_drops(port):

@@ -151,7 +151,9 @@ class Node:
         return status
 
     def counter(self, what):
-        (value,) = (value for name, value in self.status().counters.items() if what in name)
+        """The counter with this name, or the only one whose name ends in these words."""
+        counters = self.status().counters.items()
+        (value,) = (value for name, value in counters if f"_{name}".endswith(f"_{what}"))
         return value
 
     def publish(self, slot, parent, recipe, before_finish=lambda: True):

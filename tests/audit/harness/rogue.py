@@ -1,7 +1,7 @@
 """A validator that the audit plays itself, with the second implementation.
 
-Left alone, it answers probes, serves the blocks in `served`, relays nothing, and keeps all that it
-hears. Tests make it sign and send whatever they like.
+Left alone, it answers probes, serves the blocks in `served`, relays and acknowledges nothing, and
+keeps all that it hears. Tests make it sign and send whatever they like.
 """
 
 import itertools
@@ -11,8 +11,8 @@ import time
 from collections import Counter, namedtuple
 
 from checker.record import name, payload, slot_of, unname
-from harness import sleep_until, wait_for
-from spec import shreds, wire
+from harness import overheard, sleep_until, wait_for
+from spec import maps, shreds, wire
 from spec.trees import Trees
 
 Heard = namedtuple("Heard", "sender kind body datagram")
@@ -25,6 +25,8 @@ class Rogue:
         self.key, self.rules = cluster.keys[index], cluster.rules
         self.links = [wire.Link(self.rules.id, self.key, cluster.key(n)) for n in range(index)]
         self.heard, self.served, self._flaws = [], {}, Counter()
+        self.rank = self.rules.rank_of[cluster.key(index)]
+        self.parts, self.report = set(), wire.Report([], None, False, ())
         self._nonces = itertools.count()
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
@@ -41,12 +43,9 @@ class Rogue:
         self._listener.join()
         self._socket.close()
         self.outlet.close()
-        signed = {h.body.header: h.body.signature for h in self.heard if h.kind != wire.MESSAGE}
-        for header, signature in signed.items():
-            leader = self.rules.members[self.rules.leader(header.slot)].key
-            if not shreds.verifies(leader, header.message(self.rules.id), signature):
-                self._flaws["shreds that their slot's leader did not sign"] += 1
-        self.cluster.record.note("overheard", headers=[bytes(header).hex() for header in signed])
+        self._flaws += overheard.flaws(self.rules, self.cluster.record, self.heard, self.parts)
+        headers = {bytes(heard.body.header).hex() for heard in self.shreds_heard(wire.WHOLE)}
+        self.cluster.record.note("overheard", headers=sorted(headers))
         for flaw, count in self._flaws.items():
             self.cluster.record.note("bad_datagrams", count=count, flaw=flaw)
 
@@ -59,6 +58,8 @@ class Rogue:
                 datagram = self._socket.recv(65536)
                 sender = senders[datagram[2:10]]
                 kind, body = self.links[sender].open(datagram)
+                if kind == wire.MESSAGE:
+                    self._read(*wire.split_message(body))
             except TimeoutError:
                 continue
             except (KeyError, shreds.Malformed) as flaw:
@@ -68,9 +69,18 @@ class Rogue:
             if kind == wire.MESSAGE:
                 self.answer(sender, *wire.split_message(body))
 
+    def _read(self, message, word, rest):
+        if message == wire.RELAY_MAP:
+            self.parts.add(maps.Part.parse(word, rest))
+        elif message == wire.ACK:
+            wire.decode_ack(rest)
+        elif message == wire.ALIVE and len(rest) != 8:
+            wire.decode_report(rest[8:])
+
     def answer(self, asker, request, nonce, rest):
         if request == wire.PROBE:
-            self.say(asker, wire.ALIVE, nonce, bytes(2))
+            report = wire.encode_report(self.report) if rest[8:] else b""
+            self.say(asker, wire.ALIVE, nonce, rest[:8] + report)
         elif request == wire.ASK_STATUS:
             self.say(asker, wire.TIP, nonce, b"\x01")
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS) and rest[8:40] in self.served:
@@ -83,10 +93,11 @@ class Rogue:
                 while len(headers) < 16 and headers[-1].previous in self.served:
                     headers.append(self.served[headers[-1].previous][0].header)
                 self.say(asker, wire.HEADERS, nonce, b"".join(map(bytes, headers)))
-        elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL):
+        elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL, wire.ASK_RELAY_MAP):
             self.say(asker, wire.NOTHING, nonce)
 
-    def shreds_heard(self, kinds=wire.VIEWS, since=0):
+    def shreds_heard(self, kinds=(*wire.IN_TREES, wire.PUSHED), since=0):
+        """By default, the shreds that came in any wave, whole or bare."""
         return [heard for heard in self.heard[since:] if heard.kind in kinds]
 
     def messages_heard(self, kind, word=None):
@@ -95,6 +106,13 @@ class Rogue:
         return [
             message[1:] for message in messages if message[0] == kind and word in (None, message[1])
         ]
+
+    def trees(self, slot, map_id):
+        """The trees of a wave, or None if it has not been sent the wave's map."""
+        if map_id == maps.DEFAULT:
+            return Trees(self.rules, slot)
+        parts = [part for part in self.parts.copy() if (part.slot, part.id) == (slot, map_id)]
+        return Trees(self.rules, slot, maps.join(parts, len(self.rules.members))) if parts else None
 
     # Sending
 
@@ -120,15 +138,14 @@ class Rogue:
         return Version(block, sets)
 
     def head_of(self, trees, shred):
-        parents = trees.parents(shred.header.number, shred.index)
-        return self.cluster.index_of(parents.index(trees.leader))
+        return self.cluster.index_of(trees.tree(shred.header.number, shred.index).head)
 
     def wait_live(self, slot):
         """A slot is live from 1.5 s before it. Sending early leaves a slow node most time."""
         sleep_until(self.rules.start_of(slot) - 1.2)
 
     def broadcast(self, sets):
-        """Sends shreds of one slot down their trees, as an honest leader would."""
+        """Sends shreds of one slot down their trees, as an honest leader would without a map."""
         trees = Trees(self.rules, sets[0][0].header.slot)
         self.wait_live(sets[0][0].header.slot)
         for shred in itertools.chain(*sets):

@@ -1,4 +1,4 @@
-"""Section 1: members, ranks, slots and the leader schedule."""
+"""Section 1: members, ranks, slots, the leader schedule, landmarks and links."""
 
 import struct
 from dataclasses import dataclass
@@ -9,9 +9,11 @@ PROTOCOL_DEFAULTS = {
     "coding": "128:128",
     "fanout": 200,
     "duty_cap_percent": 2.0,
-    "link_cap_percent": 60,
+    "link_cap_percent": 40,
     "sets_per_tree": 1,
+    "bare_shreds": True,
 }
+NOT_LIMITED = 2**32 - 1
 
 
 def kdf(context, data):
@@ -24,6 +26,10 @@ class Member:
     stake: int
     address: str
     link_mbit: int
+
+    @property
+    def link(self):
+        return self.link_mbit or NOT_LIMITED
 
 
 class Rules:
@@ -44,19 +50,47 @@ class Rules:
         self.members = sorted(members, key=lambda member: (-member.stake, member.key))
         self.rank_of = {member.key: rank for rank, member in enumerate(self.members)}
         self.leaders = [self.rank_of[bytes.fromhex(key)] for key in file.get("leaders", [])]
+        self.total_stake = sum(member.stake for member in self.members)
+        self._staked = [member for member in self.members if member.stake]
+        self._median_link = self._link_quantile(lambda member: member.stake, 2)
 
-    def seed(self, context, slot):
-        return int.from_bytes(kdf(context, self.id + struct.pack("<Q", slot))[:16], "little")
+    def seed(self, context, slot, cluster=None):
+        material = (cluster or self.id) + struct.pack("<Q", slot)
+        return int.from_bytes(kdf(context, material)[:16], "little")
+
+    def _by_stake(self, draw):
+        point = draw % self.total_stake
+        for rank, member in enumerate(self.members):
+            point -= member.stake
+            if point < 0:
+                return rank
 
     def leader(self, slot):
         """The rank of the slot's leader."""
         if self.leaders:
             return self.leaders[slot % len(self.leaders)]
-        point = self.seed("kestrel turbine v1 leader", slot) % sum(m.stake for m in self.members)
-        for rank, member in enumerate(self.members):
-            point -= member.stake
-            if point < 0:
-                return rank
+        return self._by_stake(self.seed("kestrel turbine v1 leader", slot))
+
+    def landmarks(self):
+        """The ranks of the landmarks, in order."""
+        draws = (self.seed("kestrel turbine v2 landmarks", n, bytes(32)) for n in range(256))
+        ranks = (x % len(self._staked) if n % 2 else self._by_stake(x) for n, x in enumerate(draws))
+        return list(dict.fromkeys(ranks))[:32]
+
+    def _link_quantile(self, weight, n):
+        def weight_up_to(link):
+            return sum(weight(member) for member in self._staked if member.link <= link)
+
+        links = {member.link for member in self._staked}
+        return min(link for link in links if n * weight_up_to(link) >= weight_up_to(NOT_LIMITED))
+
+    def credible_link(self, member):
+        return min(member.link, 2 * self._median_link)
+
+    def common_link(self):
+        by_key = self._link_quantile(lambda member: 1, 2)
+        slowest_tenth = self._link_quantile(lambda member: member.stake, 10)
+        return min(max(by_key, slowest_tenth), self._median_link)
 
     def start_of(self, slot):
         """When the slot starts, in seconds since the Unix epoch."""

@@ -42,15 +42,15 @@ def shape(length, rule):
     return k, least + ceil_div((full_r - least) * k, full_k)
 
 
-def recovery(payloads, r):
-    """The `r` recovery payloads of the data `payloads`."""
+def recovery(payloads, r, only=None):
+    """The `r` recovery payloads of the data `payloads`, or `only` some of them, counted from 0."""
     k = len(payloads)
     halves = np.frombuffer(b"".join(payloads), np.uint8).reshape(k, -1, 2, 32).astype(np.uint16)
     logs = _LOG[halves[:, :, 0] | halves[:, :, 1] << 8]
     c = 1 << (min(k, r) - 1).bit_length()
     i = np.arange(k)
     result = []
-    for j in range(r):
+    for j in range(r) if only is None else only:
         high, low = (c + j, i) if k <= r else (c + i, j)
         weights = (_LOG[high // c] - _LOG[high ^ low]) % _ORDER
         symbols = np.bitwise_xor.reduce(_POWER[logs + weights[:, None, None]])

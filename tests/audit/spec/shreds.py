@@ -1,4 +1,4 @@
-"""Sections 2 to 4: headers, Merkle trees, shreds and proofs of equivocation."""
+"""Sections 2 to 4: headers, Merkle trees, whole and bare shreds, and proofs of equivocation."""
 
 import struct
 from dataclasses import dataclass
@@ -12,6 +12,7 @@ from spec.coding import PAYLOAD, recovery, shape
 
 GENESIS = (2**64 - 1, bytes(32))
 _HEADER = struct.Struct("<QQHBBIB32s32s")
+_PLACE = struct.Struct("<QH32sB")
 
 
 class Malformed(ValueError):
@@ -75,6 +76,7 @@ class Header:
             and self.k + self.r <= 256
             and self.length <= PAYLOAD * self.k
             and self.last in (0, 1)
+            and (self.number > 0 or self.parent_slot != GENESIS[0] or self.previous == GENESIS[1])
         )
 
 
@@ -127,11 +129,46 @@ class Shred:
         named = self.header.id + self.signature + bytes([self.index])
         return _hash(b"kestrel turbine v1 shred digest.", named.ljust(128, b"\0"))
 
+    @property
+    def bare(self):
+        header = self.header
+        return BareShred(header.slot, header.number, header.id, self.index, self.payload)
+
+
+@dataclass(frozen=True)
+class BareShred:
+    slot: int
+    number: int
+    set_id: bytes
+    index: int
+    payload: bytes
+
+    @classmethod
+    def parse(cls, data):
+        if len(data) != _PLACE.size + PAYLOAD:
+            raise Malformed("a bare shred of the wrong length")
+        return cls(*_PLACE.unpack_from(data), data[_PLACE.size :])
+
+    def __bytes__(self):
+        return _PLACE.pack(self.slot, self.number, self.set_id, self.index) + self.payload
+
+    @property
+    def digest(self):
+        return bytes(self)[: _PLACE.size] + _leaf(self.payload)
+
+    @property
+    def bare(self):
+        return self
+
+
+def data_payloads(data, k):
+    padded = data.ljust(k * PAYLOAD, b"\0")
+    return [padded[at : at + PAYLOAD] for at in range(0, len(padded), PAYLOAD)]
+
 
 def encode(data, k, r):
     """All the payloads of a set that holds `data`."""
-    padded = data.ljust(k * PAYLOAD, b"\0")
-    payloads = [padded[at : at + PAYLOAD] for at in range(0, len(padded), PAYLOAD)]
+    payloads = data_payloads(data, k)
     return payloads + recovery(payloads, r)
 
 

@@ -1,12 +1,18 @@
-"""Section 7: each member's duty, and the relay tree of each shred."""
+"""Section 7, from the layout on: the relay tree of each shred, and what R1 sends down it."""
 
 from bisect import bisect_right
+from collections import namedtuple
 from itertools import accumulate
-from math import ceil, sqrt
 
-ONE = 2**32
+from spec import maps, wire
+from spec.coding import ceil_div
+from spec.duty import ONE, Duty
+
 _WORD = 2**64
 _STEPS = (0x9E3779B97F4A7C15, 0x6A09E667F3BCC909, 0xBB67AE8584CAA73B)
+
+# `parents` is by rank, with None for the leader and for those that the shred does not reach.
+Tree = namedtuple("Tree", "head parents with_duty")
 
 
 def _mix(x, n):
@@ -20,97 +26,60 @@ def _scale(x, n):
     return x * n >> 64
 
 
-def _fill(total, tiers, limit, stake):
-    """Each rank's share of `total`, or None if the limits cannot hold it."""
-    share = [0] * len(stake)
-    for tier in tiers:
-        while tier:
-            weight = sum(stake[i] for i in tier)
-            capped = [i for i in tier if total * stake[i] >= limit[i] * weight]
-            if not capped:
-                for i, upto in zip(tier, accumulate(stake[i] for i in tier)):
-                    share[i] = total * upto // weight - total * (upto - stake[i]) // weight
-                return share
-            for i in capped:
-                share[i] = limit[i]
-                total -= limit[i]
-            tier = [i for i in tier if i not in capped]
-    return None if total > 0 else share
+def _holder(order, chances, point):
+    """The member whose stretch holds `point`, or None."""
+    at = bisect_right(list(accumulate(chances[i] for i in order)), point)
+    return order[at] if at < len(order) else None
 
 
 class Trees:
-    """The trees of one slot under one view. Members are named by rank."""
+    """The trees of one slot under one map, or under its default map. Members are named by rank."""
 
-    def __init__(self, rules, slot, down=(), audience=None, far=()):
-        self._rules, self._shortcut = rules, audience is not None
-        self.leader = rules.leader(slot)
-        self._others = [i for i in range(len(rules.members)) if i != self.leader]
-        self._able = [i for i in self._others if rules.members[i].stake]
-        self._order = [i for i in self._others if audience is None or i in audience]
-        able = [i for i in self._able if i in self._order]
-        tiers = [[i for i in able if i not in down and (i in far) == is_far] for is_far in (0, 1)]
-        tiers.append([i for i in able if i in down])
-        members, fanout = len(self._order), 0 if self._shortcut else rules.protocol["fanout"]
-        self._relays = min(len(able), max(fanout, ceil(sqrt(members))))
-        duty = self._relays and self._duty(tiers)
-        self.relay_chance, self.head_chance = duty or ([0] * len(rules.members),) * 2
-        self._relays = self._relays if duty else 0
-        self._hi, lo = divmod(rules.seed("kestrel turbine v1 trees", slot), _WORD)
-        for p in range(1, members):
-            q = _scale(_mix(lo, p), p + 1)
-            self._order[p], self._order[q] = self._order[q], self._order[p]
+    def __init__(self, rules, slot, relay_map=None):
+        self._rules, self.map = rules, relay_map or maps.default_map(rules)
+        self._slot, self.leader = slot, rules.leader(slot)
+        self.duty = Duty(rules, self.leader, self.map)
+        hi, lo = divmod(rules.seed("kestrel turbine v1 trees", slot), _WORD)
+        self._seed = _mix(hi, self.map.id)
+        order = [i for i in range(len(rules.members)) if i != self.leader]
+        for p in range(1, len(order)):
+            q = _scale(_mix(_mix(lo, self.map.id), p), p + 1)
+            order[p], order[q] = order[q], order[p]
+        self._order = sorted(
+            order, key=lambda i: 63 if self.map.zone(i) is None else self.map.zone(i)
+        )
 
-    def _budgets(self):
-        rules, most = self._rules, len(self._others) * ONE
-        stream = (rules.max_block_bytes // rules.set_bytes + 1) * sum(rules.coding) * 1452 * 8
-        per_mbit = rules.slot_ms * 10 * rules.protocol["link_cap_percent"] * ONE // stream
-        links = {i: rules.members[i].link_mbit for i in self._able}
-        budget = {i: max(1, min(most, m * per_mbit)) if m else most for i, m in links.items()}
-        needed, offered = most * 23 // 20, sum(budget.values())
-        return {i: b * needed // offered for i, b in budget.items()} if offered < needed else budget
-
-    def _duty(self, tiers):
-        """The relay and head chances, or None if a shortcut's audience cannot carry them."""
-        relays, leaves = self._relays, len(self._order) - self._relays
-        spread = leaves + 2 * relays if leaves > relays else leaves
-        stake = [member.stake for member in self._rules.members]
-        share = int(self._rules.protocol["duty_cap_percent"] / 100 * ONE)
-        share = max(share, 3 * ONE // 2 // len(self._able))
-        cap = min(ONE, share * len(self._others) // len(self._order))
-        budget = self._budgets()
-        while True:
-            limit = {
-                i: min(ONE, cap * relays, b * relays // spread if spread else ONE)
-                for i, b in budget.items()
-            }
-            if relay := _fill(relays * ONE, tiers, limit, stake):
-                limit = {
-                    i: min(cap, (b - relay[i] * leaves // relays) // relays)
-                    for i, b in budget.items()
-                }
-                if head := _fill(ONE, tiers, limit, stake):
-                    return relay, head
-            if self._shortcut:
-                return None
-            budget = {i: b + b // 8 + 1 for i, b in budget.items()}
-
-    def _holder(self, chances, point):
-        return self._order[bisect_right(list(accumulate(chances[i] for i in self._order)), point)]
-
-    def parents(self, number, index):
-        """Each member's parent in the tree of one shred; None for the leader and the unreached."""
-        parents = [None] * len(self._rules.members)
-        members, count = len(self._order), self._relays
-        if not count:
-            return [self.leader if i in self._order else None for i in range(len(parents))]
+    def tree(self, number, index):
         group = number // self._rules.protocol["sets_per_tree"]
-        draw = [(_mix(self._hi, 3 * group + c) + index * _STEPS[c]) % _WORD for c in range(3)]
-        head = self._holder(self.head_chance, draw[0] >> 32)
-        relays = [self._holder(self.relay_chance, (draw[1] >> 32) + j * ONE) for j in range(count)]
-        x = _scale(draw[2], members * count)
-        for place, member in enumerate(self._order):
-            turn = (place - x // count) % members
-            leaf_parent = relays[(turn * count + x % count) // members]
-            parents[member] = head if member in relays else leaf_parent
-        parents[head] = self.leader
-        return parents
+        draw = [(_mix(self._seed, 3 * group + c) + index * _STEPS[c]) % _WORD for c in range(3)]
+        drawn = _holder(self._order, self.duty.head_chance, draw[0] >> 32)
+        head = self.leader if drawn is None else drawn
+        parents, with_duty = [None] * len(self._rules.members), set()
+        for zone in self.duty.zones.values():
+            order, count = [i for i in self._order if i in zone.members], zone.relays
+            points = ((draw[1] >> 32) + j * ONE for j in range(count))
+            relays = [_holder(order, self.duty.relay_chance, point) for point in points]
+            with_duty.update(relays if zone.leaves else ())
+            x = _scale(draw[2], len(order) * count)
+            for place, member in enumerate(order):
+                turn = (place - x // count) % len(order)
+                leaf_parent = relays[(turn * count + x % count) // len(order)]
+                parents[member] = head if member in relays else leaf_parent
+        if drawn is not None:
+            parents[head] = self.leader
+            with_duty.add(head)
+        return Tree(head, parents, with_duty)
+
+    def hop(self, shred, rank):
+        """The kind and the body in which the member of this rank is to get a shred (R1)."""
+        if self.map.id == maps.ANCESTOR_WAVE:
+            return wire.ANCESTOR + self._slot - shred.header.slot, shred
+        is_whole = (
+            rank in self.tree(shred.header.number, shred.index).with_duty
+            or self.map.id in maps.LATER_WAVES
+            or shred.index % ceil_div(shred.header.k, 10) == 0
+            or not self._rules.protocol["bare_shreds"]
+        )
+        return (
+            (wire.TREE + self.map.id, shred) if is_whole else (wire.BARE + self.map.id, shred.bare)
+        )

@@ -1,19 +1,34 @@
 """Sections 5 and 6: datagrams, their tags, and messages."""
 
 import struct
+from collections import namedtuple
 
 from nacl import bindings
 
 from spec.cluster import kdf
-from spec.shreds import Malformed, Shred
+from spec.shreds import BareShred, Malformed, Shred
 
-MAX_DATAGRAM = 1452
-VIEWS = range(5)
-TREE, ANSWER, HALF_PROOF, MESSAGE = 0x00, 0x10, 0x11, 0x20
+VERSION, MAX_DATAGRAM = 2, 1452
+# The id of a relay map is added to the first two kinds, and an ancestor's age to the third.
+TREE, BARE, ANCESTOR = 0x00, 0x08, 0x40
+ANSWER, HALF_PROOF, PUSHED, MESSAGE = 0x10, 0x11, 0x12, 0x20
+WHOLE_IN_TREES, BARE_IN_TREES = range(TREE, TREE + 6), range(BARE, BARE + 2)
+IN_TREES, ANCESTORS = (*WHOLE_IN_TREES, *BARE_IN_TREES), range(ANCESTOR + 1, ANCESTOR + 64)
+WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, PUSHED, *ANCESTORS)
 (
-    PROBE, ALIVE, VIEW, ASK_SHREDS, ASK_HEADERS, ASK_TAIL,
-    ASK_STATUS, NOTHING, HEADERS, TIP, ASK_VIEW,
-) = range(1, 12)  # fmt: skip
+    PROBE, ALIVE, RELAY_MAP, ASK_SHREDS, ASK_HEADERS, ASK_TAIL,
+    ASK_STATUS, NOTHING, HEADERS, TIP, ASK_RELAY_MAP, ACK,
+) = range(1, 13)  # fmt: skip
+_UNKNOWN, _LONGEST_BITMAP = 255, 1280
+
+# There is a round trip, in ms, for each of 32 landmarks. What is unknown is None.
+Report = namedtuple("Report", "round_trips delivery declines suspects")
+Ack = namedtuple("Ack", "sets age", defaults=[0])
+
+
+def map_id(kind):
+    """The id of the relay map that a kind of `IN_TREES` names."""
+    return kind - (BARE if kind in BARE_IN_TREES else TREE)
 
 
 class Link:
@@ -30,21 +45,24 @@ class Link:
 
     def _tag(self, sender, kind, body):
         covered = body if kind == MESSAGE else body.digest
-        text = sender[:8] + covered + bytes([1, kind])
+        text = sender[:8] + covered + bytes([VERSION, kind])
         return bindings.crypto_shorthash_siphash24(text, self.pair_key)
 
     def seal(self, kind, body):
-        """The datagram that carries `body`: a Shred, or the bytes of a message."""
-        return bytes([1, kind]) + self.own[:8] + self._tag(self.own, kind, body) + bytes(body)
+        """The datagram that carries `body`: a Shred, a BareShred, or the bytes of a message."""
+        return bytes([VERSION, kind]) + self.own[:8] + self._tag(self.own, kind, body) + bytes(body)
 
     def open(self, datagram):
         """The kind and body of a datagram from the peer."""
-        if not 18 < len(datagram) <= MAX_DATAGRAM or datagram[0] != 1:
+        if not 18 < len(datagram) <= MAX_DATAGRAM or datagram[0] != VERSION:
             raise Malformed("a datagram of the wrong length or version")
-        kind = datagram[1]
-        if kind not in (*VIEWS, ANSWER, HALF_PROOF, MESSAGE):
+        kind, body = datagram[1], datagram[18:]
+        if kind in WHOLE:
+            body = Shred.parse(body)
+        elif kind in BARE_IN_TREES:
+            body = BareShred.parse(body)
+        elif kind != MESSAGE:
             raise Malformed(f"a datagram of unknown kind {kind}")
-        body = datagram[18:] if kind == MESSAGE else Shred.parse(datagram[18:])
         if datagram[2:18] != self.peer[:8] + self._tag(self.peer, kind, body):
             raise Malformed("a datagram with the wrong tag")
         return kind, body
@@ -62,7 +80,8 @@ def split_message(body):
     return body[0], int.from_bytes(body[1:9], "little"), body[9:]
 
 
-def bitmap(members, length):
+def bitmap(members, length=None):
+    length = max(members, default=-1) // 8 + 1 if length is None else length
     return sum(1 << member for member in members).to_bytes(length, "little")
 
 
@@ -75,20 +94,28 @@ def ask_shreds(slot, set_id, held, count):
     return u64(slot) + set_id + bitmap(held, 32) + bytes([count])
 
 
-def encode_view(down, audience, far):
-    down, audience, far = (bitmap(r, max(r, default=-1) // 8 + 1) for r in (down, audience, far))
-    return struct.pack("<H", len(down)) + down + struct.pack("<H", len(audience)) + audience + far
+def encode_report(report):
+    position = (_UNKNOWN if ms is None else min(254, ms // 2) for ms in report.round_trips)
+    delivery = _UNKNOWN if report.delivery is None else report.delivery
+    fixed = bytes(position).ljust(32, b"\xff") + bytes([delivery, report.declines])
+    return fixed + bitmap(report.suspects)
 
 
-def decode_view(view):
-    """The ranks that are down, those in the audience (None if it is no shortcut), and the far."""
-    parts = []
-    for _ in range(2):
-        end = 2 + int.from_bytes(view[:2], "little")
-        parts.append(view[2:end])
-        view = view[end:]
-    return bits(parts[0]), bits(parts[1]) if parts[1] else None, bits(view)
+def decode_report(data):
+    if not 34 <= len(data) <= 34 + _LONGEST_BITMAP or 100 < data[32] < _UNKNOWN or data[33] > 1:
+        raise Malformed("a malformed report")
+    round_trips = [None if byte == _UNKNOWN else 2 * byte for byte in data[:32]]
+    delivery = None if data[32] == _UNKNOWN else data[32]
+    return Report(round_trips, delivery, bool(data[33]), bits(data[34:]))
 
 
-def view_to_sign(cluster, slot, number, view):
-    return b"kestrel v1 view." + cluster + u64(slot) + bytes([number]) + view
+def encode_ack(ack):
+    first = min(set(range(len(ack.sets) + 1)) - set(ack.sets))
+    return struct.pack("<BH", ack.age, first) + bitmap([n - first for n in ack.sets if n > first])
+
+
+def decode_ack(data):
+    if not 3 <= len(data) <= 3 + _LONGEST_BITMAP or data[0] > 63:
+        raise Malformed("a malformed acknowledgement")
+    age, first = struct.unpack_from("<BH", data)
+    return Ack(set(range(first)) | {first + bit for bit in bits(data[3:])}, age)

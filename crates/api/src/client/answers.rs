@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, NotReady, SlotClock, Time};
+use kestrel_protocol::{BlockInfo, FirstWaveSummary, NotReady, SlotClock, Time};
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, SetId, Slot};
 use tonic::Status;
 
@@ -36,6 +36,7 @@ pub enum Event {
     Rooted(BlockRef),
     RootRefused(BlockRef),
     Pruned(BlockRef),
+    FirstWave(FirstWaveSummary),
     Sent(BlockRef),
     PublishFailed(Slot, String),
     Ready,
@@ -62,6 +63,7 @@ impl TryFrom<Kind> for Event {
             Kind::Rooted(block) => Self::Rooted(block.try_into()?),
             Kind::RootRefused(block) => Self::RootRefused(block.try_into()?),
             Kind::Pruned(block) => Self::Pruned(block.try_into()?),
+            Kind::FirstWave(wave) => Self::FirstWave(wave.into()),
             Kind::Sent(block) => Self::Sent(block.try_into()?),
             Kind::PublishFailed(failed) => Self::PublishFailed(Slot(failed.slot), failed.reason),
             Kind::Ready(_) => Self::Ready,
@@ -156,6 +158,7 @@ pub struct NodeStatus {
     pub epochs: Vec<Slot>,
     pub lost_epochs: Vec<Slot>,
     pub next_leader_slots: Vec<Slot>,
+    pub first_wave: Option<FirstWaveSummary>,
     pub counters: BTreeMap<String, u64>,
 }
 
@@ -187,6 +190,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             epochs: status.epochs.into_iter().map(Slot).collect(),
             lost_epochs: status.lost_epochs.into_iter().map(Slot).collect(),
             next_leader_slots: status.next_leader_slots.into_iter().map(Slot).collect(),
+            first_wave: status.first_wave.map(Into::into),
             counters: status.counters,
         })
     }

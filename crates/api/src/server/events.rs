@@ -23,6 +23,7 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         Event::Rooted(block) => Kind::Rooted(block.into()),
         Event::RootRefused(block) => Kind::RootRefused(block.into()),
         Event::Pruned(block) => Kind::Pruned(block.into()),
+        Event::FirstWave(wave) => Kind::FirstWave(wave.into()),
         Event::Sent(block) => Kind::Sent(block.into()),
         Event::PublishFailed(slot, why) => {
             Kind::PublishFailed(PublishFailed { slot: slot.0, reason: why.to_string() })

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kestrel_node::{Histogram, Stats, Status};
-use kestrel_protocol::Event;
+use kestrel_protocol::{Event, FirstWaveSummary};
 use kestrel_shred::BlockRef;
 use prometheus::TextEncoder;
 use prometheus::proto::{self as model, Metric, MetricFamily, MetricType};
@@ -93,7 +93,8 @@ pub(super) fn page(status: &Status, stats: &Stats, event_counts: &EventCounts) -
         "Always 1; the labels give the node's key and version.",
         [identity],
     ));
-    for (name, help, value) in gauges(status, stats) {
+    let first_wave = stats.first_wave.iter().flat_map(first_wave_gauges);
+    for (name, help, value) in gauges(status, stats).into_iter().chain(first_wave) {
         families.push(family(name, help, [gauge(value)]));
     }
     for (name, help, times) in [
@@ -140,6 +141,22 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ),
         ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
+    ]
+}
+
+/// These gauges are absent until the node has sent or received a first wave.
+fn first_wave_gauges(wave: &FirstWaveSummary) -> [(&'static str, &'static str, f64); 5] {
+    let own_zone_size = wave.own_zone.map_or(0, |zone| wave.zone_sizes[zone]);
+    [
+        ("first_wave_slot", "The slot of the latest first wave seen here.", wave.slot.0 as f64),
+        ("first_wave_rate", "The shreds that it sent for each data shred.", wave.rate()),
+        ("first_wave_zones", "The number of its zones.", wave.zone_sizes.len() as f64),
+        (
+            "first_wave_own_zone_size",
+            "The recipients in this node's zone; 0 if this node led or was left out.",
+            own_zone_size as f64,
+        ),
+        ("first_wave_has_duty", "1 if it made this node a head or a relay.", wave.has_duty.into()),
     ]
 }
 

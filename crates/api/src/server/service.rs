@@ -178,6 +178,7 @@ impl Turbine for Service {
             version: env!("CARGO_PKG_VERSION").into(),
             next_leader_slots: status.next_leader_slots.iter().map(|slot| slot.0).collect(),
             address: status.address.to_string(),
+            first_wave: stats.first_wave.map(Into::into),
         }))
     }
 

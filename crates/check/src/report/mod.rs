@@ -138,7 +138,7 @@ pub struct Costs {
 }
 
 /// One measured block.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct BlockReport {
     /// The block's slot.
     pub slot: Slot,
@@ -152,6 +152,13 @@ pub struct BlockReport {
     pub within_bounds: bool,
     /// The share of its pairs that were on time.
     pub on_time: f64,
+    /// How many shreds of each full set its first wave sent. This and the next two are `None` if
+    /// the leader never finished that wave.
+    pub shreds_per_set: Option<usize>,
+    /// The same, for each data shred.
+    pub rate: Option<f64>,
+    /// The number of recipients in each of the first wave's zones.
+    pub zone_sizes: Option<Vec<usize>>,
     /// How many of its pairs the first wave alone did not complete.
     pub later_wave_pairs: usize,
     /// The 99th percentile of the wait after the last byte.

@@ -74,12 +74,22 @@ impl Report {
         )?;
         let prompt = percent(self.worst_block_within_1s_of_last_byte);
         writeln!(f, "              {prompt} for the worst block, when timed from its last byte")?;
+        self.write_first_waves(f)?;
         let Self { later_wave_pairs, repaired, reported_missing, .. } = self;
         writeln!(
             f,
             "fallbacks     {later_wave_pairs} pairs needed a later wave, {repaired} needed repair, \
              {reported_missing} were reported missing"
         )
+    }
+
+    fn write_first_waves(&self, f: &mut Formatter<'_>) -> Result {
+        let blocks = self.per_block.iter();
+        let rates = range(blocks.clone().filter_map(|block| block.rate), 2);
+        let zones = range(blocks.filter_map(|it| Some(it.zone_sizes.as_ref()?.len() as f64)), 0);
+        let (Some(rates), Some(zones)) = (rates, zones) else { return Ok(()) };
+        let noun = if zones == "1" { "zone" } else { "zones" };
+        writeln!(f, "first wave    {rates} shreds for each data shred, in {zones} {noun}")
     }
 
     fn write_figures(&self, f: &mut Formatter<'_>) -> Result {
@@ -170,6 +180,13 @@ impl Display for Finding {
         }
         f.write_str(&self.why)
     }
+}
+
+/// Formats the least and the greatest of `values`, or just one number if they are the same.
+fn range(values: impl Iterator<Item = f64> + Clone, decimals: usize) -> Option<String> {
+    let ends = [values.clone().reduce(f64::min)?, values.reduce(f64::max)?];
+    let [least, most] = ends.map(|value| format!("{value:.decimals$}"));
+    Some(if least == most { least } else { format!("{least} to {most}") })
 }
 
 /// Formats a share as a percentage. It rounds down, so that only a share of exactly 1 reads as

@@ -2,6 +2,7 @@
 //! naming a block.
 
 mod add_epoch;
+mod first_wave;
 mod forks;
 mod get;
 mod proofs;

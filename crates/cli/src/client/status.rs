@@ -10,7 +10,7 @@ use kestrel_shred::Slot;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::{Connection, in_full, or_genesis};
+use super::{Connection, first_wave, in_full, or_genesis};
 use crate::Outcome;
 
 /// Describe a running node.
@@ -61,6 +61,10 @@ fn as_text(status: &NodeStatus) -> String {
         [] => list(&status.epochs),
         lost => format!("{}; lost, and to be added again: {}", list(&status.epochs), list(lost)),
     };
+    let wave = status.first_wave.as_ref().map_or("none yet".into(), |wave| {
+        let (whole, own) = (first_wave::as_text(wave), first_wave::own_part(wave));
+        format!("in slot {}, {whole}; {own}", wave.slot)
+    });
     let rows = [
         ("state", state),
         ("key", status.key.to_string()),
@@ -72,6 +76,7 @@ fn as_text(status: &NodeStatus) -> String {
         ("tip", or_genesis(status.tip)),
         ("root", or_genesis(status.root)),
         ("leads", list(&status.next_leader_slots)),
+        ("wave", wave),
         ("epochs", epochs),
         ("version", status.version.clone()),
     ];
@@ -93,6 +98,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "tip": status.tip.map(in_full),
         "root": status.root.map(in_full),
         "next_leader_slots": status.next_leader_slots,
+        "first_wave": status.first_wave.as_ref().map(first_wave::as_json),
         "epochs": status.epochs,
         "lost_epochs": status.lost_epochs,
         "version": status.version,

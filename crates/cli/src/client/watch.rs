@@ -8,7 +8,7 @@ use kestrel_protocol::{SlotClock, Time};
 use kestrel_shred::{BlockRef, Slot};
 use serde_json::json;
 
-use super::{Connection, in_full, or_genesis};
+use super::{Connection, first_wave, in_full, or_genesis};
 use crate::Outcome;
 
 /// Print a node's events as they happen.
@@ -58,6 +58,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::Rooted(it) => block("rooted", it),
         Event::RootRefused(it) => block("root_refused", it),
         Event::Pruned(it) => block("pruned", it),
+        Event::FirstWave(wave) => slot("first_wave", &wave.slot),
         Event::Sent(it) => block("sent", it),
         Event::Missing(it) => slot("missing", it),
         Event::Invalid(it) => slot("invalid", it),
@@ -90,6 +91,7 @@ fn as_text(timed: &TimedEvent, clock: &SlotClock) -> String {
             detail + if *repaired { ", repaired" } else { "" }
         }
         Event::Equivocation(proof) => format!(": {}", proof.conflict()),
+        Event::FirstWave(wave) => format!(": {}", first_wave::as_text(wave)),
         Event::PublishFailed(_, reason) => format!(": {reason}"),
         Event::NotReady(why) => why.to_string(),
         _ => String::new(),
@@ -109,6 +111,7 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
             })
         }
         Event::Equivocation(proof) => json!({ "proof": hex::encode(proof.to_bytes()) }),
+        Event::FirstWave(wave) => first_wave::as_json(wave),
         Event::PublishFailed(_, reason) => json!({ "reason": reason }),
         Event::NotReady(why) => json!({ "reason": why.to_string() }),
         _ => json!({}),

@@ -101,7 +101,8 @@ impl Prober<'_> {
 
     async fn ask(&self) {
         for peer in self.silent() {
-            let probe = self.auth.seal(peer.index, Message::Probe(Nonce::at(now())).encode());
+            let probe = Message::Probe(Nonce::at(now()), Default::default());
+            let probe = self.auth.seal(peer.index, probe.encode());
             // A failure to send is ignored, because that peer will be reported as silent.
             let _ = self.socket.send_to(&probe.to_bytes(), peer.address).await;
         }
@@ -123,10 +124,10 @@ impl Prober<'_> {
 
     fn note(&mut self, from: ValidatorIndex, message: Message) {
         match message {
-            Message::Alive(asked, _) => _ = self.round_trips.insert(from, now() - asked.time()),
+            Message::Alive(asked, ..) => _ = self.round_trips.insert(from, now() - asked.time()),
             // Peers send requests to every member now and then, and a request's nonce is the time
             // on its sender's clock.
-            Message::Probe(sent) | Message::Request(sent, _) => {
+            Message::Probe(sent, _) | Message::Request(sent, _) => {
                 let sent = sent.time();
                 self.clocks.insert(from, (sent, now()));
             }

@@ -15,8 +15,8 @@ use crate::Outcome;
 ///
 /// The result is compared with the node's floor: the system calls, coding and hashing that no node
 /// can avoid. The benchmark takes about two minutes, and needs a quiet machine with 8 cores or
-/// more. It exits with 1 if the node fails to complete a block or to relay its shreds. A missed
-/// target is only shown.
+/// more. It exits with 1 if the node fails to complete or acknowledge a block, or to relay its
+/// shreds. A missed target is only shown.
 #[derive(clap::Args)]
 pub struct Args {
     /// Print the figures as one JSON object
@@ -28,6 +28,9 @@ pub struct Args {
     /// The number of 8 MB blocks in each trial
     #[arg(long, default_value_t = 25, value_parser = value_parser!(u64).range(1..=250))]
     slots: u64,
+    /// The share of packets that each hop loses, from 0 to 0.5. Leaders choose their rate by it
+    #[arg(long, default_value_t = 0.15, value_parser = parse_loss)]
+    loss: f64,
     /// Change a protocol setting, as in `sets_per_tree=4`
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
@@ -39,6 +42,11 @@ pub struct Args {
     dir: PathBuf,
 }
 
+fn parse_loss(text: &str) -> Result<f64, &'static str> {
+    let loss = text.parse().ok().filter(|loss| (0.0..=0.5).contains(loss));
+    loss.ok_or("expected a share from 0 to 0.5, as in 0.01 for 1%")
+}
+
 pub fn run(args: Args) -> Outcome {
     let settings = args.settings.join("\n").parse().context("--set takes KEY=VALUE, as in TOML")?;
     let options = Options {
@@ -46,6 +54,7 @@ pub fn run(args: Args) -> Outcome {
         dir: std::path::absolute(args.dir)?,
         validators: args.nodes.into(),
         blocks: args.slots,
+        loss: args.loss,
         settings: Settings::from_table(settings)?,
         seek_rate: !args.no_rate,
     };

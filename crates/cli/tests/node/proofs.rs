@@ -29,7 +29,7 @@ async fn a_leader_that_signs_twice_is_reported_with_a_proof_that_checks_offline(
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let proof = eventually(async || {
         for shred in two_versions(&cluster, &leader, own_slot(&clients[0]).await) {
-            let packet = auth.seal(victim, Body::Shred(Route::Tree(RelayMapId::default()), shred));
+            let packet = auth.seal(victim, Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred));
             socket.send_to(&packet.to_bytes(), cluster.address(victim, Time(0))).unwrap();
         }
         clients[2].proofs(Slot(0)).await.unwrap().into_iter().next()

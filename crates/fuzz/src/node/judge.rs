@@ -5,14 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    BlockInfo, Body, Event, MAX_DATAGRAM_BYTES, Recovered, RelayMapId, Route, Time, Transmit,
-    ValidatorIndex, Write,
+    BlockInfo, Body, Event, MAX_DATAGRAM_BYTES, Message, Recovered, RelayMap, RelayMapId, Route,
+    Time, Transmit, ValidatorIndex, Write,
 };
-use kestrel_shred::{BlockRef, CodedSet, Header, SetId, SignedHeader, Slot};
+use kestrel_shred::{BareShred, BlockRef, CodedSet, Header, SetId, SignedHeader, Slot};
 use kestrel_store::Reader;
 
 use crate::cast::{CLUSTER, ID, leader};
 use crate::pick;
+
+const MAX_ACKS_PER_SLOT: usize = 10;
 
 #[derive(Default)]
 pub struct Judge {
@@ -20,6 +22,8 @@ pub struct Judge {
     pub sets: Vec<Rc<CodedSet>>,
     /// The headers that their slot's true leader signed.
     genuine: BTreeMap<SetId, SignedHeader>,
+    /// The waves for which a leader has signed a map that has heads send twice to relays.
+    sent_twice: BTreeSet<(Slot, RelayMapId)>,
     /// Slots that the node has recorded as its own.
     led: BTreeSet<Slot>,
     /// The blocks that the store has confirmed as rooted. `damaged` has the slots whose stored
@@ -32,7 +36,9 @@ pub struct Judge {
 /// What the node has done since it was last started.
 #[derive(Default)]
 struct ProcessState {
-    relayed: BTreeSet<(Slot, u16, u8, RelayMapId, ValidatorIndex)>,
+    /// How often each shred has been sent to each peer in each wave.
+    relayed: BTreeMap<(Slot, u16, u8, RelayMapId, ValidatorIndex), usize>,
+    acks_sent: BTreeMap<Slot, usize>,
     completed: BTreeMap<BlockRef, BlockInfo>,
     root: Option<BlockRef>,
 }
@@ -47,6 +53,12 @@ impl Judge {
             self.genuine.insert(set.header().id(), *set.header());
         }
         self.sets.push(set.into());
+    }
+
+    pub fn signed_map(&mut self, slot: Slot, id: RelayMapId, map: &RelayMap) {
+        if map.shape.twice_to_relays {
+            self.sent_twice.insert((slot, id));
+        }
     }
 
     /// Picks one of the blocks that have been made, counting back from the newest.
@@ -94,20 +106,46 @@ impl Judge {
     }
 
     pub fn sent(&mut self, now: Time, Transmit { to, packet, .. }: &Transmit) {
-        assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES && *to != ValidatorIndex(0));
-        let Body::Shred(route, shred) = &packet.body else { return };
-        let header = shred.signed_header();
-        self.check_header(header);
-        match *route {
-            Route::Tree(_) if leads(header.slot) => {
-                assert!(now >= CLUSTER.clock().start(header.slot), "L1: signed early");
+        assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
+        assert_ne!(*to, ValidatorIndex(0), "sent to itself: {packet:?}");
+        let (header, index, route) = match &packet.body {
+            Body::Shred(route, shred) => (*shred.signed_header(), shred.index(), *route),
+            Body::Bare(map, shred) => {
+                (self.header_of(shred), shred.place().index, Route::Tree(*map))
             }
-            Route::Tree(map) => {
-                let hop = (header.slot, header.number, shred.index(), map, *to);
-                assert!(is_within_rule(header), "I2: relayed a set outside the rule");
-                assert!(self.process.relayed.insert(hop), "R2: relayed twice: {hop:?}");
+            Body::Message(bytes) => return self.sent_message(*to, bytes),
+        };
+        self.check_header(&header);
+        match route.wave(header.slot) {
+            Some((slot, _)) if leads(slot) => {
+                assert!(now >= CLUSTER.clock().start(slot), "L1: signed early");
             }
-            Route::Repair | Route::Evidence => {}
+            Some((slot, map)) => {
+                assert!(is_within_rule(&header), "I2: relayed a set outside the rule");
+                let hop = (slot, header.number, index, map, *to);
+                let allowed = 1 + usize::from(self.sent_twice.contains(&(slot, map)));
+                let copies = self.process.relayed.entry(hop).or_default();
+                *copies += 1;
+                assert!(*copies <= allowed, "R2: relayed twice: {hop:?}");
+            }
+            None => assert!(route != Route::Pushed || leads(header.slot), "L3: not its own block"),
+        }
+    }
+
+    /// The header of the set that a bare shred names. This asserts that the payload is that set's.
+    fn header_of(&self, shred: &BareShred) -> SignedHeader {
+        let place = shred.place();
+        let set = self.chain(place.set).next().expect("I2: sent a bare shred of no set");
+        assert!(set.payload(place.index)[..] == shred.payload()[..], "I2: sent a false payload");
+        *set.header()
+    }
+
+    fn sent_message(&mut self, to: ValidatorIndex, bytes: &[u8]) {
+        if let Ok(Message::Ack(slot, _)) = Message::parse(bytes) {
+            let sent = self.process.acks_sent.entry(slot).or_default();
+            *sent += 1;
+            assert!(*sent <= MAX_ACKS_PER_SLOT, "A1: too many acknowledgements of slot {slot}");
+            assert_eq!(to, CLUSTER.leader(slot), "A1: acknowledged to another than the leader");
         }
     }
 
@@ -135,7 +173,7 @@ impl Judge {
             Write::Lead(slot) if succeeded => _ = self.led.insert(*slot),
             // The relay trees of the epoch's slots have changed, so the node may rightly relay
             // their shreds again.
-            Write::Epoch(spec) => self.process.relayed.retain(|hop| hop.0 < spec.first_slot),
+            Write::Epoch(spec) => self.process.relayed.retain(|hop, _| hop.0 < spec.first_slot),
             _ => {}
         }
     }

@@ -7,8 +7,10 @@
 mod judge;
 mod peers;
 mod rig;
+mod waves;
 
 use arbitrary::Arbitrary;
+use kestrel_protocol::Counters;
 use kestrel_shred::Slot;
 
 use self::peers::{PeerAction, Peers};
@@ -64,11 +66,17 @@ enum Step {
 
 /// Plays the steps that `input` encodes.
 pub fn protocol(input: &[u8]) {
+    protocol_counters(input);
+}
+
+/// Plays `input` as [`protocol`] does. The counters of the node's last process show what it reached.
+pub fn protocol_counters(input: &[u8]) -> Counters {
     let (mut rig, mut peers) = (Rig::new(), Peers::default());
     for step in script::<Step>(input, 100) {
         play(step, &mut rig, &mut peers);
         rig.drain();
     }
+    rig.node.counters().clone()
 }
 
 fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
@@ -114,6 +122,11 @@ fn grow(len: u16, rig: &mut Rig, peers: &mut Peers) {
         play(step, rig, peers);
         rig.drain();
     }
+}
+
+/// The positions of the bits that are set in `byte`.
+fn bits(byte: u8) -> impl Iterator<Item = u8> {
+    (0..8).filter(move |bit| byte >> bit & 1 == 1)
 }
 
 fn ms(millis: u64) -> std::time::Duration {

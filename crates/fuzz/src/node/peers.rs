@@ -3,14 +3,15 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Body, Message, Nonce, RelayMap, RelayMapId, Request, Route, ShredBitmap, SignedRelayMap,
-    SlotTrees, Time, ValidatorIndex,
+    Ack, Body, LANDMARKS, Message, Nonce, Position, Probe, RelayMap, RelayMapId, Report, Request,
+    Route, ShredBitmap, Time, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
-use super::ms;
 use super::rig::Rig;
-use crate::cast::{self, AUTHENTICATORS, CLUSTER, ID, KEYS, STAKES};
+use super::waves::{AnyMap, Burst, SignedMaps, relay_map_id, route_of_wave};
+use super::{bits, ms};
+use crate::cast::{self, CLUSTER, ID, KEYS, STAKES};
 use crate::pick;
 
 #[derive(Arbitrary, Debug)]
@@ -34,12 +35,17 @@ pub enum PeerAction {
         which: u8,
         route: u8,
     },
+    Burst(Burst),
     RelayMap {
         slot: i8,
         number: u8,
-        down: u8,
-        far: u8,
-        shortcut: bool,
+        map: AnyMap,
+    },
+    /// Acknowledges the sets whose bits are set in `sets`.
+    Ack {
+        slot: i8,
+        sets: u8,
+        lacking_ancestor: Option<u8>,
     },
     Request {
         age: i16,
@@ -51,7 +57,7 @@ pub enum PeerAction {
         to: u8,
         reply: Reply,
     },
-    /// A message with arbitrary bytes, or an [`Alteration`] if the bytes encode one.
+    /// A message with arbitrary bytes.
     Raw(Vec<u8>),
     Replay(u8),
 }
@@ -70,7 +76,7 @@ pub enum Mutation {
 
 #[derive(Arbitrary, Debug)]
 pub enum Question {
-    Probe,
+    Probe { wants_report: bool },
     Shreds { held: u8, count: u8 },
     Headers { oldest: u8 },
     Tail,
@@ -82,57 +88,23 @@ pub enum Question {
 pub enum Reply {
     Honest,
     Nothing,
-    Alive(u16),
+    Alive { knows_challenge: bool, report: AnyReport },
     Headers(u8),
     Tip { block: u8, slot: Option<u64> },
 }
 
-/// Sends one shred of a set from its parent, and then the rest of the set in one batch, with a byte
-/// changed in some of them. This is the only way to get a false shred into deferred verification,
-/// and it works only in an epoch that makes the node a leaf. The corpus input `a1d8a6aa` starts
-/// with such an epoch.
-struct Alteration {
-    set: u8,
-    /// A bitmap of the indices of the shreds that are changed.
-    which: u8,
-    at: usize,
-    flip: u8,
-}
-
-impl Alteration {
-    /// Decodes an alteration from bytes that start with 128 or more, as no message does. It is
-    /// encoded this way because a new variant of [`PeerAction`] would change the meaning of the
-    /// corpus's inputs.
-    fn parse(bytes: &[u8]) -> Option<Self> {
-        let &[high @ 128..=255, set, which, low, flip] = bytes.first_chunk()? else { return None };
-        Some(Self { set, which, at: u16::from_le_bytes([low, high % 8]).into(), flip })
-    }
-
-    fn apply(self, rig: &mut Rig) {
-        let Some(set) = pick(&rig.judge.sets, self.set) else { return };
-        let (header, node) = (set.header(), ValidatorIndex(0));
-        let slot_trees = SlotTrees::new(rig.node.cluster(), header.slot, &RelayMap::default());
-        let datagram = |index: u8| {
-            let parent = slot_trees.tree(header.number, index).parent(node)?;
-            let body = Body::Shred(Route::Tree(relay_map_id(0)), set.shred(index).into());
-            let mut bytes = AUTHENTICATORS[parent.get()].seal(node, body).to_bytes();
-            if bits(self.which).any(|bit| bit == usize::from(index)) {
-                let at = self.at % bytes.len();
-                bytes[at] ^= self.flip;
-            }
-            Some(bytes)
-        };
-        let datagrams = Vec::from_iter(header.shape.indices().filter_map(datagram));
-        let datagrams = Vec::from_iter(datagrams.iter().map(Vec::as_slice));
-        let (first, rest) = datagrams.split_at(datagrams.len().min(1));
-        rig.receive(first);
-        rig.receive(rest);
-    }
+#[derive(Arbitrary, Debug)]
+pub struct AnyReport {
+    round_trips: u8,
+    delivery_percent: u8,
+    suspects: u8,
+    declines_waves: bool,
 }
 
 #[derive(Default)]
 pub struct Peers {
     sent: Vec<(ValidatorIndex, Body)>,
+    maps: SignedMaps,
 }
 
 /// The slot that is `offset` slots, modulo 20, from the current one.
@@ -147,14 +119,6 @@ fn signer(slot: Slot) -> (&'static SecretKey, bool) {
     (&KEYS[leader.max(1)], leader != 0)
 }
 
-fn relay_map_id(number: u8) -> RelayMapId {
-    RelayMapId::new(number % RelayMapId::COUNT as u8).unwrap()
-}
-
-fn bits(byte: u8) -> impl Iterator<Item = usize> {
-    (0..8).filter(move |bit| byte >> bit & 1 == 1)
-}
-
 impl Peers {
     pub fn act(&mut self, rig: &mut Rig, from: u8, action: PeerAction) {
         let mut from = ValidatorIndex(u32::from(from) % (STAKES.len() as u32 - 1) + 1);
@@ -165,21 +129,25 @@ impl Peers {
             }
             PeerAction::Mutation { set, mutation } => return mutation.apply(rig, set),
             PeerAction::Shreds { set, which, route } => {
-                let route = match route % 7 {
-                    5 => Route::Repair,
-                    6 => Route::Evidence,
-                    map => Route::Tree(relay_map_id(map)),
+                let route = match route % 16 {
+                    13 => Route::Pushed,
+                    14 => Route::Repair,
+                    15 => Route::Evidence,
+                    wave => route_of_wave(wave),
                 };
                 let Some(set) = pick(&rig.judge.sets, set) else { return };
-                let indices = bits(which).filter(|&index| index < set.header().shape.total());
-                indices.map(|index| Body::Shred(route, set.shred(index as u8).into())).collect()
+                let total = set.header().shape.total();
+                let indices = bits(which).filter(|&index| usize::from(index) < total);
+                indices.map(|index| Body::Shred(route, set.shred(index).into())).collect()
             }
-            PeerAction::RelayMap { slot, number, down, far, shortcut } => {
-                let make = if shortcut { RelayMap::shortcut } else { RelayMap::new };
-                let (slot, map) = (slot_near(rig.now, slot), make(bits(down), bits(far)));
-                let signed =
-                    SignedRelayMap::new(ID, signer(slot).0, slot, relay_map_id(number), map);
-                vec![Message::RelayMap(signed).encode()]
+            PeerAction::Burst(burst) => return burst.send(rig, &self.maps, from),
+            PeerAction::RelayMap { slot, number, map } => {
+                self.sign_map(rig, slot_near(rig.now, slot), number, map.into())
+            }
+            PeerAction::Ack { slot, sets, lacking_ancestor } => {
+                let mut ack = Ack::new(bits(sets).map(u16::from));
+                ack.lacking_ancestor = lacking_ancestor;
+                vec![Message::Ack(slot_near(rig.now, slot), ack).encode()]
             }
             PeerAction::Request { age, set, ask } => {
                 let Some(set) = pick(&rig.judge.sets, set) else { return };
@@ -191,10 +159,7 @@ impl Peers {
                 from = *asked;
                 reply.to(rig, request)
             }
-            PeerAction::Raw(bytes) => match Alteration::parse(&bytes) {
-                Some(alteration) => return alteration.apply(rig),
-                None => vec![Body::Message(bytes.into())],
-            },
+            PeerAction::Raw(bytes) => vec![Body::Message(bytes.into())],
             PeerAction::Replay(back) => {
                 let Some((sender, body)) = pick(&self.sent, back) else { return };
                 from = *sender;
@@ -202,6 +167,17 @@ impl Peers {
             }
         };
         self.send(rig, from, bodies);
+    }
+
+    fn sign_map(&mut self, rig: &mut Rig, slot: Slot, number: u8, map: RelayMap) -> Vec<Body> {
+        let (id, (key, is_leader)) = (relay_map_id(number), signer(slot));
+        let parts = map.sign(ID, key, slot, id);
+        // The default map is never announced, so the node refuses one that is.
+        if is_leader && id != RelayMapId::DEFAULT {
+            rig.judge.signed_map(slot, id, &map);
+            self.maps.entry((slot, id)).or_insert(map);
+        }
+        parts.into_iter().map(|part| Message::RelayMap(part).encode()).collect()
     }
 
     pub fn help(&mut self, rig: &mut Rig) {
@@ -261,7 +237,10 @@ impl Question {
         let (slot, set) = (set.header().slot, set.header().id());
         let low = |slot: u8| Slot(slot.into());
         let ask = match self {
-            Self::Probe => return Message::Probe(nonce),
+            Self::Probe { wants_report } => {
+                let report_for = wants_report.then_some(slot);
+                return Message::Probe(nonce, Probe { challenge: 1, report_for });
+            }
             Self::Shreds { held, count } => {
                 Request::Shreds { slot, set, held: ShredBitmap([held; 32]), count }
             }
@@ -277,13 +256,24 @@ impl Question {
 }
 
 impl Reply {
+    fn answer_probe(self, nonce: Nonce, probe: &Probe) -> Message {
+        let Self::Alive { knows_challenge, report } = self else {
+            return Message::Alive(nonce, probe.challenge, None);
+        };
+        let AnyReport { round_trips, delivery_percent, suspects, declines_waves } = report;
+        let report = Report {
+            declines_waves,
+            position: Position([round_trips; LANDMARKS]),
+            delivery_percent: Some(delivery_percent).filter(|&percent| percent <= 100),
+            suspects: bits(suspects).map(usize::from).collect(),
+        };
+        Message::Alive(nonce, probe.challenge ^ u64::from(!knows_challenge), Some(report))
+    }
+
     fn to(self, rig: &Rig, request: &Message) -> Vec<Body> {
         let (nonce, ask) = match request {
             Message::Request(nonce, ask) => (*nonce, ask),
-            Message::Probe(nonce) => {
-                let remoteness = if let Self::Alive(remoteness) = self { remoteness } else { 0 };
-                return vec![Message::Alive(*nonce, remoteness).encode()];
-            }
+            Message::Probe(nonce, probe) => return vec![self.answer_probe(*nonce, probe).encode()],
             _ => return Vec::new(),
         };
         let judge = &rig.judge;
@@ -303,7 +293,7 @@ impl Reply {
             }
             (Self::Honest, Request::Headers { set, .. }) => headers(*set),
             (Self::Honest, Request::Status { .. }) => Message::Tip(nonce, rig.node.tip(), true),
-            (Self::Honest | Self::Nothing | Self::Alive(_), _) => Message::Nothing(nonce),
+            (Self::Honest | Self::Nothing | Self::Alive { .. }, _) => Message::Nothing(nonce),
             (Self::Headers(set), _) => {
                 headers(pick(&judge.sets, set).map(|set| set.header().id()).unwrap_or_default())
             }

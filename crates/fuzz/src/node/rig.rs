@@ -152,7 +152,7 @@ impl Rig {
             self.judge.sent(self.now, &transmit);
             if let Body::Message(bytes) = transmit.packet.body {
                 let message = Message::parse(&bytes).expect("a node's own messages parse");
-                if matches!(message, Message::Request(..) | Message::Probe(_)) {
+                if matches!(message, Message::Request(..) | Message::Probe(..)) {
                     self.heard.push((transmit.to, message));
                 }
             }

@@ -82,6 +82,7 @@ fn slot_of(event: &Event) -> Option<Slot> {
         | Event::Pruned(block)
         | Event::Voided(block)
         | Event::Sent(block) => Some(block.slot),
+        Event::FirstWave(ref wave) => Some(wave.slot),
         Event::Equivocation(_) | Event::ProofVoided(_) => None,
         // The rest are about the node, not about a slot.
         _ => None,

@@ -241,6 +241,7 @@ impl Driver {
     fn snapshot_stats(&self) -> Stats {
         let mut stats = self.stats.clone();
         stats.protocol = self.protocol.counters().clone();
+        stats.first_wave = self.protocol.latest_first_wave().cloned();
         let junk = self.flood_filter.dropped();
         junk.outcomes.iter().for_each(|(outcome, n)| stats.protocol.add(outcome, n as usize));
         stats.network = NetworkStats {

@@ -54,10 +54,7 @@ impl Datagram {
 
     fn append_to(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Packet(packet) => {
-                out.extend_from_slice(&packet.envelope());
-                out.extend_from_slice(packet.body.as_bytes());
-            }
+            Self::Packet(packet) => packet.write_to(out),
             Self::Raw(bytes) => out.extend_from_slice(bytes),
         }
     }

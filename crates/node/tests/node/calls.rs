@@ -30,7 +30,9 @@ fn blocks_of_any_size_reach_every_node() {
 
 #[test]
 fn blocks_reach_every_node_without_offloads_or_send_threads() {
-    let rig = Rig::new(4);
+    let mut rig = Rig::new(4);
+    // The leader sends every shred, which is enough that it would use both if it were allowed to.
+    rig.file.protocol.shreds_per_set = 256;
     let nodes = Vec::from_iter((0..4).map(|index| {
         let mut config = rig.config(index);
         (config.offloads, config.max_send_threads) = (false, 0);

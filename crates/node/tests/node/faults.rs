@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
-use kestrel_node::protocol::{Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex};
+use kestrel_node::protocol::{
+    Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex, WIRE_VERSION,
+};
 use kestrel_node::shred::Shredder;
 use kestrel_node::store::{Access, Disk, DiskFile, OsDisk, Reader};
 use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
@@ -70,7 +72,7 @@ fn datagrams_of_any_length_are_counted_and_do_no_harm() {
     let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
     let lengths = [0, 1, 17, 1452, 1453, 9000];
     for len in lengths {
-        stranger.send_to(&vec![1; len], node.address()).unwrap();
+        stranger.send_to(&vec![WIRE_VERSION; len], node.address()).unwrap();
     }
     run(async {
         while node.stats().await?.protocol[Counter::PacketMalformed] < lengths.len() as u64 {

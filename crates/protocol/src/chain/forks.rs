@@ -133,6 +133,12 @@ impl Forks {
         Trace::Connected
     }
 
+    /// The ancestor of a held `block` that is in `slot`, if it has one that is held or is the root.
+    pub(crate) fn ancestor_in(&self, block: BlockRef, slot: Slot) -> Option<BlockRef> {
+        let mut line = std::iter::successors(Some(block), |it| self.blocks.get(it)?.info.parent);
+        line.find(|it| it.slot == slot).filter(|&it| self.holds(it) || self.root == Some(it))
+    }
+
     /// Whether no child of `parent` can ever be rooted.
     pub(crate) fn is_dead_end(&self, parent: Option<BlockRef>) -> bool {
         parent.map_or(self.root.is_some(), |parent| self.trace(parent) == Trace::Lost)

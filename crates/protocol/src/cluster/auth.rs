@@ -105,10 +105,7 @@ impl Authenticator {
 fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
     let mut mac = SipHasher24::new_with_key(key);
     mac.write(&sender.0.to_le_bytes());
-    mac.write(match body {
-        Body::Shred(_, shred) => shred.digest(),
-        Body::Message(bytes) => bytes,
-    });
+    mac.write(body.covered());
     mac.write(&[WIRE_VERSION, body.kind()]);
     mac.finish()
 }

@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use kestrel_shred::{ClusterId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::feedback::LANDMARKS;
+
 /// A validator's position in the validator file. Validators that join later are numbered on, in
 /// order of joining.
 ///
@@ -153,6 +155,10 @@ pub struct Epoch {
     /// By rank: the stake of this member and all before it.
     stake_so_far: Vec<u128>,
     leaders: Vec<ValidatorIndex>,
+    landmarks: Vec<ValidatorIndex>,
+    /// In Mbit/s, with `u32::MAX` for a link that is not limited.
+    common_link: u32,
+    fastest_credible_link: u32,
 }
 
 impl Epoch {
@@ -179,7 +185,54 @@ impl Epoch {
         let stake_so_far = stake_so_far.collect();
         assert!(members.first().is_some_and(|member| member.stake > 0), "the epoch has no stake");
         let leaders = spec.leaders.iter().map(index_of).collect();
-        Self { spec, members, ranks, stake_so_far, leaders }
+        let (common_link, fastest_credible_link) = typical_links(&members);
+        let landmarks = Vec::new();
+        let epoch = Self {
+            spec,
+            members,
+            ranks,
+            stake_so_far,
+            leaders,
+            landmarks,
+            common_link,
+            fastest_credible_link,
+        };
+        Self { landmarks: epoch.draw_landmarks(), ..epoch }
+    }
+
+    /// Half are drawn by stake, so that cheap keys cannot be all of them. The others are drawn
+    /// equally, which spreads them further over the world.
+    fn draw_landmarks(&self) -> Vec<ValidatorIndex> {
+        let (staked, mut landmarks) = (self.staked(), Vec::new());
+        for number in 0..8 * LANDMARKS as u64 {
+            let draw = seed("kestrel turbine v2 landmarks", ClusterId([0; 32]), Slot(number));
+            let equally = staked[(draw % staked.len() as u128) as usize].index;
+            let drawn = if number % 2 == 0 { self.by_stake(draw) } else { equally };
+            if landmarks.len() < LANDMARKS && !landmarks.contains(&drawn) {
+                landmarks.push(drawn);
+            }
+        }
+        landmarks
+    }
+
+    /// The members from which all others measure their [`Position`](crate::Position).
+    pub fn landmarks(&self) -> &[ValidatorIndex] {
+        &self.landmarks
+    }
+
+    /// The stake of all members.
+    pub fn total_stake(&self) -> u128 {
+        self.stake_so_far[self.members.len() - 1]
+    }
+
+    /// The link that an ordinary validator declares, in Mbit/s; `None` if it is not limited.
+    pub fn common_link_mbit(&self) -> Option<u32> {
+        Some(self.common_link).filter(|&mbit| mbit < u32::MAX)
+    }
+
+    /// The link that `member` declares, as far as it is believed; `None` if it is not limited.
+    pub fn credible_link(&self, member: &Member) -> Option<u32> {
+        Some(declared_link(member).min(self.fastest_credible_link)).filter(|&mbit| mbit < u32::MAX)
     }
 
     /// The set as it was given.
@@ -209,7 +262,7 @@ impl Epoch {
 
     /// The member that a uniformly random `draw` picks, with a chance in proportion to its stake.
     pub(crate) fn by_stake(&self, draw: u128) -> ValidatorIndex {
-        let point = draw % self.stake_so_far[self.members.len() - 1];
+        let point = draw % self.total_stake();
         self.members[self.stake_so_far.partition_point(|&sum| sum <= point)].index
     }
 
@@ -219,6 +272,41 @@ impl Epoch {
             len => self.leaders[((slot.0 - self.spec.first_slot.0) % len) as usize],
         }
     }
+}
+
+fn declared_link(member: &Member) -> u32 {
+    if member.link_mbit == 0 { u32::MAX } else { member.link_mbit }
+}
+
+/// The common link, and the fastest that is believed, which is twice the median by stake.
+///
+/// The common link is the median by key, but no faster than the median by stake, and no slower than
+/// the link of the slowest tenth of the stake. So neither many cheap keys nor a third of the stake
+/// can set it by themselves.
+fn typical_links(members: &[Member]) -> (u32, u32) {
+    let staked = members.iter().filter(|member| member.stake > 0);
+    let quantile = |weight: fn(&Member) -> u64, parts| {
+        let links = staked.clone().map(|member| (declared_link(member), weight(member)));
+        weighted_quantile(links, parts).expect("an epoch has stake")
+    };
+    let (by_key, by_stake) = (quantile(|_| 1, 2), quantile(|member| member.stake, 2));
+    (by_key.clamp(quantile(|member| member.stake, 10), by_stake), by_stake.saturating_mul(2))
+}
+
+/// The least value that, with all lower ones, has one in `parts` of the weight.
+pub(crate) fn weighted_quantile<T: Ord + Copy>(
+    weighted: impl Iterator<Item = (T, u64)>,
+    parts: u128,
+) -> Option<T> {
+    let mut weighted = Vec::from_iter(weighted);
+    weighted.sort_unstable();
+    let (total, mut so_far) =
+        (weighted.iter().map(|&(_, weight)| u128::from(weight)).sum::<u128>(), 0);
+    let reaches = |&(_, weight): &(T, u64)| {
+        so_far += u128::from(weight);
+        parts * so_far >= total
+    };
+    weighted.into_iter().find(reaches).map(|(value, _)| value)
 }
 
 /// A number that every node computes alike, and that no leader can influence.

@@ -214,12 +214,6 @@ impl Cluster {
         self.lost.iter().map(|lost| lost.first_slot)
     }
 
-    /// The same validators under other settings, for working out what those settings would do.
-    pub fn with_settings(&self, settings: Settings) -> Result<Self, BadSettings> {
-        settings.check()?;
-        Ok(Self { settings, ..self.clone() })
-    }
-
     /// The same cluster, with its slots placed by a wall clock whose offset is `wall`.
     pub fn with_wall_offset(self, wall: WallOffset) -> Self {
         Self { clock: SlotClock { wall, ..self.clock }, ..self }

@@ -7,26 +7,35 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The number of relays in each shred's tree. It is raised to the square root of the number
-    /// of validators, so that three layers always do; at their number, trees have two hops.
+    /// The most nodes that a head sends a shred to. A cluster that is no larger, up to 128 members,
+    /// needs no relays. A larger one uses about the square root of its size, which makes
+    /// the fewest packets cross an ocean. Without `relay_maps` there are this many relays, or the
+    /// square root if that is more, so that three layers always do.
     pub fanout: u32,
     /// The data and recovery shreds in a full set.
     pub coding: CodingRule,
+    /// How many shreds of each full set the first wave sends. With 0 that follows the measured loss.
+    pub shreds_per_set: u16,
+    /// The sets sent this long before a block's end are given extra shreds, in ms.
+    pub tail_ms: u32,
+    /// Whether most shreds travel their last hop bare: without header, signature and Merkle path.
+    pub bare_shreds: bool,
     /// Whether a relay sends on the shreds that it owed, never got, and rebuilt.
     pub relay_rebuilt: bool,
-    /// Whether a leader spends spare capacity on sending each shred to its head a second time.
+    /// Whether shreds are sent twice to their heads and relays when the network is lossy.
     pub second_copy: bool,
-    /// Whether a leader probes the validators, and takes relay duty from those that are down.
+    /// Whether a leader probes the validators and announces a relay map. Without one, the first wave
+    /// sends every shred down trees that are drawn by stake alone.
     pub relay_maps: bool,
-    /// The share of the stake, in percent, that a leader's relay map marks as far: those by way of
-    /// whom its shreds would take longest. They relay only what the others cannot. Needs
-    /// `relay_maps`.
-    pub far_percent: u8,
-    /// Whether a leader that is far from most validators sends its last sets once more, by a short
-    /// way, to those that the ordinary trees reach last. Needs `relay_maps`.
-    pub shortcut: bool,
-    /// The most of all relay duty, in percent, that one validator carries. In a small cluster it
-    /// is raised to one and a half times an equal share.
+    /// Whether heads are near the leader, and each leaf's relays near the leaf. Needs `relay_maps`.
+    pub zones: bool,
+    /// Whether a leader pushes more shreds to the nodes that have not acknowledged its block.
+    pub later_waves: bool,
+    /// Whether nodes acknowledge blocks. Turning it off shows what happens when every
+    /// acknowledgement is lost: all the later waves are sent to everyone.
+    pub acknowledge: bool,
+    /// The most of a recipient's shreds, in percent, that depend on one head or relay. Where there
+    /// are few of those, it is raised to one and a half times an equal share.
     pub duty_cap_percent: f64,
     /// The most of a validator's declared link, in percent, that relaying full blocks takes.
     pub link_cap_percent: u8,
@@ -46,13 +55,17 @@ impl Default for Settings {
         Self {
             fanout: 200,
             coding: CodingRule::default(),
+            shreds_per_set: 0,
+            tail_ms: 40,
+            bare_shreds: true,
             relay_rebuilt: true,
             second_copy: true,
             relay_maps: true,
-            far_percent: 15,
-            shortcut: true,
+            zones: true,
+            later_waves: true,
+            acknowledge: true,
             duty_cap_percent: 2.0,
-            link_cap_percent: 60,
+            link_cap_percent: 40,
             sets_per_tree: 1,
             repair: true,
             repair_delay_ms: 900,
@@ -87,8 +100,9 @@ impl Settings {
             coding: CodingRule::new(32, 32).ok()?,
             second_copy: false,
             relay_maps: false,
-            far_percent: 0,
-            shortcut: false,
+            bare_shreds: false,
+            later_waves: false,
+            acknowledge: false,
             duty_cap_percent: 100.0,
             ..Self::default()
         };
@@ -118,10 +132,20 @@ impl Settings {
         Self::from_table(toml::Table::deserialize(from)?).map_err(serde::de::Error::custom)
     }
 
+    /// Whether a first wave among this many members has a layer of relays below its heads.
+    pub fn uses_relays(&self, members: usize) -> bool {
+        const MOST_SERVED_BY_HEADS: usize = 128;
+        members - 1 > (self.fanout as usize).min(MOST_SERVED_BY_HEADS)
+    }
+
+    /// Whether such a wave's recipients are sorted into zones.
+    pub fn uses_zones(&self, members: usize) -> bool {
+        self.relay_maps && self.zones && self.uses_relays(members)
+    }
+
     pub(crate) fn check(&self) -> Result<(), BadSettings> {
         let require = |holds: bool, rule| holds.then_some(()).ok_or(BadSettings::Range(rule));
         require(self.fanout > 0, "fanout must be at least 1")?;
-        require(self.far_percent <= 50, "far_percent must be at most 50")?;
         require(self.sets_per_tree > 0, "sets_per_tree must be at least 1")?;
         require((1..=100).contains(&self.link_cap_percent), "link_cap_percent must be 1 to 100")?;
         require((0.0..=100.0).contains(&self.duty_cap_percent), "duty_cap_percent must be 0 to 100")

@@ -8,15 +8,22 @@
 use std::collections::BTreeMap;
 
 use kestrel_shred::{
-    BlockRef, CodedSet, Header, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred,
+    BlockRef, CodedSet, Header, Place, SetId, Shred, SignedHeader, Slot, Unhashed, VerifiedHeader,
+    VerifiedShred,
 };
 
-use crate::ingest::partial_set::{InsertOutcome, PartialSet, Unverified};
+use crate::ingest::partial_set::{InsertOutcome, PartialSet};
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Write};
 use crate::time::{Time, ms};
+use crate::wire::packet::{Route, UnhashedBarePacket};
+use crate::wire::relay_map::RelayMapId;
+use crate::wire::shred_bitmap::ShredBitmap;
+
+/// A first wave's shred counts as late if it comes this long after the first of its set.
+pub(crate) const PUNCTUAL_WITHIN: std::time::Duration = ms(200);
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
 const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
@@ -49,9 +56,71 @@ pub(crate) struct SetState {
     pub(crate) header: VerifiedHeader,
     pub(crate) stage: Stage,
     pub(crate) witness: VerifiedShred,
+    /// When its first whole shred came.
+    pub(crate) first_seen: Time,
+    /// The indices that came under the first wave's announced map, within [`PUNCTUAL_WITHIN`] of that.
+    pub(crate) punctual: ShredBitmap,
+    /// Whether it has used a shred of the first wave, of a later wave, and of an answer to a request.
+    first_wave: bool,
+    later_wave: bool,
     repaired: bool,
     /// Whether a block that has been handed to the store includes it.
     claimed: bool,
+}
+
+impl SetState {
+    /// Whether a whole shred at `index` would bring the set any nearer to being rebuilt.
+    pub(crate) fn has_use_for(&self, index: u8) -> bool {
+        matches!(&self.stage, Stage::PartialSet(partial) if !partial.has_verified(index))
+    }
+
+    /// Whether the set, if it is rebuilt now, is rebuilt as part of the first wave. Any member can
+    /// label a shred as a later wave's, so the label is not believed while the first is still coming.
+    pub(crate) fn first_wave_sufficed(&self, now: Time) -> bool {
+        let is_still_coming = self.first_wave && now < self.first_seen + PUNCTUAL_WITHIN;
+        !self.repaired && (!self.later_wave || is_still_coming)
+    }
+
+    /// Notes that a shred has come, whether or not the set has a use for it.
+    pub(crate) fn note_arrival(&mut self, now: Time, route: Route, index: u8) {
+        if route == Route::Tree(RelayMapId::FIRST_WAVE) && now < self.first_seen + PUNCTUAL_WITHIN {
+            self.punctual.insert(index);
+        }
+    }
+
+    /// Gives a shred to the set's [`PartialSet`] by `add`, and moves on to the next stage if it can.
+    fn insert(
+        &mut self,
+        now: Time,
+        route: Route,
+        index: u8,
+        add: impl FnOnce(&mut PartialSet, &VerifiedHeader) -> InsertOutcome,
+    ) -> InsertOutcome {
+        self.note_arrival(now, route, index);
+        let Stage::PartialSet(partial) = &mut self.stage else { return InsertOutcome::Spare };
+        debug_assert!(!self.claimed, "a block claims a set that is not whole");
+        let outcome = add(partial, &self.header);
+        match outcome {
+            InsertOutcome::Spare => return outcome,
+            InsertOutcome::Rebuilt(ref coded, _) => {
+                assert_eq!(coded.header().id(), self.header.id(), "I3: another set was rebuilt");
+                self.stage = Stage::Writing;
+            }
+            InsertOutcome::Invalid(_) => self.stage = Stage::Invalid,
+            InsertOutcome::New | InsertOutcome::Recheck(_) => {}
+        }
+        self.first_wave |= matches!(route, Route::Tree(id) if !id.is_later_wave());
+        self.later_wave |= route.is_later_wave();
+        self.repaired |= route.is_repair();
+        outcome
+    }
+}
+
+/// What became of a bare shred that has not been vetted.
+pub(crate) enum BareOutcome {
+    Inserted(InsertOutcome),
+    /// Its set is unknown, or takes only vetted shreds.
+    MustBeVetted,
 }
 
 #[derive(Default)]
@@ -65,6 +134,20 @@ struct SlotState {
 }
 
 impl SlotState {
+    fn note_use(&mut self, env: &Env, slot: Slot, route: Route, outcome: &InsertOutcome) {
+        if matches!(outcome, InsertOutcome::Spare) {
+            return;
+        }
+        if route.is_repair() {
+            self.touched = env.now;
+        } else {
+            // Shreds that nobody asked for keep a slot in memory only while it is live. Otherwise a
+            // trickle of them would keep it here for hours.
+            self.touched = env.now.min(env.clock().live(slot).end).max(self.touched);
+            self.fed_by_tree = env.now;
+        }
+    }
+
     fn sets(&self) -> impl DoubleEndedIterator<Item = &SetState> {
         self.places.iter().flatten()
     }
@@ -77,7 +160,7 @@ impl SlotState {
         self.places.get_mut(usize::from(number))?.iter_mut().find(|set| set.header.id() == id)
     }
 
-    fn entry(&mut self, shred: &VerifiedShred) -> &mut SetState {
+    fn entry(&mut self, now: Time, shred: &VerifiedShred) -> &mut SetState {
         let (number, id) = (usize::from(shred.signed_header().number), shred.signed_header().id());
         if self.places.len() <= number {
             self.places.resize_with(number + 1, Vec::new);
@@ -89,6 +172,10 @@ impl SlotState {
                 header: shred.header(),
                 stage: Stage::empty(),
                 witness: shred.clone(),
+                first_seen: now,
+                punctual: ShredBitmap::default(),
+                first_wave: false,
+                later_wave: false,
                 repaired: false,
                 claimed: false,
             });
@@ -134,9 +221,10 @@ impl Assembly {
     }
 
     /// The known set that `shred` claims to be of.
-    pub(crate) fn claimed_by(&self, shred: &Unhashed) -> Option<&SetState> {
+    pub(crate) fn claimed_by(&mut self, shred: &Unhashed) -> Option<&mut SetState> {
         let (slot, number, _) = shred.place();
-        self.place(slot, number).iter().find(|set| shred.claims(&set.header))
+        let versions = self.slots.get_mut(&slot)?.places.get_mut(usize::from(number))?;
+        versions.iter_mut().find(|set| shred.claims(&set.header))
     }
 
     /// A known shred that conflicts with `header`.
@@ -161,18 +249,15 @@ impl Assembly {
     /// The checked shreds of a set that is known and not yet rebuilt.
     pub(crate) fn verified_shreds(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
         match &self.find(slot, None, id)?.stage {
-            Stage::PartialSet(partial_set) => Some(partial_set.checked()),
+            Stage::PartialSet(partial_set) => Some(partial_set.verified()),
             _ => None,
         }
     }
 
-    /// Takes back out of a set whatever it has taken on trust.
-    pub(crate) fn take_unverified(&mut self, slot: Slot, id: SetId) -> Option<Unverified> {
-        let number = self.find(slot, None, id)?.header.number;
-        match &mut self.slots.get_mut(&slot)?.get_mut(number, id)?.stage {
-            Stage::PartialSet(partial_set) => Some(partial_set.take_unverified()),
-            _ => None,
-        }
+    /// Whether a known set names `header` as the one before it.
+    pub(crate) fn has_successor(&self, header: &SignedHeader) -> bool {
+        let successors = self.place(header.slot, header.number.saturating_add(1));
+        successors.iter().any(|set| set.header.previous == header.id())
     }
 
     /// How many sets with this number are known in `slot`.
@@ -190,74 +275,88 @@ impl Assembly {
         self.slots.get(&slot).map_or(Time(0), |state| state.fed_by_tree)
     }
 
-    /// Adds a shred to its set, and rebuilds the set if that was the last one needed.
-    pub(crate) fn insert(
+    /// The numbers of the sets of `slot` that have been rebuilt, in any version, rising.
+    pub(crate) fn whole_sets(&self, slot: Slot) -> impl Iterator<Item = u16> {
+        let places = self.slots.get(&slot).into_iter().flat_map(|state| (0..).zip(&state.places));
+        places
+            .filter(|(_, sets)| sets.iter().any(|set| set.stage.is_whole()))
+            .map(|(number, _)| number)
+    }
+
+    /// Whether a last set of `slot` is known, and a set has been rebuilt for every number up to it.
+    pub(crate) fn has_every_set(&self, slot: Slot) -> bool {
+        let last = self.sets(slot).next_back().filter(|set| set.header.last);
+        last.is_some_and(|last| self.whole_sets(slot).count() > last.header.number.into())
+    }
+
+    /// Adds a whole shred to its set, and rebuilds the set if that was the last one needed.
+    pub(crate) fn insert_whole(
         &mut self,
         env: &Env,
         out: &mut Outputs,
+        route: Route,
         shred: VerifiedShred,
-        repaired: bool,
     ) -> InsertOutcome {
-        let header = shred.header();
-        self.slots.entry(header.slot).or_default().entry(&shred);
-        self.feed(env, out, &header, repaired, |out, partial_set| {
-            partial_set.add(env, out, &header, shred)
-        })
-    }
-
-    /// The same for a datagram that is [taken on trust](crate::ingest::partial_set), and is of a
-    /// known set.
-    pub(crate) fn insert_unverified(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        header: &VerifiedHeader,
-        index: u8,
-        datagram: &[u8],
-    ) -> InsertOutcome {
-        self.feed(env, out, header, false, |out, partial_set| {
-            partial_set.insert_unverified(env, out, header, index, datagram)
-        })
-    }
-
-    fn feed(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        header: &VerifiedHeader,
-        repaired: bool,
-        add: impl FnOnce(&mut Outputs, &mut PartialSet) -> InsertOutcome,
-    ) -> InsertOutcome {
-        let state = self.slots.get_mut(&header.slot).expect("the set is known");
-        let set = state.get_mut(header.number, header.id()).expect("the set is known");
-        let Stage::PartialSet(partial_set) = &mut set.stage else { return InsertOutcome::Spare };
-        debug_assert!(!set.claimed, "a block claims a set that is not whole");
-        let outcome = add(out, partial_set);
-        match outcome {
-            InsertOutcome::Spare => return outcome,
-            InsertOutcome::Rebuilt(ref coded) => {
-                assert_eq!(coded.header().id(), header.id(), "I3: another set was rebuilt");
-                set.stage = Stage::Writing;
-            }
-            InsertOutcome::Invalid => set.stage = Stage::Invalid,
-            InsertOutcome::New | InsertOutcome::Recheck(_) => {}
-        }
-        set.repaired |= repaired;
-        if repaired {
-            state.touched = env.now;
-        } else {
-            // Shreds that nobody asked for keep a slot in memory only while it is live. Otherwise a
-            // trickle of them would keep it here for hours.
-            state.touched = env.now.min(env.clock().live(header.slot).end).max(state.touched);
-            state.fed_by_tree = env.now;
-        }
+        let state = self.slots.entry(shred.signed_header().slot).or_default();
+        let (set, index) = (state.entry(env.now, &shred), shred.index());
+        let slot = set.header.slot;
+        let outcome = set.insert(env.now, route, index, |partial, header| {
+            partial.insert_verified(env, out, header, shred)
+        });
+        state.note_use(env, slot, route, &outcome);
         outcome
     }
 
+    /// Adds a bare shred whose MAC has not been checked, if its set is known and will take it so (I7).
+    pub(crate) fn insert_unvetted(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        bare: &UnhashedBarePacket,
+        may_defer: bool,
+    ) -> BareOutcome {
+        let accepts = |partial: &PartialSet| may_defer && partial.can_defer(bare);
+        self.insert_bare(env, out, bare, false, accepts)
+            .map_or(BareOutcome::MustBeVetted, BareOutcome::Inserted)
+    }
+
+    /// Adds a bare shred that came from its parent in the tree.
+    pub(crate) fn insert_vetted(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        bare: &UnhashedBarePacket,
+    ) -> InsertOutcome {
+        self.insert_bare(env, out, bare, true, |_| true).unwrap_or(InsertOutcome::Spare)
+    }
+
+    fn insert_bare(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        bare: &UnhashedBarePacket,
+        is_vetted: bool,
+        accepts: impl FnOnce(&PartialSet) -> bool,
+    ) -> Option<InsertOutcome> {
+        let (Place { slot, number, set, index }, route) = (bare.shred.place, Route::Tree(bare.map));
+        let state = self.slots.get_mut(&slot)?;
+        let set = state
+            .get_mut(number, set)
+            .filter(|set| usize::from(index) < set.header.shape.total())?;
+        if matches!(&set.stage, Stage::PartialSet(partial) if !accepts(partial)) {
+            return None;
+        }
+        let outcome = set.insert(env.now, route, index, |partial, header| {
+            partial.insert_bare(env, out, header, bare, is_vetted)
+        });
+        state.note_use(env, slot, route, &outcome);
+        Some(outcome)
+    }
+
     /// Takes in a set that this node made as leader.
-    pub(crate) fn adopt(&mut self, coded: &CodedSet) {
+    pub(crate) fn adopt(&mut self, now: Time, coded: &CodedSet) {
         let state = self.slots.entry(coded.header().slot).or_default();
-        state.entry(&coded.shred(0)).stage = Stage::Writing;
+        state.entry(now, &coded.shred(0)).stage = Stage::Writing;
     }
 
     /// Hands to the store each block of `slot` that has become whole, if it is `welcome`.
@@ -283,6 +382,12 @@ impl Assembly {
     pub(crate) fn was_repaired(&self, block: BlockRef) -> bool {
         let last = self.find(block.slot, None, block.id.into());
         last.is_none_or(|last| self.slots[&block.slot].chain(last).any(|set| set.repaired))
+    }
+
+    /// Whether any shred that a block was built from came in a later wave.
+    pub(crate) fn needed_later_wave(&self, block: BlockRef) -> bool {
+        let last = self.find(block.slot, None, block.id.into());
+        last.is_some_and(|last| self.slots[&block.slot].chain(last).any(|set| set.later_wave))
     }
 
     /// Notes that the store has a set, and tells the client how far its version now reaches.

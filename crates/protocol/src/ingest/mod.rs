@@ -1,4 +1,6 @@
 //! Collecting shreds into sets, and sets into blocks.
 
 pub(crate) mod assembly;
+pub(crate) mod parked;
 pub(crate) mod partial_set;
+pub(crate) mod vetting;

@@ -1,104 +1,180 @@
 //! The shreds of one set, until there are enough to rebuild it.
 //!
-//! Checking a shred by itself costs more than all else that a leaf does with it, and rebuilding
-//! checks every payload against the signed Merkle root anyway. So a shred that is not to be sent
-//! on may be taken *on trust*: its datagram is kept as it came, and nothing is hashed. If the set
-//! then fails its check, those datagrams are handed back to be checked one by one. A false one
-//! thus costs one rebuilding, and never displaces a genuine one.
+//! Whole shreds are verified before they get here. Bare shreds cannot be, but rebuilding checks
+//! every payload against the signed Merkle root (I4). So normally nothing at all is spent on a bare
+//! shred: it is kept as it came, without even checking its MAC. If the set then fails its check,
+//! there are two further steps (I7):
+//!
+//! 1. The bare shreds are handed back to be *vetted*: each must have a good MAC from its parent in
+//!    the tree. That removes forgeries, and leaves each relay only its own share of the indices.
+//! 2. If the set still fails, some relay has garbled its shreds. The set then collects spare shreds
+//!    until the garbled ones can be located, and the relays that sent those are named.
 
 use std::sync::Arc;
 
-use kestrel_shred::{CodedSet, VerifiedHeader, VerifiedShred};
+use bytes::{Bytes, BytesMut};
+use kestrel_shred::{
+    BareShred, CodedSet, PAYLOAD_BYTES, Payload, Place, SignedHeader, VerifiedHeader, VerifiedShred,
+};
 
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::wire::packet::{Body, KeyPrefix, Packet, UnhashedBarePacket};
+use crate::wire::relay_map::RelayMapId;
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// What a shred did for its set.
 pub(crate) enum InsertOutcome {
-    /// Nothing.
+    /// The set had no use for it.
     Spare,
     /// It counts, and more are needed.
     New,
-    /// It was the last one needed.
-    Rebuilt(Arc<CodedSet>),
-    /// It was the last one needed, and the set is badly coded.
-    Invalid,
-    /// It should have been the last one needed, but these may not all be genuine.
-    Recheck(Unverified),
+    /// It was the last one needed. The list has those who were found to have sent garbled shreds.
+    Rebuilt(Arc<CodedSet>, Vec<KeyPrefix>),
+    /// The verified shreds alone are enough, and they show that the set is badly coded.
+    Invalid(Box<SignedHeader>),
+    /// The set failed its check. These packets have been taken out of it, and must be vetted.
+    Recheck(Vec<Packet>),
 }
 
-/// Datagrams of one length that were taken on trust, end to end. Each ends in its payload.
-#[derive(Default)]
-pub(crate) struct Unverified {
-    bytes: Vec<u8>,
-    datagram_len: usize,
-    indices: Vec<u8>,
+/// A bare shred, with what is needed to vet it later.
+struct HeldBare {
+    sender: KeyPrefix,
+    tag: u64,
+    map: RelayMapId,
+    index: u8,
+    is_vetted: bool,
+    payload: Bytes,
 }
 
-impl Unverified {
-    pub(crate) fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
-        self.bytes.chunks(self.datagram_len.max(1))
+impl HeldBare {
+    fn indexed_payload(&self) -> (u8, &Payload) {
+        (self.index, self.payload.first_chunk().expect("a bare shred has a whole payload"))
+    }
+
+    fn into_packet(self, header: &VerifiedHeader) -> Packet {
+        let Self { sender, tag, map, index, payload, .. } = self;
+        let place = Place { slot: header.slot, number: header.number, set: header.id(), index };
+        Packet { sender, tag, body: Body::Bare(map, BareShred::new(place, payload)) }
     }
 }
 
-/// It holds at most as many shreds of each kind as the set needs.
+/// The search for garbled shreds. Each try costs about as much as rebuilding the set, so the tries
+/// are made further and further apart.
+#[derive(Default)]
+struct Search {
+    shreds_since_failure: usize,
+    next_try: usize,
+}
+
+impl Search {
+    /// Counts one more shred, and returns whether it is time for another try.
+    fn advance(&mut self) -> bool {
+        self.shreds_since_failure += 1;
+        let is_due = self.shreds_since_failure >= self.next_try.max(2);
+        if is_due {
+            self.next_try = self.shreds_since_failure + (self.shreds_since_failure / 3).max(2);
+        }
+        is_due
+    }
+}
+
+/// Holds at most one shred for each index.
 #[derive(Default)]
 pub(crate) struct PartialSet {
-    /// The indices of both kinds.
-    pub(crate) held: ShredBitmap,
-    checked_indices: ShredBitmap,
-    checked: Vec<VerifiedShred>,
-    unverified: Unverified,
+    /// The indices of the shreds of both kinds.
+    held: ShredBitmap,
+    verified_indices: ShredBitmap,
+    verified: Vec<VerifiedShred>,
+    bare: Vec<HeldBare>,
+    /// Room for payloads from the socket, so that each does not need an allocation of its own.
+    buffer: BytesMut,
+    /// It is present once the set has failed its check although every bare shred was vetted.
+    search: Option<Search>,
 }
 
 impl PartialSet {
-    pub(crate) fn add(
+    /// The indices that a repair request need not ask for. They are fewer than the set needs.
+    pub(crate) fn usable(&self) -> ShredBitmap {
+        if self.search.is_some() { self.verified_indices } else { self.held }
+    }
+
+    /// Whether the set has a verified shred at `index`.
+    pub(crate) fn has_verified(&self, index: u8) -> bool {
+        self.verified_indices.contains(index)
+    }
+
+    /// The shreds that may be served to peers.
+    pub(crate) fn verified(&self) -> &[VerifiedShred] {
+        &self.verified
+    }
+
+    /// Adds a whole shred, in place of any bare one at its index.
+    pub(crate) fn insert_verified(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         header: &VerifiedHeader,
         shred: VerifiedShred,
     ) -> InsertOutcome {
-        if !self.checked_indices.insert(shred.index()) {
+        if !self.verified_indices.insert(shred.index()) {
             return InsertOutcome::Spare;
         }
-        self.held.insert(shred.index());
-        self.checked.push(shred);
+        if !self.held.insert(shred.index()) {
+            self.bare.retain(|bare| bare.index != shred.index());
+        }
+        self.verified.push(shred);
         self.rebuild_if_enough(env, out, header)
     }
 
-    /// Adds the datagram of a shred that claims this set, at an index that is not held.
-    pub(crate) fn insert_unverified(
+    /// Whether a bare shred can be dealt with before it is vetted. One that differs from another
+    /// unvetted shred cannot, or a forgery that came first would keep the genuine shred out. That is
+    /// so even if only the envelopes differ, since vetting would drop the forgery, payload and all.
+    pub(crate) fn can_defer(&self, packet: &UnhashedBarePacket) -> bool {
+        let (index, payload) = (packet.shred.place.index, packet.shred.payload);
+        let is_copy = |bare: &HeldBare| {
+            (bare.sender, bare.tag, bare.map) == (packet.sender, packet.tag, packet.map)
+                && bare.payload == payload[..]
+        };
+        let contradicts =
+            |bare: &HeldBare| bare.index == index && !bare.is_vetted && !is_copy(bare);
+        self.search.is_none() && !(self.held.contains(index) && self.bare.iter().any(contradicts))
+    }
+
+    /// Adds a bare shred. A vetted one takes the place of an unvetted one.
+    pub(crate) fn insert_bare(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         header: &VerifiedHeader,
-        index: u8,
-        datagram: &[u8],
+        packet: &UnhashedBarePacket,
+        is_vetted: bool,
     ) -> InsertOutcome {
-        let Unverified { bytes, datagram_len, indices } = &mut self.unverified;
-        if bytes.is_empty() {
-            *datagram_len = datagram.len();
-            bytes.reserve_exact((header.shape.data() - 1) * datagram.len());
-            indices.reserve_exact(header.shape.data());
+        let index = packet.shred.place.index;
+        assert!(packet.shred.place.set == header.id(), "versions are never combined");
+        assert!(usize::from(index) < header.shape.total());
+        if !self.held.insert(index) {
+            let is_weaker = |bare: &HeldBare| bare.index == index && is_vetted && !bare.is_vetted;
+            let Some(weaker) = self.bare.iter().position(is_weaker) else {
+                return InsertOutcome::Spare;
+            };
+            self.bare.swap_remove(weaker);
         }
-        bytes.extend_from_slice(datagram);
-        indices.push(index);
-        self.held.insert(index);
+        if self.bare.is_empty() {
+            self.bare.reserve_exact(header.shape.data());
+        }
+        let payload = packet.shared_payload.cloned().unwrap_or_else(|| {
+            if self.buffer.capacity() == 0 {
+                let lacking = header.shape.data().saturating_sub(self.held.count()) + 1;
+                self.buffer = BytesMut::with_capacity(lacking * PAYLOAD_BYTES);
+            }
+            self.buffer.extend_from_slice(packet.shred.payload);
+            self.buffer.split().freeze()
+        });
+        let UnhashedBarePacket { sender, tag, map, .. } = *packet;
+        self.bare.push(HeldBare { sender, tag, map, index, is_vetted, payload });
         self.rebuild_if_enough(env, out, header)
-    }
-
-    /// The shreds that may be passed on.
-    pub(crate) fn checked(&self) -> &[VerifiedShred] {
-        &self.checked
-    }
-
-    /// Takes the others out.
-    pub(crate) fn take_unverified(&mut self) -> Unverified {
-        self.held = self.checked_indices;
-        std::mem::take(&mut self.unverified)
     }
 
     fn rebuild_if_enough(
@@ -107,22 +183,47 @@ impl PartialSet {
         out: &mut Outputs,
         header: &VerifiedHeader,
     ) -> InsertOutcome {
-        if self.held.count() < header.shape.data() {
+        let needed = header.shape.data();
+        if self.held.count() < needed {
             return InsertOutcome::New;
         }
-        let unverified = self.take_unverified();
-        if self.checked.len() == header.shape.data() {
-            out.count(Counter::RebuiltSets);
-            let rebuilt = env.compute.rebuild(header, &self.checked);
-            return rebuilt.map_or(InsertOutcome::Invalid, InsertOutcome::Rebuilt);
+        if self.verified.len() == needed {
+            return match env.compute.rebuild(header, &self.verified) {
+                Ok(coded) => self.rebuilt(coded),
+                Err(_) => InsertOutcome::Invalid(Box::new(**header)),
+            };
         }
+        if self.search.as_mut().is_some_and(|search| !search.advance()) {
+            return InsertOutcome::New;
+        }
+        let verified = self.verified.iter().map(|shred| (shred.index(), shred.payload()));
         let payloads =
-            unverified.datagrams().map(|bytes| bytes.last_chunk().expect("it is a shred"));
-        let unchecked = Vec::from_iter(unverified.indices.iter().copied().zip(payloads));
-        if let Ok(coded) = env.compute.rebuild_on_trust(header, &self.checked, &unchecked) {
-            out.count(Counter::RebuiltSets);
-            return InsertOutcome::Rebuilt(coded);
+            Vec::from_iter(verified.chain(self.bare.iter().map(HeldBare::indexed_payload)));
+        match env.compute.rebuild_unverified(header, &payloads, out.rng.u64(..)) {
+            Ok(coded) => self.rebuilt(coded),
+            Err(_) => self.failed(out, header),
         }
-        InsertOutcome::Recheck(unverified)
+    }
+
+    fn rebuilt(&self, coded: Arc<CodedSet>) -> InsertOutcome {
+        let is_garbled = |bare: &&HeldBare| bare.payload != coded.payload(bare.index)[..];
+        let examined = self.bare.iter().filter(|bare| self.search.is_some() && bare.is_vetted);
+        let garblers = examined.filter(is_garbled).map(|bare| bare.sender).collect();
+        InsertOutcome::Rebuilt(coded, garblers)
+    }
+
+    fn failed(&mut self, out: &mut Outputs, header: &VerifiedHeader) -> InsertOutcome {
+        let unvetted = Vec::from_iter(self.bare.extract_if(.., |bare| !bare.is_vetted));
+        if unvetted.is_empty() {
+            if self.search.is_none() {
+                out.count(Counter::GarbledSets);
+                self.search = Some(Search::default());
+            }
+            return InsertOutcome::New;
+        }
+        out.count(Counter::SetsRechecked);
+        self.held = self.verified_indices;
+        self.bare.iter().for_each(|bare| _ = self.held.insert(bare.index));
+        InsertOutcome::Recheck(unvetted.into_iter().map(|bare| bare.into_packet(header)).collect())
     }
 }

@@ -6,6 +6,7 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::errors::{NotReady, PublishError};
 use crate::io::query::Query;
 use crate::io::storage::{BlockInfo, Write};
+use crate::tree::summary::FirstWaveSummary;
 use crate::wire::packet::Packet;
 
 /// A packet to send now. The protocol has already paced it.
@@ -76,6 +77,8 @@ pub enum Event {
     RootRefused(BlockRef),
     /// The block is on a fork that lost to the root, and is gone from memory and disk.
     Pruned(BlockRef),
+    /// How this node, as leader, sent the first wave of its block. `Sent` follows at once.
+    FirstWave(FirstWaveSummary),
     /// This node, as leader, has sent every shred of its block once.
     Sent(BlockRef),
     /// A block that this node had accepted for publishing will not be finished.

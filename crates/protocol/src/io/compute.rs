@@ -10,8 +10,8 @@ use kestrel_shred::{
 
 use crate::cluster::Cluster;
 use crate::cluster::auth::{self, PairKey};
-use crate::tree::SlotTrees;
-use crate::wire::relay_map::RelayMap;
+use crate::tree::WaveTrees;
+use crate::wire::relay_map::{RelayMap, RelayMapId};
 
 /// Work whose result depends on its arguments alone. Every method does the real work by default. An
 /// implementation may cache the results, share them between nodes, or measure the work.
@@ -35,14 +35,15 @@ pub trait Compute: Send + Sync {
         CodedSet::rebuild(header, shreds).map(Arc::new)
     }
 
-    /// The same with the help of payloads that nobody has checked, on which the result does depend.
-    fn rebuild_on_trust(
+    /// Rebuilds a set from payloads that have not been verified, on which the result does depend. It
+    /// succeeds if the set is well coded, and there are two spare payloads for each wrong one.
+    fn rebuild_unverified(
         &self,
         header: &VerifiedHeader,
-        checked: &[VerifiedShred],
-        unchecked: &[(u8, &Payload)],
+        payloads: &[(u8, &Payload)],
+        secret: u64,
     ) -> Result<Arc<CodedSet>, BadCode> {
-        CodedSet::rebuild_on_trust(header, checked, unchecked).map(Arc::new)
+        CodedSet::rebuild_unverified(header, payloads, secret).map(Arc::new)
     }
 
     /// Computes a stored set's recovery shreds again.
@@ -50,9 +51,15 @@ pub trait Compute: Send + Sync {
         CodedSet::encode(set).map(Arc::new)
     }
 
-    /// Lays out a slot's relay trees under a relay map.
-    fn slot_trees(&self, cluster: &Cluster, slot: Slot, map: &RelayMap) -> Arc<SlotTrees> {
-        Arc::new(SlotTrees::new(cluster, slot, map))
+    /// Lays out the trees of one wave.
+    fn trees(
+        &self,
+        cluster: &Cluster,
+        slot: Slot,
+        id: RelayMapId,
+        map: &RelayMap,
+    ) -> Arc<WaveTrees> {
+        Arc::new(WaveTrees::new(cluster, slot, id, map))
     }
 
     /// The key that `own` shares with each of `peers`.

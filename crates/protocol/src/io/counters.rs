@@ -13,6 +13,8 @@ use crate::wire::packet::BadPacket;
 pub enum Counter {
     /// A shred came down its tree, and was needed.
     PacketShredNew,
+    /// A bare shred came before its set's header or its relay map, and waits for it.
+    PacketShredParked,
     /// A shred came in answer to a request, and was needed.
     PacketShredRepaired,
     /// A shred was already held, or its set already rebuilt.
@@ -20,6 +22,10 @@ pub enum Counter {
     /// A shred that nobody had asked for belonged to a slot that is no longer live, or is already
     /// stored.
     PacketShredLate,
+    /// A bare shred was vetted, and its sender was not this node's parent in its tree.
+    PacketShredNotFromParent,
+    /// A bare shred was from a relay that has lately garbled one.
+    PacketShredFromGarbler,
     /// A shred or a relay map was of a slot that is too far ahead: look at the clocks.
     PacketEarly,
     /// A packet belonged to a slot that no epoch on this node's disk governs.
@@ -55,14 +61,22 @@ pub enum Counter {
     RelayedShreds,
     /// Shreds that this node owed, never got, and relayed once it had rebuilt them.
     RelayedRebuiltShreds,
+    /// Shreds that this node owed and gave up, because its link or the slot's budget had no room.
+    UnrelayedShreds,
+    /// Acknowledgements sent to leaders.
+    AcksSent,
+    /// Times that a relay delivered so little that this node began to report it to leaders.
+    RelaysSuspected,
     /// Shreds that had to wait for their relay map before they could be relayed.
-    UnknownRelayMapShreds,
+    UnknownMapShreds,
     /// Leaders' signatures checked.
     SignatureChecks,
     /// Sets rebuilt.
     RebuiltSets,
     /// Sets that failed their check with shreds taken on trust, which were then checked singly.
     SetsRechecked,
+    /// Sets that still failed their check after that, because a relay had garbled a shred.
+    GarbledSets,
     /// Sets that were dropped, to be fetched again, since the disk was failing or far behind.
     UnstoredSets,
     /// Repair requests sent.
@@ -73,14 +87,22 @@ pub enum Counter {
     RepairsServed,
     /// Sets that this node signed as leader.
     SignedSets,
-    /// Sets that it sent again, since many relays had died.
-    ResentSets,
-    /// Sets that it sent again by a shortcut.
-    ShortcutSets,
+    /// Shreds of those sets that it sent in first waves, not counting second copies.
+    FirstWaveShreds,
+    /// Later waves that it sent.
+    LaterWaves,
+    /// The recipients of those later waves, added up.
+    LaterWaveRecipients,
+    /// Times that it sent an ancestor of its block, because many validators lacked that.
+    AncestorWaves,
     /// Relay maps that it announced.
     RelayMaps,
-    /// The validators that those relay maps marked as down, added up.
-    ValidatorsMarkedDown,
+    /// The validators to which its first waves gave no duty, added up.
+    ValidatorsWithoutDuty,
+    /// Those of them that their zones had voted out for failing to deliver.
+    RelaysDemoted,
+    /// Those of them that were sent nothing, because their addresses had long been silent.
+    SilentAddresses,
 }
 
 impl Counter {

@@ -7,6 +7,7 @@ use crate::io::counters::Counter;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Accepted {
     ShredNew,
+    ShredParked,
     ShredRepaired,
     Evidence,
     Message,
@@ -16,6 +17,7 @@ impl From<Accepted> for Counter {
     fn from(outcome: Accepted) -> Self {
         match outcome {
             Accepted::ShredNew => Self::PacketShredNew,
+            Accepted::ShredParked => Self::PacketShredParked,
             Accepted::ShredRepaired => Self::PacketShredRepaired,
             Accepted::Evidence => Self::PacketEvidence,
             Accepted::Message => Self::PacketMessage,
@@ -28,6 +30,8 @@ impl From<Accepted> for Counter {
 pub(crate) enum DropReason {
     ShredSpare,
     ShredLate,
+    ShredNotFromParent,
+    ShredFromGarbler,
     Early,
     NoEpoch,
     ShredOtherVersion,
@@ -45,6 +49,8 @@ impl From<DropReason> for Counter {
         match outcome {
             DropReason::ShredSpare => Self::PacketShredSpare,
             DropReason::ShredLate => Self::PacketShredLate,
+            DropReason::ShredNotFromParent => Self::PacketShredNotFromParent,
+            DropReason::ShredFromGarbler => Self::PacketShredFromGarbler,
             DropReason::Early => Self::PacketEarly,
             DropReason::NoEpoch => Self::PacketNoEpoch,
             DropReason::ShredOtherVersion => Self::PacketShredOtherVersion,

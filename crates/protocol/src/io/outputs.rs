@@ -14,6 +14,8 @@ use crate::io::query::Query;
 use crate::io::storage::Write;
 use crate::rate_limiter::RateLimiter;
 use crate::time::Time;
+use crate::tree::WaveTrees;
+use crate::tree::summary::FirstWaveSummary;
 use crate::wire::freshness;
 use crate::wire::message::Message;
 use crate::wire::nonce::Nonce;
@@ -27,6 +29,7 @@ pub(crate) struct Outputs {
     pub(crate) rng: fastrand::Rng,
     auth: Authenticator,
     counters: Counters,
+    latest_first_wave: Option<FirstWaveSummary>,
     /// The driver drains this queue and `actions` after each batch of inputs, which bounds both.
     transmits: VecDeque<Transmit>,
     actions: VecDeque<Action>,
@@ -41,6 +44,7 @@ impl Outputs {
             rng: fastrand::Rng::with_seed(seed),
             auth,
             counters: Counters::default(),
+            latest_first_wave: None,
             transmits: VecDeque::new(),
             actions: VecDeque::new(),
             link: RateLimiter::default(),
@@ -132,6 +136,21 @@ impl Outputs {
 
     pub(crate) fn counters(&self) -> &Counters {
         &self.counters
+    }
+
+    /// Notes a first wave that this node has sent, or has had shreds of.
+    pub(crate) fn note_first_wave(&mut self, env: &Env, trees: &WaveTrees) {
+        // A slot that is not live may be from the future of a wrong clock.
+        let stays = |latest: &FirstWaveSummary| {
+            latest.slot >= trees.slot() && env.clock().live(latest.slot).contains(&env.now)
+        };
+        if !self.latest_first_wave.as_ref().is_some_and(stays) {
+            self.latest_first_wave = Some(FirstWaveSummary::new(&env.cluster, trees, env.me));
+        }
+    }
+
+    pub(crate) fn latest_first_wave(&self) -> Option<&FirstWaveSummary> {
+        self.latest_first_wave.as_ref()
     }
 
     pub(crate) fn next_transmit(&mut self) -> Option<Transmit> {

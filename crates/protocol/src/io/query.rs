@@ -1,6 +1,10 @@
 //! Work that reads the store, and so is done off the packet path.
 
-use kestrel_shred::{BlockRef, EquivocationProof, Header, SetId, Shred, SignedHeader, Slot};
+use std::sync::Arc;
+
+use kestrel_shred::{
+    BlockRef, CodedSet, EquivocationProof, Header, SetId, Shred, SignedHeader, Slot,
+};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::compute::Compute;
@@ -46,6 +50,11 @@ pub(crate) enum Lookup {
     Conflict(Shred),
     /// A shred of any stored version of this block's slot, other than this block (E4).
     Rival(BlockRef),
+    /// Every set of a block, for this node to send in the ancestor wave of its own slot `of` (L4).
+    Ancestor {
+        of: Slot,
+        ancestor: BlockRef,
+    },
 }
 
 impl Lookup {
@@ -73,11 +82,13 @@ pub(crate) enum Found {
     /// A conflict with a stored block, if there is one. The new shred's signature is still
     /// unchecked.
     Conflict(Option<EquivocationProof>),
+    /// The sets for a slot's ancestor wave, the last one first, as far as they could be read.
+    Ancestor(Slot, Vec<Arc<CodedSet>>),
 }
 
 impl Query {
-    /// Looks up the answer. It reads and codes at most one set, or reads the headers of at most 64
-    /// slots.
+    /// Looks up the answer. For a peer it reads and codes at most one set, or reads the headers
+    /// of at most 64 slots. For this node as leader it may read and code one block.
     pub fn answer(self, store: &mut dyn StoreReader, compute: &dyn Compute) -> Answer {
         let mut reader = Reader { store, compute };
         let reply = |nonce, bodies: Vec<Body>| {
@@ -108,6 +119,12 @@ impl Query {
             }
             Lookup::Proof(slot) => {
                 Found::Reply(reader.store.proof(slot).iter().flat_map(halves).collect())
+            }
+            Lookup::Ancestor { of, ancestor: BlockRef { slot, id } } => {
+                let headers = Vec::from_iter(reader.chain(slot, id.into(), slot, 1));
+                let code =
+                    |it: &SignedHeader| compute.encode(&reader.store.set(slot, it.id())?).ok();
+                Found::Ancestor(of, headers.iter().map_while(code).collect())
             }
             Lookup::Conflict(shred) => Found::Conflict(reader.conflict(shred)),
             Lookup::Rival(BlockRef { slot, id }) => {

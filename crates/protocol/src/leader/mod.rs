@@ -1,140 +1,80 @@
 //! Leading: taking a block from the client, and signing and sending each set as its bytes arrive.
 //!
-//! An honest leader must never sign a slot twice. So a slot is recorded on disk before anything is
-//! signed, is never signed before it starts, and is never signed if it began before this process
+//! An honest leader must never sign a slot twice (L1). So a slot is recorded on disk before anything
+//! is signed, is never signed before it starts, and is never signed if it began before this process
 //! did. The last two hold even on an empty disk, unless the clock is stepped back across a restart.
+//!
+//! | module | its part |
+//! | --- | --- |
+//! | [`liveness`] | probes the validators around this node's slots |
+//! | [`routing`] | turns what the probes showed into a relay map for each wave |
+//! | [`send`] | paces the first wave, and pushes later waves to those who have not acknowledged |
+//! | [`publication`] | holds a block's bytes, and signs its sets |
+//! | [`broadcast`] | takes one slot through all of that |
+//! | [`forecast`] | says what a leader would send under given conditions, for `kestrel plan` |
 
+mod broadcast;
+pub mod forecast;
 mod liveness;
+mod publication;
+mod routing;
 mod send;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
 use kestrel_shred::{BlockRef, CodedSet, SecretKey, Shredder, Slot};
 
+use self::broadcast::{Broadcast, Shared};
+use self::liveness::LivenessMonitor;
+use self::liveness::probes::Probes;
+use self::publication::{Feed, Publication};
+use self::send::announcement::Announcement;
+use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
-use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::errors::PublishError;
+use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
-use crate::leader::liveness::LivenessMonitor;
-use crate::leader::send::batch::{Group, MIXED_SETS, Shortcut, Trees};
-use crate::leader::send::queue::SendQueue;
 use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
-use crate::wire::nonce::Nonce;
-use crate::wire::relay_map::{RelayMap, RelayMapId};
+use crate::wire::feedback::Ack;
 
 /// How long after its slot a block may still be begun, and by when it must have been sent.
 const BEGIN_BY: Duration = ms(1000);
 const SEND_BY: Duration = ms(2500);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Feed {
-    /// The client may add more bytes.
-    Open,
-    /// The client has given them all.
-    Closed,
-    /// The last set has been signed.
-    Signed(BlockRef),
-    /// The block has been sent, or given up.
-    Over,
-}
-
-struct Publication {
-    shredder: Shredder,
-    feed: Feed,
-    /// The bytes that are not yet in a set; the limit on block size bounds them.
-    unsigned: BytesMut,
-    len: usize,
-    recorded: bool,
-    trees: Trees,
-    shortcut: Option<Shortcut>,
-    send_queue: SendQueue,
-}
-
-impl Publication {
-    fn has_signed(&self) -> bool {
-        self.len > self.unsigned.len() || matches!(self.feed, Feed::Signed(_) | Feed::Over)
-    }
-
-    /// Signs the next few sets that it has the bytes for. Sets that share trees go together.
-    fn sign_next(&mut self, env: &Env, out: &mut Outputs) -> Option<Group> {
-        let settings = env.cluster.settings();
-        let (full, shared) = (settings.coding.set_bytes(), usize::from(settings.sets_per_tree));
-        let most = MIXED_SETS.next_multiple_of(shared);
-        let count = match self.feed {
-            Feed::Open => most.min(self.unsigned.len() / full / shared * shared),
-            Feed::Closed => most,
-            Feed::Signed(_) | Feed::Over => 0,
-        };
-        let mut group = Vec::new();
-        while group.len() < count && !matches!(self.feed, Feed::Signed(_)) {
-            let len = self.unsigned.len().min(full);
-            let coded = self.shredder.next_set(&self.unsigned[..len]);
-            self.unsigned.advance(len);
-            if let Some(block) = coded.header().block() {
-                (self.feed, self.unsigned) = (Feed::Signed(block), BytesMut::new());
-            }
-            group.push(Arc::new(coded));
-        }
-        out.count_many(Counter::SignedSets, group.len());
-        (!group.is_empty()).then_some(group)
-    }
-
-    /// Signs and sends what it can, and adds the new sets to `signed`. Returns when to go on.
-    fn pump(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        pace: &mut RateLimiter,
-        signed: &mut Vec<Arc<CodedSet>>,
-    ) -> Option<Time> {
-        let mut blocked = self.send_queue.send_first(env, out, pace);
-        while self.send_queue.is_drained()
-            && let Some(group) = self.sign_next(env, out)
-        {
-            self.send_queue.start(group.clone(), &self.trees);
-            signed.extend(group);
-            blocked = self.send_queue.send_first(env, out, pace);
-        }
-        if let Feed::Signed(block) = self.feed
-            && self.send_queue.is_drained()
-        {
-            self.feed = Feed::Over;
-            out.emit(Event::Sent(block));
-            if let Some(shortcut) = &self.shortcut {
-                self.send_queue.take_shortcut(env, out, shortcut);
-            }
-        }
-        blocked
-            .into_iter()
-            .chain(self.send_queue.send_rest(env, out, pace, self.feed == Feed::Over))
-            .min()
-    }
-}
+/// The largest of this many recent blocks is taken as the size that the links must carry.
+const RECENT_BLOCKS: usize = 16;
 
 pub(crate) struct Leader {
     key: SecretKey,
-    /// A slot stays here until it is too late to begin it again.
+    /// A slot stays in both maps until it is too late to begin it again.
     publications: BTreeMap<Slot, Publication>,
-    pace: RateLimiter,
+    broadcasts: BTreeMap<Slot, Broadcast>,
     liveness: LivenessMonitor,
+    first_wave_pace: RateLimiter,
+    spare_capacity_pace: RateLimiter,
+    recent_block_bytes: VecDeque<usize>,
     send_at: Time,
 }
 
 impl Leader {
-    pub(crate) fn new(env: &Env, key: SecretKey) -> Self {
+    pub(crate) fn new(env: &Env, out: &mut Outputs, key: SecretKey) -> Self {
+        let material = [key.seed().as_slice(), &out.rng.u64(..).to_le_bytes()].concat();
+        let challenge_key = blake3::derive_key("kestrel turbine v2 probe challenges", &material);
         Self {
             key,
             publications: BTreeMap::new(),
-            pace: RateLimiter::default(),
-            liveness: LivenessMonitor::new(env),
+            broadcasts: BTreeMap::new(),
+            liveness: LivenessMonitor::new(env, challenge_key.as_chunks().0[0]),
+            first_wave_pace: RateLimiter::default(),
+            spare_capacity_pace: RateLimiter::default(),
+            recent_block_bytes: VecDeque::new(),
             send_at: Time::NEVER,
         }
     }
@@ -145,7 +85,7 @@ impl Leader {
     }
 
     pub(crate) fn wake_at(&self) -> Time {
-        self.send_at.min(self.liveness.wake_at)
+        self.send_at.min(self.liveness.wake_at())
     }
 
     pub(crate) fn begin(
@@ -165,31 +105,17 @@ impl Leader {
         } else if clock.start(slot) <= env.started {
             return Err(PublishError::BeforeStart(slot));
         }
-
-        self.liveness.start(env, out, slot);
+        self.liveness.watch(env, slot);
         let rule = env.cluster.settings().coding;
-        let without_map = || Trees::new(env, slot, RelayMapId::default(), &RelayMap::default());
-        let publication = Publication {
-            shredder: Shredder::new(env.cluster.id(), self.key.clone(), rule, slot, parent),
-            feed: Feed::Open,
-            unsigned: BytesMut::new(),
-            len: 0,
-            recorded: false,
-            trees: self
-                .liveness
-                .routes(slot)
-                .map_or_else(without_map, |routes| routes.trees.clone()),
-            shortcut: None,
-            send_queue: SendQueue::default(),
-        };
-        self.publications.insert(slot, publication);
+        let shredder = Shredder::new(env.cluster.id(), self.key.clone(), rule, slot, parent);
+        self.publications.insert(slot, Publication::new(shredder));
         out.write(Write::Lead(slot));
         Ok(())
     }
 
     fn open(&mut self, env: &Env, slot: Slot) -> Result<&mut Publication, PublishError> {
         self.send_at = env.now;
-        let publication = self.publications.get_mut(&slot).filter(|p| p.feed == Feed::Open);
+        let publication = self.publications.get_mut(&slot).filter(|it| it.feed == Feed::Open);
         publication.ok_or(PublishError::NotOpen(slot))
     }
 
@@ -204,8 +130,7 @@ impl Leader {
             self.abort(slot);
             return Err(PublishError::TooLarge(limit));
         }
-        publication.len += bytes.len();
-        publication.unsigned.extend_from_slice(bytes);
+        publication.append(bytes);
         Ok(())
     }
 
@@ -215,15 +140,14 @@ impl Leader {
 
     /// Gives up a block that is still open. If nothing was signed, the slot is free again.
     pub(crate) fn abort(&mut self, slot: Slot) {
-        match self.publications.get_mut(&slot).filter(|p| p.feed == Feed::Open) {
-            Some(open) if open.has_signed() => {
-                (open.feed, open.unsigned) = (Feed::Over, BytesMut::new())
-            }
+        match self.publications.get_mut(&slot).filter(|it| it.feed == Feed::Open) {
+            Some(open) if open.has_signed() => _ = open.give_up(),
             Some(_) => drop(self.publications.remove(&slot)),
             None => {}
         }
     }
 
+    /// Takes the result of recording on disk that this node leads `slot`.
     pub(crate) fn recorded(
         &mut self,
         env: &Env,
@@ -231,10 +155,11 @@ impl Leader {
         slot: Slot,
         result: Result<(), WriteFailed>,
     ) {
-        let Some(publication) = self.publications.get_mut(&slot).filter(|p| !p.recorded) else {
+        let Some(publication) = self.publications.get_mut(&slot).filter(|it| !it.is_recorded)
+        else {
             return;
         };
-        publication.recorded = true;
+        publication.is_recorded = true;
         self.send_at = env.now;
         if result.is_err() {
             self.publications.remove(&slot);
@@ -244,79 +169,128 @@ impl Leader {
 
     /// Signs no more for the slots that `lost` picks, since an epoch takes them from this node.
     pub(crate) fn resign(&mut self, out: &mut Outputs, lost: impl Fn(Slot) -> bool) {
+        self.broadcasts.retain(|&slot, _| !lost(slot));
         for (&slot, publication) in self.publications.iter_mut().filter(|(slot, _)| lost(**slot)) {
-            publication.unsigned = BytesMut::new();
-            if std::mem::replace(&mut publication.feed, Feed::Over) != Feed::Over {
+            if publication.give_up() {
                 out.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
             }
         }
     }
 
-    /// Notes that `from` has answered the probe sent at `asked`.
-    pub(crate) fn handle_alive(
-        &mut self,
-        now: Time,
-        from: ValidatorIndex,
-        asked: Nonce,
-        remoteness: Duration,
-    ) {
-        self.liveness.probes.answered(now, from, asked.time(), remoteness);
+    /// Where the answers to this node's probes go.
+    pub(crate) fn probes(&mut self) -> &mut Probes {
+        &mut self.liveness.probes
     }
 
-    /// A new epoch governs the slots from `first` on.
-    pub(crate) fn reschedule(&mut self, first: Slot) {
-        self.liveness.reschedule(first);
+    /// Takes an acknowledgement of one of this node's blocks.
+    pub(crate) fn handle_ack(
+        &mut self,
+        from: ValidatorIndex,
+        slot: Slot,
+        ack: Ack,
+    ) -> Result<(), DropReason> {
+        let broadcast = self.broadcasts.get_mut(&slot).ok_or(DropReason::Unsolicited)?;
+        broadcast.acks.insert(from, ack);
+        Ok(())
+    }
+
+    /// Takes the sets that the store has read for the ancestor wave of `slot`.
+    pub(crate) fn ancestor_read(&mut self, now: Time, slot: Slot, sets: Vec<Arc<CodedSet>>) {
+        if let Some(broadcast) = self.broadcasts.get_mut(&slot) {
+            broadcast.ancestor_read(sets);
+            self.send_at = now;
+        }
+    }
+
+    /// Notes the size of a block that has been completed here, whoever led it.
+    pub(crate) fn note_block(&mut self, bytes: usize) {
+        self.recent_block_bytes.truncate(RECENT_BLOCKS - 1);
+        self.recent_block_bytes.push_front(bytes);
+    }
+
+    /// A new epoch governs the slots from `first` on, so their relay maps no longer fit. A block that
+    /// is under way goes on down its old trees, and its later waves will follow the new epoch.
+    pub(crate) fn reschedule(&mut self, env: &Env, first: Slot) {
+        let has_begun = |slot| self.publications.get(&slot).is_some_and(Publication::has_signed);
+        self.broadcasts.retain(|&slot, _| slot < first || has_begun(slot));
+        self.liveness.reschedule(env.now, first);
     }
 
     /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
     /// clock, and must not be signed when that slot really comes.
     pub(crate) fn follow_clock(&mut self, env: &Env, out: &mut Outputs) {
-        let (now, clock) = (env.now, env.clock());
-        let is_premature = |&slot: &Slot, _: &mut _| now < clock.live(slot).start;
-        for (slot, publication) in self.publications.extract_if(.., is_premature) {
-            if publication.feed != Feed::Over {
-                out.emit(Event::PublishFailed(slot, PublishError::TooEarly(slot)));
-            }
-        }
-        self.send_at = now;
+        let is_premature = |slot| env.now < env.clock().live(slot).start;
+        self.drop_slots(out, is_premature, PublishError::TooEarly);
+        self.send_at = env.now;
         self.liveness.follow_clock(env);
     }
 
-    /// Probes, signs and sends whatever is due. Returns the sets that it signed.
+    fn drop_slots(
+        &mut self,
+        out: &mut Outputs,
+        doomed: impl Fn(Slot) -> bool,
+        error: fn(Slot) -> PublishError,
+    ) {
+        self.broadcasts.retain(|&slot, _| !doomed(slot));
+        for (slot, mut publication) in self.publications.extract_if(.., |&slot, _| doomed(slot)) {
+            if publication.give_up() {
+                out.emit(Event::PublishFailed(slot, error(slot)));
+            }
+        }
+    }
+
+    /// Probes, plans, signs and sends whatever is due. Returns the sets that it signed.
     pub(crate) fn tick(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         maps: &mut RelayMaps,
+        forks: &Forks,
     ) -> Vec<Arc<CodedSet>> {
         let (now, clock) = (env.now, env.clock());
-        let alarmed = if now >= self.liveness.wake_at {
-            self.liveness.tick(env, out, &self.key, maps)
-        } else {
-            Vec::new()
-        };
-        let expired = |&slot: &Slot, _: &mut _| now >= clock.end(slot) + SEND_BY;
-        for (slot, publication) in self.publications.extract_if(.., expired) {
-            if publication.feed != Feed::Over {
-                out.emit(Event::PublishFailed(slot, PublishError::TooLate(slot)));
-            }
+        if now >= self.liveness.wake_at() {
+            self.liveness.tick(env, out);
         }
+        self.drop_slots(out, |slot| now >= clock.end(slot) + SEND_BY, PublishError::TooLate);
+        let open = self.publications.iter().filter(|(_, it)| it.feed != Feed::Over);
+        let coming = self.liveness.watched().filter(|&slot| now < clock.start(slot));
+        let mut slots = Vec::from_iter(
+            open.map(|(&slot, _)| slot).chain(coming).chain(self.broadcasts.keys().copied()),
+        );
+        // First waves go before later waves, and old slots before new.
+        slots.sort_by_key(|slot| {
+            (self.broadcasts.get(slot).is_some_and(Broadcast::has_sent_block), *slot)
+        });
+        slots.dedup();
+
+        let largest_recent = self.recent_block_bytes.iter().copied().max();
+        let recent_block_bytes = largest_recent.unwrap_or(env.cluster.max_block_bytes());
+        let mut shared = Shared {
+            key: &self.key,
+            probes: &self.liveness.probes,
+            maps,
+            forks,
+            first_wave_pace: &mut self.first_wave_pace,
+            spare_capacity_pace: &mut self.spare_capacity_pace,
+            recent_block_bytes,
+        };
         let mut signed = Vec::new();
         self.send_at = Time::NEVER;
-        for (&slot, publication) in &mut self.publications {
-            if let Some(routes) = self.liveness.routes(slot) {
-                publication.trees = routes.trees.clone();
-                publication.shortcut = routes.shortcut.clone();
-            }
-            if alarmed.contains(&slot) {
-                publication.send_queue.resend(env, out, &publication.trees);
-            }
-            let go_on = match publication.recorded {
-                false => None,
-                true if now < clock.start(slot) => Some(clock.start(slot)),
-                true => publication.pump(env, out, &mut self.pace, &mut signed),
+        for slot in slots {
+            let start = clock.start(slot);
+            let plan_at = start - Announcement::lead_time(env, slot);
+            let go_on = if now < plan_at && !self.broadcasts.contains_key(&slot) {
+                Some(plan_at)
+            } else {
+                let broadcast = self.broadcasts.entry(slot);
+                let broadcast =
+                    broadcast.or_insert_with(|| Broadcast::new(env, out, slot, &mut shared));
+                let publication =
+                    self.publications.get_mut(&slot).filter(|it| it.is_recorded && now >= start);
+                broadcast.tick(env, out, &mut shared, publication, &mut signed)
             };
-            self.send_at = self.send_at.min(go_on.unwrap_or(clock.end(slot) + SEND_BY));
+            let otherwise = if now < start { start } else { clock.end(slot) + SEND_BY };
+            self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }
         signed
     }

@@ -7,10 +7,12 @@
 
 mod on_clock;
 mod on_epoch;
+mod on_message;
 mod on_packet;
 mod on_write;
 mod timers;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,7 +26,12 @@ use crate::cluster::Cluster;
 use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
+use crate::feedback::acks::Acknowledger;
+use crate::feedback::deliveries::Deliveries;
+use crate::feedback::landmarks::Landmarks;
 use crate::ingest::assembly::Assembly;
+use crate::ingest::parked::Parked;
+use crate::ingest::vetting::Vetting;
 use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
 use crate::io::counters::Counters;
@@ -37,11 +44,14 @@ use crate::io::storage::{BlockInfo, Recovered};
 use crate::leader::Leader;
 use crate::readiness::{Observed, Readiness};
 use crate::relay::Relay;
+use crate::relay::maps::RelayMaps;
 use crate::repair::Repair;
 use crate::repair::server::Server;
 use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
 use crate::time::{SlotClock, Time};
+use crate::tree::summary::FirstWaveSummary;
+use crate::wire::packet::Packet;
 
 /// A node's key, and the seed of its random choices.
 #[derive(Clone, Debug)]
@@ -68,8 +78,14 @@ pub struct Protocol {
     led: LedSlots,
     /// The slot clock as it stood when this process started.
     clock_at_start: SlotClock,
+    relay_maps: RelayMaps,
     relay: Relay,
+    parked: Parked,
+    vetting: Vetting,
     assembly: Assembly,
+    acks: Acknowledger,
+    landmarks: Landmarks,
+    deliveries: Deliveries,
     write_queue: WriteQueue,
     deadlines: Deadlines,
     forks: Forks,
@@ -80,8 +96,8 @@ pub struct Protocol {
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
-    /// Until when every shred that is kept is first checked by itself.
-    verify_eagerly_until: Time,
+    /// Packets that were parked or must be vetted. It is empty between two received packets.
+    to_handle_again: VecDeque<Packet>,
 }
 
 impl Protocol {
@@ -107,10 +123,16 @@ impl Protocol {
         env.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
-            leader: Leader::new(&env, key),
+            leader: Leader::new(&env, &mut out, key),
             led: recovered.led.clone(),
             clock_at_start: env.clock(),
+            relay_maps: RelayMaps::default(),
             relay: Relay::default(),
+            parked: Parked::default(),
+            vetting: Vetting::default(),
+            acks: Acknowledger::default(),
+            landmarks: Landmarks::default(),
+            deliveries: Deliveries::default(),
             assembly: Assembly::default(),
             write_queue: WriteQueue::default(),
             deadlines: Deadlines::new(&env, &recovered),
@@ -122,7 +144,7 @@ impl Protocol {
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, holds_blocks),
             sweep_at: now,
-            verify_eagerly_until: now,
+            to_handle_again: VecDeque::new(),
             signatures: SignatureBudget::default(),
             env,
             out,
@@ -288,6 +310,11 @@ impl Protocol {
     /// The completed blocks above the root, in slot order, and whether each is connected.
     pub fn forks(&self) -> impl Iterator<Item = (BlockInfo, bool)> {
         self.forks.iter()
+    }
+
+    /// The first wave of the latest slot that this node has led, or has rebuilt a set of.
+    pub fn latest_first_wave(&self) -> Option<&FirstWaveSummary> {
+        self.out.latest_first_wave()
     }
 
     /// The protocol's counters.

@@ -110,8 +110,8 @@ impl Protocol {
             self.out.add_pair_keys(&pair_keys);
             self.env.set_cluster(cluster);
             // The trees of these slots have changed, even where their leaders have not.
-            self.relay.forget(|slot| slot >= first);
-            self.leader.reschedule(first);
+            self.forget_waves(|slot| slot >= first);
+            self.leader.reschedule(&self.env, first);
             self.repair.schedule_round(self.env.now);
             // A survey that was made while the epoch waited for the disk asked the old validators.
             self.end_readiness_if_late(first);

@@ -1,31 +1,27 @@
 //! The way of a packet: authenticate the hop, verify the shred, relay it, and add it to its set.
+//!
+//! Most packets bring a bare shred, or a shred of a set that is already rebuilt, and take a short way
+//! that hashes nothing ([`Protocol::handle_unhashed`]). Messages go on to `on_message`.
 
-use kestrel_shred::{BlockRef, EquivocationProof, SetId, Shred, SignedHeader, Slot, VerifiedShred};
+use kestrel_shred::{
+    CodedSet, EquivocationProof, Shred, SignedHeader, Slot, Unhashed, VerifiedShred,
+};
 
-use crate::chain::forks::Trace;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::ingest::assembly::Stage;
-use crate::ingest::partial_set::{InsertOutcome, Unverified};
+use crate::ingest::assembly::BareOutcome;
+use crate::ingest::parked::Awaited;
+use crate::ingest::partial_set::InsertOutcome;
+use crate::ingest::vetting::{self, Verdict};
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::outcome::{Accepted, DropReason};
-use crate::io::query::{Answer, Found};
 use crate::protocol::Protocol;
-use crate::readiness::survey;
-use crate::repair::server::Servable;
+use crate::relay::UnknownMap;
 use crate::repair::wants::Reason;
-use crate::time::{Time, ms};
-use crate::wire::freshness;
-use crate::wire::message::{Message, Request};
-use crate::wire::nonce::Nonce;
-use crate::wire::packet::{Batch, Body, Packet, Route, UnhashedPacket};
+use crate::time::Time;
+use crate::wire::packet::{Batch, Body, Packet, Route, UnhashedBarePacket, UnhashedPacket};
 
-/// How long repair tries to fetch a block that only a peer's tip has named.
-const HINT_LIFETIME: std::time::Duration = ms(5000);
-
-/// For how long nothing is taken on trust after trust was misplaced. So whoever alters shreds can
-/// make a node check each one, and costs it little more than that.
-const EAGER_VERIFY_PERIOD: std::time::Duration = ms(10_000);
+type Outcome = Result<Accepted, DropReason>;
 
 impl Protocol {
     /// Takes datagrams from the network. The more at once, the less each costs.
@@ -33,136 +29,239 @@ impl Protocol {
         self.env.now = now;
         let mut batch = Batch::new();
         for datagram in datagrams {
-            match UnhashedPacket::parse(datagram) {
-                Ok(unhashed) if self.handle_unhashed(&unhashed, datagram) => {}
-                Ok(unhashed) => batch.push(unhashed),
+            match UnhashedPacket::parse(datagram).map(|it| (self.handle_unhashed(&it), it)) {
+                Ok((Some(outcome), _)) => self.finish_packet(outcome),
+                Ok((None, unhashed)) => batch.push(unhashed),
                 Err(why) => self.out.count(why.into()),
             }
             if batch.is_full() {
-                UnhashedPacket::finish_each(&batch).for_each(|packet| self.receive(now, packet));
-                batch.clear();
+                self.receive_batch(&mut batch);
             }
         }
+        self.receive_batch(&mut batch);
+    }
+
+    fn receive_batch(&mut self, batch: &mut Batch<UnhashedPacket>) {
         if !batch.is_empty() {
-            UnhashedPacket::finish_each(&batch).for_each(|packet| self.receive(now, packet));
+            UnhashedPacket::finish_each(batch)
+                .for_each(|packet| self.receive(self.env.now, packet));
+            batch.clear();
         }
     }
 
-    /// Deals with a packet without hashing or authenticating it, if that can do no harm: it brings
-    /// a shred of a known set, which this node owes to nobody. For most nodes, nearly all do.
-    /// Returns whether it has been dealt with.
-    fn handle_unhashed(&mut self, unhashed: &UnhashedPacket, datagram: &[u8]) -> bool {
-        let Some((Route::Tree(map_id), shred)) = unhashed.shred() else { return false };
-        let Some(set) = self.assembly.claimed_by(shred) else { return false };
-        let (env, out, (slot, number, index)) = (&self.env, &mut self.out, shred.place());
-        let Stage::PartialSet(partial_set) = &set.stage else {
-            let is_spare = self.relay.needs_no_relay(env, map_id, shred);
-            out.count_many(Counter::PacketShredSpare, is_spare.into());
-            return is_spare;
-        };
-        let unverified = env.now >= self.verify_eagerly_until
-            && !partial_set.held.contains(index)
-            && self.relay.needs_no_relay(env, map_id, shred)
-            && self.relay.maps_in_use(slot, number).eq([map_id]);
-        if unverified {
-            out.count(Counter::PacketShredNew);
-            let header = set.header;
-            let outcome = self.assembly.insert_unverified(env, out, &header, index, datagram);
-            self.act_on(&header, outcome);
-        }
-        unverified
-    }
-
-    /// Takes one packet that has already been parsed and hashed.
+    /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.env.now = now;
-        let outcome = self.handle_packet(packet).map_or_else(Counter::from, Counter::from);
-        self.out.count(outcome);
+        let outcome = self.handle_packet(packet);
+        self.finish_packet(outcome);
     }
 
-    fn handle_packet(&mut self, packet: Packet) -> Result<Accepted, DropReason> {
-        match (self.out.authenticator().open(&self.env.cluster, self.env.now, &packet), packet.body)
-        {
-            (None, _) => Err(DropReason::Unauthenticated),
-            (Some(from), Body::Message(bytes)) => {
-                self.handle_message(from, &bytes).map(|()| Accepted::Message)
-            }
-            (Some(from), Body::Shred(Route::Evidence, half)) => {
-                self.handle_evidence(from, half).map(|()| Accepted::Evidence)
-            }
-            (Some(from), Body::Shred(route, shred)) => self.handle_shred(from, route, shred),
+    /// Counts a packet's outcome, and handles again the earlier packets that it has set free.
+    ///
+    /// The loop ends, because a packet comes back at most once for each of three reasons: its header
+    /// has come, its relay map has come, or its set has failed and it must be vetted.
+    fn finish_packet(&mut self, outcome: Outcome) {
+        self.out.count(outcome.map_or_else(Counter::from, Counter::from));
+        while let Some(packet) = self.to_handle_again.pop_front() {
+            _ = self.handle_packet(packet);
         }
     }
 
-    fn handle_shred(
+    fn handle_packet(&mut self, packet: Packet) -> Outcome {
+        if let Some(outcome) = self.handle_unhashed(&UnhashedPacket::of(&packet)) {
+            return outcome;
+        }
+        let from = self.out.authenticator().open(&self.env.cluster, self.env.now, &packet);
+        let from = from.ok_or(DropReason::Unauthenticated)?;
+        match &packet.body {
+            Body::Message(bytes) => self.handle_message(from, bytes).map(|()| Accepted::Message),
+            Body::Shred(Route::Evidence, half) => {
+                self.handle_evidence(from, half.clone()).map(|()| Accepted::Evidence)
+            }
+            Body::Shred(route, shred) => self.handle_whole(from, *route, shred.clone(), &packet),
+            Body::Bare(map, shred) => {
+                self.handle_bare(from, &UnhashedBarePacket::new(&packet, *map, shred), &packet)
+            }
+        }
+    }
+
+    /// Deals with a packet without hashing or authenticating it, if that can do no harm (I7).
+    fn handle_unhashed(&mut self, packet: &UnhashedPacket) -> Option<Outcome> {
+        match packet {
+            UnhashedPacket::Bare(bare) if self.vetting.is_banned(bare.sender) => {
+                Some(Err(DropReason::ShredFromGarbler))
+            }
+            UnhashedPacket::Bare(bare) => {
+                let may_defer = self.vetting.may_defer(self.env.now);
+                match self.assembly.insert_unvetted(&self.env, &mut self.out, bare, may_defer) {
+                    BareOutcome::Inserted(outcome) => Some(self.act_on(outcome)),
+                    BareOutcome::MustBeVetted => None,
+                }
+            }
+            UnhashedPacket::Shred { route, shred, .. } => {
+                self.is_spare(*route, shred).then_some(Err(DropReason::ShredSpare))
+            }
+            UnhashedPacket::Message { .. } => None,
+        }
+    }
+
+    /// Whether a whole shred claims a known set that has no use for it, and is owed to nobody.
+    fn is_spare(&mut self, route: Route, shred: &Unhashed) -> bool {
+        let (env, (slot, number, index)) = (&self.env, shred.place());
+        let Some(set) = self.assembly.claimed_by(shred).filter(|set| !set.has_use_for(index))
+        else {
+            return false;
+        };
+        set.note_arrival(env.now, route, index);
+        let needs_no_relay =
+            |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
+        route != Route::Evidence && route.wave(slot).is_none_or(needs_no_relay)
+    }
+
+    /// Vets an authentic bare shred, or parks it until its header and relay map are known.
+    fn handle_bare(
+        &mut self,
+        from: ValidatorIndex,
+        bare: &UnhashedBarePacket,
+        packet: &Packet,
+    ) -> Outcome {
+        let (env, place) = (&self.env, bare.shred.place);
+        let live = env.clock().live(place.slot);
+        let awaited = if env.now < live.start {
+            return Err(DropReason::Early);
+        } else if env.now >= live.end {
+            return Err(DropReason::ShredLate);
+        } else if self.assembly.find(place.slot, Some(place.number), place.set).is_some() {
+            match vetting::vet(env, &mut self.relay_maps, from, bare)? {
+                Verdict::UnknownMap => Awaited::RelayMap(place.slot, bare.map),
+                Verdict::FromParent => {
+                    let outcome = self.assembly.insert_vetted(env, &mut self.out, bare);
+                    return self.act_on(outcome);
+                }
+            }
+        } else if self.assembly.versions(place.slot, place.number) > 0 {
+            // A bare shred proves nothing against its leader. Its relay has the whole one.
+            return Err(DropReason::ShredOtherVersion);
+        } else {
+            Awaited::Header(place.set)
+        };
+        let is_parked = self.parked.park(env, awaited, from, packet.clone());
+        if is_parked { Ok(Accepted::ShredParked) } else { Err(DropReason::OverBudget) }
+    }
+
+    fn handle_whole(
         &mut self,
         from: ValidatorIndex,
         route: Route,
         shred: Shred,
-    ) -> Result<Accepted, DropReason> {
-        let repaired = route == Route::Repair;
-        if repaired && !self.repair.expects(shred.signed_header()) {
-            return Err(DropReason::ShredSpare);
-        }
-        let shred = match self.assembly.header_of(&shred) {
-            Some(header) => header.admit(shred).expect("it was found by its id"),
-            None => self.admit_new_set(from, shred)?,
-        };
+        packet: &Packet,
+    ) -> Outcome {
         let header = *shred.signed_header();
-        if let Route::Tree(map_id) = route {
-            self.relay.relay(&self.env, &mut self.out, from, map_id, &shred);
-        }
-        // Only checked shreds have a say in the choice between relay maps, so all must be checked
-        // first.
-        if self.relay.maps_in_use(header.slot, header.number).count() > 1 {
-            self.verify_deferred(header.slot, header.id());
-        }
-        let outcome = self.assembly.insert(&self.env, &mut self.out, shred, repaired);
-        if matches!(outcome, InsertOutcome::Spare) {
+        if route == Route::Repair && !self.repair.expects(&header) {
             return Err(DropReason::ShredSpare);
         }
-        if repaired {
-            self.repair.got_shred(&self.env, from, &header);
+        let admitted = match self.assembly.header_of(&shred) {
+            Some(known) => {
+                Ok(known.admit(shred.clone()).expect("it was found by the shred's set id"))
+            }
+            None => self.admit_new_set(from, route, shred.clone()),
+        };
+        match admitted.as_ref() {
+            Ok(verified) => self.relay_if_owed(from, route, packet, |_| Some(verified.clone())),
+            // The heads of an ancestor wave serve others even if they have no use for the block.
+            Err(DropReason::ShredLate | DropReason::ShredOtherVersion)
+                if matches!(route, Route::Ancestor(_)) =>
+            {
+                self.relay_if_owed(from, route, packet, |this| {
+                    let Self { env, out, signatures, .. } = this;
+                    signatures.verify_header(env, out, from, &header).ok()?.admit(shred)
+                })
+            }
+            Err(_) => {}
         }
-        self.act_on(&header, outcome);
-        Ok(if repaired { Accepted::ShredRepaired } else { Accepted::ShredNew })
+        let (env, out, shred) = (&self.env, &mut self.out, admitted?);
+        let outcome = self.assembly.insert_whole(env, out, route, shred);
+        if route == Route::Repair && !matches!(outcome, InsertOutcome::Spare) {
+            self.repair.got_shred(env, from, &header);
+            return self.act_on(outcome).map(|_| Accepted::ShredRepaired);
+        }
+        self.act_on(outcome)
     }
 
-    fn act_on(&mut self, header: &SignedHeader, outcome: InsertOutcome) {
+    /// Relays the whole shred in `packet`, which `verified` gives, or parks it until its map is known.
+    fn relay_if_owed(
+        &mut self,
+        from: ValidatorIndex,
+        route: Route,
+        packet: &Packet,
+        verified: impl FnOnce(&mut Self) -> Option<VerifiedShred>,
+    ) {
+        let Body::Shred(_, shred) = &packet.body else { return };
+        let header = shred.signed_header();
+        let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
+        match self.relay.owes(
+            &self.env,
+            &mut self.relay_maps,
+            from,
+            wave,
+            (header.number, shred.index()),
+        ) {
+            Ok(false) => {}
+            Ok(true) => {
+                if let Some(shred) = verified(self) {
+                    self.relay.relay(&self.env, &mut self.out, &mut self.relay_maps, wave, &shred);
+                }
+            }
+            // Only the leader sends to the heads of a later wave, and nobody else needs its map.
+            Err(UnknownMap) if id.is_later_wave() && from != self.env.cluster.leader(slot) => {}
+            Err(UnknownMap) => {
+                self.out.count(Counter::UnknownMapShreds);
+                self.parked.park(&self.env, Awaited::RelayMap(slot, id), from, packet.clone());
+            }
+        }
+    }
+
+    fn act_on(&mut self, outcome: InsertOutcome) -> Outcome {
         match outcome {
-            InsertOutcome::Spare | InsertOutcome::New => {}
-            InsertOutcome::Rebuilt(coded) => {
-                if self.env.cluster.settings().relay_rebuilt {
-                    self.relay.relay_rebuilt(&self.env, &mut self.out, &coded);
-                }
-                self.repair.got_set(&self.env, header);
-                self.store_set(&coded);
+            InsertOutcome::Spare => return Err(DropReason::ShredSpare),
+            InsertOutcome::New => {}
+            InsertOutcome::Rebuilt(coded, garblers) => {
+                self.vetting.ban(self.env.now, garblers);
+                self.handle_rebuilt(&coded);
             }
-            InsertOutcome::Invalid => {
-                self.repair.got_set(&self.env, header);
-                if self.deadlines.settle(header.slot) {
-                    self.out.emit(Event::Invalid(header.slot));
-                }
-            }
-            InsertOutcome::Recheck(unverified) => {
-                self.out.count(Counter::SetsRechecked);
-                self.verify_eagerly_until = self.env.now + EAGER_VERIFY_PERIOD;
-                self.check_singly(&unverified);
+            InsertOutcome::Invalid(header) => self.handle_invalid(&header),
+            InsertOutcome::Recheck(unvetted) => {
+                self.vetting.set_failed(self.env.now);
+                self.to_handle_again.extend(unvetted);
             }
         }
+        Ok(Accepted::ShredNew)
     }
 
-    /// Checks whatever a set holds on trust. That is too little to finish it.
-    fn verify_deferred(&mut self, slot: Slot, set: SetId) {
-        if let Some(unverified) = self.assembly.take_unverified(slot, set) {
-            self.check_singly(&unverified);
+    fn handle_rebuilt(&mut self, coded: &CodedSet) {
+        let (env, out, header) = (&self.env, &mut self.out, coded.header());
+        out.count(Counter::RebuiltSets);
+        // If this node needed more than the first wave, the leaves that it owed are being sent more.
+        let set = self.assembly.find(header.slot, Some(header.number), header.id());
+        if env.cluster.settings().relay_rebuilt
+            && set.is_some_and(|set| set.first_wave_sufficed(env.now))
+        {
+            self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded);
         }
+        let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
+        if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave) {
+            out.note_first_wave(env, trees);
+        }
+        self.acks.set_rebuilt(env, &self.assembly, header.slot);
+        self.repair.got_set(env, header);
+        self.store_set(coded);
     }
 
-    /// Takes datagrams again, the long way. Each has had its outcome counted.
-    fn check_singly(&mut self, unverified: &Unverified) {
-        let packets = Packet::parse_each(&Vec::from_iter(unverified.datagrams()));
-        packets.into_iter().flatten().for_each(|packet| _ = self.handle_packet(packet));
+    fn handle_invalid(&mut self, header: &SignedHeader) {
+        self.repair.got_set(&self.env, header);
+        if self.deadlines.settle(header.slot) {
+            self.out.emit(Event::Invalid(header.slot));
+        }
     }
 
     /// Decides on the first shred of a set. Unasked, a node takes only sets of live slots that fit
@@ -170,6 +269,7 @@ impl Protocol {
     fn admit_new_set(
         &mut self,
         from: ValidatorIndex,
+        route: Route,
         shred: Shred,
     ) -> Result<VerifiedShred, DropReason> {
         let header = *shred.signed_header();
@@ -184,7 +284,7 @@ impl Protocol {
         let under_way = !self.is_stored(slot) || self.assembly.sets(slot).next().is_some();
         if !allowed {
             return Err(DropReason::ShredOutsideRule);
-        } else if self.repair.is_fetching(&header)
+        } else if (self.repair.is_fetching(&header) || self.is_lacking_ancestor(route, &header))
             && self.repair.has_room_for(&header, &self.assembly)
         {
             // Its id was known beforehand.
@@ -195,11 +295,22 @@ impl Protocol {
         }
         let verified = self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
         self.env.expect_blocks();
+        self.deliveries.set_seen(&self.env, slot);
+        self.to_handle_again.extend(self.parked.release(Awaited::Header(header.id())));
         Ok(verified.admit(shred).expect("the header is the shred's own"))
     }
 
+    /// Whether an ancestor wave has brought the next set, backwards, of a block that this node wants.
+    fn is_lacking_ancestor(&self, route: Route, header: &SignedHeader) -> bool {
+        let wants = self.repair.wants().iter().filter(|&(_, reason)| reason >= Reason::Ancestor);
+        let mut wanted = wants.map(|(block, _)| block).filter(|block| block.slot == header.slot);
+        matches!(route, Route::Ancestor(_))
+            && wanted
+                .any(|block| header.block() == Some(block) || self.assembly.has_successor(header))
+    }
+
     /// Whether the store may hold a block of `slot`.
-    fn is_stored(&self, slot: Slot) -> bool {
+    pub(super) fn is_stored(&self, slot: Slot) -> bool {
         self.forks.is_final(slot) || self.forks.versions(slot) > 0
     }
 
@@ -233,112 +344,5 @@ impl Protocol {
             return Ok(());
         }
         self.equivocations.handle_half(&self.env, &mut self.out, &mut self.signatures, from, shred)
-    }
-
-    fn handle_message(&mut self, from: ValidatorIndex, bytes: &[u8]) -> Result<(), DropReason> {
-        let (env, out) = (&self.env, &mut self.out);
-        let message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
-        match freshness::from_wire(message, env.clock().wall) {
-            Message::Probe(nonce) => {
-                self.server.admit_probe(env, from, nonce)?;
-                out.send_message(
-                    env,
-                    from,
-                    &Message::Alive(nonce, self.status_poller.remoteness_ms()),
-                );
-            }
-            Message::Alive(nonce, remoteness) => {
-                self.leader.handle_alive(env.now, from, nonce, ms(remoteness.into()));
-            }
-            Message::RelayMap(map) => {
-                self.relay.learn_map(env, out, &mut self.signatures, from, map)?
-            }
-            Message::Request(nonce, request) => {
-                if let Request::Shreds { slot, set, .. } = request {
-                    self.verify_deferred(slot, set);
-                }
-
-                let is_ready = self.readiness(self.env.now).is_ok();
-                let Self { assembly, forks, equivocations, .. } = self;
-                let (wants, relay_maps) = (self.repair.wants(), self.relay.maps());
-                let held = Servable { assembly, forks, wants, equivocations, relay_maps, is_ready };
-                self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
-            }
-            Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
-            Message::Headers(nonce, headers) => {
-                self.repair.got_headers(env, from, nonce, headers)?
-            }
-            Message::Tip(nonce, tip, is_ready) => self.handle_tip(from, nonce, tip, is_ready)?,
-        }
-        Ok(())
-    }
-
-    fn handle_tip(
-        &mut self,
-        from: ValidatorIndex,
-        nonce: Nonce,
-        tip: Option<BlockRef>,
-        is_ready: bool,
-    ) -> Result<(), DropReason> {
-        let (now, clock) = (self.env.now, self.env.clock());
-        let own = self.forks.tip_up_to(clock.latest_live(now));
-        let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
-        // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
-        let has_lost = tip.is_some_and(|tip| self.forks.trace(tip) == Trace::Lost);
-        let tip_slot = if has_lost { tip_slot.min(own_slot) } else { tip_slot };
-        if self.status_poller.answered(&self.env, from, nonce) {
-            self.readiness.note_poll(&mut self.out, now, tip_slot, own_slot);
-            self.repair.timed(from, now - nonce.time());
-        } else {
-            let answer = survey::Answer { tip: tip_slot, is_ready };
-            let is_first = self.readiness.note_answer(from, nonce, answer);
-            if !is_first.ok_or(DropReason::Unsolicited)? {
-                return Ok(());
-            }
-            // Surveys favour the large validators, so repair learns of peers from them only when
-            // it is in a hurry. Otherwise every node would come to ask the same few.
-            if self.readiness(now).is_err() {
-                self.repair.timed(from, now - nonce.time());
-            }
-            self.update_readiness();
-        }
-        if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
-            self.server.show_rival(&mut self.out, from, tip);
-        }
-        let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
-        if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
-            self.repair.want_chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
-            self.repair.schedule_round(now);
-        }
-        Ok(())
-    }
-
-    /// Whether the store may hold another version of `block`'s slot, for which there is no proof.
-    fn may_hold_rival_of(&self, block: BlockRef) -> bool {
-        let is_held = self.forks.holds(block) || self.forks.root() == Some(block);
-        !is_held && self.is_stored(block.slot) && !self.equivocations.has(block.slot)
-    }
-
-    /// Handles the answer to an [`Action::Query`](crate::Action::Query).
-    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
-        self.env.now = now;
-        self.server.handle_answer(&answer);
-        match answer.found {
-            Found::Reply(bodies) => {
-                bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
-            }
-            // The packet's outcome was counted when it arrived, and a forgery is charged to the
-            // peer.
-            Found::Conflict(Some(proof)) => {
-                _ = self.equivocations.consider(
-                    &self.env,
-                    &mut self.out,
-                    &mut self.signatures,
-                    answer.peer,
-                    proof,
-                )
-            }
-            Found::Conflict(None) => {}
-        }
     }
 }

@@ -113,7 +113,9 @@ impl Protocol {
         if repaired {
             self.readiness.note_repair(env.now);
         }
-        out.emit(Event::Complete { info, repaired, later_wave: false });
+        let later_wave = self.assembly.needed_later_wave(block);
+        out.emit(Event::Complete { info, repaired, later_wave });
+        self.leader.note_block(info.len as usize);
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
 
         let inherited = reason.map_or(Reason::Ancestor, |reason| reason.max(Reason::Ancestor));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_shred::Slot;
 use strum::VariantArray;
 
 use crate::protocol::Protocol;
@@ -16,6 +17,10 @@ const SWEEP_PERIOD: Duration = ms(500);
 enum Timer {
     Leader,
     Relay,
+    Acks,
+    Parked,
+    Landmarks,
+    Deliveries,
     Deadlines,
     StatusPoll,
     Readiness,
@@ -44,6 +49,10 @@ impl Protocol {
         match timer {
             Timer::Leader => self.leader.wake_at(),
             Timer::Relay => self.relay.wake_at(),
+            Timer::Acks => self.acks.wake_at(),
+            Timer::Parked => self.parked.wake_at(),
+            Timer::Landmarks => self.landmarks.wake_at(),
+            Timer::Deliveries => self.deliveries.wake_at(&self.env),
             Timer::Deadlines => self.deadlines.wake_at(),
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
@@ -57,7 +66,13 @@ impl Protocol {
         let (env, out) = (&self.env, &mut self.out);
         match timer {
             Timer::Leader => self.lead(),
-            Timer::Relay => self.relay.tick(env, out),
+            Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
+            Timer::Acks => self.acks.tick(env, out, &self.assembly, &self.forks),
+            Timer::Parked => self.parked.tick(env, out),
+            Timer::Landmarks => self.landmarks.tick(env, out),
+            Timer::Deliveries => {
+                self.deliveries.tick(env, out, &self.assembly, &mut self.relay_maps)
+            }
             Timer::Deadlines => self.deadlines.tick(env, out, &self.forks),
             Timer::StatusPoll => {
                 self.status_poller.tick(env, out, &self.equivocations);
@@ -72,9 +87,9 @@ impl Protocol {
 
     /// Lets the leader probe, sign and send, and stores the sets that it signed.
     fn lead(&mut self) {
-        for coded in self.leader.tick(&self.env, &mut self.out, self.relay.maps_mut()) {
+        for coded in self.leader.tick(&self.env, &mut self.out, &mut self.relay_maps, &self.forks) {
             self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
-            self.assembly.adopt(&coded);
+            self.assembly.adopt(self.env.now, &coded);
             self.store_set(&coded);
         }
     }
@@ -92,12 +107,21 @@ impl Protocol {
         }
     }
 
+    /// Forgets how the slots that `doomed` picks were broadcast.
+    pub(super) fn forget_waves(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.relay_maps.forget(&doomed);
+        self.relay.forget(&doomed);
+        self.acks.forget(&doomed);
+    }
+
     /// Drops the state that has expired, and retries the writes that failed.
     fn sweep(&mut self) {
         let (now, clock) = (self.env.now, self.env.clock());
         self.sweep_at = now + SWEEP_PERIOD;
         self.env.update_link_rate();
-        self.relay.forget(|slot| now >= clock.live(slot).end);
+        self.forget_waves(|slot| !clock.live(slot).contains(&now));
+        self.parked.sweep(now);
+        self.vetting.sweep(now);
         self.assembly.sweep(
             &self.env,
             &mut self.out,

@@ -196,9 +196,10 @@ impl Server {
                 if !asker.relay_maps.admit(env.now, RELAY_MAP_COST, RELAY_MAP_BURST) {
                     return Err(DropReason::OverBudget);
                 }
-                let map = relay_maps.get(slot, number).cloned();
-                let reply = map.map_or(Message::Nothing(nonce), Message::RelayMap);
-                out.send_message(env, peer, &reply);
+                let parts = relay_maps.parts(slot, number).cloned().map(Message::RelayMap);
+                let answers = Vec::from_iter(parts);
+                let nothing = answers.is_empty().then_some(Message::Nothing(nonce));
+                answers.iter().chain(&nothing).for_each(|it| out.send_message(env, peer, it));
                 return Ok(());
             }
             Request::Status { from, proofs } => {

@@ -274,7 +274,7 @@ impl<'a> Round<'a> {
         match known.map(|known| &known.stage) {
             None if crowded => return None,
             None => self.fetch(&header, set, ShredBitmap::default()),
-            Some(Stage::PartialSet(partial_set)) => self.fetch(&header, set, partial_set.held),
+            Some(Stage::PartialSet(partial_set)) => self.fetch(&header, set, partial_set.usable()),
             Some(Stage::Invalid) => return None,
             Some(_) => {}
         }

@@ -92,7 +92,7 @@ impl Wants {
     }
 
     /// The wants, latest first.
-    pub(super) fn iter(&self) -> impl Iterator<Item = (BlockRef, Reason)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (BlockRef, Reason)> {
         self.0.iter().rev().map(|(&block, &reason)| (block, reason))
     }
 }

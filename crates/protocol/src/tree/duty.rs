@@ -1,190 +1,255 @@
-//! How much each validator relays in one slot: in proportion to stake, up to two caps.
+//! How much each validator relays in one wave: in proportion to its stake, up to two caps.
 //!
-//! One cap is the validator's declared link. The other is what the promise can bear to lose with
-//! one node. A relay map moves duty from those that are down to those that are up, but only as far
-//! as the caps allow, so no leader can use a relay map to overload anyone. All arithmetic is on
-//! integers.
+//! One cap is the validator's declared link. The other limits how much of anyone's block depends on
+//! a single relay. Each zone's relays serve that zone alone, and heads take what room is left over.
+//! Caps that cannot hold all the duty are raised alike until they can. All arithmetic is on
+//! integers, because every node must reach the same result (`docs/protocol.md`, section 7).
+
+use kestrel_shred::Slot;
 
 use crate::cluster::Cluster;
-use crate::cluster::epoch::{Epoch, Member, ValidatorIndex};
-use crate::wire::packet::MAX_DATAGRAM_BYTES;
-use crate::wire::relay_map::RelayMap;
+use crate::cluster::epoch::Epoch;
+use crate::wire::relay_map::{Assignment, RelayMap};
 
 /// Certainty, as a chance; or one copy of every shred, as a load.
 pub const ONE: u64 = 1 << 32;
 
-/// The share of the duty whose loss makes a leader send again under a new relay map.
-pub const ALARM: f64 = 0.12;
+/// The head itself serves a zone with no more members than this. A relay would save next to nothing.
+pub const LARGEST_DIRECT_ZONE: usize = 3;
 
-/// Each member's duty, by rank. The leader and followers have none. If nobody has any, the leader
-/// sends to everyone itself.
+/// Whatever link it declares, a validator's budget is at most this many times its stake's share of
+/// all relaying. So keys with no real stake get no real duty.
+const MOST_DUTY_FOR_STAKE: u128 = 256;
+
+/// The size of one zone, and of its part in each tree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Zone {
+    /// The recipients in the zone. The leader is never one.
+    pub members: usize,
+    /// Those of them that get the shred from the head.
+    pub relays: usize,
+}
+
+impl Zone {
+    /// The members that get the shred from a relay.
+    pub fn leaves(self) -> usize {
+        self.members - self.relays
+    }
+}
+
+/// Each member's duty, by rank. The leader and followers never relay.
 #[derive(Clone, Debug)]
 pub struct Duty {
-    /// The number of relays in each tree.
-    pub relays: u64,
-    /// The number of other receivers.
-    pub leaves: u64,
-    /// The chance of being a relay, out of [`ONE`]. These add up to `relays` times [`ONE`].
+    /// Every zone, by number. Most are empty.
+    pub zones: [Zone; Assignment::ZONES],
+    /// The chance of getting a shred from its head, out of [`ONE`]. In each zone these add up to
+    /// [`Zone::relays`] times [`ONE`].
     pub relay_chance: Vec<u64>,
-    /// The chance of being the head, out of [`ONE`]. These add up to [`ONE`], if anyone relays.
+    /// The chance of being the head, out of [`ONE`]. These add up to [`ONE`], unless nobody may be
+    /// a head, and then the leader is.
     pub head_chance: Vec<u64>,
-}
-
-/// The bits that one copy of the largest block takes on a link.
-pub fn stream_bits_per_slot(cluster: &Cluster) -> u64 {
-    let rule = cluster.settings().coding;
-    let shreds = rule.sets(cluster.max_block_bytes()) * rule.full().total();
-    (shreds * MAX_DATAGRAM_BYTES * 8) as u64
-}
-
-/// What bounds each member's duty. It does not depend on the relay map.
-struct Caps {
-    /// The share of a tree that reaches everyone, out of [`ONE`].
-    share: u64,
-    /// The load, by rank.
-    budgets: Vec<u64>,
+    /// The copies of every shred that the member sends, out of [`ONE`].
+    pub load: Vec<u64>,
 }
 
 impl Duty {
-    /// Shares out the duty for a slot of `epoch` that `leader` leads.
-    pub fn new(cluster: &Cluster, epoch: &Epoch, leader: ValidatorIndex, map: &RelayMap) -> Self {
-        let (members, settings) = (epoch.members(), cluster.settings());
-        let leader = epoch.rank(leader);
-        let others = |count: usize| (0..count).filter(move |&rank| Some(rank) != leader);
-        let everyone = others(members.len()).count();
-        let reached = others(members.len()).filter(|&rank| map.reaches(rank)).count();
-        let mut able = Vec::with_capacity(members.len());
-        able.extend(others(epoch.staked().len()));
-        let set_share = (settings.duty_cap_percent / 100.0 * ONE as f64) as u64;
-        let mut caps = Caps {
-            share: set_share.max(ONE * 3 / 2 / able.len().max(1) as u64),
-            budgets: link_budgets(cluster, members, &able),
-        };
-        able.retain(|&rank| map.reaches(rank));
-        let fanout = if map.is_shortcut() { 0 } else { settings.fanout.into() };
-        let relays = ceil_sqrt(reached as u64).max(fanout).min(able.len() as u64);
-        let unshared = |relays| Self {
-            relays,
-            leaves: reached as u64 - relays,
-            relay_chance: vec![0; members.len()],
-            head_chance: vec![0; members.len()],
-        };
-        if relays == 0 {
-            return unshared(0);
+    /// Shares out the duty of a wave of `slot`. `map` has an entry for each member of the epoch.
+    pub fn new(cluster: &Cluster, slot: Slot, map: &RelayMap) -> Self {
+        let room = Capacity::new(cluster, slot, map);
+        let (members, zones) = (map.members.len(), room.zones);
+        let (mut relay_chance, mut head_chance) = (vec![0; members], vec![0; members]);
+
+        let heads = Vec::from_iter(room.staked().filter(|&rank| map.members[rank].may_be_head()));
+        if !heads.is_empty() {
+            let share = room.largest_share(heads.len());
+            room.share_out(ONE, &heads, |rank| share.min(room.head_cap(rank)), &mut head_chance);
         }
-        // A smaller tree is less work, so the same load is a larger share of it.
-        caps.share = ONE.min(caps.share * everyone as u64 / reached as u64);
-        let mut duty = unshared(relays);
-        while !duty.share_out(members, &able, map, &caps) {
-            if map.is_shortcut() {
-                return unshared(0);
+        let mut load = Vec::from_iter(head_chance.iter().map(|chance| chance * room.head_copies));
+
+        for (zone, able) in zones.iter().zip(&room.able).filter(|(zone, _)| zone.leaves() > 0) {
+            let (relays, leaves) = (zone.relays as u64, zone.leaves() as u64);
+            let by_link = |rank: usize| room.budgets[rank].saturating_sub(load[rank]) / leaves;
+            let cap = |rank| room.largest_share(able.len()).min(by_link(rank)) * relays;
+            room.share_out(relays * ONE, able, cap, &mut relay_chance);
+            able.iter().for_each(|&rank| load[rank] += relay_chance[rank] * leaves / relays);
+        }
+        for rank in (0..members).filter(|&rank| rank != room.leader) {
+            if map.members[rank].zone().is_some_and(|zone| zones[zone].leaves() == 0) {
+                relay_chance[rank] = ONE;
             }
-            // Links that are too slow, or too uneven, to carry the duty are all overloaded alike.
-            caps.budgets.iter_mut().for_each(|b| *b = b.saturating_add(*b / 8 + 1));
         }
-        duty
+        Self { zones, relay_chance, head_chance, load }
     }
 
-    /// The copies of every shred that the member of this rank sends, out of [`ONE`].
-    pub fn load(&self, rank: usize) -> u64 {
-        self.relay_load(rank) + self.head_chance[rank] * self.relays
-    }
-
-    fn relay_load(&self, rank: usize) -> u64 {
-        self.relay_chance[rank] * self.leaves / self.relays.max(1)
-    }
-
-    /// Returns whether the caps had room for all the duty.
-    fn share_out(
-        &mut self,
-        members: &[Member],
-        able: &[usize],
-        map: &RelayMap,
-        caps: &Caps,
-    ) -> bool {
-        let mut tiers = [Vec::with_capacity(able.len()), Vec::new(), Vec::new()];
-        for &rank in able {
-            tiers[if map.is_down(rank) { 2 } else { map.is_far(rank).into() }].push(rank);
-        }
-        let relays = self.relays;
-        // Relaying leaves room on each link for being the head, which must not go to a later tier.
-        let spread = self.leaves + if self.leaves > relays { 2 * relays } else { 0 };
-
-        let relay_cap = |rank: usize| {
-            let by_link = caps.budgets[rank].saturating_mul(relays).checked_div(spread);
-            ONE.min(caps.share * relays).min(by_link.unwrap_or(ONE))
-        };
-        let Some(chances) = fill(relays * ONE, tiers.clone(), members, relay_cap) else {
-            return false;
-        };
-        self.relay_chance = chances;
-
-        let spare = |rank: usize| caps.budgets[rank] - self.relay_load(rank);
-        let chances = fill(ONE, tiers, members, |rank| caps.share.min(spare(rank) / relays));
-        chances.map(|chances| self.head_chance = chances).is_some()
+    /// The share of the recipients that are in zones which the head itself serves.
+    pub fn share_served_by_heads(&self) -> f64 {
+        let members =
+            |zones: &mut dyn Iterator<Item = &Zone>| zones.map(|z| z.members).sum::<usize>();
+        let direct = members(&mut self.zones.iter().filter(|zone| zone.leaves() == 0));
+        direct as f64 / members(&mut self.zones.iter()).max(1) as f64
     }
 }
 
-fn ceil_sqrt(n: u64) -> u64 {
-    n.checked_sub(1).map_or(0, |below| below.isqrt() + 1)
+/// The work that a map asks for, and the room that the declared links have for it.
+pub(crate) struct Capacity<'a> {
+    epoch: &'a Epoch,
+    map: &'a RelayMap,
+    /// The leader's rank.
+    leader: usize,
+    zones: [Zone; Assignment::ZONES],
+    /// By zone: the ranks of the members that may relay.
+    able: Vec<Vec<usize>>,
+    /// What a head sends for one shred, counted in bare shreds.
+    head_copies: u64,
+    /// By rank: the load that the member's link may be given.
+    declared_budgets: Vec<u64>,
+    /// The same, stretched if together they are too small for the wave.
+    budgets: Vec<u64>,
+    /// By zone: the part of each budget that relaying leaves free, out of [`ONE`].
+    spare: [u64; Assignment::ZONES],
+    /// The `duty_cap_percent` setting, out of [`ONE`].
+    set_share: u64,
 }
 
-/// The load that each member's link may be given, by rank.
-fn link_budgets(cluster: &Cluster, members: &[Member], able: &[usize]) -> Vec<u64> {
-    let whole_job = (members.len() as u64 - 1).max(1) * ONE;
+impl<'a> Capacity<'a> {
+    pub(crate) fn new(cluster: &'a Cluster, slot: Slot, map: &'a RelayMap) -> Self {
+        let epoch = cluster.epoch(slot);
+        assert_eq!(map.members.len(), epoch.members().len(), "the map is for this epoch");
+        let leader = epoch.rank(cluster.leader(slot)).expect("a leader is a member of its epoch");
+        let budgets = link_budgets(cluster, epoch);
+        let mut room = Self {
+            epoch,
+            map,
+            leader,
+            zones: [Zone::default(); Assignment::ZONES],
+            able: vec![Vec::new(); Assignment::ZONES],
+            head_copies: 0,
+            declared_budgets: budgets.clone(),
+            budgets,
+            spare: [ONE; Assignment::ZONES],
+            set_share: (cluster.settings().duty_cap_percent / 100.0 * ONE as f64) as u64,
+        };
+        room.size_zones();
+        room.stretch_budgets();
+        room
+    }
+
+    /// The ranks of the members with stake, without the leader.
+    fn staked(&self) -> impl Iterator<Item = usize> + use<> {
+        let leader = self.leader;
+        (0..self.epoch.staked().len()).filter(move |&rank| rank != leader)
+    }
+
+    /// Gives each zone relays in proportion to its members, and adds up a head's work.
+    fn size_zones(&mut self) {
+        let staked = self.epoch.staked().len();
+        for (rank, member) in self.map.members.iter().enumerate() {
+            if let Some(zone) = member.zone().filter(|_| rank != self.leader) {
+                self.zones[zone].members += 1;
+                self.able[zone].extend((member.may_relay() && rank < staked).then_some(rank));
+            }
+        }
+        let recipients = self.zones.iter().map(|zone| zone.members).sum::<usize>().max(1);
+        let (relays, copies) = (self.map.shape.relays, 1 + self.map.shape.twice_to_relays as usize);
+        for (zone, able) in self.zones.iter_mut().zip(&self.able) {
+            let wanted =
+                ((usize::from(relays) * zone.members + recipients / 2) / recipients).max(1);
+            zone.relays = wanted.min(able.len());
+            if zone.members <= LARGEST_DIRECT_ZONE.max(wanted) || zone.relays == 0 {
+                zone.relays = zone.members;
+            }
+            // A relay needs a whole shred, which is a third larger than a bare one.
+            let whole = (copies * zone.relays * 4).div_ceil(3);
+            self.head_copies += if zone.leaves() == 0 { zone.members } else { whole } as u64;
+        }
+    }
+
+    /// Raises all budgets alike if together they are too small, and finds what each zone has spare.
+    fn stretch_budgets(&mut self) {
+        let has_duty = |member: Assignment| member.may_relay() || member.may_be_head();
+        let willing = self.staked().filter(|&rank| has_duty(self.map.members[rank]));
+        let offered: u128 = willing.map(|rank| u128::from(self.budgets[rank])).sum();
+        let leaves: usize = self.zones.iter().map(|zone| zone.leaves()).sum();
+        let needed = u128::from((leaves as u64 + self.head_copies) * ONE) * 9 / 8;
+        if (1..needed).contains(&offered) {
+            let stretched =
+                |budget: u64| (u128::from(budget) * needed / offered).min(needed) as u64;
+            self.budgets.iter_mut().for_each(|budget| *budget = stretched(*budget));
+        }
+        for ((spare, zone), able) in self.spare.iter_mut().zip(&self.zones).zip(&self.able) {
+            let offered: u128 = able.iter().map(|&rank| u128::from(self.budgets[rank])).sum();
+            let used = zone.leaves() as u128 * u128::from(ONE) * u128::from(ONE) / offered.max(1);
+            *spare = u128::from(ONE).saturating_sub(used) as u64;
+        }
+    }
+
+    /// The largest chance of being the head that the link of this member has room for.
+    pub(crate) fn head_cap(&self, rank: usize) -> u64 {
+        let spare = self.map.members[rank].zone().map_or(ONE, |zone| self.spare[zone]);
+        let copies = u128::from(self.head_copies.max(1) * ONE);
+        (u128::from(self.budgets[rank]) * u128::from(spare) / copies).min(ONE.into()) as u64
+    }
+
+    /// The same if the member's link is filled to `times` its budget, before any stretching.
+    pub(crate) fn head_limit(&self, rank: usize, times: f64) -> u64 {
+        let more = (self.declared_budgets[rank] as f64 * times) as u64;
+        self.head_cap(rank) + more.saturating_sub(self.budgets[rank]) / self.head_copies.max(1)
+    }
+
+    /// The most of a recipient's shreds that may depend on one of `count` heads or relays.
+    pub(crate) fn largest_share(&self, count: usize) -> u64 {
+        self.set_share.max(ONE * 3 / 2 / count as u64)
+    }
+
+    /// Shares `total` among `ranks` by weight, giving nobody more than its cap, or than [`ONE`].
+    fn share_out(&self, total: u64, ranks: &[usize], cap: impl Fn(usize) -> u64, to: &mut [u64]) {
+        assert!(total <= ranks.len() as u64 * ONE);
+        let stake = |rank: usize| self.epoch.members()[rank].stake;
+        let weight = |rank| if self.map.shape.ignores_stake { 1 } else { u128::from(stake(rank)) };
+        let mut open = Vec::from_iter(ranks.iter().map(|&rank| (rank, cap(rank).min(ONE))));
+        while open.iter().map(|(_, cap)| cap).sum::<u64>() < total {
+            open.iter_mut().for_each(|(_, cap)| *cap = ONE.min(*cap + *cap / 16 + 1));
+        }
+        let mut left = u128::from(total);
+        loop {
+            let (offered, before) = (left, open.len());
+            let weights: u128 = open.iter().map(|&(rank, _)| weight(rank)).sum();
+            let is_capped =
+                |&mut (rank, cap): &mut _| offered * weight(rank) >= cap as u128 * weights;
+            for (rank, cap) in open.extract_if(.., is_capped) {
+                to[rank] = cap;
+                left -= u128::from(cap);
+            }
+            if open.len() == before {
+                // Rounding the running sum, and not each share, makes the shares add up exactly.
+                let (mut weight_so_far, mut given) = (0, 0);
+                for (rank, _) in open {
+                    weight_so_far += weight(rank);
+                    to[rank] = (left * weight_so_far / weights) as u64 - given;
+                    given += to[rank];
+                }
+                return;
+            }
+        }
+    }
+}
+
+/// The nominal bits that one copy of the largest block takes on a link: two for each bit of block.
+pub fn stream_bits_per_slot(cluster: &Cluster) -> u64 {
+    16 * cluster.max_block_bytes() as u64
+}
+
+/// By rank: how many copies of a stream of full blocks the member may be asked to send, out of
+/// [`ONE`]. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`].
+pub fn link_budgets(cluster: &Cluster, epoch: &Epoch) -> Vec<u64> {
+    let whole_job = epoch.members().len() as u128 * u128::from(ONE);
     let slot_ms = cluster.clock().slot_len.as_millis();
     let bits_per_mbit = slot_ms * 10 * u128::from(cluster.settings().link_cap_percent);
     let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(cluster));
-    let budget = |member: &Member| match u128::from(member.link_mbit) {
-        0 => whole_job,
-        mbit => (mbit * per_mbit).clamp(1, whole_job.into()) as u64,
-    };
-    let mut budgets: Vec<u64> = members.iter().map(budget).collect();
-
-    // Leave room for the others to take over from a tenth that is down.
-    let needed = u128::from(whole_job) * 23 / 20;
-    let offered: u128 = able.iter().map(|&rank| u128::from(budgets[rank])).sum();
-    if offered < needed {
-        for &rank in able {
-            budgets[rank] = (u128::from(budgets[rank]) * needed / offered) as u64;
-        }
-    }
-    budgets
-}
-
-/// Shares `total` among the first tier by stake, passing on what its caps have no room for.
-/// Each tier lists ranks in order.
-fn fill(
-    mut total: u64,
-    tiers: [Vec<usize>; 3],
-    members: &[Member],
-    cap: impl Fn(usize) -> u64,
-) -> Option<Vec<u64>> {
-    let stake = |rank: usize| u128::from(members[rank].stake);
-    let mut shares = vec![0; members.len()];
-    for mut open in tiers {
-        let mut open_stake: u128 = open.iter().map(|&rank| stake(rank)).sum();
-        let least_cap = open.iter().map(|&rank| cap(rank)).min().unwrap_or(0);
-        while !open.is_empty() {
-            let (left, whole, before) = (u128::from(total), open_stake, open.len());
-            let reaches = |rank: usize, cap: u64| left * stake(rank) >= u128::from(cap) * whole;
-            let heavy = open.partition_point(|&rank| reaches(rank, least_cap));
-            for rank in open.extract_if(..heavy, |&mut rank| reaches(rank, cap(rank))) {
-                shares[rank] = cap(rank);
-                total -= shares[rank];
-                open_stake -= stake(rank);
-            }
-            if open.len() == before {
-                // Rounding the running sum, not each share, makes the shares add up exactly.
-                let (mut stake_so_far, mut given) = (0, 0);
-                for rank in open {
-                    stake_so_far += stake(rank);
-                    shares[rank] = (left * stake_so_far / whole) as u64 - given;
-                    given += shares[rank];
-                }
-                return Some(shares);
-            }
-        }
-    }
-    (total == 0).then_some(shares)
+    let budgets = epoch.members().iter().map(|member| {
+        let by_link = epoch.credible_link(member).map_or(whole_job, |mbit| per_mbit * mbit as u128);
+        let by_stake = MOST_DUTY_FOR_STAKE * whole_job * member.stake as u128 / epoch.total_stake();
+        by_link.min(by_stake).min(whole_job) as u64
+    });
+    budgets.collect()
 }

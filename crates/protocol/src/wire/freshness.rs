@@ -27,7 +27,7 @@ pub(crate) fn to_wire(body: Body, wall: WallOffset) -> Body {
     let to_wall = |nonce: Nonce| Nonce::at(dithered(wall).to_wall(nonce.time()));
     match &body {
         Body::Message(bytes) if wall != WallOffset(0) => match Message::parse(bytes) {
-            Ok(Message::Probe(nonce)) => Message::Probe(to_wall(nonce)).encode(),
+            Ok(Message::Probe(nonce, probe)) => Message::Probe(to_wall(nonce), probe).encode(),
             Ok(Message::Request(nonce, request)) => {
                 Message::Request(to_wall(nonce), request).encode()
             }
@@ -45,7 +45,7 @@ pub(crate) fn from_wire(mut message: Message, wall: WallOffset) -> Message {
         | Message::Nothing(nonce)
         | Message::Headers(nonce, ..)
         | Message::Tip(nonce, ..) => *nonce = Nonce::at(dithered(wall).to_monotonic(nonce.time())),
-        Message::Probe(_) | Message::Request(..) | Message::RelayMap(_) => {}
+        Message::Probe(..) | Message::Request(..) | Message::RelayMap(_) | Message::Ack(..) => {}
     }
     message
 }

@@ -1,11 +1,14 @@
 //! Everything that travels besides shreds. Each message fits one datagram.
 
+use std::mem::take;
+
 use bytes::{Buf, BufMut};
 use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
+use crate::wire::feedback::{Ack, Report};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::Body;
-use crate::wire::relay_map::{RelayMap, RelayMapId, SignedRelayMap};
+use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The most headers in one [`Message::Headers`].
@@ -17,12 +20,14 @@ pub(crate) const PROOF_SLOTS_PER_MESSAGE: usize = 128;
 /// A message between two validators.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
-    /// Are you there?
-    Probe(Nonce),
-    /// Yes, and this is my median round trip to other validators, in ms; 0 if I do not know it.
-    Alive(Nonce, u16),
-    /// A leader's relay map for one of its slots.
-    RelayMap(SignedRelayMap),
+    /// A coming leader, or a node that is finding its position, asks whether the receiver is there.
+    Probe(Nonce, Probe),
+    /// The answer to a probe: its challenge, and a report if it asked for one.
+    Alive(Nonce, u64, Option<Report>),
+    /// A part of a leader's relay map for one of its waves.
+    RelayMap(RelayMapPart),
+    /// The sets of a slot that the sender has rebuilt. It goes to the slot's leader.
+    Ack(Slot, Ack),
     /// A request.
     Request(Nonce, Request),
     /// I do not have that, or am too busy. Ask someone else.
@@ -31,6 +36,15 @@ pub enum Message {
     Headers(Nonce, Vec<Header>),
     /// The answer to [`Request::Status`]: my latest connected block, and whether I am ready.
     Tip(Nonce, Option<BlockRef>, bool),
+}
+
+/// What a probe asks for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Probe {
+    /// A number for the answer to repeat, which shows that the probe was received.
+    pub challenge: u64,
+    /// If this is set, the answer should have a report for the epoch that governs this slot.
+    pub report_for: Option<Slot>,
 }
 
 /// What a request asks for.
@@ -80,6 +94,7 @@ const NOTHING: u8 = 8;
 const HEADERS: u8 = 9;
 const TIP: u8 = 10;
 const ASK_RELAY_MAP: u8 = 11;
+const ACK: u8 = 12;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -90,15 +105,29 @@ impl Message {
     /// The message as the body of a packet.
     pub fn encode(&self) -> Body {
         let bytes = match self {
-            Self::Probe(nonce) => start(PROBE, nonce.0),
-            Self::Alive(nonce, remoteness) => {
-                [start(ALIVE, nonce.0), remoteness.to_le_bytes().into()].concat()
+            Self::Probe(nonce, Probe { challenge, report_for }) => {
+                let mut out = start(PROBE, nonce.0);
+                out.put_u64_le(*challenge);
+                report_for.iter().for_each(|slot| out.put_u64_le(slot.0));
+                out
+            }
+            Self::Alive(nonce, challenge, report) => {
+                let mut out = start(ALIVE, nonce.0);
+                out.put_u64_le(*challenge);
+                report.iter().for_each(|report| report.write_to(&mut out));
+                out
+            }
+            Self::Ack(slot, ack) => {
+                let mut out = start(ACK, slot.0);
+                ack.write_to(&mut out);
+                out
             }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
-            Self::RelayMap(SignedRelayMap { slot, number, map, signature }) => {
-                let number = [number.get() as u8];
-                [start(RELAY_MAP, slot.0).as_slice(), &number, signature, &map.to_bytes()].concat()
+            Self::RelayMap(part) => {
+                let mut out = start(RELAY_MAP, part.slot.0);
+                part.write_to(&mut out);
+                out
             }
             Self::Headers(nonce, headers) => {
                 let headers = headers.iter().flat_map(Header::to_bytes);
@@ -126,15 +155,19 @@ impl Message {
         let (kind, word) = (rest.try_get_u8().ok()?, rest.try_get_u64_le().ok()?);
         let nonce = Nonce(word);
         Some(match kind {
-            PROBE => Self::Probe(nonce),
-            ALIVE => Self::Alive(nonce, rest.try_get_u16_le().ok()?),
+            PROBE => {
+                let challenge = rest.try_get_u64_le().ok()?;
+                let report_for = if rest.is_empty() { None } else { Some(slot(rest)?) };
+                Self::Probe(nonce, Probe { challenge, report_for })
+            }
+            ALIVE => {
+                let challenge = rest.try_get_u64_le().ok()?;
+                let report = if rest.is_empty() { None } else { Some(Report::read(take(rest))?) };
+                Self::Alive(nonce, challenge, report)
+            }
+            ACK => Self::Ack(Slot(word), Ack::read(take(rest))?),
             NOTHING => Self::Nothing(nonce),
-            RELAY_MAP => Self::RelayMap(SignedRelayMap {
-                slot: Slot(word),
-                number: RelayMapId::new(rest.try_get_u8().ok()?)?,
-                signature: array(rest)?,
-                map: RelayMap::from_bytes(std::mem::take(rest))?,
-            }),
+            RELAY_MAP => Self::RelayMap(RelayMapPart::read(Slot(word), take(rest))?),
             HEADERS => {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
                 Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)

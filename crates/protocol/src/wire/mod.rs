@@ -1,5 +1,6 @@
 //! The formats of what travels between validators, and nothing about what a node does with it.
 
+pub(crate) mod feedback;
 pub(crate) mod freshness;
 pub(crate) mod message;
 pub(crate) mod nonce;

@@ -1,8 +1,8 @@
 //! A datagram: an envelope that names and authenticates the sender, around a shred or a message.
 
 use arrayvec::ArrayVec;
-use bytes::Bytes;
-use kestrel_shred::{PublicKey, Shred, Unhashed};
+use bytes::{BufMut, Bytes};
+use kestrel_shred::{BareShred, PublicKey, Shred, Slot, Unhashed, UnhashedBare};
 
 use crate::wire::relay_map::RelayMapId;
 
@@ -13,14 +13,19 @@ pub const MAX_DATAGRAM_BYTES: usize = 1452;
 pub const ENVELOPE_BYTES: usize = 18;
 
 /// The version of the wire format, and the first byte of every datagram.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 const _: () = assert!(ENVELOPE_BYTES + Shred::MAX_BYTES <= MAX_DATAGRAM_BYTES);
 
-// The kinds below these are tree shreds, and give the number of their relay map.
+// The kinds of datagram. The id of the shred's relay map is added to the first two.
+const WHOLE_IN_TREE: u8 = 0x00;
+const BARE_IN_TREE: u8 = 0x08;
 const REPAIR: u8 = 0x10;
 const EVIDENCE: u8 = 0x11;
+const PUSHED: u8 = 0x12;
 const MESSAGE: u8 = 0x20;
+/// The age of the ancestor is added to this.
+const ANCESTOR: u8 = 0x40;
 
 /// The first 8 bytes of a key, by which a packet names its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,38 +37,84 @@ impl From<&PublicKey> for KeyPrefix {
     }
 }
 
-/// Why a shred was sent.
+/// Why a whole shred was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     /// It is on its way down its tree under this relay map.
     Tree(RelayMapId),
+    /// It is part of a later wave that the leader sends to its few recipients itself.
+    Pushed,
+    /// It is on its way down the ancestor wave of a later slot: the one this many slots after its own.
+    Ancestor(u8),
     /// It answers a request.
     Repair,
     /// It is for comparing: half of a proof, or the end of a block that the sender completed.
     Evidence,
 }
 
+impl Route {
+    /// The most slots by which an ancestor wave's block may come before the wave's own slot.
+    pub const OLDEST_ANCESTOR: u8 = 63;
+
+    /// The slot and relay map of the wave that carries a shred of `slot` by this route, if any does.
+    pub fn wave(self, slot: Slot) -> Option<(Slot, RelayMapId)> {
+        match self {
+            Self::Tree(id) => Some((slot, id)),
+            Self::Ancestor(age) => {
+                Some((Slot(slot.0.checked_add(age.into())?), RelayMapId::ANCESTOR))
+            }
+            Self::Pushed | Self::Repair | Self::Evidence => None,
+        }
+    }
+
+    /// Whether the shred was sent only because this node said that it lacked something.
+    pub fn is_repair(self) -> bool {
+        matches!(self, Self::Repair | Self::Ancestor(_))
+    }
+
+    /// Whether the shred belongs to one of the later waves.
+    pub fn is_later_wave(self) -> bool {
+        self == Self::Pushed || matches!(self, Self::Tree(id) if id.is_later_wave())
+    }
+}
+
 /// What a packet carries.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Body {
-    /// A shred.
+    /// A whole shred, which can be verified by itself.
     Shred(Route, Shred),
+    /// A bare shred, on the last hop of its tree under this relay map of a first wave.
+    Bare(RelayMapId, BareShred),
     /// An encoded [`Message`](crate::Message). It is parsed only once it has been authenticated.
     Message(Bytes),
 }
 
 impl Body {
-    /// The bytes that follow the envelope.
-    pub fn as_bytes(&self) -> &[u8] {
+    /// The length of the datagram that carries it.
+    pub fn wire_len(&self) -> usize {
+        let len = match self {
+            Self::Shred(_, shred) => shred.as_bytes().len(),
+            Self::Bare(..) => BareShred::BYTES,
+            Self::Message(bytes) => bytes.len(),
+        };
+        ENVELOPE_BYTES + len
+    }
+
+    /// The bytes that the hop's MAC covers. They depend on every byte of the body.
+    pub(crate) fn covered(&self) -> &[u8] {
         match self {
-            Self::Shred(_, shred) => shred.as_bytes(),
+            Self::Shred(_, shred) => shred.digest(),
+            Self::Bare(_, shred) => shred.digest(),
             Self::Message(bytes) => bytes,
         }
     }
 
     pub(crate) fn kind(&self) -> u8 {
         match self {
-            Self::Shred(Route::Tree(map_id), _) => map_id.get() as u8,
+            Self::Shred(Route::Tree(id), _) => WHOLE_IN_TREE + id.get() as u8,
+            Self::Bare(id, _) => BARE_IN_TREE + id.get() as u8,
+            Self::Shred(Route::Ancestor(age), _) => ANCESTOR + age,
+            Self::Shred(Route::Pushed, _) => PUSHED,
             Self::Shred(Route::Repair, _) => REPAIR,
             Self::Shred(Route::Evidence, _) => EVIDENCE,
             Self::Message(_) => MESSAGE,
@@ -93,19 +144,32 @@ pub struct Packet {
     pub body: Body,
 }
 
-/// As many as are hashed together.
+/// As many packets as are hashed together.
 pub(crate) type Batch<T> = ArrayVec<T, { Shred::BATCH }>;
 
 /// A well-formed datagram on which no hashing has been spent yet.
-pub(crate) struct UnhashedPacket<'a> {
-    sender: KeyPrefix,
-    tag: u64,
-    body: UnhashedBody<'a>,
+pub(crate) enum UnhashedPacket<'a> {
+    Shred { sender: KeyPrefix, tag: u64, route: Route, shred: Unhashed<'a> },
+    Bare(UnhashedBarePacket<'a>),
+    Message { sender: KeyPrefix, tag: u64, bytes: &'a [u8] },
 }
 
-enum UnhashedBody<'a> {
-    Shred(Route, Unhashed<'a>),
-    Message(&'a [u8]),
+/// The datagram of a bare shred. Most of them are never hashed by themselves.
+#[derive(Clone, Copy)]
+pub(crate) struct UnhashedBarePacket<'a> {
+    pub sender: KeyPrefix,
+    pub tag: u64,
+    pub map: RelayMapId,
+    pub shred: UnhashedBare<'a>,
+    /// The same payload, if it can be kept without being copied.
+    pub shared_payload: Option<&'a Bytes>,
+}
+
+impl<'a> UnhashedBarePacket<'a> {
+    pub(crate) fn new(packet: &Packet, map: RelayMapId, shred: &'a BareShred) -> Self {
+        let (sender, tag, shared_payload) = (packet.sender, packet.tag, Some(shred.payload()));
+        Self { sender, tag, map, shred: shred.unhashed(), shared_payload }
+    }
 }
 
 impl<'a> UnhashedPacket<'a> {
@@ -115,41 +179,70 @@ impl<'a> UnhashedPacket<'a> {
         if version != WIRE_VERSION {
             return Err(BadPacket::UnknownVersion(version));
         }
-        let shred = |route| Some(UnhashedBody::Shred(route, Unhashed::parse(body).ok()?));
-        let body = match kind {
-            _ if datagram.len() > MAX_DATAGRAM_BYTES => None,
-            MESSAGE => Some(UnhashedBody::Message(body)),
-            REPAIR => shred(Route::Repair),
-            EVIDENCE => shred(Route::Evidence),
-            map_id => RelayMapId::new(map_id).map(Route::Tree).and_then(shred),
-        };
         let word = |at: usize| u64::from_le_bytes(words.as_chunks().0[at]);
-        let body = body.ok_or(BadPacket::Malformed)?;
-        Ok(Self { sender: KeyPrefix(word(0)), tag: word(1), body })
+        let (sender, tag) = (KeyPrefix(word(0)), word(1));
+        let whole =
+            |route| Some(Self::Shred { sender, tag, route, shred: Unhashed::parse(body).ok()? });
+        let bare = |map: RelayMapId| {
+            let shred = UnhashedBare::parse(body).ok().filter(|_| !map.is_later_wave())?;
+            Some(Self::Bare(UnhashedBarePacket { sender, tag, map, shred, shared_payload: None }))
+        };
+        let packet = match kind {
+            _ if datagram.len() > MAX_DATAGRAM_BYTES => None,
+            MESSAGE => Some(Self::Message { sender, tag, bytes: body }),
+            REPAIR => whole(Route::Repair),
+            EVIDENCE => whole(Route::Evidence),
+            PUSHED => whole(Route::Pushed),
+            ANCESTOR.. => Some(kind - ANCESTOR)
+                .filter(|age| (1..=Route::OLDEST_ANCESTOR).contains(age))
+                .map(Route::Ancestor)
+                .and_then(whole),
+            BARE_IN_TREE.. => RelayMapId::new(kind - BARE_IN_TREE).and_then(bare),
+            WHOLE_IN_TREE.. => RelayMapId::new(kind - WHOLE_IN_TREE)
+                .filter(|&id| id != RelayMapId::ANCESTOR)
+                .map(Route::Tree)
+                .and_then(whole),
+        };
+        packet.ok_or(BadPacket::Malformed)
     }
 
-    pub(crate) fn shred(&self) -> Option<(Route, &Unhashed<'a>)> {
-        match &self.body {
-            UnhashedBody::Shred(route, shred) => Some((*route, shred)),
-            UnhashedBody::Message(_) => None,
+    /// `packet` as [`Self::parse`] would give it.
+    pub(crate) fn of(packet: &'a Packet) -> Self {
+        let Packet { sender, tag, .. } = *packet;
+        match &packet.body {
+            Body::Shred(route, shred) => {
+                Self::Shred { sender, tag, route: *route, shred: shred.unhashed() }
+            }
+            Body::Bare(map, shred) => Self::Bare(UnhashedBarePacket::new(packet, *map, shred)),
+            Body::Message(bytes) => Self::Message { sender, tag, bytes },
         }
     }
 
-    /// Makes packets of them.
+    /// Hashes a batch's shreds together, and gives the packets in their order.
     pub(crate) fn finish_each(batch: &Batch<Self>) -> impl Iterator<Item = Packet> {
-        let unhashed =
-            Batch::from_iter(batch.iter().filter_map(|unhashed| Some(*unhashed.shred()?.1)));
-        let mut shreds = Batch::new();
-        Unhashed::hash_each(&unhashed, |shred| shreds.push(shred));
-        let mut shreds = shreds.into_iter();
-        batch.iter().map(move |&Self { sender, tag, ref body }| {
-            let body = match *body {
-                UnhashedBody::Shred(route, _) => {
-                    Body::Shred(route, shreds.next().expect("one each"))
-                }
-                UnhashedBody::Message(bytes) => Body::Message(Bytes::copy_from_slice(bytes)),
-            };
-            Packet { sender, tag, body }
+        let (mut whole, mut bare) = (Batch::new(), Batch::new());
+        for packet in batch {
+            match packet {
+                Self::Shred { shred, .. } => whole.push(*shred),
+                Self::Bare(packet) => bare.push(packet.shred),
+                Self::Message { .. } => {}
+            }
+        }
+        let (mut hashed_whole, mut hashed_bare) = (Batch::new(), Batch::new());
+        Unhashed::hash_each(&whole, |shred| hashed_whole.push(shred));
+        UnhashedBare::hash_each(&bare, |shred| hashed_bare.push(shred));
+        let (mut whole, mut bare) = (hashed_whole.into_iter(), hashed_bare.into_iter());
+        const ONE_EACH: &str = "every shred of the batch was hashed";
+        batch.iter().map(move |packet| match *packet {
+            Self::Shred { sender, tag, route, .. } => {
+                Packet { sender, tag, body: Body::Shred(route, whole.next().expect(ONE_EACH)) }
+            }
+            Self::Bare(UnhashedBarePacket { sender, tag, map, .. }) => {
+                Packet { sender, tag, body: Body::Bare(map, bare.next().expect(ONE_EACH)) }
+            }
+            Self::Message { sender, tag, bytes } => {
+                Packet { sender, tag, body: Body::Message(Bytes::copy_from_slice(bytes)) }
+            }
         })
     }
 }
@@ -165,32 +258,36 @@ impl Packet {
         let mut parsed = Vec::with_capacity(datagrams.len());
         for some in datagrams.chunks(Shred::BATCH) {
             let mut batch = Batch::new();
-            let unhashed =
-                |datagram| UnhashedPacket::parse(datagram).map(|unhashed| batch.push(unhashed));
-            let outcomes = Batch::from_iter(some.iter().copied().map(unhashed));
+            let parse = |datagram| UnhashedPacket::parse(datagram).map(|packet| batch.push(packet));
+            let outcomes = Batch::from_iter(some.iter().copied().map(parse));
             let mut packets = UnhashedPacket::finish_each(&batch);
-            let mut finish = |()| packets.next().expect("one for each draft");
+            let mut finish = |()| packets.next().expect("each well-formed datagram gives a packet");
             parsed.extend(outcomes.into_iter().map(|outcome| outcome.map(&mut finish)));
         }
         parsed
     }
 
-    /// The start of the datagram. [`Body::as_bytes`] is the rest.
-    pub fn envelope(&self) -> [u8; ENVELOPE_BYTES] {
-        let mut envelope = [WIRE_VERSION; ENVELOPE_BYTES];
-        envelope[1] = self.body.kind();
-        envelope[2..10].copy_from_slice(&self.sender.0.to_le_bytes());
-        envelope[10..].copy_from_slice(&self.tag.to_le_bytes());
-        envelope
+    /// Appends the whole datagram.
+    pub fn write_to(&self, out: &mut impl BufMut) {
+        out.put_slice(&[WIRE_VERSION, self.body.kind()]);
+        out.put_u64_le(self.sender.0);
+        out.put_u64_le(self.tag);
+        match &self.body {
+            Body::Shred(_, shred) => out.put_slice(shred.as_bytes()),
+            Body::Bare(_, shred) => shred.write_to(out),
+            Body::Message(bytes) => out.put_slice(bytes),
+        }
     }
 
     /// The whole datagram.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [&self.envelope(), self.body.as_bytes()].concat()
+        let mut bytes = Vec::with_capacity(self.wire_len());
+        self.write_to(&mut bytes);
+        bytes
     }
 
     /// The datagram's length.
     pub fn wire_len(&self) -> usize {
-        ENVELOPE_BYTES + self.body.as_bytes().len()
+        self.body.wire_len()
     }
 }

@@ -1,157 +1,229 @@
-//! A leader's relay map: who it believes is down, and who is out of the way. Trees are laid out
-//! under a relay map.
+//! A relay map: the leader's choice of zones, relays and heads for one wave of its block.
 //!
-//! A relay map is signed apart from the block, so that sending a set again under a new relay map is
-//! no equivocation. It can only move relay duty within the caps, and those marked down still get
-//! every shred.
+//! Every tree of a wave follows from the wave's map and the slot's seed. A map is signed apart from
+//! the block, so sending a set again under another map is no equivocation. It only says who *may*
+//! relay. How much each of them does follows from stake and declared links (`tree::duty`).
 
-use bytes::Buf;
+use bytes::{Buf, BufMut, Bytes};
 use kestrel_shred::{BadSignature, ClusterId, PublicKey, SecretKey, Signature, Slot};
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
 
-/// Which of a slot's relay maps. Number 0 is the empty relay map, which needs no announcing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// Which of a slot's relay maps. Each wave has its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RelayMapId(u8);
 
 impl RelayMapId {
-    /// How many relay maps a slot may have, and so how often a leader can have one shred relayed.
-    pub const COUNT: usize = 5;
+    /// How many maps a slot may have, and so how often a leader can have one shred relayed.
+    pub const COUNT: usize = 7;
 
-    /// The number that this implementation keeps for its shortcut.
-    pub(crate) const SHORTCUT: Self = Self(Self::COUNT as u8 - 1);
+    /// The map that every node can work out for itself. A leader uses it for the first wave if it
+    /// cannot announce one.
+    pub const DEFAULT: Self = Self(0);
 
-    /// The relay map number `number`, if a slot may have that many.
+    /// The map that a leader announces for its first wave.
+    pub const FIRST_WAVE: Self = Self(1);
+
+    /// The maps of the later waves, in order.
+    pub const LATER_WAVES: [Self; 4] = [Self(2), Self(3), Self(4), Self(5)];
+
+    /// The map of the wave in which a leader sends an ancestor of its block.
+    pub const ANCESTOR: Self = Self(6);
+
+    /// The id with this number, if there is one.
     pub fn new(number: u8) -> Option<Self> {
         (usize::from(number) < Self::COUNT).then_some(Self(number))
     }
 
-    /// The number.
+    /// The id's number.
     pub fn get(self) -> usize {
         self.0.into()
     }
 
-    pub(crate) fn all() -> impl Iterator<Item = Self> {
-        (0..Self::COUNT as u8).map(Self)
-    }
-
-    pub(crate) fn next(self) -> Option<Self> {
-        Some(Self(self.0 + 1)).filter(|&next| next < Self::SHORTCUT)
+    /// Whether the map is that of a later wave or of the ancestor wave.
+    pub fn is_later_wave(self) -> bool {
+        self > Self::FIRST_WAVE
     }
 }
 
-/// Bitmaps over the epoch's members, by rank. Bits past their ends are zero.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+/// What a map says about one member of the epoch. It takes one byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Assignment(u8);
+
+impl Assignment {
+    /// The most zones in one map.
+    pub const ZONES: usize = 63;
+
+    const MAY_RELAY: u8 = 0x40;
+    const MAY_BE_HEAD: u8 = 0x80;
+
+    /// A member of `zone`, or with `None` a member to which the wave does not go.
+    ///
+    /// # Panics
+    /// Unless `zone` is below [`Self::ZONES`].
+    pub fn new(zone: Option<usize>, may_relay: bool, may_be_head: bool) -> Self {
+        assert!(zone < Some(Self::ZONES));
+        let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
+        let zone = zone.map_or(0, |zone| zone as u8 + 1);
+        Self(zone | flag(may_relay, Self::MAY_RELAY) | flag(may_be_head, Self::MAY_BE_HEAD))
+    }
+
+    /// The zone whose relays serve the member; `None` if the wave does not go to it.
+    pub fn zone(self) -> Option<usize> {
+        usize::from(self.0 & !(Self::MAY_RELAY | Self::MAY_BE_HEAD)).checked_sub(1)
+    }
+
+    /// Whether the member may be drawn as a relay for its zone.
+    pub fn may_relay(self) -> bool {
+        self.0 & Self::MAY_RELAY != 0
+    }
+
+    /// Whether the member may be drawn as the head of a tree.
+    pub fn may_be_head(self) -> bool {
+        self.0 & Self::MAY_BE_HEAD != 0
+    }
+}
+
+/// What all the trees of a wave have in common.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct WaveShape {
+    /// About how many relays each tree has. If it is at least the number of recipients, the head
+    /// sends to all of them itself.
+    pub relays: u16,
+    /// The first wave sends at least the indices below this, of every full set.
+    pub shreds_per_set: u16,
+    /// Whether a head sends each shred twice to each relay that has leaves.
+    pub twice_to_relays: bool,
+    /// Whether duty is shared equally among keys, and not by stake.
+    pub ignores_stake: bool,
+}
+
+impl WaveShape {
+    fn write_to(self, out: &mut Vec<u8>) {
+        out.put_u16_le(self.relays);
+        out.put_u16_le(self.shreds_per_set);
+        out.put_u8(u8::from(self.twice_to_relays) | u8::from(self.ignores_stake) << 1);
+    }
+
+    fn read(rest: &mut &[u8]) -> Option<Self> {
+        let (relays, shreds_per_set) = (rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?);
+        let flags = rest.try_get_u8().ok().filter(|&flags| flags < 4)?;
+        let (twice_to_relays, ignores_stake) = (flags & 1 != 0, flags & 2 != 0);
+        Some(Self { relays, shreds_per_set, twice_to_relays, ignores_stake })
+    }
+}
+
+/// The layout of one wave.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RelayMap {
-    down: Vec<u8>,
-    /// If this is not empty, the relay map is a *shortcut*: its trees reach these members only.
-    recipients: Vec<u8>,
-    far: Vec<u8>,
+    /// What its trees have in common.
+    pub shape: WaveShape,
+    /// One entry for each member of the slot's epoch, by rank.
+    pub members: Vec<Assignment>,
 }
 
 impl RelayMap {
-    /// The room for the bitmaps in one datagram, and the most of it that any but `far` takes.
-    const BYTES: usize = 1344;
-    const LARGEST_BITMAP: usize = 1280;
-
-    /// The relay map with these ranks. Those that do not fit a datagram, the lightest, are left
-    /// out.
-    pub fn new(
-        down: impl IntoIterator<Item = usize>,
-        far: impl IntoIterator<Item = usize>,
-    ) -> Self {
-        let down = bitmap(down, Self::LARGEST_BITMAP);
-        Self { far: bitmap(far, Self::BYTES - down.len()), down, recipients: Vec::new() }
-    }
-
-    /// A shortcut to `recipients`.
-    pub fn shortcut(
-        recipients: impl IntoIterator<Item = usize>,
-        far: impl IntoIterator<Item = usize>,
-    ) -> Self {
-        let Self { down: recipients, far, .. } = Self::new(recipients, far);
-        Self { recipients, far, down: Vec::new() }
-    }
-
-    /// Whether the relay map's trees reach only some members.
-    pub fn is_shortcut(&self) -> bool {
-        !self.recipients.is_empty()
-    }
-
-    /// Whether the relay map's trees reach the member of this rank.
-    pub fn reaches(&self, rank: usize) -> bool {
-        !self.is_shortcut() || bit(&self.recipients, rank)
-    }
-
-    /// Whether the member of this rank is to be spared relay duty.
-    pub fn is_down(&self, rank: usize) -> bool {
-        bit(&self.down, rank)
-    }
-
-    /// Whether the member of this rank is a detour, and is to relay only what others cannot.
-    pub fn is_far(&self, rank: usize) -> bool {
-        bit(&self.far, rank)
-    }
-
-    pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        let len = |bitmap: &[u8]| (bitmap.len() as u16).to_le_bytes();
-        let Self { down, recipients, far } = self;
-        [len(down).as_slice(), down, &len(recipients), recipients, far].concat()
-    }
-
-    pub(crate) fn from_bytes(mut bytes: &[u8]) -> Option<Self> {
-        let mut bitmap = || {
-            let len = bytes.try_get_u16_le().ok()?;
-            bytes.split_off(..usize::from(len)).map(Vec::from)
-        };
-        Some(Self { down: bitmap()?, recipients: bitmap()?, far: bytes.into() })
-    }
-}
-
-fn bitmap(ranks: impl IntoIterator<Item = usize>, max_bytes: usize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    for rank in ranks.into_iter().filter(|rank| rank / 8 < max_bytes) {
-        bytes.resize(bytes.len().max(rank / 8 + 1), 0);
-        bytes[rank / 8] |= 1 << (rank % 8);
-    }
-    bytes
-}
-
-fn bit(bitmap: &[u8], rank: usize) -> bool {
-    bitmap.get(rank / 8).is_some_and(|byte| byte & (1 << (rank % 8)) != 0)
-}
-
-/// A relay map as its leader announces it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SignedRelayMap {
-    /// The slot whose trees it shapes.
-    pub slot: Slot,
-    /// The number by which packets name it.
-    pub number: RelayMapId,
-    /// The relay map.
-    pub map: RelayMap,
-    /// The leader's signature over the cluster's id and all the above.
-    pub signature: Signature,
-}
-
-impl SignedRelayMap {
-    /// Signs `map`.
-    pub fn new(
+    /// Cuts the map into as few parts as will each fit a datagram, and signs them. The map of 2,000
+    /// validators usually takes one.
+    pub fn sign(
+        &self,
         cluster: ClusterId,
         leader: &SecretKey,
         slot: Slot,
-        number: RelayMapId,
-        map: RelayMap,
-    ) -> Self {
-        let unsigned = Self { slot, number, map, signature: [0; 64] };
-        Self { signature: leader.sign(&unsigned.signed_message(cluster)), ..unsigned }
+        id: RelayMapId,
+    ) -> Vec<RelayMapPart> {
+        const COMPRESSION_LEVEL: u8 = 6;
+        let bytes = Vec::from_iter(self.members.iter().map(|member| member.0));
+        let mut cuts = (1..=u8::MAX).map(|count| {
+            let ranges = (0..count).map(|number| ranks_of_part(bytes.len(), number, count));
+            Vec::from_iter(ranges.map(|ranks| compress_to_vec(&bytes[ranks], COMPRESSION_LEVEL)))
+        });
+        let fits = |part: &Vec<u8>| part.len() <= RelayMapPart::MAX_DEFLATED_BYTES;
+        let parts = cuts.find(|parts| parts.iter().all(fits)).expect("the largest epoch takes 51");
+        let count = parts.len() as u8;
+        let sign = |(number, deflated): (u8, Vec<u8>)| {
+            let (shape, deflated, signature) = (self.shape, deflated.into(), [0; 64]);
+            let part = RelayMapPart { slot, id, number, count, shape, deflated, signature };
+            RelayMapPart { signature: leader.sign(&part.signed_message(cluster)), ..part }
+        };
+        (0..).zip(parts).map(sign).collect()
     }
 
-    /// Checks that `leader` signed the relay map for `cluster`.
+    /// Joins all the parts of a map, given in order, for an epoch of `members`. It is `None` if the
+    /// leader signed parts that make no such map.
+    pub fn from_parts<'a>(
+        parts: impl IntoIterator<Item = &'a RelayMapPart>,
+        members: usize,
+    ) -> Option<Self> {
+        let mut parts = parts.into_iter().peekable();
+        let mut map = Self { shape: parts.peek()?.shape, members: Vec::with_capacity(members) };
+        for part in parts {
+            let ranks = ranks_of_part(members, part.number, part.count);
+            let bytes = decompress_to_vec_with_limit(&part.deflated, ranks.len() + 1).ok()?;
+            if bytes.len() != ranks.len() || ranks.start != map.members.len() {
+                return None;
+            }
+            map.members.extend(bytes.into_iter().map(Assignment));
+        }
+        (map.members.len() == members).then_some(map)
+    }
+}
+
+fn ranks_of_part(members: usize, number: u8, count: u8) -> std::ops::Range<usize> {
+    let start = |number: usize| members * number / usize::from(count);
+    start(number.into())..start(usize::from(number) + 1)
+}
+
+/// One datagram of a relay map, as its leader announces it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelayMapPart {
+    /// The slot whose trees the map shapes.
+    pub slot: Slot,
+    /// The id by which shreds name the map.
+    pub id: RelayMapId,
+    /// Which part this is, from 0. It is below `count`.
+    pub number: u8,
+    /// How many parts the map has. Each covers an equal run of ranks.
+    pub count: u8,
+    shape: WaveShape,
+    /// The assignments of this part's ranks, compressed with DEFLATE.
+    deflated: Bytes,
+    signature: Signature,
+}
+
+impl RelayMapPart {
+    const MAX_DEFLATED_BYTES: usize = 1350;
+
+    /// Checks that `leader` signed the part for `cluster`.
     pub fn verify(&self, cluster: ClusterId, leader: &PublicKey) -> Result<(), BadSignature> {
         leader.verify(&self.signed_message(cluster), &self.signature)
     }
 
     fn signed_message(&self, cluster: ClusterId) -> Vec<u8> {
-        let (label, slot) = (b"kestrel v1 view.".as_slice(), self.slot.0.to_le_bytes());
-        [label, &cluster.0, &slot, &[self.number.0], &self.map.to_bytes()].concat()
+        let label = b"kestrel v2 map..".as_slice();
+        let mut message = [label, &cluster.0, &self.slot.0.to_le_bytes()].concat();
+        self.write_signed_fields(&mut message);
+        message
+    }
+
+    fn write_signed_fields(&self, out: &mut Vec<u8>) {
+        out.put_slice(&[self.id.0, self.number, self.count]);
+        self.shape.write_to(out);
+        out.put_slice(&self.deflated);
+    }
+
+    /// Appends everything but the slot, which the message carries.
+    pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
+        out.put_slice(&self.signature);
+        self.write_signed_fields(out);
+    }
+
+    pub(crate) fn read(slot: Slot, bytes: &[u8]) -> Option<Self> {
+        let (&signature, rest) = bytes.split_first_chunk()?;
+        let (&[id, number, count], mut rest) = rest.split_first_chunk()?;
+        let id = RelayMapId::new(id).filter(|&id| id != RelayMapId::DEFAULT)?;
+        let shape = WaveShape::read(&mut rest).filter(|_| number < count)?;
+        let deflated = Bytes::copy_from_slice(rest);
+        Some(Self { slot, id, number, count, shape, deflated, signature })
     }
 }

@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotReady, PublishError, Request,
-    Route, Time, ValidatorFile, WallOffset,
+    Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotReady, Probe, PublishError,
+    Request, Route, Time, ValidatorFile, WallOffset,
 };
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::net::{Disk, Net, bytes, file, key, ms};
+use crate::traffic::shred_in;
 
 const HOUR: i64 = 3_600_000;
 const YEAR: i64 = 365 * 24 * HOUR;
@@ -230,18 +231,21 @@ fn a_leader_probes_ahead_of_its_slots_again_after_a_step() {
         net.run(2000);
         net.set_clock(0, 0);
         net.run_to_slot(18);
-        let [views, down] =
-            [Counter::RelayMaps, Counter::ValidatorsMarkedDown].map(|it| net.nodes[0].count(it));
+        let [maps, without_duty] =
+            [Counter::RelayMaps, Counter::ValidatorsWithoutDuty].map(|it| net.nodes[0].count(it));
         net.run(2000);
-        assert!(net.nodes[0].count(Counter::RelayMaps) >= views + 5, "step {step}");
-        assert_eq!(net.nodes[0].count(Counter::ValidatorsMarkedDown), down, "step {step}");
+        let new_maps = net.nodes[0].count(Counter::RelayMaps) - maps;
+        assert!(new_maps >= 5, "step {step}");
+        // In each map, only the leader itself has no duty.
+        let spared = net.nodes[0].count(Counter::ValidatorsWithoutDuty) - without_duty;
+        assert_eq!(spared, new_maps, "step {step}");
     }
 }
 
 #[test]
 fn nonces_from_the_future_neither_shut_their_sender_out_nor_can_be_replayed() {
     let kinds: [fn(Time) -> Message; 2] = [
-        |at| Message::Probe(Nonce::at(at)),
+        |at| Message::Probe(Nonce::at(at), Probe::default()),
         |at| Message::Request(Nonce::at(at), Request::Tail(Slot(0))),
     ];
     for message in kinds {
@@ -295,9 +299,9 @@ fn a_slot_signed_before_the_disk_was_lost_is_not_signed_again_after_a_step_back(
         net.run_to_slot(67);
         net.restart(0, Disk::default());
         // Its peers would otherwise show it the unfinished block.
-        net.meddler = Box::new(|_, to, body| match body {
-            Body::Shred(_, shred) if to == 0 && shred.signed_header().slot == Slot(65) => None,
-            body => Some(body),
+        net.meddler = Box::new(|_, to, body| match shred_in(&body) {
+            Some((_, place)) if to == 0 && place.slot == Slot(65) => None,
+            _ => Some(body),
         });
         net.run_to_slot(72);
         assert!(net.is_ready(0));

@@ -1,7 +1,8 @@
 //! What one validator can do with its own entry in a validator set.
 
 use kestrel_protocol::{
-    Authenticator, BadEntry, Cluster, EpochSpec, Message, Nonce, Time, Validator, ValidatorIndex,
+    Authenticator, BadEntry, Cluster, EpochSpec, Message, Nonce, Probe, Time, Validator,
+    ValidatorIndex,
 };
 use kestrel_shred::{PublicKey, Slot};
 
@@ -94,8 +95,10 @@ fn a_newcomer_is_heard_as_itself_however_many_keys_start_like_its_own() {
     let cluster = Cluster::new(file(vec![1; 3])).unwrap().with_epoch(epoch(1, 3, &extra)).unwrap();
     let [sender, receiver, forger] = [5, 0, 1].map(|n| Authenticator::new(&cluster, &key(n)));
     let probe = |from: &Authenticator, nonce| {
-        let mut packet =
-            from.seal(ValidatorIndex(0), Message::Probe(Nonce::at(Time(nonce))).encode());
+        let mut packet = from.seal(
+            ValidatorIndex(0),
+            Message::Probe(Nonce::at(Time(nonce)), Probe::default()).encode(),
+        );
         packet.sender = (&key(5).public()).into();
         receiver.open(&cluster, Time(0), &packet)
     };

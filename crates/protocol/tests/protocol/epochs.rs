@@ -43,7 +43,7 @@ fn no_block_is_lost_when_the_validators_change() {
 /// Has node 0, which leads every slot of the first epoch, send node 1 a block for `slot`.
 fn send_stale_block(net: &mut Net, slot: u64, parent: Option<BlockRef>) -> BlockRef {
     let sets = Net::of(1).shred(slot, parent, b"not by the leader");
-    net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::default()), sets[0].shred(0).into()));
+    net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::DEFAULT), sets[0].shred(0).into()));
     id_of(&sets)
 }
 
@@ -206,7 +206,7 @@ fn a_node_that_is_behind_can_be_given_past_epochs_whatever_former_leaders_send_i
     net.run_to_slot(20);
     let stale = Net::of(1).shred(20, None, b"by the old schedule")[0].shred(0).into();
     net.restart(1, Disk::default());
-    net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::default()), stale));
+    net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::DEFAULT), stale));
     assert_eq!(net.nodes[1].protocol.forks().count(), 1);
 
     add(&mut net, 1, epoch(2, 2)).unwrap();
@@ -241,7 +241,7 @@ fn a_former_leader_cannot_finish_after_a_late_epoch_a_block_that_it_began_before
     let mut net = Net::of(3);
     net.run_to_slot(20);
     let sets = Net::of(1).shred(20, None, &bytes(50_000, 1));
-    let route = Route::Tree(RelayMapId::default());
+    let route = Route::Tree(RelayMapId::DEFAULT);
     let mut shreds = sets[0].shreds().map(|shred| Body::Shred(route, shred.into()));
     net.nodes[1].linked = false;
     net.inject(0, 1, shreds.next().unwrap());

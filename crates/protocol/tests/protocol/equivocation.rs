@@ -2,6 +2,7 @@ use kestrel_protocol::{Body, Event, RelayMapId, Route, ValidatorFile};
 use kestrel_shred::{BlockId, BlockRef, CodedSet, Shredder, Slot};
 
 use crate::net::{Disk, Net, Node, bytes, file, id_of, key};
+use crate::traffic::wave_shred;
 
 fn reported(node: &Node, slot: u64) -> bool {
     let mut proofs = node.events.iter().filter_map(|(_, event)| match event {
@@ -13,7 +14,7 @@ fn reported(node: &Node, slot: u64) -> bool {
 }
 
 fn whisper(net: &mut Net, to: usize, set: &CodedSet) {
-    net.inject(0, to, Body::Shred(Route::Tree(RelayMapId::default()), set.shred(0).into()));
+    net.inject(0, to, Body::Shred(Route::Tree(RelayMapId::DEFAULT), set.shred(0).into()));
 }
 
 #[test]
@@ -57,7 +58,9 @@ fn versions_are_never_combined_and_the_rooted_one_is_fetched() {
     let (first, second) = (bytes(300_000, 1), bytes(300_000, 2));
     let other = net.shred(0, None, &second);
     net.meddler = Box::new(move |from, to, body| match body {
-        Body::Shred(route @ Route::Tree(_), shred) if from == 0 && to % 2 == 0 => {
+        Body::Shred(route @ (Route::Tree(_) | Route::Pushed), shred)
+            if from == 0 && to % 2 == 0 =>
+        {
             let set = &other[usize::from(shred.signed_header().number)];
             Some(Body::Shred(route, set.shred(shred.index()).into()))
         }
@@ -81,7 +84,7 @@ fn a_node_that_completed_one_version_fetches_the_other_when_it_is_rooted() {
     let rooted = net.publish(0, None, &data);
     let other = net.shred(0, None, &bytes(200_000, 2));
     for shred in other.iter().flat_map(|set| set.shreds()) {
-        net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
+        net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.into()));
     }
     net.run(10_000);
     assert!(net.nodes[1].completed(id_of(&other)).is_some());
@@ -135,9 +138,7 @@ fn versions_that_the_leader_keeps_apart_are_still_proved() {
     for minority in [1, 10] {
         let mut net = Net::of(21);
         net.run_to_slot(0);
-        net.meddler = Box::new(|_, _, body| {
-            (!matches!(body, Body::Shred(Route::Tree(_), _))).then_some(body)
-        });
+        net.meddler = Box::new(|_, _, body| wave_shred(&body).is_none().then_some(body));
         for node in 1..21 {
             let sets = net.shred(0, None, if node <= minority { b"a" } else { b"b" });
             whisper(&mut net, node, &sets[0]);

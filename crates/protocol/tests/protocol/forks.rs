@@ -2,6 +2,7 @@ use kestrel_protocol::{Body, Counter, Event, RelayMapId, RootError, RootStatus, 
 use kestrel_shred::{BlockRef, Slot, VerifiedShred};
 
 use crate::net::{Net, bytes, id_of};
+use crate::traffic::wave_shred;
 
 /// Two forks from `base`: the even slots, and the odd ones.
 fn forked() -> (Net, BlockRef, [BlockRef; 2], [BlockRef; 2]) {
@@ -109,7 +110,7 @@ fn a_block_that_the_root_passes_before_it_arrives_is_reported_missing_and_not_ke
     net.run(300);
     let mut shreds = slow.iter().flat_map(|set| set.shreds());
     let arrive = |net: &mut Net, shred: VerifiedShred| {
-        net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
+        net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.into()));
     };
     shreds.by_ref().take(300).for_each(|shred| arrive(&mut net, shred));
     net.set_root(1, root);
@@ -124,6 +125,10 @@ fn a_block_that_the_root_passes_before_it_arrives_is_reported_missing_and_not_ke
 fn a_block_is_connected_only_after_its_ancestors() {
     let mut net = Net::of(4);
     net.nodes[1].linked = false;
+    net.meddler = Box::new(|_, to, body| match wave_shred(&body) {
+        Some(place) if to == 1 && place.slot == Slot(0) => None,
+        _ => Some(body),
+    });
     let parent = net.publish(0, None, &bytes(50_000, 0));
     net.run(300);
     net.nodes[1].linked = true;
@@ -226,7 +231,7 @@ fn a_root_that_was_signed_early_does_not_make_a_running_slot_missing() {
         net.inject(
             0,
             1,
-            Body::Shred(Route::Tree(RelayMapId::default()), sets[0].shred(index).into()),
+            Body::Shred(Route::Tree(RelayMapId::DEFAULT), sets[0].shred(index).into()),
         );
     }
     net.set_root(1, id_of(&sets));

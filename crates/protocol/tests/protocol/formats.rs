@@ -1,103 +1,216 @@
+//! The formats and the arithmetic of `docs/protocol.md`, and the vectors that go with it.
+
+use std::time::Duration;
+
+use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Message, Nonce, Packet, RelayMap, RelayMapId,
-    Request, Route, Settings, ShredBitmap, SignedRelayMap, SlotTrees, ValidatorFile,
-    ValidatorIndex, pair_key,
+    Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, MAX_DATAGRAM_BYTES,
+    MAX_VALIDATORS, Message, Nonce, Packet, Position, Probe, RelayMap, RelayMapId, RelayMapPart,
+    Report, Request, Route, Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape,
+    WaveTrees, default_map, pair_key,
 };
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Shredder, Slot};
+use kestrel_shred::{BareShred, BlockId, BlockRef, CodedSet, EquivocationProof, Shredder, Slot};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
-use crate::net::{Net, file, key};
+use crate::net::{file, key};
 
+const SLOT: Slot = Slot(5);
 const PARENT: BlockRef = BlockRef { slot: Slot(3), id: BlockId([9; 32]) };
+const NONCE: Nonce = Nonce(0x0102_0304_0506_0708);
+const MEMBERS: usize = 40;
 
-fn messages() -> Vec<Message> {
-    let (net, nonce) = (Net::of(1), Nonce(0x0102_0304_0506_0708));
-    let (slot, set) = (PARENT.slot, PARENT.id.into());
-    let header = **net.shred(5, Some(PARENT), b"x")[0].header();
-    let (number, map) = (RelayMapId::new(1).unwrap(), RelayMap::new([2, 9], [1]));
+/// Stakes fall with the index, so a validator's index is its rank. The last two are followers.
+fn example_file() -> ValidatorFile {
+    let mut file = file((0..MEMBERS as u64 - 4).map(|n| 60_000 / (n + 2)).chain([20, 1, 0, 0]));
+    file.validators[MEMBERS - 2..].sort_by_key(|follower| follower.key);
+    (file.leaders, file.protocol.fanout, file.protocol.sets_per_tree) = (Vec::new(), 4, 2);
+    for (rank, validator) in file.validators.iter_mut().enumerate() {
+        validator.link_mbit = [2000, 0, 1000, 500, 1000, 25_000, 100][rank % 7];
+    }
+    file
+}
+
+fn example_cluster() -> Cluster {
+    Cluster::new(example_file()).unwrap()
+}
+
+fn sets_of(cluster: &Cluster, block: &[u8]) -> Vec<CodedSet> {
+    let (leader, rule) = (key(cluster.leader(SLOT).get()), cluster.settings().coding);
+    Shredder::new(cluster.id(), leader, rule, SLOT, Some(PARENT)).sets(block).collect()
+}
+
+fn sign(cluster: &Cluster, id: RelayMapId, map: &RelayMap) -> Vec<RelayMapPart> {
+    map.sign(cluster.id(), &key(cluster.leader(SLOT).get()), SLOT, id)
+}
+
+/// A map that does not compress. Its assignments are the first bytes of BLAKE3 of nothing.
+fn incompressible_map(members: usize) -> RelayMap {
+    let mut bytes = vec![0; members];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    let assign = |byte: u8| {
+        Assignment::new(usize::from(byte & 0x3f).checked_sub(1), byte & 0x40 > 0, byte & 0x80 > 0)
+    };
+    let shape = WaveShape { relays: 39, shreds_per_set: 200, ..WaveShape::default() };
+    RelayMap { shape, members: bytes.into_iter().map(assign).collect() }
+}
+
+/// Maps that between them take every branch of section 7, each with what it shows and its id.
+fn example_maps(cluster: &Cluster) -> Vec<(&'static str, u8, RelayMap)> {
+    let map = |shape, assign: fn(usize) -> (Option<usize>, bool, bool)| {
+        let members = (0..MEMBERS).map(assign).map(|it| Assignment::new(it.0, it.1, it.2));
+        RelayMap { shape, members: members.collect() }
+    };
+    let first = WaveShape { relays: 7, shreds_per_set: 170, ..WaveShape::default() };
+    let later = WaveShape { relays: u16::MAX, ignores_stake: true, ..WaveShape::default() };
+    let zoned = map(WaveShape { twice_to_relays: true, ..first }, |rank| match rank {
+        9 | 20 => (None, true, rank == 9),
+        4 | 14 | 24 => (Some(62), true, true),
+        30..35 => (Some(5), false, false),
+        _ => (Some(rank % 2), rank % 5 > 0, rank < 12),
+    });
+    let strained = map(first, |rank| (Some(rank % 2), matches!(rank, 3 | 6 | 13 | 37), rank == 10));
+    let to_a_few = map(later, |rank| ((rank % 6 == 3).then_some(0), false, rank % 4 > 0));
+    let headless = map(first, |_| (Some(0), true, false));
     vec![
-        Message::Probe(nonce),
-        Message::Alive(nonce, 300),
-        Message::RelayMap(SignedRelayMap::new(net.cluster.id(), &key(0), slot, number, map)),
-        Message::Request(
-            nonce,
-            Request::Shreds { slot, set, held: ShredBitmap([5; 32]), count: 7 },
-        ),
-        Message::Request(nonce, Request::Headers { slot, set, oldest: Slot(1) }),
-        Message::Request(nonce, Request::Tail(slot)),
-        Message::Request(nonce, Request::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] }),
-        Message::Nothing(nonce),
-        Message::Headers(nonce, vec![header]),
-        Message::Tip(nonce, Some(PARENT), true),
-        Message::Tip(nonce, None, false),
-        Message::Request(nonce, Request::RelayMap(slot, number)),
+        ("the default map", 0, default_map(cluster, SLOT)),
+        ("two zones with relays, two direct zones, and members in none", 1, zoned),
+        ("budgets that must be stretched, and caps that must be raised", 1, strained),
+        ("a later wave, whose heads are drawn equally", 3, to_a_few),
+        ("nobody may be a head, so the leader is", 6, headless),
     ]
+}
+
+fn wave_vector(cluster: &Cluster, (shows, id, map): (&str, u8, RelayMap)) -> Value {
+    let id = RelayMapId::new(id).unwrap();
+    let parts = if id == RelayMapId::DEFAULT { Vec::new() } else { sign(cluster, id, &map) };
+    let wave = WaveTrees::new(cluster, SLOT, id, &map);
+    let trees = [(0, 0), (1, 200), (61, 7)].map(|(set, index)| {
+        let (tree, everyone) = (wave.tree(set, index), (0..MEMBERS as u32).map(ValidatorIndex));
+        let parents = everyone.clone().map(|member| tree.parent(member).map(|parent| parent.0));
+        let with_duty = everyone.filter(|&member| tree.has_duty(member)).map(|member| member.0);
+        json!({"set": set, "index": index, "parents": Vec::from_iter(parents),
+            "with_duty": Vec::from_iter(with_duty)})
+    });
+    json!({
+        "shows": shows,
+        "id": id.get(),
+        "parts": Vec::from_iter(parts.into_iter().map(Message::RelayMap).map(|it| to_hex(&it))),
+        "head_chance": wave.duty().head_chance,
+        "relay_chance": wave.duty().relay_chance,
+        "trees": trees,
+    })
+}
+
+/// One of each form of message, but for the relay maps.
+fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
+    let (slot, set, challenge) = (PARENT.slot, PARENT.id.into(), 0x1112_1314_1516_1718);
+    let header = **sets_of(cluster, b"x")[0].header();
+    let round_trips = [Some(0), Some(35), None, Some(900)].map(|ms| ms.map(Duration::from_millis));
+    let report = Report {
+        position: Position::new(round_trips),
+        delivery_percent: Some(83),
+        declines_waves: false,
+        suspects: Bitmap::from_iter([2, 17]),
+    };
+    let mut orphaned = Ack::new([0, 1, 3, 12]);
+    orphaned.lacking_ancestor = Some(2);
+    let ask = |request| Message::Request(NONCE, request);
+    vec![
+        ("probe", Message::Probe(NONCE, Probe { challenge, report_for: None })),
+        ("probe_for_a_report", Message::Probe(NONCE, Probe { challenge, report_for: Some(slot) })),
+        ("alive", Message::Alive(NONCE, challenge, None)),
+        ("alive_at_0_35_unknown_900_ms", Message::Alive(NONCE, challenge, Some(report))),
+        ("ask_shreds", ask(Request::Shreds { slot, set, held: ShredBitmap([5; 32]), count: 7 })),
+        ("ask_headers", ask(Request::Headers { slot, set, oldest: Slot(1) })),
+        ("ask_tail", ask(Request::Tail(slot))),
+        ("ask_status", ask(Request::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] })),
+        ("nothing", Message::Nothing(NONCE)),
+        ("headers_of_the_block_x", Message::Headers(NONCE, vec![header])),
+        ("tip", Message::Tip(NONCE, Some(PARENT), true)),
+        ("no_tip", Message::Tip(NONCE, None, false)),
+        ("ask_relay_map", ask(Request::RelayMap(slot, RelayMapId::FIRST_WAVE))),
+        ("ack_of_sets_0_to_61", Message::Ack(slot, Ack::new(0..62))),
+        ("ack_of_sets_0_1_3_12_without_slot_1", Message::Ack(slot, orphaned)),
+    ]
+}
+
+fn to_bytes(message: &Message) -> Vec<u8> {
+    let Body::Message(bytes) = message.encode() else { panic!("a message encodes as a message") };
+    bytes.to_vec()
+}
+
+fn to_hex(message: &Message) -> String {
+    hex::encode(to_bytes(message))
 }
 
 /// What `docs/vectors.json` must hold.
 fn vectors() -> Value {
-    let mut file = file([500, 90, 80, 70, 60, 50, 40, 30, 20, 10, 5, 0]);
-    (file.leaders, file.protocol.fanout) = (Vec::new(), 4);
-    file.validators.iter_mut().skip(2).step_by(2).for_each(|v| v.link_mbit = 500);
-    let cluster = Cluster::new(file.clone()).unwrap();
-    let (slot, leader) = (Slot(5), cluster.leader(Slot(5)));
-    let (to, leader_key) = (ValidatorIndex(11), key(leader.get()));
-    let shredder = || {
-        Shredder::new(cluster.id(), leader_key.clone(), file.protocol.coding, slot, Some(PARENT))
-    };
+    let cluster = example_cluster();
+    let (epoch, to) = (cluster.epoch(SLOT), ValidatorIndex(11));
+    let leader_key = key(cluster.leader(SLOT).get());
     let block = Vec::from_iter((0..140_000).map(|i| (i % 251) as u8));
-    let sets = Vec::from_iter(shredder().sets(&block));
+    let (sets, empty) = (sets_of(&cluster, &block), sets_of(&cluster, b""));
     let auth = Authenticator::new(&cluster, &leader_key);
     let datagram = |body| hex::encode(auth.seal(to, body).to_bytes());
-    let shred = |set: usize, index| {
-        Body::Shred(Route::Tree(RelayMapId::default()), sets[set].shred(index).into())
-    };
-    let proof =
-        EquivocationProof::new(sets[0].shred(0).into(), shredder().next_set(b"").shred(0).into());
-    let tree = |map: RelayMap, set, index| {
-        let ranks = |marked: fn(&RelayMap, usize) -> bool| {
-            Vec::from_iter((0..12).filter(|&rank| marked(&map, rank)))
-        };
-        let slot_trees = SlotTrees::new(&cluster, slot, &map);
-        let parents =
-            (0..12).map(|n| slot_trees.tree(set, index).parent(ValidatorIndex(n)).map(|p| p.0));
-        json!({"down": ranks(RelayMap::is_down), "far": ranks(RelayMap::is_far), "reached": ranks(RelayMap::reaches),
-            "set": set, "index": index, "parents": Vec::from_iter(parents),
-            "relay_chance": slot_trees.duty().relay_chance, "head_chance": slot_trees.duty().head_chance})
-    };
+    let whole = |route, set: usize, index| Body::Shred(route, sets[set].shred(index).into());
+    let bare = Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(&sets[1].shred(11)));
+    let proof = EquivocationProof::new(sets[0].shred(0).into(), empty[0].shred(0).into());
+    let large_map = sign(&cluster, RelayMapId::FIRST_WAVE, &incompressible_map(1501));
+    let seed_of = |public| (0..).map(key).find(|it| it.public() == public).unwrap().seed();
+    let named = messages(&cluster).into_iter().map(|(name, it)| (name.into(), to_hex(&it).into()));
     json!({
-        "validator_file": file,
-        "test_only_key_seeds": Vec::from_iter((0..12).map(|n| hex::encode(key(n).seed()))),
+        "validator_file": example_file(),
+        "test_only_key_seeds": Vec::from_iter(cluster.keys().iter().map(|&it| hex::encode(seed_of(it)))),
         "leaders_of_slots_0_to_15": Vec::from_iter((0..16).map(|slot| cluster.leader(Slot(slot)).0)),
-        "trees_of_slot_5": [
-            tree(RelayMap::default(), 0, 0),
-            tree(RelayMap::default(), 1, 200),
-            tree(RelayMap::new([1, 3], [2, 5]), 0, 7),
-            tree(RelayMap::shortcut(3..12, [4, 5]), 1, 3),
-            tree(RelayMap::shortcut([1, 2, 3, 5, 7, 9, 10], [2, 10]), 0, 9),
-        ],
-        "block": {"slot": slot, "parent": PARENT, "len": block.len(), "byte_i": "i mod 251"},
+        "landmarks": Vec::from_iter(epoch.landmarks().iter().map(|landmark| landmark.0)),
+        "common_link_mbit": epoch.common_link_mbit(),
+        "budgets_before_stretching": link_budgets(&cluster, epoch),
+        "waves_of_slot_5": Vec::from_iter(example_maps(&cluster).into_iter().map(|it| wave_vector(&cluster, it))),
+        "map_in_two_parts": {
+            "members": 1501,
+            "assignments": "the first 1501 bytes of unkeyed BLAKE3 of no input",
+            "parts": Vec::from_iter(large_map.into_iter().map(|it| to_hex(&Message::RelayMap(it)))),
+        },
+        "block": {"slot": SLOT, "parent": PARENT, "len": block.len(), "byte_i": "i mod 251"},
         "headers": Vec::from_iter(sets.iter().map(|set| hex::encode(set.header().to_bytes()))),
         "set_ids": Vec::from_iter(sets.iter().map(|set| set.header().id())),
         "from_the_leader_to_validator_11": {
             "pair_key": hex::encode(pair_key(cluster.id(), &leader_key, cluster.key(to))),
-            "set_0_shred_200": datagram(shred(0, 200)),
-            "set_1_shred_8": datagram(shred(1, 8)),
-            "set_1_shred_20": datagram(shred(1, 20)),
-            "probe": datagram(messages()[0].encode()),
+            "set_0_shred_200_under_map_0": datagram(whole(Route::Tree(RelayMapId::DEFAULT), 0, 200)),
+            "set_1_shred_8_under_map_5": datagram(whole(Route::Tree(RelayMapId::LATER_WAVES[3]), 1, 8)),
+            "set_1_shred_11_bare_under_map_1": datagram(bare),
+            "set_1_shred_20_pushed": datagram(whole(Route::Pushed, 1, 20)),
+            "set_1_shred_0_as_an_ancestor_of_slot_7": datagram(whole(Route::Ancestor(2), 1, 0)),
+            "probe": datagram(messages(&cluster)[0].1.encode()),
         },
-        "messages": Vec::from_iter(messages().iter().map(|m| hex::encode(m.encode().as_bytes()))),
+        "messages": serde_json::Map::from_iter(named),
         "proof_against_an_empty_version": hex::encode(proof.unwrap().to_bytes()),
     })
 }
 
-/// To change a format on purpose, raise its version, and run this with `UPDATE_VECTORS=1`.
+/// Indented JSON, with each list of numbers on one line.
+fn pretty(value: &Value) -> String {
+    let is_item = |line: &str| line.starts_with(|c: char| c.is_ascii_digit() || c == 'n');
+    let (mut text, mut follows_item) = (String::new(), false);
+    for line in format!("{value:#}").lines() {
+        match (is_item(line.trim()), follows_item) {
+            (true, true) => text.extend([" ", line.trim()]),
+            (false, false) => text.extend(["\n", line]),
+            _ => text.push_str(line.trim()),
+        }
+        follows_item = is_item(line.trim());
+    }
+    format!("{}\n", text.trim())
+}
+
+/// To change a format on purpose, raise its version, and run this with `UPDATE_VECTORS=1`. Do the
+/// same, with no new version, if a new release of the DEFLATE library compresses the maps otherwise.
 #[test]
 fn the_formats_match_the_golden_vectors() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
     if std::env::var_os("UPDATE_VECTORS").is_some() {
-        std::fs::write(path, format!("{:#}\n", vectors())).unwrap();
+        std::fs::write(path, pretty(&vectors())).unwrap();
     }
     let golden: Value = serde_json::from_str(&std::fs::read_to_string(path).unwrap()).unwrap();
     assert_eq!(vectors(), golden);
@@ -105,27 +218,46 @@ fn the_formats_match_the_golden_vectors() {
 
 #[test]
 fn every_message_survives_the_wire() {
-    let net = Net::of(2);
-    let largest = RelayMap::new(0..70_000, 0..70_000);
+    let cluster = example_cluster();
+    let parts = sign(&cluster, RelayMapId::FIRST_WAVE, &incompressible_map(MAX_VALIDATORS));
+    let (position, suspects) = (Position::UNKNOWN, Bitmap::from_iter(0..MAX_VALIDATORS));
+    let report = Report { position, delivery_percent: None, declines_waves: true, suspects };
     let largest =
-        SignedRelayMap::new(net.cluster.id(), &key(0), Slot(0), RelayMapId::default(), largest);
-    for message in messages().into_iter().chain([Message::RelayMap(largest)]) {
-        let sent = net.authenticator(0).seal(ValidatorIndex(1), message.encode());
-        assert!(sent.wire_len() <= MAX_DATAGRAM_BYTES);
-        let received = Packet::parse(&sent.to_bytes()).unwrap();
-        assert_eq!((Message::parse(received.body.as_bytes()), received), (Ok(message), sent));
+        [Message::Alive(NONCE, 1, Some(report)), Message::Ack(SLOT, Ack::new(1..=u16::MAX))];
+    let usual = messages(&cluster).into_iter().map(|(_, message)| message);
+    let auth = Authenticator::new(&cluster, &key(0));
+    for message in usual.chain(largest).chain(parts.into_iter().map(Message::RelayMap)) {
+        let sent = auth.seal(ValidatorIndex(1), message.encode());
+        let datagram = sent.to_bytes();
+        assert!(datagram.len() <= MAX_DATAGRAM_BYTES);
+        assert_eq!(Packet::parse(&datagram), Ok(sent));
+        assert_eq!(Message::parse(&datagram[ENVELOPE_BYTES..]), Ok(message));
+    }
+}
+
+#[test]
+fn a_map_of_any_size_is_joined_from_no_more_parts_than_a_node_accepts() {
+    let cluster = example_cluster();
+    for members in [1, 1024, 1025, 1346, 2048, 2049, MAX_VALIDATORS] {
+        let map = incompressible_map(members);
+        let parts = sign(&cluster, RelayMapId::FIRST_WAVE, &map);
+        assert!(parts.len() <= members.div_ceil(1024));
+        assert_eq!(RelayMap::from_parts(&parts, members + 1), None);
+        assert_eq!(RelayMap::from_parts(&parts[1..], members), None);
+        assert_eq!(RelayMap::from_parts(&parts, members), Some(map));
     }
 }
 
 #[test]
 fn no_flipped_bit_leaves_a_datagram_authentic() {
-    let net = Net::of(2);
-    let shred = Body::Shred(Route::Repair, net.shred(0, None, b"x")[0].shred(3).into());
-    for body in [shred, messages()[3].encode()] {
-        let sent = net.authenticator(0).seal(ValidatorIndex(1), body).to_bytes();
-        let opens = |bytes: &[u8]| {
-            net.authenticator(1).open(&net.cluster, net.now, &Packet::parse(bytes).ok()?)
-        };
+    let cluster = example_cluster();
+    let [sender, receiver] = [0, 1].map(|node| Authenticator::new(&cluster, &key(node)));
+    let opens = |bytes: &[u8]| receiver.open(&cluster, Time(0), &Packet::parse(bytes).ok()?);
+    let shred = sets_of(&cluster, b"x")[0].shred(3);
+    let bare = Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(&shred));
+    let whole = Body::Shred(Route::Repair, shred.into());
+    for body in [whole, bare, messages(&cluster)[4].1.encode()] {
+        let sent = sender.seal(ValidatorIndex(1), body).to_bytes();
         assert_eq!(opens(&sent), Some(ValidatorIndex(0)));
         for bit in 0..sent.len() * 8 {
             let mut bytes = sent.clone();
@@ -160,7 +292,7 @@ fn keys_override_a_preset_and_unknown_ones_are_named() {
 proptest! {
     #[test]
     fn a_message_that_parses_has_only_that_encoding(
-        kind in 0..12u8, rest in prop::collection::vec(0..3u8, 0..200),
+        kind in 0..13u8, rest in prop::collection::vec(0..3u8, 0..200),
     ) {
         let bytes = [&[kind], rest.as_slice()].concat();
         if let Ok(message) = Message::parse(&bytes) {

@@ -1,13 +1,14 @@
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Counter, Event, Message, Nonce, RelayMap, RelayMapId, Request,
-    Route, ShredBitmap, SignedRelayMap, SlotTrees, ValidatorIndex,
+    Authenticator, Body, Cluster, Counter, Event, Message, Nonce, Probe, RelayMapId, Request,
+    Route, ShredBitmap, ValidatorIndex, WaveTrees, default_map,
 };
 use kestrel_shred::{BlockRef, ClusterId, CodedSet, CodingRule, SecretKey, Shredder, Slot};
 
 use crate::net::{Net, bytes, file, key, ms};
+use crate::traffic::announcement;
 
 fn by_tree(set: &CodedSet, index: u8) -> Body {
-    Body::Shred(Route::Tree(RelayMapId::default()), set.shred(index).into())
+    Body::Shred(Route::Tree(RelayMapId::DEFAULT), set.shred(index).into())
 }
 
 fn signed_by(signer: SecretKey, cluster: ClusterId, rule: CodingRule, data: &[u8]) -> CodedSet {
@@ -18,6 +19,11 @@ fn started(count: usize) -> Net {
     let mut net = Net::of(count);
     net.run_to_slot(0);
     net
+}
+
+/// The trees of slot 0, if the leader announces the default map under `id`.
+fn trees(net: &Net, id: RelayMapId) -> WaveTrees {
+    WaveTrees::new(&net.cluster, Slot(0), id, &default_map(&net.cluster, Slot(0)))
 }
 
 fn ask_for(block: BlockRef) -> Request {
@@ -106,7 +112,7 @@ fn endless_versions_of_a_slot_cost_nothing_after_the_proof() {
 fn only_its_parent_can_make_a_node_relay_a_shred() {
     let mut net = started(5);
     let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
-    let head = SlotTrees::new(&net.cluster, Slot(0), &RelayMap::default()).tree(0, 0).head().get();
+    let head = trees(&net, RelayMapId::DEFAULT).tree(0, 0).head().get();
     for (from, relayed) in [(head % 4 + 1, 0), (0, 1), (0, 1)] {
         net.inject(from, head, by_tree(&set, 0));
         assert_eq!(net.nodes[head].count(Counter::RelayedShreds), relayed);
@@ -116,15 +122,13 @@ fn only_its_parent_can_make_a_node_relay_a_shred() {
 #[test]
 fn a_relay_map_counts_only_if_its_slots_leader_signed_it() {
     let mut net = started(3);
-    let (cluster, number) = (net.cluster.id(), RelayMapId::new(3).unwrap());
-    let map = |signer| {
-        SignedRelayMap::new(cluster, &key(signer), Slot(0), number, RelayMap::new([1], []))
-    };
-    net.inject(2, 1, Message::RelayMap(map(2)).encode());
-    net.inject(0, 1, Message::RelayMap(map(2)).encode());
+    let id = RelayMapId::LATER_WAVES[1];
+    let forged = announcement(&net, 2, 0, id, &default_map(&net.cluster, Slot(0)));
+    net.inject(2, 1, forged.clone());
+    net.inject(0, 1, forged);
     let shred = net.shred(0, None, b"x")[0].shred(0);
-    net.inject(0, 1, Body::Shred(Route::Tree(number), shred.into()));
-    assert_eq!(net.nodes[1].count(Counter::UnknownRelayMapShreds), 1);
+    net.inject(0, 1, Body::Shred(Route::Tree(id), shred.into()));
+    assert_eq!(net.nodes[1].count(Counter::UnknownMapShreds), 1);
 }
 
 #[test]
@@ -175,7 +179,7 @@ fn replayed_probes_do_not_get_a_node_taken_for_dead() {
     for age in [5000, 60_000] {
         let mut net = Net::of(3);
         net.nodes[2].linked = false;
-        let probe = |net: &mut Net| Message::Probe(Nonce::at(net.now)).encode();
+        let probe = |net: &mut Net| Message::Probe(Nonce::at(net.now), Probe::default()).encode();
         let recorded = Vec::from_iter((0..200).map(|_| {
             net.run(40);
             let probe = probe(&mut net);
@@ -194,13 +198,19 @@ fn replayed_probes_do_not_get_a_node_taken_for_dead() {
 
 #[test]
 fn shreds_under_a_made_up_relay_map_do_not_cancel_a_relays_debts() {
-    let mut net = started(5);
-    let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
-    let slot_trees = SlotTrees::new(&net.cluster, Slot(0), &RelayMap::default());
+    let mut net = Net::of(5);
+    // The leader's own map might give node 1 no duty, so the test announces one in its place.
+    net.nodes[1].linked = false;
+    net.run_to_slot(0);
+    let id = RelayMapId::FIRST_WAVE;
+    net.inject(0, 1, announcement(&net, 0, 0, id, &default_map(&net.cluster, Slot(0))));
+    let (set, trees) = (net.shred(0, None, &bytes(100_000, 1)).remove(0), trees(&net, id));
     let made_up = Route::Tree(RelayMapId::new(3).unwrap());
     for index in 0..98 {
-        match slot_trees.tree(0, index).parent(ValidatorIndex(1)).unwrap() {
-            parent if index < 30 => net.inject(parent.get(), 1, by_tree(&set, index)),
+        match trees.tree(0, index).parent(ValidatorIndex(1)).unwrap() {
+            parent if index < 30 => {
+                net.inject(parent.get(), 1, Body::Shred(Route::Tree(id), set.shred(index).into()))
+            }
             _ => net.inject(2, 1, Body::Shred(made_up, set.shred(index).into())),
         }
     }
@@ -211,15 +221,14 @@ fn shreds_under_a_made_up_relay_map_do_not_cancel_a_relays_debts() {
 fn shreds_under_a_made_up_relay_map_do_not_push_out_those_that_wait_for_a_true_one() {
     let mut net = started(5);
     let sets = net.shred(0, None, &bytes(4_400_000, 1));
-    let [made_up @ .., number] = [2, 3, 4].map(|number| RelayMapId::new(number).unwrap());
-    let head = SlotTrees::new(&net.cluster, Slot(0), &RelayMap::default()).tree(0, 0).head().get();
-    net.inject(0, head, Body::Shred(Route::Tree(number), sets[0].shred(0).into()));
+    let [made_up @ .., id, _] = RelayMapId::LATER_WAVES;
+    let head = trees(&net, id).tree(0, 0).head().get();
+    net.inject(0, head, Body::Shred(Route::Tree(id), sets[0].shred(0).into()));
     for shred in sets.iter().flat_map(CodedSet::shreds) {
         for map in made_up {
             net.inject(head % 4 + 1, head, Body::Shred(Route::Tree(map), shred.clone().into()));
         }
     }
-    let map = SignedRelayMap::new(net.cluster.id(), &key(0), Slot(0), number, RelayMap::default());
-    net.inject(0, head, Message::RelayMap(map).encode());
+    net.inject(0, head, announcement(&net, 0, 0, id, &default_map(&net.cluster, Slot(0))));
     assert_eq!(net.nodes[head].count(Counter::RelayedShreds), 1);
 }

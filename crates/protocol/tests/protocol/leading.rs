@@ -6,6 +6,7 @@ use kestrel_protocol::{Counter, Event, Message, PublishError};
 use kestrel_shred::Slot;
 
 use crate::net::{Disk, Net, bytes, id_of, ms};
+use crate::traffic::message;
 
 fn begin(net: &mut Net, node: usize, slot: u64) -> Result<(), PublishError> {
     net.with(node, |protocol, now| protocol.begin_block(now, Slot(slot), None))
@@ -131,21 +132,22 @@ fn a_restart_cannot_have_a_slot_signed_twice_even_on_an_empty_disk() {
 #[test]
 fn while_nobody_publishes_nodes_only_keep_in_touch() {
     let mut net = Net::of(10);
-    net.run(10_000);
+    // The leader has stopped expecting blocks after 5 s, and had by then looked 4 s ahead.
+    net.run_to_slot(26);
     let sent =
         |net: &Net| net.nodes.iter().map(|node| node.count(Counter::SentPackets)).sum::<u64>();
     let before = sent(&net);
     net.run(10_000);
-    assert!(sent(&net) - before <= 10 * 42);
+    assert!(sent(&net) - before <= 10 * 42, "{} packets", sent(&net) - before);
 
     (8..10).for_each(|node| net.nodes[node].linked = false);
-    let block = net.publish(50, None, &bytes(200_000, 1));
+    let block = net.publish(56, None, &bytes(200_000, 1));
     net.run(1000);
     assert!(net.linked().all(|node| node.completed(block) == Some(false)));
 }
 
 #[test]
-fn a_leader_that_restarts_after_announcing_a_relay_map_does_not_reuse_its_number() {
+fn a_leader_that_restarts_after_announcing_a_relay_map_does_not_reuse_its_id() {
     let mut net = Net::of(12);
     net.nodes[5].linked = false;
     net.run_to_slot(4);
@@ -160,17 +162,17 @@ fn a_leader_that_restarts_after_announcing_a_relay_map_does_not_reuse_its_number
 }
 
 #[test]
-fn however_a_leader_restarts_before_its_slot_no_two_relay_maps_share_a_number() {
+fn however_a_leader_restarts_before_its_slot_no_two_relay_maps_share_an_id() {
     // When it restarts, and whether its client had begun the block as early as it may.
     for (restart_ms, begun) in [(1990, false), (1300, true)] {
         let mut net = Net::of(12);
         net.distance = |_, _| 1;
-        let views = Rc::new(RefCell::new(BTreeMap::new()));
+        let maps = Rc::new(RefCell::new(BTreeMap::new()));
         net.meddler = Box::new(move |_, _, body| {
-            if let Ok(Message::RelayMap(map)) = Message::parse(body.as_bytes()) {
-                let mut views = views.borrow_mut();
-                let first = views.entry((map.slot, map.number)).or_insert(map.clone());
-                assert!(map.slot != Slot(5) || *first == map, "{:?} twice", map.number);
+            if let Some(Message::RelayMap(map)) = message(&body) {
+                let mut maps = maps.borrow_mut();
+                let first = maps.entry((map.slot, map.id)).or_insert(map.clone());
+                assert!(map.slot != Slot(5) || *first == map, "{:?} twice", map.id);
             }
             Some(body)
         });

@@ -41,6 +41,13 @@ pub fn file(stakes: impl IntoIterator<Item = u64>) -> ValidatorFile {
     ValidatorFile { leaders: vec![key(0).public()], ..file }
 }
 
+/// A file of `count` equal validators, each of which declares a link of `mbit`.
+pub fn with_links(count: usize, mbit: u32) -> ValidatorFile {
+    let mut file = file(vec![1; count]);
+    file.validators.iter_mut().for_each(|validator| validator.link_mbit = mbit);
+    file
+}
+
 pub fn bytes(len: usize, seed: u64) -> Vec<u8> {
     let mut bytes = vec![0; len];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
@@ -176,6 +183,13 @@ impl Node {
         })
     }
 
+    /// Whether it has completed `block` from the first wave alone.
+    pub fn first_wave_sufficed(&self, block: BlockRef) -> bool {
+        self.events.iter().any(|(_, event)| {
+            matches!(event, Event::Complete { info, repaired: false, later_wave: false } if info.block == block)
+        })
+    }
+
     pub fn count(&self, counter: Counter) -> u64 {
         self.protocol.counters()[counter]
     }
@@ -183,6 +197,14 @@ impl Node {
 
 /// Decides the fate of a packet from one node to another: it may alter it, or drop it.
 type Meddler = Box<dyn FnMut(usize, usize, Body) -> Option<Body>>;
+
+/// A packet that a node has sent, as it was before the meddler had it.
+pub struct Sent {
+    pub at: Time,
+    pub from: usize,
+    pub to: usize,
+    pub body: Body,
+}
 
 pub struct Net {
     pub cluster: Arc<Cluster>,
@@ -192,6 +214,7 @@ pub struct Net {
     pub meddler: Meddler,
     /// The one-way time between two nodes, in ms, before jitter.
     pub distance: fn(usize, usize) -> u64,
+    recording: Option<Vec<Sent>>,
     flights: BTreeMap<(Time, u64), (usize, Packet)>,
     rng: fastrand::Rng,
 }
@@ -211,6 +234,7 @@ impl Net {
             loss: 0.0,
             meddler: Box::new(|_, _, body| Some(body)),
             distance: |_, _| 20,
+            recording: None,
             flights: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(1 + seed()),
         };
@@ -284,6 +308,9 @@ impl Net {
 
     fn launch(&mut self, from: usize, Transmit { to, packet, .. }: Transmit) {
         assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
+        if let Some(recording) = &mut self.recording {
+            recording.push(Sent { at: self.now, from, to: to.get(), body: packet.body.clone() });
+        }
         let Some(body) = (self.meddler)(from, to.get(), packet.body) else { return };
         if self.nodes[from].linked && self.rng.f64() >= self.loss {
             let at = self.now
@@ -292,6 +319,16 @@ impl Net {
             let packet = self.authenticator(from).seal(to, body);
             self.flights.insert((at, self.rng.u64(..)), (to.get(), packet));
         }
+    }
+
+    /// Records the packets that nodes send from now on.
+    pub fn record(&mut self) {
+        self.recording = Some(Vec::new());
+    }
+
+    /// Ends the recording, and returns it.
+    pub fn recorded(&mut self) -> Vec<Sent> {
+        self.recording.take().expect("a recording was started")
     }
 
     pub fn authenticator(&self, node: usize) -> &Authenticator {
@@ -354,6 +391,19 @@ impl Net {
             protocol.finish_block(now, Slot(slot)).unwrap();
         });
         id_of(&self.shred(slot, parent, block))
+    }
+
+    /// Has node 0 publish `block` in `slot`, a chunk every 6 ms.
+    pub fn stream(&mut self, slot: u64, block: &[u8], chunk_len: usize) -> BlockRef {
+        self.run_to_slot(slot);
+        self.with(0, |protocol, now| protocol.begin_block(now, Slot(slot), None)).unwrap();
+        for chunk in block.chunks(chunk_len) {
+            let chunk = chunk.to_vec().into();
+            self.with(0, |protocol, now| protocol.append_block(now, Slot(slot), chunk)).unwrap();
+            self.run(6);
+        }
+        self.with(0, |protocol, now| protocol.finish_block(now, Slot(slot))).unwrap();
+        id_of(&self.shred(slot, None, block))
     }
 
     /// Publishes a chain of blocks of `len` bytes, one in each of `slots`.

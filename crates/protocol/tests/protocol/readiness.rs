@@ -6,6 +6,7 @@ use kestrel_protocol::{Body, Event, Message, NotReady};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::net::{Disk, Net, file};
+use crate::traffic::{message, shred_in};
 
 fn readiness(net: &Net, node: usize) -> Result<(), NotReady> {
     net.nodes[node].protocol.readiness(net.now)
@@ -39,8 +40,8 @@ fn wipe(net: &mut Net, nodes: Range<usize>) {
 
 /// Has the `liars` say that they are ready, and that their tip is `tip`.
 fn lie(net: &mut Net, liars: Range<usize>, tip: Option<BlockRef>) {
-    net.meddler = Box::new(move |from, _, body: Body| match Message::parse(body.as_bytes()) {
-        Ok(Message::Tip(nonce, ..)) if liars.contains(&from) => {
+    net.meddler = Box::new(move |from, _, body: Body| match message(&body) {
+        Some(Message::Tip(nonce, ..)) if liars.contains(&from) => {
             Some(Message::Tip(nonce, tip, true).encode())
         }
         _ => Some(body),
@@ -264,13 +265,13 @@ fn a_block_is_denied_only_when_the_root_has_ruled_it_out() {
 fn a_node_that_lacks_the_finalized_block_is_behind_even_if_it_holds_a_later_fork() {
     let mut net = Net::of(5);
     net.nodes[1].linked = false;
+    net.meddler = Box::new(|_, to, body| match shred_in(&body) {
+        Some((_, place)) if to == 1 && place.slot == Slot(0) => None,
+        _ => Some(body),
+    });
     let finalized = net.publish(0, None, b"finalized");
     net.run(300);
     net.nodes[1].linked = true;
-    net.meddler = Box::new(|_, to, body| match body {
-        Body::Shred(_, shred) if to == 1 && shred.signed_header().slot == Slot(0) => None,
-        body => Some(body),
-    });
     let fork = net.publish(1, None, b"a fork");
     net.run(10_000);
     assert_eq!((net.nodes[1].protocol.tip(), readiness(&net, 1)), (Some(fork), Ok(())));

@@ -1,23 +1,33 @@
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
-use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route};
-use kestrel_shred::{Shred, Slot};
+use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route, ValidatorFile};
+use kestrel_shred::{Place, Slot};
 
-use crate::net::{Net, bytes, file, id_of, ms};
+use crate::net::{Net, Sent, bytes, file, id_of, ms};
+use crate::traffic::{message, shred_in, wave_shred};
 
 /// Three layers, and no repair to hide behind.
-fn unaided(stakes: impl IntoIterator<Item = u64>, relay_rebuilt: bool) -> Net {
+fn unaided(stakes: impl IntoIterator<Item = u64>) -> Net {
     let mut file = file(stakes);
     (file.protocol.fanout, file.protocol.repair) = (8, false);
-    file.protocol.relay_rebuilt = relay_rebuilt;
     Net::new(file)
+}
+
+/// The same, with no later waves either, and a first wave that sends every shred.
+fn one_full_wave(nodes: usize) -> ValidatorFile {
+    let mut file = file(vec![1; nodes]);
+    (file.protocol.fanout, file.protocol.repair) = (8, false);
+    (file.protocol.later_waves, file.protocol.shreds_per_set) = (false, 256);
+    file
+}
+
+fn lose_relay_maps(_: usize, _: usize, body: Body) -> Option<Body> {
+    (!matches!(message(&body), Some(Message::RelayMap(_)))).then_some(body)
 }
 
 #[test]
 fn blocks_of_any_size_reach_everyone_despite_loss_and_dead_nodes() {
-    let mut net = unaided([1; 40], true);
+    let mut net = unaided([1; 40]);
     net.loss = 0.15;
     (36..40).for_each(|node| net.nodes[node].linked = false);
     for (slot, len) in [0, 1, 131_072, 300_000].into_iter().enumerate() {
@@ -32,7 +42,9 @@ fn blocks_of_any_size_reach_everyone_despite_loss_and_dead_nodes() {
 #[test]
 fn relaying_rebuilt_shreds_is_what_stops_loss_from_compounding() {
     let completed = |relay_rebuilt| {
-        let mut net = unaided([1; 40], relay_rebuilt);
+        let mut file = one_full_wave(40);
+        file.protocol.relay_rebuilt = relay_rebuilt;
+        let mut net = Net::new(file);
         net.loss = 0.26;
         let block = net.publish(0, None, &bytes(1_600_000, 1));
         net.run(1000);
@@ -42,40 +54,29 @@ fn relaying_rebuilt_shreds_is_what_stops_loss_from_compounding() {
     assert!(completed(false) < 36);
 }
 
-/// A shred, after its sender, its receiver and its route.
-type Sent = (usize, usize, Route, Shred);
-
-fn record_shreds(net: &mut Net) -> Rc<RefCell<Vec<Sent>>> {
-    let sent = Rc::new(RefCell::new(Vec::new()));
-    let log = sent.clone();
-    net.meddler = Box::new(move |from, to, body| {
-        if let Body::Shred(route, shred) = &body {
-            log.borrow_mut().push((from, to, *route, shred.clone()));
-        }
-        Some(body)
-    });
-    sent
-}
-
 #[test]
-fn no_relay_sends_a_shred_to_a_node_twice() {
-    let mut net = unaided([1; 30], true);
+fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
+    let mut net = unaided([1; 30]);
     net.loss = 0.1;
-    let sent = record_shreds(&mut net);
+    net.record();
     let block = net.publish(0, None, &bytes(200_000, 1));
     net.run(1000);
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
 
     let (mut relayed, mut shown) = (BTreeSet::new(), vec![BTreeSet::new(); 30]);
-    for (from, to, route, shred) in sent.take() {
+    for Sent { from, to, body, .. } in net.recorded() {
+        let Some((route, place)) = shred_in(&body) else { continue };
         match route {
-            Route::Tree(_) => assert!(from == 0 || relayed.insert((to, *shred.digest()))),
+            Route::Tree(map) => {
+                assert!(from == 0 || relayed.insert((to, map, place.set, place.index)))
+            }
+            Route::Pushed => assert_eq!(from, 0),
             // The one exception: each node shows four peers the end of what it has completed.
             Route::Evidence => {
-                assert_eq!(shred.signed_header().block(), Some(block));
+                assert_eq!(place.set, block.id.into());
                 assert!(shown[from].insert(to));
             }
-            Route::Repair => panic!("nobody has asked for a shred"),
+            Route::Repair | Route::Ancestor(_) => panic!("nobody lacks a block"),
         }
     }
     assert!(shown.iter().all(|peers| peers.len() == 4), "{shown:?}");
@@ -101,7 +102,7 @@ fn late_and_duplicate_shreds_change_nothing() {
         net.run(wait);
         let told = net.nodes[1].events.len();
         for shred in net.shred(0, None, &data).iter().flat_map(|set| set.shreds()) {
-            net.inject(2, 1, Body::Shred(Route::Tree(RelayMapId::default()), shred.into()));
+            net.inject(2, 1, Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.into()));
         }
         assert_eq!(net.nodes[1].events.len(), told);
         assert_eq!(net.nodes[1].disk.read(block).unwrap(), data);
@@ -145,7 +146,7 @@ fn a_block_whose_relays_die_under_it_is_sent_again_under_a_new_relay_map() {
     (1..11).for_each(|node| net.nodes[node].linked = false);
     let block = net.publish(0, None, &bytes(150_000, 1));
     net.run(1000);
-    assert!(net.nodes[0].count(Counter::ResentSets) > 0);
+    assert!(net.nodes[0].count(Counter::LaterWaves) > 0);
     assert!(net.linked().all(|node| node.completed(block) == Some(false)));
 }
 
@@ -167,7 +168,7 @@ fn a_leader_that_was_cut_off_until_its_slot_still_gets_its_block_relayed() {
 #[test]
 fn followers_get_every_block_and_relay_nothing() {
     for stakes in [vec![1, 0, 0], vec![1, 1, 1, 1, 0, 0]] {
-        let mut net = unaided(stakes, true);
+        let mut net = unaided(stakes);
         let block = net.publish(0, None, &bytes(200_000, 1));
         net.run(500);
         let follower = net.nodes.last().unwrap();
@@ -179,61 +180,14 @@ fn followers_get_every_block_and_relay_nothing() {
 
 #[test]
 fn nodes_that_missed_a_relay_map_ask_for_it_and_relay_all_the_same() {
-    let mut net = unaided([1; 20], true);
-    net.meddler = Box::new(|_, _, body| {
-        let is_view = matches!(Message::parse(body.as_bytes()), Ok(Message::RelayMap(_)));
-        (!is_view).then_some(body)
-    });
+    let mut net = unaided([1; 20]);
+    net.meddler = Box::new(lose_relay_maps);
     net.run_to_slot(0);
     net.meddler = Box::new(|_, _, body| Some(body));
     let block = net.publish(0, None, &bytes(200_000, 1));
     net.run(390);
-    assert!(net.nodes[1..].iter().all(|node| node.count(Counter::UnknownRelayMapShreds) > 0));
+    assert!(net.nodes[1..].iter().all(|node| node.count(Counter::UnknownMapShreds) > 0));
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
-}
-
-/// Nodes 0 to 9 are close together, and 120 ms from the other 90. Returns how long after the leader
-/// has sent a block node 1 completes it.
-fn wait_in_a_remote_region(shortcut: bool) -> u128 {
-    let mut file = file([1; 100]);
-    (file.protocol.fanout, file.protocol.shortcut) = (10, shortcut);
-    let mut net = Net::new(file);
-    net.distance = |a, b| if (a < 10) == (b < 10) { 5 } else { 120 };
-    net.run_to_slot(5);
-    let block = net.publish(5, None, &bytes(100_000, 1));
-    let sent = net.now;
-    net.run(600);
-    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
-    let complete = net.nodes[1].when(|event| matches!(event, Event::Complete { .. })).unwrap();
-    (complete - sent).as_millis()
-}
-
-#[test]
-fn a_shortcut_spares_a_remote_leaders_neighbours_the_trip_to_the_others_and_back() {
-    assert!(wait_in_a_remote_region(false) > 240);
-    assert!(wait_in_a_remote_region(true) < 50);
-}
-
-#[test]
-fn validators_that_are_a_detour_are_spared_relaying() {
-    let mut net = unaided([1; 100], true);
-    net.distance = |a, b| if a < 90 && b < 90 { 5 } else { 120 };
-    let block = net.publish(5, None, &bytes(100_000, 1));
-    net.run(600);
-    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
-    assert!(net.nodes[90..].iter().all(|node| node.count(Counter::RelayedShreds) == 0));
-}
-
-/// Has node 0 publish `data` in slot 0, a chunk every 6 ms.
-fn stream(net: &mut Net, data: &[u8], chunk_len: usize) {
-    net.run_to_slot(0);
-    net.with(0, |protocol, now| protocol.begin_block(now, Slot(0), None)).unwrap();
-    for chunk in data.chunks(chunk_len) {
-        let chunk = chunk.to_vec().into();
-        net.with(0, |protocol, now| protocol.append_block(now, Slot(0), chunk)).unwrap();
-        net.run(6);
-    }
-    net.with(0, |protocol, now| protocol.finish_block(now, Slot(0))).unwrap();
 }
 
 #[test]
@@ -244,12 +198,12 @@ fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
         (2, 600_000, true, &[&[0, 1], &[2, 3], &[4]]),
         (3, 1_400_000, false, &[&[0, 1, 2, 3, 4, 5, 6, 7, 8], &[9, 10]]),
     ] {
-        let mut file = file([1; 10]);
+        let mut file = one_full_wave(10);
         (file.protocol.sets_per_tree, file.protocol.second_copy) = (sets_per_tree, false);
-        let mut net = Net::new(file);
-        let (sent, data) = (record_shreds(&mut net), bytes(len, 1));
+        let (mut net, data) = (Net::new(file), bytes(len, 1));
+        net.record();
         if streamed {
-            stream(&mut net, &data, 50_000);
+            net.stream(0, &data, 50_000);
         } else {
             net.publish(0, None, &data);
         }
@@ -258,9 +212,8 @@ fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
         assert!(net.nodes.iter().all(|node| node.completed(id_of(&sets)) == Some(false)));
 
         let (mut order, mut heads) = (Vec::new(), BTreeMap::new());
-        for (from, to, route, shred) in sent.take() {
-            if from == 0 && route != Route::Evidence {
-                let (number, index) = (shred.signed_header().number, shred.index());
+        for Sent { from, to, body, .. } in net.recorded() {
+            if let (0, Some(Place { number, index, .. })) = (from, wave_shred(&body)) {
                 assert_eq!(*heads.entry((number / sets_per_tree, index)).or_insert(to), to);
                 order.push((usize::from(number), usize::from(index)));
             }
@@ -276,11 +229,8 @@ fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
 
 #[test]
 fn a_large_block_that_comes_before_its_relay_map_is_still_relayed_whole() {
-    let mut net = unaided([1; 3], true);
-    net.meddler = Box::new(|_, _, body| {
-        let is_view = matches!(Message::parse(body.as_bytes()), Ok(Message::RelayMap(_)));
-        (!is_view).then_some(body)
-    });
+    let mut net = Net::new(one_full_wave(3));
+    net.meddler = Box::new(lose_relay_maps);
     let block = net.publish(0, None, &bytes(6_000_000, 1));
     net.run(300);
     net.meddler = Box::new(|_, _, body| Some(body));
@@ -288,20 +238,22 @@ fn a_large_block_that_comes_before_its_relay_map_is_still_relayed_whole() {
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
     let relayed: u64 = net.nodes.iter().map(|node| node.count(Counter::RelayedShreds)).sum();
     assert!(relayed > 11_000, "{relayed}");
+    assert!(net.nodes.iter().all(|node| node.count(Counter::UnrelayedShreds) == 0));
 }
 
 #[test]
-fn no_run_of_losses_at_the_leader_takes_both_copies_of_a_set() {
+fn a_run_of_losses_at_the_leader_costs_nobody_the_block() {
     for streamed in [false, true] {
-        let mut net = unaided([1; 6], true);
+        let mut net = unaided([1; 6]);
         let mut sent = 0;
         net.meddler = Box::new(move |from, _, body| {
             sent += usize::from(from == 0 && matches!(body, Body::Shred(..)));
-            (from != 0 || !(3500..4100).contains(&sent)).then_some(body)
+            (from != 0 || !(2500..3100).contains(&sent)).then_some(body)
         });
         let data = bytes(3_000_000, 1);
-        stream(&mut net, &data, if streamed { 50_000 } else { data.len() });
+        net.stream(0, &data, if streamed { 50_000 } else { data.len() });
         net.run(500);
+        assert!(net.nodes[0].count(Counter::FirstWaveShreds) > 3100);
         assert!(net.nodes.iter().all(|node| node.protocol.tip().is_some()));
     }
 }

@@ -2,26 +2,23 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use kestrel_protocol::{Body, Counter, Event, Message, PublishError, RelayMapId, Route};
-use kestrel_shred::{Shred, Slot};
+use kestrel_shred::{Place, Shred, Slot};
 
 use crate::net::{Disk, Net, bytes, id_of, ms};
+use crate::traffic::{message, wave_shred};
 
-/// Keeps from node 1 the tree shreds that `lost` picks.
-fn starve(net: &mut Net, lost: impl Fn(&Shred) -> bool + 'static) {
-    net.meddler = Box::new(move |_, to, body| match &body {
-        Body::Shred(Route::Tree(_), shred) if to == 1 && lost(shred) => None,
+/// Keeps from node 1 the shreds that `lost` picks, in every wave.
+fn starve(net: &mut Net, lost: impl Fn(Place) -> bool + 'static) {
+    net.meddler = Box::new(move |_, to, body| match wave_shred(&body) {
+        Some(place) if to == 1 && lost(place) => None,
         _ => Some(body),
     });
 }
 
 #[test]
 fn gaps_tails_and_whole_blocks_are_repaired_within_three_seconds_at_heavy_loss() {
-    let losses: [fn(&Shred) -> bool; 4] = [
-        |shred| shred.signed_header().number == 2,
-        |shred| shred.signed_header().number >= 3,
-        |shred| shred.index() > 100,
-        |_| true,
-    ];
+    let losses: [fn(Place) -> bool; 4] =
+        [|shred| shred.number == 2, |shred| shred.number >= 3, |shred| shred.index > 100, |_| true];
     for lost in losses {
         let mut net = Net::of(20);
         net.loss = 0.3;
@@ -38,7 +35,7 @@ fn gaps_tails_and_whole_blocks_are_repaired_within_three_seconds_at_heavy_loss()
 #[test]
 fn repair_waits_for_the_trees_and_asks_for_just_enough() {
     let mut net = Net::of(10);
-    starve(&mut net, |shred| shred.index() >= 108);
+    starve(&mut net, |shred| shred.index >= 108);
     let block = net.publish(0, None, &bytes(131_072, 1));
     net.run(1200);
     assert_eq!(net.nodes[1].count(Counter::RepairRequests), 0);
@@ -53,7 +50,7 @@ fn repair_waits_for_the_trees_and_asks_for_just_enough() {
 fn silent_and_lying_peers_only_cost_time() {
     let mut net = Net::of(12);
     net.meddler = Box::new(|from, to, body| match body {
-        Body::Shred(Route::Tree(_), _) if to == 1 => None,
+        _ if to == 1 && wave_shred(&body).is_some() => None,
         Body::Shred(Route::Repair, _) if from % 3 == 0 => None,
         Body::Shred(Route::Repair, shred) if from % 3 == 1 => {
             let mut bytes = shred.as_bytes().to_vec();
@@ -153,8 +150,8 @@ fn headers_that_come_after_their_request_timed_out_are_still_used() {
     net.run(5000);
     let delayed = Rc::new(RefCell::new(Vec::new()));
     let held_back = delayed.clone();
-    net.meddler = Box::new(move |from, _, body| match Message::parse(body.as_bytes()) {
-        Ok(Message::Headers(..)) => {
+    net.meddler = Box::new(move |from, _, body| match message(&body) {
+        Some(Message::Headers(..)) => {
             held_back.borrow_mut().push((from, body));
             None
         }
@@ -174,8 +171,8 @@ fn headers_that_come_after_their_request_timed_out_are_still_used() {
 fn the_one_peer_that_has_a_block_is_kept_to_once_it_is_found() {
     let mut net = Net::of(60);
     // Only node 1 gets the block, and nobody hears of it from a tip.
-    net.meddler = Box::new(|_, _, body| match Message::parse(body.as_bytes()) {
-        Ok(Message::Request(..) | Message::Nothing(_) | Message::Headers(..)) => Some(body),
+    net.meddler = Box::new(|_, _, body| match message(&body) {
+        Some(Message::Request(..) | Message::Nothing(_) | Message::Headers(..)) => Some(body),
         _ => matches!(body, Body::Shred(Route::Repair, _)).then_some(body),
     });
     net.nodes[0].linked = false;
@@ -213,7 +210,7 @@ fn nodes_that_are_all_a_little_short_finish_a_set_between_them() {
     for node in 1..6 {
         for index in (0..140).filter(|index| usize::from(*index) % 5 != node - 1) {
             let shred = sets[0].shred(index).into();
-            net.inject(0, node, Body::Shred(Route::Tree(RelayMapId::default()), shred));
+            net.inject(0, node, Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred));
         }
     }
     net.meddler = Box::new(|_, _, body| Some(body));

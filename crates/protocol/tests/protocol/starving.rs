@@ -6,13 +6,14 @@ use std::rc::Rc;
 
 use kestrel_protocol::{
     Body, Counter, Event, Message, Nonce, RelayMapId, Request, Route, ShredBitmap, StoreReader,
-    Uncached, ValidatorFile, ValidatorIndex,
+    Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, Header, Set, SetId, SignedHeader, Slot,
 };
 
-use crate::net::{Disk, Net, bytes, file, id_of, ms};
+use crate::net::{Disk, Net, bytes, file, id_of, ms, with_links};
+use crate::traffic::message;
 
 const VICTIM: usize = 1;
 
@@ -26,8 +27,8 @@ impl Puppet {
     fn new(net: &mut Net, node: usize) -> Self {
         let asked = Rc::new(RefCell::new(Vec::new()));
         let inbox = asked.clone();
-        net.meddler = Box::new(move |from, to, body| match Message::parse(body.as_bytes()) {
-            Ok(Message::Request(nonce, ask)) if (from, to) == (VICTIM, node) => {
+        net.meddler = Box::new(move |from, to, body| match message(&body) {
+            Some(Message::Request(nonce, ask)) if (from, to) == (VICTIM, node) => {
                 inbox.borrow_mut().push((nonce, ask));
                 None
             }
@@ -52,7 +53,7 @@ fn shred(route: Route, set: &CodedSet, index: u8) -> Body {
 }
 
 fn by_tree(set: &CodedSet, index: u8) -> Body {
-    shred(Route::Tree(RelayMapId::default()), set, index)
+    shred(Route::Tree(RelayMapId::DEFAULT), set, index)
 }
 
 /// `chain` is latest first.
@@ -80,12 +81,6 @@ fn imaginary_chain(net: &Net, slots: std::ops::Range<u64>, seed: u8) -> Vec<Head
     }
     chain.reverse();
     chain
-}
-
-fn with_links(count: usize, mbit: u32) -> ValidatorFile {
-    let mut file = file(vec![1; count]);
-    file.validators.iter_mut().for_each(|validator| validator.link_mbit = mbit);
-    file
 }
 
 /// A cluster that has made `blocks` blocks of 1 MB and stopped. The victim has just lost them.

@@ -1,62 +1,145 @@
-use kestrel_protocol::duty::{ONE, stream_bits_per_slot};
-use kestrel_protocol::{Cluster, RelayMap, SlotTrees, ValidatorIndex};
-use kestrel_shred::Slot;
+//! Duty and trees, under honest relay maps and under any map that a leader may sign.
+
+use kestrel_protocol::duty::{Duty, ONE, stream_bits_per_slot};
+use kestrel_protocol::{
+    Assignment, Body, Cluster, RelayMap, RelayMapId, Route, ValidatorFile, ValidatorIndex,
+    WaveShape, WaveTrees, default_map,
+};
+use kestrel_shred::{ClusterId, Slot};
 use proptest::prelude::*;
 
-use crate::net::file;
+use crate::net::{Net, bytes, file, key};
+use crate::traffic::announcement;
 
-fn cluster(stakes: &[u64], fanout: u32, link_mbit: impl Fn(usize) -> u32) -> Cluster {
+const LEADER: ValidatorIndex = ValidatorIndex(0);
+
+fn file_of(stakes: &[u64], fanout: u32, link_mbit: impl Fn(usize) -> u32) -> ValidatorFile {
     let mut file = file(stakes.iter().copied());
     file.protocol.fanout = fanout;
     (file.validators.iter_mut().enumerate()).for_each(|(n, v)| v.link_mbit = link_mbit(n));
-    Cluster::new(file).unwrap()
+    file
+}
+
+fn cluster(stakes: &[u64], fanout: u32, link_mbit: impl Fn(usize) -> u32) -> Cluster {
+    Cluster::new(file_of(stakes, fanout, link_mbit)).unwrap()
 }
 
 fn zipf(count: u64) -> Vec<u64> {
     (1..=count).map(|rank| 1_000_000_000 / rank).collect()
 }
 
-/// The packets that each validator sends, for each shred, over 64 full sets.
-fn measured_load(slot_trees: &SlotTrees, count: usize) -> Vec<f64> {
-    let trees = (0..64).flat_map(|set| (0..=255).map(move |index| slot_trees.tree(set, index)));
-    let sent =
-        |n| trees.clone().map(|tree| tree.children(ValidatorIndex(n)).count()).sum::<usize>();
-    (0..count as u32).map(|n| sent(n) as f64 / (64.0 * 256.0)).collect()
+fn default_trees(cluster: &Cluster) -> WaveTrees {
+    WaveTrees::new(cluster, Slot(0), RelayMapId::DEFAULT, &default_map(cluster, Slot(0)))
+}
+
+/// The default map, in which the ranks that `is_spared` picks have no duty.
+fn map_without(cluster: &Cluster, is_spared: impl Fn(usize) -> bool) -> RelayMap {
+    let mut map = default_map(cluster, Slot(0));
+    for (rank, member) in map.members.iter_mut().enumerate() {
+        *member = Assignment::new(Some(0), !is_spared(rank), !is_spared(rank));
+    }
+    map
+}
+
+/// The packets that each validator sends for each shred, over 64 full sets. One to a node that has
+/// duty counts as `whole`.
+fn measured_load(trees: &WaveTrees, count: usize, whole: f64) -> Vec<f64> {
+    let all = (0..64).flat_map(|set| (0..=255).map(move |index| trees.tree(set, index)));
+    let sent = |node| {
+        let children = all.clone().flat_map(|tree| tree.children(ValidatorIndex(node)));
+        children.map(|child| if child.has_duty { whole } else { 1.0 }).sum::<f64>()
+    };
+    (0..count as u32).map(|node| sent(node) / (64.0 * 256.0)).collect()
+}
+
+/// The stakes and links of up to `most` validators, of which the first has some stake.
+fn any_validators(most: usize) -> impl Strategy<Value = (Vec<u64>, Vec<u32>)> {
+    let stake = prop_oneof![0..3u64, 0..1000u64, any::<u64>(), Just(u64::MAX)];
+    let link = prop_oneof![0..3u32, 100..20_000u32, any::<u32>()];
+    prop::collection::vec((stake, link), 1..=most).prop_map(|mut validators| {
+        validators[0].0 = validators[0].0.max(1);
+        validators.into_iter().unzip()
+    })
+}
+
+/// Any map for `members`: with one zone or many, and with nobody, a few or everybody in each role.
+fn any_map(members: usize) -> impl Strategy<Value = RelayMap> {
+    let relays = prop_oneof![0..3u16, 0..40u16, any::<u16>()];
+    let shape = (relays, prop_oneof![0..300u16, any::<u16>()], any::<[bool; 2]>()).prop_map(
+        |(relays, shreds_per_set, [twice_to_relays, ignores_stake])| WaveShape {
+            relays,
+            shreds_per_set,
+            twice_to_relays,
+            ignores_stake,
+        },
+    );
+    let zones = prop_oneof![1..4usize, 1..=Assignment::ZONES];
+    let percents = prop::array::uniform3(prop::sample::select(&[0, 5, 50, 90, 100][..]));
+    (shape, zones, percents, any::<u64>()).prop_map(move |(shape, zones, percents, seed)| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let assign = |_| {
+            let [is_recipient, may_relay, may_be_head] = percents.map(|it| rng.u8(..100) < it);
+            Assignment::new(is_recipient.then(|| rng.usize(..zones)), may_relay, may_be_head)
+        };
+        RelayMap { shape, members: (0..members).map(assign).collect() }
+    })
+}
+
+fn any_validators_and_map(most: usize) -> impl Strategy<Value = ((Vec<u64>, Vec<u32>), RelayMap)> {
+    any_validators(most).prop_flat_map(|it| (Just(it.clone()), any_map(it.0.len())))
+}
+
+fn any_announced_id() -> impl Strategy<Value = RelayMapId> {
+    (1..RelayMapId::COUNT as u8).prop_map(|number| RelayMapId::new(number).unwrap())
 }
 
 proptest! {
     #[test]
-    fn every_tree_reaches_every_node_exactly_once_in_three_hops(
-        others in prop::collection::vec(prop_oneof![0..3u64, 0..1000u64, any::<u64>()], 0..150),
-        fanout in 1..200u32,
-        links in prop::collection::vec(prop_oneof![0..3u32, 100..20_000u32], 151),
-        down in prop::collection::vec(0..150usize, 0..200),
-        far in prop::collection::vec(0..150usize, 0..50),
-        shortcut in any::<bool>(),
+    fn every_tree_reaches_every_recipient_exactly_once_in_three_hops(
+        ((stakes, links), map) in any_validators_and_map(150),
+        id in any_announced_id(),
         (slot, set, index) in any::<(u64, u16, u8)>(),
     ) {
-        let stakes = [&[5], others.as_slice()].concat();
-        let cluster = cluster(&stakes, fanout, |n| links[n]);
-        let map = if shortcut { RelayMap::shortcut(down, far) } else { RelayMap::new(down, far) };
-        let slot_trees = SlotTrees::new(&cluster, Slot(slot), &map);
-        let tree = slot_trees.tree(set, index);
+        let cluster = cluster(&stakes, 200, |n| links[n]);
+        let trees = WaveTrees::new(&cluster, Slot(slot), id, &map);
+        let tree = trees.tree(set, index);
 
         let mut reached = vec![0; stakes.len()];
-        let mut layer = vec![ValidatorIndex(0)];
+        let mut layer = vec![LEADER];
         for _ in 0..3 {
             let parents = std::mem::take(&mut layer);
             for (parent, child) in parents.iter().flat_map(|&p| tree.children(p).map(move |c| (p, c))) {
-                prop_assert_eq!(tree.parent(child), Some(parent));
+                prop_assert_eq!(tree.parent(child.validator), Some(parent));
+                prop_assert_eq!(tree.has_duty(child.validator), child.has_duty);
                 prop_assert!(stakes[parent.get()] > 0, "a follower relays");
-                prop_assert!(parent.0 == 0 || tree.has_duty(parent));
-                reached[child.get()] += 1;
-                layer.push(child);
+                prop_assert!(parent == LEADER || tree.has_duty(parent));
+                reached[child.validator.get()] += 1;
+                layer.push(child.validator);
             }
         }
-        for (rank, member) in cluster.epoch(Slot(0)).members().iter().enumerate() {
-            let receives = member.index.0 != 0 && map.reaches(rank);
-            prop_assert_eq!(reached[member.index.get()], i32::from(receives));
+        prop_assert!(layer.iter().all(|&leaf| tree.children(leaf).next().is_none()));
+        for (member, role) in cluster.epoch(Slot(0)).members().iter().zip(&map.members) {
+            let (node, is_head) = (member.index, member.index == tree.head());
+            let receives = node != LEADER && (role.zone().is_some() || is_head);
+            prop_assert_eq!(reached[node.get()], i32::from(receives));
+            prop_assert_eq!(tree.parent(node).is_some(), receives);
+            if tree.has_duty(node) {
+                let is_allowed = if is_head { role.may_be_head() } else { role.may_relay() };
+                prop_assert!(is_allowed, "{node:?} has a duty that the map does not allow");
+            }
         }
+    }
+
+    #[test]
+    fn any_map_survives_being_cut_into_signed_parts(
+        map in prop_oneof![1..50usize, 1000..6000usize].prop_flat_map(any_map),
+    ) {
+        let (cluster, members) = (ClusterId([7; 32]), map.members.len());
+        let parts = map.sign(cluster, &key(0), Slot(0), RelayMapId::FIRST_WAVE);
+        prop_assert!(parts.len() <= members.div_ceil(1024), "nodes would refuse so many parts");
+        prop_assert!(parts.iter().all(|part| part.verify(cluster, &key(0).public()).is_ok()));
+        prop_assert_eq!(RelayMap::from_parts(&parts, members + 1), None);
+        prop_assert_eq!(RelayMap::from_parts(&parts, members), Some(map));
     }
 
     #[test]
@@ -64,13 +147,12 @@ proptest! {
         others in prop::collection::vec(1..1_000_000u64, 60..300), fanout in 18..50u32,
     ) {
         let cluster = cluster(&[&[1], others.as_slice()].concat(), fanout, |_| 0);
-        let slot_trees = SlotTrees::new(&cluster, Slot(0), &RelayMap::default());
-        let duty = slot_trees.duty();
+        let duty = Duty::new(&cluster, Slot(0), &default_map(&cluster, Slot(0)));
         prop_assert_eq!(duty.relay_chance.iter().sum::<u64>(), u64::from(fanout) * ONE);
         prop_assert_eq!(duty.head_chance.iter().sum::<u64>(), ONE);
 
         let members = cluster.epoch(Slot(0)).members();
-        let ranked = || members.iter().zip(&duty.relay_chance).filter(|(m, _)| m.index.0 != 0);
+        let ranked = || members.iter().zip(&duty.relay_chance).filter(|(m, _)| m.index != LEADER);
         let cap = *duty.relay_chance.iter().max().unwrap();
         let (heaviest_free, chance) = ranked().find(|(_, chance)| **chance < cap).unwrap();
         let per_stake = *chance as f64 / heaviest_free.stake as f64;
@@ -81,48 +163,96 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn no_map_that_a_leader_signs_makes_a_node_panic(
+        ((stakes, links), mut map) in any_validators_and_map(16),
+        id in any_announced_id(),
+        is_too_short in prop::bool::weighted(0.1),
+    ) {
+        let mut file = file_of(&stakes, 4, |n| links[n]);
+        file.protocol.relay_maps = false;
+        let mut net = Net::new(file);
+        net.run_to_slot(0);
+        let trees = WaveTrees::new(&net.cluster, Slot(0), id, &map);
+        map.members.truncate(stakes.len() - usize::from(is_too_short));
+        (1..stakes.len()).for_each(|node| net.inject(0, node, announcement(&net, 0, 0, id, &map)));
+        for shred in net.shred(0, None, &bytes(60_000, 1))[0].shreds() {
+            for child in trees.tree(0, shred.index()).children(LEADER) {
+                let body = Body::Shred(Route::Tree(id), shred.clone().into());
+                net.inject(0, child.validator.get(), body);
+            }
+        }
+        net.run(1500);
+    }
+
+    #[test]
+    fn a_block_reaches_everyone_whatever_the_stakes_and_whatever_links_others_declare(
+        (stakes, links) in any_validators(16),
+        fanout in 1..20u32,
+    ) {
+        let mut net = Net::new(file_of(&stakes, fanout, |n| links[n]));
+        let block = net.publish(0, None, &bytes(3000, 1));
+        net.run(3000);
+        prop_assert!(net.nodes.iter().all(|node| node.completed(block).is_some()));
+    }
+}
+
 #[test]
 fn what_each_node_sends_matches_its_duty() {
-    let cluster = cluster(&zipf(200), 20, |_| 0);
-    let slot_trees = SlotTrees::new(&cluster, Slot(0), &RelayMap::default());
-    for (rank, load) in measured_load(&slot_trees, 200).into_iter().enumerate().skip(1) {
-        let duty = slot_trees.duty().load(rank) as f64 / ONE as f64;
+    let trees = default_trees(&cluster(&zipf(200), 20, |_| 0));
+    for (rank, load) in measured_load(&trees, 200, 4.0 / 3.0).into_iter().enumerate().skip(1) {
+        let duty = trees.duty().load[rank] as f64 / ONE as f64;
         assert!((load / duty - 1.0).abs() < 0.1, "rank {rank} sends {load}, and owes {duty}");
     }
 }
 
 #[test]
 fn no_whale_carries_much_of_a_small_cluster() {
-    let stakes = [vec![1, 1_000_000], vec![1; 28]].concat();
-    let slot_trees = SlotTrees::new(&cluster(&stakes, 6, |_| 0), Slot(0), &RelayMap::default());
-    assert!(measured_load(&slot_trees, 30)[1] / 29.0 < 0.06);
+    let stakes = [vec![1, 1000], vec![1; 28]].concat();
+    let share = measured_load(&default_trees(&cluster(&stakes, 6, |_| 0)), 30, 1.0)[1] / 29.0;
+    assert!(share < 0.06, "{share}");
 }
 
 #[test]
-fn no_relay_map_makes_a_node_send_more_than_its_link_allows() {
+fn no_node_owes_more_than_its_link_allows_while_the_map_leaves_others_room() {
     let link_mbit = |n| if n < 30 { 10_000 } else { 1000 };
     let cluster = cluster(&zipf(300), 30, link_mbit);
     let stream_mbit = stream_bits_per_slot(&cluster) as f64 / 0.4e6;
-    let others = || (0..300).filter(|&rank| rank != 40);
-    let aimed = [
-        RelayMap::new(others(), []),
-        RelayMap::new([], others()),
-        RelayMap::shortcut(35..300, others()),
-    ];
-    for map in [RelayMap::default(), RelayMap::new(0..30, [])].into_iter().chain(aimed) {
-        let slot_trees = SlotTrees::new(&cluster, Slot(0), &map);
+    for spared in [0..0, 0..30, 100..300] {
+        let map = map_without(&cluster, |rank| spared.contains(&rank));
+        let duty = Duty::new(&cluster, Slot(0), &map);
         for rank in 1..300 {
-            let mbit = slot_trees.duty().load(rank) as f64 / ONE as f64 * stream_mbit;
-            assert!(mbit <= 0.601 * f64::from(link_mbit(rank)), "rank {rank} sends {mbit} Mbit/s");
+            let mbit = duty.load[rank] as f64 / ONE as f64 * stream_mbit;
+            assert!(
+                mbit <= 0.601 * f64::from(link_mbit(rank)),
+                "{spared:?}: {rank} sends {mbit} Mbit/s"
+            );
         }
     }
 }
 
 #[test]
-fn those_that_are_down_get_no_duty_while_others_have_room() {
-    let slot_trees =
-        SlotTrees::new(&cluster(&zipf(300), 30, |_| 0), Slot(0), &RelayMap::new(1..31, []));
-    assert!((1..31).all(|rank| slot_trees.duty().load(rank) == 0));
+fn those_that_the_map_spares_get_no_duty() {
+    let cluster = cluster(&zipf(300), 30, |_| 0);
+    let map = map_without(&cluster, |rank| (1..31).contains(&rank));
+    assert_eq!(Duty::new(&cluster, Slot(0), &map).load[1..31], [0; 30]);
+}
+
+#[test]
+fn keys_with_no_real_stake_get_no_real_duty() {
+    // 1,800 honest validators at 1 Gbit/s, and 200 keys with a stake of 1 that declare no limit.
+    let stakes = (0..2000).map(|n| if n < 1800 { 1_000_000_000_000 / (n + 10) } else { 1 });
+    let cluster = cluster(&Vec::from_iter(stakes), 200, |n| if n < 1800 { 1000 } else { 0 });
+    // An honest map within the promise: a tenth is down, and 15% more are spared.
+    let map = map_without(&cluster, |rank| rank < 1800 && rank % 20 < 5);
+    let duty = Duty::new(&cluster, Slot(0), &map);
+    for chances in [duty.relay_chance, duty.head_chance] {
+        let share = chances[1800..].iter().sum::<u64>() as f64 / chances.iter().sum::<u64>() as f64;
+        assert!(share < 0.01, "4e-11 of the stake has {:.0}% of the duty", 100.0 * share);
+    }
 }
 
 #[test]
@@ -143,6 +273,6 @@ fn leaders_are_drawn_by_stake_whatever_the_order_of_the_file() {
 
 #[test]
 fn a_lone_validator_with_a_declared_link_has_nobody_to_send_to() {
-    let slot_trees = SlotTrees::new(&cluster(&[1], 200, |_| 1000), Slot(0), &RelayMap::default());
-    assert_eq!(slot_trees.tree(0, 0).children(ValidatorIndex(0)).count(), 0);
+    let trees = default_trees(&cluster(&[1], 200, |_| 1000));
+    assert_eq!(trees.tree(0, 0).children(LEADER).count(), 0);
 }

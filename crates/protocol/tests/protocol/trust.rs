@@ -1,119 +1,20 @@
-//! Shreds that are kept without a check of their own, and what a stranger can do with that.
+//! Bare shreds are kept without a check of their own. This is what a stranger can do with that.
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use kestrel_protocol::{Counter, Event, RelayMapId, Route};
 
-use kestrel_protocol::{
-    Body, Counter, Event, Message, Nonce, RelayMap, RelayMapId, Request, Route, ShredBitmap,
-    SignedRelayMap, SlotTrees, Tree, ValidatorIndex,
-};
-use kestrel_shred::{CodedSet, Slot};
+use crate::net::{bytes, id_of};
+use crate::scene::{Scene, VICTIM};
+use crate::traffic::{shred_in, wave_shred};
 
-use crate::net::{Net, bytes, id_of, key};
-
-const VICTIM: ValidatorIndex = ValidatorIndex(1);
-
-/// A node that hears only what the test gives it, and two full sets and a short one to give.
-struct Scene {
-    net: Net,
-    /// The relay map under which shreds are sent, and its trees.
-    map: RelayMapId,
-    slot_trees: SlotTrees,
-    block: Vec<u8>,
-    sets: Vec<CodedSet>,
+/// Ends the recording, and returns the routes of the shreds that the victim has sent.
+fn routes_sent(scene: &mut Scene) -> Vec<Route> {
+    let sent = scene.net.recorded().into_iter().filter(|sent| sent.from == VICTIM.get());
+    sent.filter_map(|sent| Some(shred_in(&sent.body)?.0)).collect()
 }
 
-impl Scene {
-    fn new() -> Self {
-        let (mut net, block) = (Net::of(10), bytes(300_000, 1));
-        net.run_to_slot(0);
-        net.nodes[VICTIM.get()].linked = false;
-        let slot_trees = SlotTrees::new(&net.cluster, Slot(0), &RelayMap::default());
-        Self {
-            sets: net.shred(0, None, &block),
-            net,
-            map: RelayMapId::default(),
-            slot_trees,
-            block,
-        }
-    }
-
-    fn tree(&self, number: usize, index: u8) -> Tree<'_> {
-        self.slot_trees.tree(number as u16, index)
-    }
-
-    /// Has the leader announce a relay map, and sends under it from now on.
-    fn announce(&mut self, number: u8, map: RelayMap) {
-        self.map = RelayMapId::new(number).unwrap();
-        self.slot_trees = SlotTrees::new(&self.net.cluster, Slot(0), &map);
-        let signed = SignedRelayMap::new(self.net.cluster.id(), &key(0), Slot(0), self.map, map);
-        self.net.inject(0, VICTIM.get(), Message::RelayMap(signed).encode());
-    }
-
-    /// A shred as its parent would send it.
-    fn datagram(&self, number: usize, index: u8) -> Vec<u8> {
-        let parent = self.tree(number, index).parent(VICTIM).unwrap().get();
-        let body = Body::Shred(Route::Tree(self.map), self.sets[number].shred(index).into());
-        self.net.authenticator(parent).seal(VICTIM, body).to_bytes()
-    }
-
-    /// Sends it, after `spoil` has had it.
-    fn send(&mut self, number: usize, index: u8, spoil: fn(&mut [u8])) {
-        let mut datagram = self.datagram(number, index);
-        spoil(&mut datagram);
-        self.net.with(VICTIM.get(), |node, now| node.receive_datagrams(now, &[&datagram]));
-    }
-
-    /// Asks for a shred, which makes the node check what it holds of that set.
-    fn ask_for(&mut self, number: usize) {
-        let (set, held) = (self.sets[number].header().id(), ShredBitmap::default());
-        let ask = Request::Shreds { slot: Slot(0), set, held, count: 1 };
-        self.net.inject(2, VICTIM.get(), Message::Request(Nonce::at(self.net.now), ask).encode());
-    }
-
-    /// The routes of the shreds that the node sends from now on.
-    fn watch_routes(&mut self) -> Rc<RefCell<Vec<Route>>> {
-        let routes = Rc::new(RefCell::new(Vec::new()));
-        let log = routes.clone();
-        self.net.nodes[VICTIM.get()].linked = true;
-        self.net.meddler = Box::new(move |_, _, body| {
-            if let Body::Shred(route, _) = body {
-                log.borrow_mut().push(route);
-            }
-            None
-        });
-        routes
-    }
-
-    fn blames_the_leader(&self) -> bool {
-        let blames = |event: &Event| matches!(event, Event::Invalid(_) | Event::Equivocation(_));
-        self.net.nodes[VICTIM.get()].when(blames).is_some()
-    }
-
-    /// Sends no more of a set than is needed, from its first shred on.
-    fn send_enough(&mut self, number: usize) {
-        for index in 0..self.sets[number].header().shape.data() {
-            self.send(number, index as u8, intact);
-        }
-    }
-
-    fn count(&self, counter: Counter) -> u64 {
-        self.net.nodes[VICTIM.get()].count(counter)
-    }
-
-    fn holds_the_block(&self) -> bool {
-        self.net.nodes[VICTIM.get()].disk.read(id_of(&self.sets)).as_ref() == Some(&self.block)
-    }
-}
-
-fn intact(_: &mut [u8]) {}
-
-fn wrong_payload(datagram: &mut [u8]) {
-    *datagram.last_mut().unwrap() ^= 1;
-}
-
-fn wrong_tag(datagram: &mut [u8]) {
-    datagram[10] ^= 1;
+/// The indices of the first set that the victim has to send on, and those that it has not.
+fn owed_and_unowed(scene: &Scene) -> (Vec<u8>, Vec<u8>) {
+    (0..=255).partition(|&index| scene.tree(0, index).has_duty(VICTIM))
 }
 
 #[test]
@@ -122,8 +23,8 @@ fn false_shreds_cost_one_rebuilding_and_displace_no_genuine_one() {
         let mut scene = Scene::new();
         let checks = scene.count(Counter::SignatureChecks);
         for number in 0..2 {
-            scene.send(number, 0, intact);
-            false_ones.clone().for_each(|index| scene.send(number, index, wrong_payload));
+            scene.send_whole(number, 0);
+            false_ones.clone().for_each(|index| scene.forge(number, index));
             scene.send_enough(number);
         }
         scene.send_enough(2);
@@ -137,43 +38,61 @@ fn false_shreds_cost_one_rebuilding_and_displace_no_genuine_one() {
 #[test]
 fn a_set_that_holds_false_shreds_is_finished_by_repair() {
     let mut scene = Scene::new();
-    // Or the leader's resend would finish it.
-    scene.net.meddler = Box::new(|_, to, body| {
-        (to != VICTIM.get() || !matches!(body, Body::Shred(Route::Tree(_), _))).then_some(body)
-    });
+    // Or the later waves would finish it.
+    scene.net.meddler =
+        Box::new(|_, to, body| (to != VICTIM.get() || wave_shred(&body).is_none()).then_some(body));
     scene.net.publish(0, None, &scene.block);
     scene.net.run(300);
-    scene.send(0, 0, intact);
-    (1..100).for_each(|index| scene.send(0, index, wrong_payload));
+    scene.send_whole(0, 0);
+    (1..100).for_each(|index| scene.forge(0, index));
     scene.net.nodes[VICTIM.get()].linked = true;
     scene.net.run(2500);
     assert!(scene.holds_the_block());
-    assert_eq!(scene.net.nodes[VICTIM.get()].completed(id_of(&scene.sets)), Some(true));
+    assert_eq!(scene.victim().completed(id_of(&scene.sets)), Some(true));
     assert_eq!(scene.count(Counter::SetsRechecked), 1);
 }
 
 #[test]
-fn a_set_that_holds_false_shreds_is_finished_by_a_resend_under_a_new_relay_map() {
+fn a_set_that_holds_false_shreds_is_finished_by_a_later_wave() {
     let mut scene = Scene::new();
-    scene.send(0, 0, intact);
-    (1..100).for_each(|index| scene.send(0, index, wrong_payload));
-    scene.announce(3, RelayMap::new([9], []));
-    (0..3).for_each(|number| scene.send_enough(number));
+    scene.send_whole(0, 0);
+    (1..100).for_each(|index| scene.forge(0, index));
+    scene.use_map(RelayMapId::LATER_WAVES[1]);
+    for number in 0..3 {
+        let needed = scene.sets[number].header().shape.data();
+        (0..needed).for_each(|index| scene.send_whole(number, index as u8));
+    }
     assert!(scene.holds_the_block() && !scene.blames_the_leader());
-    assert_eq!(scene.count(Counter::SetsRechecked), 0, "they are checked before any rebuilding");
+    assert_eq!(scene.count(Counter::SetsRechecked), 0, "whole shreds take the false ones' places");
 }
 
 #[test]
-fn nothing_is_relayed_on_trust_and_no_set_begins_on_it() {
+fn nothing_is_relayed_or_served_on_trust_and_no_set_begins_on_it() {
     let mut scene = Scene::new();
-    (0..=255).for_each(|index| scene.send(0, index, wrong_tag));
-    assert_eq!(scene.count(Counter::PacketUnauthenticated), 256);
+    let send_with_wrong_tag = |scene: &mut Scene, index, body| {
+        let mut datagram = scene.datagram(scene.parent(0, index), body);
+        datagram[10] ^= 1;
+        scene.deliver(&datagram);
+    };
+    for index in 0..=255 {
+        for body in [scene.whole(0, index), scene.bare(0, index)] {
+            send_with_wrong_tag(&mut scene, index, body);
+        }
+    }
+    assert_eq!(scene.count(Counter::PacketUnauthenticated), 512);
 
-    let (owed, others): (Vec<u8>, _) = (0..=255).partition(|&i| scene.tree(0, i).has_duty(VICTIM));
-    scene.send(0, others[0], intact);
-    owed.iter().for_each(|&index| scene.send(0, index, wrong_tag));
-    assert_eq!(scene.count(Counter::PacketUnauthenticated), 256 + owed.len() as u64);
+    let (owed, unowed) = owed_and_unowed(&scene);
+    scene.net.record();
+    scene.send_whole(0, unowed[0]);
+    for &index in &owed {
+        let body = scene.whole(0, index);
+        send_with_wrong_tag(&mut scene, index, body);
+        scene.send_bare(0, index);
+    }
+    assert_eq!(scene.count(Counter::PacketUnauthenticated), 512 + owed.len() as u64);
     assert_eq!((owed.is_empty(), scene.count(Counter::RelayedShreds)), (false, 0));
+    scene.ask_for(0);
+    assert_eq!(routes_sent(&mut scene), [Route::Repair], "only the one whole shred is served");
 }
 
 #[test]
@@ -181,39 +100,55 @@ fn another_version_of_a_rebuilt_set_is_not_taken_for_a_spare_shred() {
     let mut scene = Scene::new();
     scene.send_enough(0);
     scene.sets = scene.net.shred(0, None, &bytes(300_000, 2));
-    let index = (0..=255).find(|&index| !scene.tree(0, index).has_duty(VICTIM)).unwrap();
-    scene.send(0, index, intact);
-    let reported = |event: &Event| matches!(event, Event::Equivocation(_));
-    assert!(scene.net.nodes[VICTIM.get()].when(reported).is_some());
+    scene.send_whole(0, owed_and_unowed(&scene).1[0]);
+    assert!(scene.victim().when(|event| matches!(event, Event::Equivocation(_))).is_some());
 }
 
 #[test]
 fn false_shreds_under_another_relay_map_do_not_divert_the_rebuilt_ones() {
     let mut scene = Scene::new();
-    scene.send(0, 0, intact);
+    scene.use_map(RelayMapId::DEFAULT);
+    scene.send_whole(0, 0);
     for false_ones in [1..100, 100..200, 200..255] {
-        false_ones.for_each(|index| scene.send(0, index, wrong_payload));
+        false_ones.for_each(|index| scene.forge(0, index));
         scene.ask_for(0);
     }
-    scene.announce(3, RelayMap::new([9], []));
-    let routes = scene.watch_routes();
+    scene.use_map(RelayMapId::FIRST_WAVE);
+    scene.net.record();
     scene.send_enough(0);
     assert!(scene.count(Counter::RelayedRebuiltShreds) > 0);
-    assert!(routes.borrow().iter().all(|&route| route == Route::Tree(scene.map)));
+    assert!(routes_sent(&mut scene).iter().all(|&route| route == Route::Tree(scene.map)));
 }
 
 #[test]
-fn a_few_shreds_under_another_relay_map_do_not_outvote_those_taken_on_trust() {
+fn a_few_shreds_under_another_relay_map_do_not_divert_the_rebuilt_ones() {
+    for other in [RelayMapId::DEFAULT, RelayMapId::LATER_WAVES[1]] {
+        let mut scene = Scene::new();
+        let early = owed_and_unowed(&scene).1[..100].to_vec();
+        scene.send_whole(0, early[0]);
+        early.iter().for_each(|&index| scene.send_bare(0, index));
+        scene.use_map(other);
+        scene.net.record();
+        let late = owed_and_unowed(&scene).1;
+        late.iter().rev().take(28).for_each(|&index| scene.send_whole(0, index));
+        assert!(scene.count(Counter::RelayedRebuiltShreds) > 0, "{other:?}");
+        let first_wave = Route::Tree(RelayMapId::FIRST_WAVE);
+        assert!(routes_sent(&mut scene).iter().all(|&route| route == first_wave));
+    }
+}
+
+#[test]
+fn a_true_payload_under_a_false_mac_does_not_displace_the_genuine_shred() {
     let mut scene = Scene::new();
-    let unowed =
-        |scene: &Scene| Vec::from_iter((0..=255).filter(|&i| !scene.tree(0, i).has_duty(VICTIM)));
-    let early = unowed(&scene)[..100].to_vec();
-    early.iter().for_each(|&index| scene.send(0, index, intact));
-    scene.announce(3, RelayMap::new([9], []));
-    let (late, routes) = (unowed(&scene), scene.watch_routes());
-    late.iter().rev().take(28).for_each(|&index| scene.send(0, index, intact));
-    assert!(scene.count(Counter::RelayedRebuiltShreds) > 0);
-    assert!(routes.borrow().iter().all(|&route| route == Route::Tree(RelayMapId::default())));
+    scene.send_whole(0, 0);
+    for index in 1..100 {
+        let mut copy = scene.datagram(scene.parent(0, index), scene.bare(0, index));
+        copy[10] ^= 1;
+        scene.deliver(&copy);
+    }
+    scene.forge(0, 200);
+    scene.send_enough(0);
+    assert_eq!(scene.count(Counter::RebuiltSets), 1);
 }
 
 #[test]
@@ -222,12 +157,17 @@ fn no_mixture_of_altered_datagrams_loses_a_block_or_gets_anyone_blamed() {
         let (mut scene, mut rng) = (Scene::new(), fastrand::Rng::with_seed(seed));
         let (checks, mut datagrams) = (scene.count(Counter::SignatureChecks), Vec::new());
         for (number, set) in scene.sets.iter().enumerate() {
+            let datagram = |index, is_whole| {
+                let body =
+                    if is_whole { scene.whole(number, index) } else { scene.bare(number, index) };
+                scene.datagram(scene.parent(number, index), body)
+            };
             let mut indices = Vec::from_iter(set.header().shape.indices());
             rng.shuffle(&mut indices);
-            let enough = &indices[..set.header().shape.data()];
-            datagrams.extend(enough.iter().map(|&index| scene.datagram(number, index)));
+            let enough = indices[..set.header().shape.data()].iter().enumerate();
+            datagrams.extend(enough.map(|(nth, &index)| datagram(index, nth % 10 == 0)));
             for _ in 0..[1, 10, 200][seed as usize % 3] {
-                let mut altered = scene.datagram(number, *rng.choice(&indices).unwrap());
+                let mut altered = datagram(*rng.choice(&indices).unwrap(), rng.u8(..4) == 0);
                 // Half of the changes fall in the envelope and the header.
                 let at = if rng.bool() { rng.usize(..140) } else { rng.usize(..altered.len()) };
                 altered[at] ^= 1 << rng.u8(..8);
@@ -244,5 +184,6 @@ fn no_mixture_of_altered_datagrams_loses_a_block_or_gets_anyone_blamed() {
         }
         assert!(scene.holds_the_block() && !scene.blames_the_leader(), "seed {seed}");
         assert_eq!(scene.count(Counter::SignatureChecks) - checks, 3, "seed {seed}");
+        assert_eq!(scene.count(Counter::GarbledSets), 0, "seed {seed}");
     }
 }

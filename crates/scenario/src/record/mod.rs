@@ -121,6 +121,9 @@ pub enum RecordEvent {
     RootRefused { root: BlockRef },
     /// Event: the block was dropped.
     Pruned { block: BlockRef },
+    /// Event: the leader's first wave sent this many shreds of each full set, to zones of these
+    /// sizes. The checker only reports it.
+    FirstWave { slot: Slot, shreds_per_set: usize, zone_sizes: Vec<usize> },
     /// Event: the leader has sent the last shred of its first sending of the block.
     Sent { slot: Slot },
     /// Event: the node has caught up, and will lead.

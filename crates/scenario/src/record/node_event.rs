@@ -32,6 +32,11 @@ macro_rules! to_record_event {
             $Event::Pruned(block) => Some(RecordEvent::Pruned { block }),
             $Event::Voided(block) => Some(RecordEvent::Voided { block }),
             $Event::ProofVoided(slot) => Some(RecordEvent::ProofVoided { slot }),
+            $Event::FirstWave(ref wave) => Some(RecordEvent::FirstWave {
+                slot: wave.slot,
+                shreds_per_set: wave.shreds_per_set,
+                zone_sizes: wave.zone_sizes.clone(),
+            }),
             $Event::Sent(block) => Some(RecordEvent::Sent { slot: block.slot }),
             $Event::Ready => Some(RecordEvent::Ready),
             $Event::DiskFault => Some(RecordEvent::DiskFault),

@@ -88,9 +88,20 @@ pub enum FaultKind {
     /// The nodes' writes to disk fail.
     DiskFull {},
     /// The nodes look alive, but relay nothing and serve no repair.
-    Withhold {},
+    Withhold {
+        /// They withhold the block of only one slot in this many, beginning with `from_slot`.
+        #[serde(default = "default_every")]
+        every: u64,
+        /// If this is set, they also give leaders whichever answers do most harm.
+        #[serde(default)]
+        lie: bool,
+    },
     /// The nodes relay and serve altered shreds.
-    Garble {},
+    Garble {
+        /// If this is set, they also give leaders whichever answers do most harm.
+        #[serde(default)]
+        lie: bool,
+    },
     /// The nodes resend old and duplicate shreds.
     Replay {
         /// The total packets a second that each picked node sends.
@@ -123,6 +134,11 @@ pub enum FaultKind {
     BadCode {},
     /// The leader stops half way through the block.
     Truncate {},
+    /// The leader gives its block to the next leader alone, and serves it to nobody else.
+    Hoard {},
+    /// The leader holds its block back, and then has the others relay as much as it can during the
+    /// next slot.
+    Jam {},
     /// The leader builds on a competing tip, while the root stands still.
     Fork {
         /// How many tips compete.
@@ -133,6 +149,10 @@ pub enum FaultKind {
 
 fn default_pps() -> u32 {
     10_000
+}
+
+fn default_every() -> u64 {
+    1
 }
 
 fn default_usurped_versions() -> usize {
@@ -214,8 +234,8 @@ impl FaultKind {
             Self::Weather { .. } => "weather",
             Self::Clock { .. } => "clock",
             Self::DiskFull {} => "disk-full",
-            Self::Withhold {} => "withhold",
-            Self::Garble {} => "garble",
+            Self::Withhold { .. } => "withhold",
+            Self::Garble { .. } => "garble",
             Self::Replay { .. } => "replay",
             Self::Flood { .. } => "flood",
             Self::LateEpoch {} => "late-epoch",
@@ -224,6 +244,8 @@ impl FaultKind {
             Self::Equivocate(_) => "equivocate",
             Self::BadCode {} => "bad-code",
             Self::Truncate {} => "truncate",
+            Self::Hoard {} => "hoard",
+            Self::Jam {} => "jam",
             Self::Fork { .. } => "fork",
         }
     }
@@ -232,7 +254,12 @@ impl FaultKind {
     pub fn acts_on_leaders(self) -> bool {
         matches!(
             self,
-            Self::Equivocate(_) | Self::BadCode {} | Self::Truncate {} | Self::Fork { .. }
+            Self::Equivocate(_)
+                | Self::BadCode {}
+                | Self::Truncate {}
+                | Self::Hoard {}
+                | Self::Jam {}
+                | Self::Fork { .. }
         )
     }
 
@@ -245,12 +272,17 @@ impl FaultKind {
     pub fn is_dishonest(self) -> bool {
         matches!(
             self,
-            Self::Withhold {}
-                | Self::Garble {}
+            Self::Withhold { .. }
+                | Self::Garble { .. }
                 | Self::Replay { .. }
                 | Self::Flood { .. }
                 | Self::Usurp { .. }
         )
+    }
+
+    /// Whether the picked nodes lie about where they are, what they received and who failed them.
+    pub fn lies(self) -> bool {
+        matches!(self, Self::Withhold { lie: true, .. } | Self::Garble { lie: true })
     }
 
     /// Whether the picked nodes do not run at all.
@@ -310,6 +342,7 @@ impl Fault {
             FaultKind::Replay { pps } | FaultKind::Flood { pps, .. } => {
                 within("pps", pps, 1..=10_000_000)
             }
+            FaultKind::Withhold { every, .. } => within("every", every, 1..=1_000_000),
             FaultKind::Equivocate(how) => within("versions", how.versions, 2..=64),
             FaultKind::Usurp { versions } => within("versions", versions, 1..=64),
             FaultKind::Absent {} => {

@@ -12,7 +12,7 @@ mod tests;
 mod values;
 
 use std::fmt::Display;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
 use kestrel_protocol::{MAX_BLOCK_BYTES, Settings};
@@ -103,11 +103,34 @@ pub struct Validators {
     pub count: usize,
     /// How stake is spread over the nodes.
     pub stake: Stake,
+    /// How many of the nodes, the last ones, are the keys of a single attacker.
+    pub sybils: usize,
+    /// The share of all stake that those keys split evenly.
+    pub sybil_stake: f64,
+    /// The region in which those keys stand, if it matters.
+    pub sybil_region: Option<Region>,
+}
+
+impl Validators {
+    /// The numbers of the nodes that are the attacker's keys.
+    pub fn sybil_nodes(&self) -> Range<usize> {
+        self.count - self.sybils..self.count
+    }
+
+    fn check_ranges(&self) -> Result<(), String> {
+        within("validators.count", self.count, 2..=65_535)?;
+        within("validators.sybils", self.sybils, 0..=self.count - 1)?;
+        within("validators.sybil_stake", self.sybil_stake, 0.0..=0.99)?;
+        if self.sybils == 0 && (self.sybil_stake > 0.0 || self.sybil_region.is_some()) {
+            return Err("`sybil_stake` and `sybil_region` need `validators.sybils`".into());
+        }
+        Ok(())
+    }
 }
 
 impl Default for Validators {
     fn default() -> Self {
-        Self { count: 20, stake: Stake::Mainnet }
+        Self { count: 20, stake: Stake::Mainnet, sybils: 0, sybil_stake: 0.0, sybil_region: None }
     }
 }
 
@@ -266,7 +289,7 @@ impl Scenario {
         within("slots", self.slots, 1..=1_000_000)?;
         within("slot_ms", self.slot_ms, 10..=60_000)?;
         within("settle_s", self.settle_s, 0.0..=86_400.0)?;
-        within("validators.count", self.validators.count, 2..=65_535)?;
+        self.validators.check_ranges()?;
         within("blocks.finalize_after", self.blocks.finalize_after, 0..=1_000_000)?;
         if self.blocks.size.0.is_empty() {
             return Err("`blocks.size` is an empty list".into());

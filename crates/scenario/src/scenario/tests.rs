@@ -120,6 +120,7 @@ fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
         }
         let scenario = Scenario::load(&path).unwrap();
         assert_eq!(path.file_stem().unwrap(), scenario.name.as_str());
-        assert_eq!(scenario.validators.stake, Stake::Mainnet);
+        let stake = if scenario.name == "no-centre" { Stake::Equal } else { Stake::Mainnet };
+        assert_eq!(scenario.validators.stake, stake);
     }
 }

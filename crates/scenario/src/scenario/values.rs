@@ -206,6 +206,8 @@ pub enum Pick {
     TopStake,
     /// Whoever leads the slot in which the fault begins.
     Leader,
+    /// The keys of the attacker that `validators.sybils` describes.
+    Sybils,
     /// The nodes in one region.
     Region(Region),
     /// These nodes. Node 0 has most stake.
@@ -225,11 +227,12 @@ impl FromStr for Pick {
             None if text == "random" => Ok(Self::Random),
             None if text == "top-stake" => Ok(Self::TopStake),
             None if text == "leader" => Ok(Self::Leader),
+            None if text == "sybils" => Ok(Self::Sybils),
             Some(("region", name)) => name.parse().map(Self::Region),
             Some(("nodes", text)) => list(text).map(Self::Nodes),
             Some(("hosts", text)) => list(text).map(Self::Hosts),
             _ => Err(format!(
-                "`{text}` is not random, top-stake, leader, region:NAME, nodes:LIST or hosts:LIST"
+                "`{text}` is not random, top-stake, leader, sybils, region:NAME, nodes:LIST or hosts:LIST"
             )),
         }
     }
@@ -252,6 +255,7 @@ impl fmt::Display for Pick {
             Self::Random => f.write_str("random"),
             Self::TopStake => f.write_str("top-stake"),
             Self::Leader => f.write_str("leader"),
+            Self::Sybils => f.write_str("sybils"),
             Self::Region(region) => write!(f, "region:{region}"),
             Self::Nodes(nodes) => write!(f, "nodes:{}", list(nodes)),
             Self::Hosts(hosts) => write!(f, "hosts:{}", list(hosts)),

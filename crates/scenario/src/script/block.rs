@@ -31,9 +31,9 @@ pub struct ScriptedSlot {
     pub len: usize,
     /// How the leader misbehaves, if it does.
     pub cheat: Option<Cheat>,
-    /// The versions of the block. There is one, unless the leader equivocates. Under the other
-    /// cheats, it is the block that an honest leader would have made from the bytes, and no node
-    /// may complete it.
+    /// The versions of the block. There is one, unless the leader equivocates. If the slot
+    /// [is broken](Self::is_broken), it is the block that an honest leader would have made from the
+    /// bytes, and no node may complete it.
     pub versions: Vec<Version>,
     /// The index in `versions` of the version that consensus would take. The leader serves repair
     /// for that one.
@@ -65,6 +65,13 @@ pub enum Cheat {
     BadCode,
     /// The leader stops half way through the block, which has at least three sets.
     Truncate,
+    /// The leader gives the block to one node, and serves it to no other.
+    Hoard {
+        /// The leader of the next slot.
+        heir: usize,
+    },
+    /// The leader sends a block of the largest size during the next slot, so as to spoil that one.
+    Jam,
 }
 
 impl ScriptedSlot {
@@ -79,6 +86,11 @@ impl ScriptedSlot {
             Some(Cheat::Equivocate { how, .. }) => Some(how),
             _ => None,
         }
+    }
+
+    /// Whether the leader's node is asked to publish the block. If not, its adversary acts alone.
+    pub fn is_published(&self) -> bool {
+        !self.is_broken() && self.cheat != Some(Cheat::Jam)
     }
 
     /// Whether no node may ever complete this slot.
@@ -146,8 +158,11 @@ impl Script {
         let coded_bits = 8 * slot.len * slot.versions.len().max(1) * full.total() / full.data();
         let link_mbit = self.world.nodes[slot.leader].link_mbit as usize;
         let sending = (coded_bits * 3 / 2).checked_div(link_mbit).unwrap_or(0) as Micros;
-        let late =
-            if slot.equivocation() == Some(EquivocationStyle::Late) { LATE_VERSION } else { 0 };
+        let late = match slot.cheat {
+            Some(Cheat::Equivocate { how: EquivocationStyle::Late, .. }) => LATE_VERSION,
+            Some(Cheat::Jam) => self.time_of(1.0),
+            _ => 0,
+        };
         self.publish_at(slot) + self.time_of(1.0) + sending + late
     }
 
@@ -158,6 +173,7 @@ impl Script {
         let three_sets = 2 * self.settings.coding.set_bytes() + MARK_BYTES;
         let least = match cheat {
             Some(FaultKind::Truncate {}) => three_sets,
+            Some(FaultKind::Jam {}) => self.scenario.max_block_len() as usize,
             Some(FaultKind::Equivocate(with)) if with.how == EquivocationStyle::Interleave => {
                 three_sets
             }

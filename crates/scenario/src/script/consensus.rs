@@ -18,21 +18,29 @@ use crate::time::{Micros, NEVER, Span};
 /// that the protocol allows it.
 const CATCH_UP_MBIT: u32 = 200;
 
+/// The link of a leader that jams, unless it has a larger one.
+const JAMMER_LINK_MBIT: u32 = 10_000;
+
 /// Fills in the script's slots, chain and roots.
 pub(super) fn play(script: &mut Script, leaders: &[usize]) {
     let mut tip = None;
     // The competing tips, while a `fork` fault lasts.
     let mut forks: Vec<Option<BlockRef>> = Vec::new();
     let mut turn = 0;
-    for (slot, &leader) in (0..).map(Slot).zip(leaders) {
+    for (slot, &leader) in (0..script.scenario.slots).map(Slot).zip(leaders) {
         match fork_count(script, slot) {
             Some(count) if forks.is_empty() => (forks, turn) = (vec![tip; count], 0),
             Some(_) => turn = (turn + 1) % forks.len(),
             None => forks.clear(),
         }
-        let scripted = script_slot(script, slot, leader, forks.get(turn).copied().unwrap_or(tip));
+        let parent = forks.get(turn).copied().unwrap_or(tip);
+        let scripted = script_slot(script, slot, leaders, parent);
+        let link_mbit = &mut script.world.nodes[leader].link_mbit;
+        if scripted.cheat == Some(Cheat::Jam) && *link_mbit > 0 {
+            *link_mbit = JAMMER_LINK_MBIT.max(*link_mbit);
+        }
         // The fork with the latest block wins.
-        if is_obtainable(script, &scripted) {
+        if is_obtainable(script, &scripted) && is_inherited(script, &scripted, leaders) {
             tip = Some(scripted.block());
             if let Some(fork) = forks.get_mut(turn) {
                 *fork = tip;
@@ -64,9 +72,10 @@ fn fork_count(script: &Script, slot: Slot) -> Option<usize> {
 fn script_slot(
     script: &Script,
     slot: Slot,
-    leader: usize,
+    leaders: &[usize],
     parent: Option<BlockRef>,
 ) -> ScriptedSlot {
+    let [leader, next_leader] = [slot, slot.next()].map(|slot| leaders[slot.0 as usize]);
     // If a slot has several cheats, the first one in the file is used.
     let kind = leader_faults(script, slot).find(|kind| !matches!(kind, FaultKind::Fork { .. }));
     let (cheat, versions, finalized) = match kind {
@@ -77,6 +86,8 @@ fn script_slot(
         }
         Some(FaultKind::BadCode {}) => (Some(Cheat::BadCode), 1, 0),
         Some(FaultKind::Truncate {}) => (Some(Cheat::Truncate), 1, 0),
+        Some(FaultKind::Hoard {}) => (Some(Cheat::Hoard { heir: next_leader }), 1, 0),
+        Some(FaultKind::Jam {}) => (Some(Cheat::Jam), 1, 0),
         _ => (None, 1, 0),
     };
     let len = script.draw_len(slot, kind);
@@ -120,11 +131,24 @@ fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
     };
     // A version that few nodes were sent spreads only by repair.
     let needs_repair = slot.cheat.is_some();
-    !slot.is_broken()
+    slot.is_published()
         && (script.settings.repair || !needs_repair)
         && is_untouched(script, slot.leader, span)
         && script.faults_of(slot.leader).all(|(_, fault)| has_recovered(script, slot, fault))
         && (0..script.world.nodes.len()).any(keeps_it)
+}
+
+/// Whether the block, if it is hoarded, reaches an honest heir that builds on it and can serve it
+/// for the rest of the run.
+fn is_inherited(script: &Script, slot: &ScriptedSlot, leaders: &[usize]) -> bool {
+    let Some(Cheat::Hoard { heir }) = slot.cheat else { return true };
+    let next = slot.slot.next();
+    heir != slot.leader
+        && next.0 < script.scenario.slots
+        && fork_count(script, slot.slot).is_none()
+        && leader_faults(script, next).next().is_none()
+        && script.faults_of(heir).next().is_none()
+        && is_obtainable(script, &script_slot(script, next, leaders, Some(slot.block())))
 }
 
 /// Whether the leader of `slot` has certainly fetched the blocks that `fault` made it miss.

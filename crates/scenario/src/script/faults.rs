@@ -1,5 +1,7 @@
 //! Which nodes each fault picks, and when.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use super::{RESTART_TIME, Script};
@@ -67,12 +69,16 @@ pub(super) fn pick(
         let span = Span::new(script.time_of(fault.from_slot), until);
         let leader = leaders.get(fault.from_slot as usize).copied();
         let mut rng = rng::stream(script.scenario.seed, "pick", index as u64);
-        let mut nodes = candidates(&fault.pick, &script.world, leader, &mut rng)
+        let mut nodes = candidates(&fault.pick, script, leader, &mut rng)
             .map_err(|cause| ScenarioError::Invalid(format!("fault {}: {cause}", index + 1)))?;
 
         let named = matches!(fault.pick, Pick::Nodes(_) | Pick::Hosts(_));
         if fault.from_slot.fract() != 0.0 && fault.pick != Pick::Leader && !named {
             nodes.retain(|&node| Some(node) != leader);
+        }
+        // The attacker's keys are not spent on accidents that a random pick would deal them.
+        if fault.pick == Pick::Random && script.scenario.faults.iter().any(picks_sybils) {
+            nodes.retain(|node| !script.scenario.validators.sybil_nodes().contains(node));
         }
         // An external fault hits the nodes that it names, even those that already have another
         // fault.
@@ -102,20 +108,27 @@ pub(super) fn pick(
     Ok(scripted)
 }
 
+fn picks_sybils(fault: &Fault) -> bool {
+    fault.pick == Pick::Sybils
+}
+
 /// The nodes that a pick may take, in the order that it takes them.
 fn candidates(
     pick: &Pick,
-    world: &World,
+    script: &Script,
     leader: Option<usize>,
     rng: &mut rng::Rng,
 ) -> Result<Vec<usize>, String> {
+    let (world, sybils) = (&script.world, script.scenario.validators.sybil_nodes());
     let mut nodes: Vec<usize> = (0..world.nodes.len()).collect();
     let all_below = |list: &[usize], count: usize, what: &str| {
         let beyond = list.iter().find(|&&index| index >= count);
         beyond.map_or(Ok(()), |index| Err(format!("`pick` names {what} {index} of only {count}")))
     };
     match pick {
-        Pick::TopStake => {}
+        Pick::TopStake => nodes.sort_by_key(|&node| Reverse(world.nodes[node].stake)),
+        Pick::Sybils if sybils.is_empty() => return Err("`pick` needs `validators.sybils`".into()),
+        Pick::Sybils => nodes = sybils.collect(),
         Pick::Random => rng.shuffle(&mut nodes),
         Pick::Leader => nodes = Vec::from_iter(leader),
         Pick::Region(region) => {

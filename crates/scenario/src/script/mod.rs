@@ -88,7 +88,7 @@ impl Script {
             scenario,
         };
         let leaders = script.leaders()?;
-        script.faults = faults::pick(&script, &leaders)?;
+        script.faults = faults::pick(&script, &leaders[..leaders.len() - 1])?;
         script.faults.extend(epochs::absences(&script));
         script.faults.sort_by_key(|fault| fault.span.from);
         consensus::play(&mut script, &leaders);

@@ -31,7 +31,7 @@ impl Script {
             key: self.test_key(node).public(),
             stake: epoch.stakes[node],
             address: address_of(node),
-            link_mbit: self.world.nodes[node].link_mbit,
+            link_mbit: self.world.nodes[node].declared_link_mbit,
         };
         epoch.members().map(entry).collect()
     }
@@ -63,10 +63,11 @@ impl Script {
             .map_err(|error| ScenarioError::Invalid(error.to_string()))
     }
 
-    /// The leader of each slot. The schedule depends on neither addresses nor the genesis time.
+    /// The leader of each slot, and of the one after the last. The schedule depends on neither
+    /// addresses nor the genesis time.
     pub(super) fn leaders(&self) -> Result<Vec<usize>, ScenarioError> {
         let cluster = self.offline_cluster(0)?;
-        Ok((0..self.scenario.slots).map(|slot| cluster.leader(Slot(slot)).get()).collect())
+        Ok((0..=self.scenario.slots).map(|slot| cluster.leader(Slot(slot)).get()).collect())
     }
 }
 

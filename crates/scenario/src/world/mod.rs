@@ -1,10 +1,11 @@
 //! The nodes of a scenario: their stakes, locations, links and clocks.
 //!
 //! A [`World`] follows from the scenario and the files that it names. Nodes are numbered from the
-//! most stake to the least.
+//! most stake to the least, except that sybils come last.
 
 mod atlas;
 mod stake;
+mod sybils;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +22,7 @@ use crate::time::{self, Micros};
 /// Every node, and the distances between them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct World {
-    /// The nodes, most stake first.
+    /// The nodes, most stake first, and then the sybils.
     pub nodes: Vec<Node>,
     /// The names of the cities that the nodes are in.
     pub cities: Vec<String>,
@@ -42,6 +43,8 @@ pub struct Node {
     pub region: Option<Region>,
     /// The capacity of the node's link, in each direction. A capacity of 0 is unlimited.
     pub link_mbit: u32,
+    /// The capacity that the validator file gives for the node. Only attackers misstate it.
+    pub declared_link_mbit: u32,
     /// How far the node's clock is ahead of true time.
     pub clock_skew: Micros,
 }
@@ -67,13 +70,23 @@ impl World {
             } else {
                 atlas.site(&network.sites[index % hosts % network.sites.len()])?
             };
+            let link_mbit = network.top_link_mbit.filter(|_| top).unwrap_or(network.link_mbit);
             nodes.push(Node {
                 stake: holder.stake,
                 city,
                 region,
-                link_mbit: network.top_link_mbit.filter(|_| top).unwrap_or(network.link_mbit),
+                link_mbit,
+                declared_link_mbit: link_mbit,
                 clock_skew: rng.i64(-most_skew..=most_skew),
             });
+        }
+        sybils::add(&scenario.validators, &mut nodes)?;
+        if !network.sites.is_empty() {
+            // A sybil cannot stand anywhere but on its host.
+            for index in scenario.validators.sybil_nodes() {
+                let site = atlas.site(&network.sites[index % hosts % network.sites.len()])?;
+                (nodes[index].city, nodes[index].region) = site;
+            }
         }
         Ok(Self { nodes, cities: atlas.cities, hosts, one_way: atlas.one_way })
     }

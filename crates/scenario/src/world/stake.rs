@@ -44,9 +44,9 @@ impl Holder {
     }
 }
 
-/// The scenario's validators, most stake first.
+/// The scenario's validators apart from its sybils, most stake first.
 pub(super) fn holders(scenario: &Scenario) -> Result<Vec<Holder>, ScenarioError> {
-    let count = scenario.validators.count;
+    let count = scenario.validators.sybil_nodes().start;
     let mut holders = match &scenario.validators.stake {
         Stake::Mainnet => cut(mainnet, count).collect(),
         Stake::Equal => zipf(0.0, count),

@@ -36,6 +36,7 @@ pub fn draw(seed: u64) -> Scenario {
         validators: Validators {
             count,
             stake: one_of(rng, &[Stake::Mainnet, Stake::Equal, Stake::Zipf(1.0), Stake::Zipf(2.0)]),
+            ..Validators::default()
         },
         blocks: blocks(rng),
         network: network(rng),
@@ -140,8 +141,8 @@ fn kind(rng: &mut Rng) -> FaultKind {
             link_mbit: one_of(rng, &[0, 5, 100]),
         },
         8 => FaultKind::DiskFull {},
-        9 => FaultKind::Withhold {},
-        10 => FaultKind::Garble {},
+        9 => FaultKind::Withhold { every: 1, lie: false },
+        10 => FaultKind::Garble { lie: false },
         11 => FaultKind::Replay { pps: one_of(rng, &[100, 2000]) },
         12 => FaultKind::Flood { pps: one_of(rng, &[100, 2000]), outsider: rng.bool() },
         13..16 => FaultKind::Equivocate(Equivocation {

@@ -1,6 +1,6 @@
 //! Adds large events to a drawn scenario, which single random faults would seldom produce: changes
-//! of the validator set, epochs that come late, clocks that step, and many nodes that restart at
-//! once.
+//! of the validator set, epochs that come late, clocks that step, many nodes that restart at
+//! once, and attacks on the choice of relays or on the next leader.
 //!
 //! Each kind has a random stream of its own, so a new kind leaves the rest of every scenario as it
 //! was.
@@ -21,6 +21,9 @@ pub(super) fn add(scenario: &mut Scenario) {
     sometimes("explore epochs", 3, add_epochs);
     sometimes("explore clock steps", 5, add_clock_step);
     sometimes("explore mass restart", 5, add_mass_restart);
+    sometimes("explore liars", 4, add_liars);
+    sometimes("explore hoarding", 6, add_hoarding);
+    sometimes("explore jamming", 25, add_jamming);
 }
 
 fn fault(kind: FaultKind, from_slot: f64, slots: f64, pick: Pick, count: usize) -> Fault {
@@ -101,4 +104,33 @@ fn add_mass_restart(rng: &mut Rng, scenario: &mut Scenario) {
             count,
         ));
     }
+}
+
+/// Relays that withhold or garble, and lie. Half of the time they are one attacker's many keys.
+fn add_liars(rng: &mut Rng, scenario: &mut Scenario) {
+    let nodes = scenario.validators.count;
+    let count = one_of(rng, &[1, nodes.div_ceil(10), nodes.div_ceil(3)]);
+    let mut pick = one_of(rng, &[Pick::Random, Pick::TopStake]);
+    if rng.bool() {
+        scenario.validators.sybils = count;
+        scenario.validators.sybil_stake = one_of(rng, &[0.0, 0.005, 0.05, 0.3]);
+        pick = Pick::Sybils;
+    }
+    let withhold = FaultKind::Withhold { every: one_of(rng, &[1, 1, 2, 7]), lie: true };
+    let kind = one_of(rng, &[withhold, withhold, FaultKind::Garble { lie: true }]);
+    let from_slot = rng.u64(..scenario.slots) as f64 + one_of(rng, &[0.0, 0.5]);
+    scenario.faults.push(fault(kind, from_slot, one_of(rng, &[2.5, 12.0, 40.0]), pick, count));
+}
+
+fn add_hoarding(rng: &mut Rng, scenario: &mut Scenario) {
+    add_leader_fault(rng, scenario, FaultKind::Hoard {});
+}
+
+fn add_jamming(rng: &mut Rng, scenario: &mut Scenario) {
+    add_leader_fault(rng, scenario, FaultKind::Jam {});
+}
+
+fn add_leader_fault(rng: &mut Rng, scenario: &mut Scenario, kind: FaultKind) {
+    let (from_slot, slots) = (rng.u64(..scenario.slots) as f64, one_of(rng, &[1.0, 1.0, 2.0]));
+    scenario.faults.push(Fault { amount: None, ..fault(kind, from_slot, slots, Pick::Random, 0) });
 }

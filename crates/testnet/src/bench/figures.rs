@@ -40,8 +40,8 @@ pub struct Figures {
     pub complete_p99_ms: f64,
     /// The highest block rate that the median node kept up with, or `None` if it kept up with none.
     pub sustained_mb_s: Option<f64>,
-    /// Whether, in all four trials, the node completed every block and relayed exactly what it
-    /// owed.
+    /// Whether, in all four trials, the node completed and acknowledged every block, and relayed
+    /// exactly what it owed.
     pub right: bool,
     /// The details for the node of median stake.
     pub median: Role,
@@ -107,8 +107,13 @@ impl fmt::Display for Role {
         let (total, ratio) = (floor.total_ms(), plain.cpu_ms / floor.total_ms());
         writeln!(
             f,
-            "{} packets in and {} out for each block, {:.0} MB of memory, {ratio:.2} times the floor",
-            plain.packets_in, plain.packets_out, plain.max_rss_mb
+            "{} packets in and {} out for each block ({:.2} and {:.2} copies of it), {:.0} MB of memory, \
+             {ratio:.2} times the floor",
+            plain.packets_in,
+            plain.packets_out,
+            plain.copies_in,
+            plain.copies_out,
+            plain.max_rss_mb
         )?;
         writeln!(
             f,
@@ -122,11 +127,12 @@ impl fmt::Display for Role {
             floor.write_ms
         )?;
         for trial in [plain, serving].into_iter().filter(|trial| !trial.is_right()) {
-            let Trial { failed_blocks, unrelayed, wrong_packets, .. } = trial;
+            let Trial { failed_blocks, misacknowledged_blocks, unrelayed, wrong_packets, .. } =
+                trial;
             writeln!(
                 f,
-                "  FAILED: {failed_blocks} blocks late or wrong, {unrelayed} shreds not relayed, \
-                 {wrong_packets} packets sent in error"
+                "  FAILED: {failed_blocks} blocks late or wrong, {misacknowledged_blocks} wrongly \
+                 acknowledged, {unrelayed} shreds not relayed, {wrong_packets} packets sent in error"
             )?;
         }
         Ok(())

@@ -15,8 +15,8 @@ use blake3::platform::Platform;
 use commonware_cryptography::reed_solomon::{Decoder, Encoder};
 use kestrel_node::net::{BATCH, GsoBatch, Inbox, Socket};
 use kestrel_node::store::{Access, Disk, OsDisk};
-use kestrel_protocol::ENVELOPE_BYTES;
-use kestrel_shred::{PAYLOAD_BYTES, Shape, Shred};
+use kestrel_protocol::MAX_DATAGRAM_BYTES;
+use kestrel_shred::{PAYLOAD_BYTES, Shape, Slot};
 use serde::Serialize;
 use siphasher::sip::SipHasher24;
 
@@ -32,9 +32,10 @@ pub struct Floor {
     pub receive_ms: f64,
     /// Calling `sendmmsg` with full batches, without GSO.
     pub send_ms: f64,
-    /// Rebuilding every set from half of its shreds.
+    /// Rebuilding every set from just enough of the shreds that a first wave sends.
     pub coding_ms: f64,
-    /// Hashing each Merkle tree once, and computing a MAC for each packet that is received or sent.
+    /// Hashing each Merkle tree once, and computing a MAC for each shred that must be relayed and
+    /// each packet that is sent.
     pub hashing_ms: f64,
     /// Checking one signature for each set.
     pub signatures_ms: f64,
@@ -61,14 +62,15 @@ impl Floor {
         let rule = stage.cluster.settings().coding;
         let (shape, sets) = (rule.full(), played.len() * BLOCK_BYTES / rule.set_bytes());
 
-        let datagram = vec![0; ENVELOPE_BYTES + Shred::len_in_set_of(shape.total())];
-        let children = played.iter().flat_map(|slot| &slot.duties).flat_map(|duty| &duty.children);
-        let batches = Vec::from_iter(children.map(|child| GsoBatch {
-            to: stage.cast.validators[child.get()].address,
-            bytes: &datagram,
-            datagram_len: datagram.len(),
+        let longest = [0; MAX_DATAGRAM_BYTES];
+        let owed = played.iter().flat_map(|slot| &slot.duties).flat_map(|duty| &duty.packets);
+        let batches = Vec::from_iter(owed.map(|packet| GsoBatch {
+            to: stage.cast.validators[packet.to.get()].address,
+            bytes: &longest[..packet.len],
+            datagram_len: packet.len,
         }));
-        let packets = batches.len() + played.iter().map(|slot| slot.packets).sum::<usize>();
+        let sent_per_set = stage.timetable(Slot(0)).map.shape.shreds_per_set.into();
+        let packets = batches.len() + played.iter().map(|slot| slot.duties.len()).sum::<usize>();
         let ((sent, send_ms), _) = peers.listen(stage, || cpu_ms(|| send(&socket, &batches)));
         let (written, write_ms) = write(dir, played.len());
         sent.and(written)?;
@@ -77,7 +79,7 @@ impl Floor {
         Ok(Self {
             receive_ms: receive_ms / blocks,
             send_ms: send_ms / blocks,
-            coding_ms: decode(shape, sets).map_err(io::Error::other)? / blocks,
+            coding_ms: decode(shape, sent_per_set, sets).map_err(io::Error::other)? / blocks,
             hashing_ms: hash(shape, sets, packets) / blocks,
             signatures_ms: verify(stage, sets) / blocks,
             write_ms: write_ms / blocks,
@@ -114,13 +116,17 @@ fn send(socket: &Socket, mut batches: &[GsoBatch]) -> io::Result<()> {
     Ok(())
 }
 
-fn decode(shape: Shape, sets: usize) -> Result<f64, commonware_cryptography::reed_solomon::Error> {
+fn decode(
+    shape: Shape,
+    sent_per_set: usize,
+    sets: usize,
+) -> Result<f64, commonware_cryptography::reed_solomon::Error> {
     let (data, recovery) = (shape.data(), shape.recovery());
     let mut shreds = Vec::from_iter((0..data).map(|i| vec![i as u8; PAYLOAD_BYTES]));
     let mut encoder = Encoder::new(data, recovery, PAYLOAD_BYTES)?;
     shreds.iter().try_for_each(|shred| encoder.add_original_shard(shred))?;
     shreds.extend(encoder.encode()?.recovery_iter().map(<[u8]>::to_vec));
-    let mut held = Vec::from_iter(shreds.iter().enumerate());
+    let mut held = Vec::from_iter(shreds.iter().enumerate().take(sent_per_set));
     fastrand::Rng::with_seed(0).shuffle(&mut held);
 
     let mut decoder = Decoder::new(data, recovery, PAYLOAD_BYTES)?;

@@ -3,15 +3,18 @@
 //!
 //! A small cluster would understate the cost, because a node there meets the same few peers again
 //! and again. So one real node process runs with its socket and its disk, and this process plays
-//! all the other validators. The `generator` sends the packets that they would send, `peers`
-//! receives what the node relays, and a `trial` checks the result. The `floor` is then measured on
-//! the same traffic.
+//! all the other validators. A `rehearsal` of the protocol's own leader shows what each leader
+//! sends, a `script` follows those packets down their trees to the node, and the `generator` sends
+//! them on time. `peers` receives what the node relays, and a `trial` checks the result. The `floor`
+//! is then measured on the same traffic.
 
 mod figures;
 mod floor;
 mod generator;
 mod peers;
 mod pure;
+mod rehearsal;
+mod script;
 mod stage;
 mod trial;
 
@@ -38,7 +41,6 @@ pub const NODE_COMMAND: &str = "bench-node";
 
 const BLOCK_BYTES: usize = 8_000_000;
 const SLOT_MS: u32 = 400;
-const LOSS: f64 = 0.15;
 
 /// The slot lengths that are tried, in order, to find the highest sustained rate: 80 to 400 MB/s.
 const FASTER_SLOTS_MS: [u32; 6] = [100, 66, 50, 40, 25, 20];
@@ -58,6 +60,8 @@ pub struct Options {
     pub validators: usize,
     /// The number of blocks in each trial, at least 1.
     pub blocks: u64,
+    /// The share of packets that each hop loses.
+    pub loss: f64,
     /// The protocol's settings.
     pub settings: Settings,
     /// Whether to seek the highest rate that the node sustains.
@@ -72,7 +76,7 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> io::Result<Figures> {
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let scratch = Scratch::temporary(dir, program)?;
     let peers = Peers::bind(*validators)?;
-    let cast = Cast::new(&peers.addresses()?)?;
+    let cast = Cast::new(&peers.addresses()?, options.loss)?;
     let rig = Rig { program, dir: &scratch.layout().0, peers: &peers };
     let stage = |node, slot_ms| Stage::new(&cast, node, settings, slot_ms);
 
@@ -103,8 +107,8 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> io::Result<Figures> {
 
     progress("coding and trees");
     let leader_ms = pure::leader_ms(settings, *blocks);
-    let tree_ms = pure::tree_ms(settings, *validators, *blocks)?;
-    let tree_ms_at_10000 = pure::tree_ms(settings, 10_000, *blocks)?;
+    let tree_ms = pure::tree_ms(options, *validators)?;
+    let tree_ms_at_10000 = pure::tree_ms(options, 10_000)?;
     Ok(Figures::new(median, top, leader_ms, [tree_ms, tree_ms_at_10000], sustained_mb_s))
 }
 

@@ -11,11 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use kestrel_protocol::{Body, Message, Packet, Request, Route, Time, ValidatorIndex};
+use kestrel_protocol::{Ack, Body, Message, Packet, Request, Route, Time, ValidatorIndex};
+use kestrel_shred::Slot;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 
-use super::generator::fingerprint;
+use super::script::fingerprint;
 use super::stage::Stage;
 
 const SWEEPERS: usize = 4;
@@ -33,10 +34,12 @@ pub(super) struct Relayed {
 #[derive(Default)]
 pub(super) struct Received {
     pub relayed: Vec<Relayed>,
+    /// The acknowledgements that went to the leaders of their slots.
+    pub acks: Vec<(Slot, Ack)>,
     /// The number of shreds that answered repair requests.
     pub served: usize,
-    /// The number of datagrams that were malformed, or that did not have the node's MAC for their
-    /// receiver.
+    /// The number of datagrams that were malformed, that did not have the node's MAC for their
+    /// receiver, or that acknowledged a slot to someone who does not lead it.
     pub bad: usize,
 }
 
@@ -71,6 +74,7 @@ impl Peers {
             let mut all = Received::default();
             for received in sweepers.into_iter().map(|sweeper| sweeper.join().expect("no panics")) {
                 all.relayed.extend(received.relayed);
+                all.acks.extend(received.acks);
                 (all.served, all.bad) = (all.served + received.served, all.bad + received.bad);
             }
             (result, all)
@@ -90,11 +94,17 @@ impl Peers {
             for (&(to, at, _), packet) in arrivals.iter().zip(Packet::parse_each(&datagrams)) {
                 let packet = packet.ok().filter(|packet| stage.link(to).is_from_node(packet));
                 match packet.map(|packet| packet.body) {
-                    Some(Body::Shred(Route::Tree(_), shred)) => {
-                        received.relayed.push(Relayed { shred: fingerprint(&shred), to, at });
+                    Some(body @ (Body::Shred(Route::Tree(_), _) | Body::Bare(..))) => {
+                        received.relayed.push(Relayed { shred: fingerprint(&body), to, at });
                     }
                     Some(Body::Shred(..)) => received.served += 1,
-                    Some(Body::Message(bytes)) => self.answer(stage, to, &bytes),
+                    Some(Body::Message(bytes)) => match Message::parse(&bytes) {
+                        Ok(Message::Ack(slot, ack)) if stage.cluster.leader(slot) == to => {
+                            received.acks.push((slot, ack))
+                        }
+                        Ok(Message::Ack(..)) | Err(_) => received.bad += 1,
+                        Ok(message) => self.answer(stage, to, message),
+                    },
                     None => received.bad += 1,
                 }
             }
@@ -105,18 +115,25 @@ impl Peers {
         }
     }
 
-    /// Answers the node's message as a live validator would that holds nothing which the node
+    /// Answers the node's message as a live validator would that holds no block which the node
     /// lacks.
-    fn answer(&self, stage: &Stage, peer: ValidatorIndex, message: &[u8]) {
-        let answer = match Message::parse(message) {
-            Ok(Message::Probe(nonce)) => Message::Alive(nonce, 0),
-            Ok(Message::Request(nonce, Request::Status { .. })) => Message::Tip(nonce, None, true),
-            Ok(Message::Request(nonce, _)) => Message::Nothing(nonce),
+    fn answer(&self, stage: &Stage, peer: ValidatorIndex, message: Message) {
+        let answers = match message {
+            Message::Probe(nonce, probe) => vec![Message::Alive(nonce, probe.challenge, None)],
+            Message::Request(nonce, Request::Status { .. }) => {
+                vec![Message::Tip(nonce, None, true)]
+            }
+            Message::Request(_, Request::RelayMap(slot, _)) => {
+                stage.map_parts(slot).into_iter().map(Message::RelayMap).collect()
+            }
+            Message::Request(nonce, _) => vec![Message::Nothing(nonce)],
             _ => return,
         };
-        let datagram = stage.link(peer).seal(answer.encode()).to_bytes();
-        // A failed send looks like one more lost packet to the node, which copes with that.
-        let _ = self.0[peer.get()].send_to(&datagram, stage.address);
+        for answer in answers {
+            let datagram = stage.link(peer).seal(answer.encode()).to_bytes();
+            // A failed send looks like one more lost packet to the node, which copes with that.
+            let _ = self.0[peer.get()].send_to(&datagram, stage.address);
+        }
     }
 }
 

@@ -5,11 +5,12 @@ use std::hint::black_box;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use kestrel_protocol::{Cluster, RelayMap, Settings, SlotTrees, ValidatorIndex};
+use kestrel_protocol::{Cluster, Settings, ValidatorIndex, WaveTrees};
 use kestrel_shred::{ClusterId, CodedSet, SecretKey, Shredder, Slot};
 
+use super::rehearsal::{Timetable, rehearse};
 use super::stage::Cast;
-use super::{BLOCK_BYTES, cpu_ms};
+use super::{BLOCK_BYTES, Options, cpu_ms};
 
 /// The milliseconds of CPU time that it takes to code and sign a block, and to serialize all its
 /// shreds.
@@ -25,24 +26,25 @@ pub(super) fn leader_ms(settings: &Settings, blocks: u64) -> f64 {
     (0..blocks).map(lead).sum::<f64>() / blocks as f64
 }
 
-/// The CPU ms that the median of `count` validators spends on a block's trees: laying them out
-/// under the empty relay map and under the leader's, and for every shred its role, and any parent
-/// and children.
-pub(super) fn tree_ms(settings: &Settings, count: usize, blocks: u64) -> io::Result<f64> {
+/// The CPU ms that the median of `count` validators spends on a block's trees: laying them out under
+/// a leader's relay map, and finding for every shred its role, and any parent and children.
+pub(super) fn tree_ms(options: &Options, count: usize) -> io::Result<f64> {
     let nowhere = |i| SocketAddr::from((Ipv4Addr::from_bits(i as u32), 1));
-    let cast = Cast::new(&Vec::from_iter((0..count).map(nowhere)))?;
+    let cast = Cast::new(&Vec::from_iter((0..count).map(nowhere)), options.loss)?;
     let node = ValidatorIndex(count as u32 / 2);
-    let cluster = Cluster::new(cast.file(node, settings)).map_err(io::Error::other)?;
-    let (map, rule) = (cast.map(node), settings.coding);
+    let mut file = cast.file(node, &options.settings);
+    let Timetable { id, map, departures, .. } = rehearse(&cast, &file, node, 0)?;
+    file.leaders.truncate(1);
+    let cluster = Cluster::new(file).map_err(io::Error::other)?;
     let children = |slot| {
-        black_box(SlotTrees::new(&cluster, slot, &RelayMap::default()));
-        let slot_trees = SlotTrees::new(&cluster, slot, &map);
-        let sets = 0..rule.sets(BLOCK_BYTES) as u16;
-        let shreds = sets.flat_map(|set| rule.full().indices().map(move |index| (set, index)));
-        let trees = shreds.map(|(set, index)| slot_trees.tree(set, index));
+        let wave = WaveTrees::new(&cluster, slot, id, &map);
+        let trees = departures.keys().map(|&(set, index)| wave.tree(set, index));
         let owed = trees.filter(|tree| tree.has_duty(node));
-        owed.map(|tree| tree.children(node).chain(tree.parent(node)).map(black_box).count())
-            .sum::<usize>()
+        owed.map(|tree| {
+            black_box((tree.parent(node), tree.children(node).map(black_box).count())).1
+        })
+        .sum::<usize>()
     };
-    Ok(cpu_ms(|| black_box((0..blocks).map(Slot).map(children).sum::<usize>())).1 / blocks as f64)
+    let slots = (0..options.blocks).map(Slot);
+    Ok(cpu_ms(|| black_box(slots.map(children).sum::<usize>())).1 / options.blocks as f64)
 }

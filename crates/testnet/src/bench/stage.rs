@@ -5,16 +5,21 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Packet, RelayMap, Settings, Time, Validator, ValidatorFile,
+    Authenticator, Body, Cluster, Packet, RelayMapPart, Settings, Time, Validator, ValidatorFile,
     ValidatorIndex,
 };
 use kestrel_scenario::rng;
 use kestrel_scenario::scenario::Scenario;
 use kestrel_scenario::world::World;
-use kestrel_shred::{ClusterId, SecretKey};
+use kestrel_shred::{ClusterId, SecretKey, Slot};
 use rayon::prelude::*;
 
+use super::rehearsal::{Timetable, rehearse};
+
 const CLUSTER: ClusterId = ClusterId(*b"kestrel bench; for tests only...");
+
+/// The validators of most stake take turns to lead, this many of them.
+const LEADERS: usize = 16;
 
 /// How long the node has to start before the first slot begins.
 const LEAD_IN: Duration = Duration::from_millis(1500);
@@ -24,16 +29,19 @@ pub(super) fn now() -> Time {
     Time(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// The validators, with mainnet's distribution of stake. They are in descending order of stake, so
-/// a validator's rank is also its index.
+/// The validators, with mainnet's distribution of stake and of places. They are in descending order of
+/// stake, so a validator's rank is also its index.
 pub(super) struct Cast {
     pub keys: Vec<SecretKey>,
     pub validators: Vec<Validator>,
+    /// The share of packets that each hop loses.
+    pub loss: f64,
+    world: World,
 }
 
 impl Cast {
     /// Makes one validator for each address.
-    pub fn new(addresses: &[SocketAddr]) -> io::Result<Self> {
+    pub fn new(addresses: &[SocketAddr], loss: f64) -> io::Result<Self> {
         let mut scenario = Scenario::default();
         scenario.validators.count = addresses.len();
         let world = World::new(&scenario, 1).map_err(io::Error::other)?;
@@ -46,21 +54,29 @@ impl Cast {
             address: addresses[i],
             link_mbit: 0,
         });
-        Ok(Self { validators: validators.collect(), keys })
+        Ok(Self { validators: validators.collect(), keys, loss, world })
+    }
+
+    /// A tenth of the validators have long been down, though no leader and not `node`.
+    pub fn is_up(&self, validator: ValidatorIndex, node: ValidatorIndex) -> bool {
+        validator.get() % 10 != 9 || validator.get() <= LEADERS || validator == node
+    }
+
+    pub fn one_way(&self, from: ValidatorIndex, to: ValidatorIndex) -> Duration {
+        Duration::from_micros(self.world.one_way(from.get(), to.get()) as u64)
+    }
+
+    pub fn round_trip(&self, from: ValidatorIndex, to: ValidatorIndex) -> Duration {
+        self.one_way(from, to) + self.one_way(to, from)
     }
 
     /// A validator file in which `node` never leads.
     pub fn file(&self, node: ValidatorIndex, settings: &Settings) -> ValidatorFile {
         let mut file = ValidatorFile::new(CLUSTER, 0, self.validators.clone());
         let others = self.validators.iter().filter(|v| v.key != self.validators[node.get()].key);
-        file.leaders = others.take(16).map(|validator| validator.key).collect();
+        file.leaders = others.take(LEADERS).map(|validator| validator.key).collect();
         file.protocol = settings.clone();
         file
-    }
-
-    /// The relay map of every leader: a tenth of the validators are down, though not `node`.
-    pub fn map(&self, node: ValidatorIndex) -> RelayMap {
-        RelayMap::new((9..self.keys.len()).step_by(10).filter(|&rank| rank != node.get()), [])
     }
 }
 
@@ -96,6 +112,8 @@ pub(super) struct Stage<'a> {
     pub cluster: Cluster,
     /// Each validator's link, by validator index. The node's own entry is `None`.
     links: Vec<Option<Link>>,
+    /// What each leader does, in the order in which they lead.
+    timetables: Vec<Timetable>,
 }
 
 impl<'a> Stage<'a> {
@@ -110,13 +128,61 @@ impl<'a> Stage<'a> {
         let address = UdpSocket::bind((cast.validators[0].address.ip(), 0))?.local_addr()?;
         let mut file = cast.file(node, settings);
         file.validators[node.get()].address = address;
-        (file.genesis_unix_ms, file.slot_ms) = ((now() + LEAD_IN).0 / 1_000_000, slot_ms);
+        file.slot_ms = slot_ms;
+        let turns = (0..file.leaders.len()).into_par_iter();
+        let timetables = turns.map(|turn| rehearse(cast, &file, node, turn));
+        let timetables = timetables.collect::<io::Result<_>>()?;
+        file.genesis_unix_ms = (now() + LEAD_IN).0 / 1_000_000;
         let cluster = Cluster::new(file.clone()).map_err(io::Error::other)?;
-        Ok(Self { cast, node, address, file, cluster, links })
+        Ok(Self { cast, node, address, file, cluster, links, timetables })
+    }
+
+    /// What the leader of `slot` does.
+    pub fn timetable(&self, slot: Slot) -> &Timetable {
+        &self.timetables[slot.0 as usize % self.timetables.len()]
+    }
+
+    /// The signed relay map of the first wave of `slot`.
+    pub fn map_parts(&self, slot: Slot) -> Vec<RelayMapPart> {
+        let (timetable, key) =
+            (self.timetable(slot), &self.cast.keys[self.cluster.leader(slot).get()]);
+        timetable.map.sign(self.cluster.id(), key, slot, timetable.id)
     }
 
     /// The link of `peer`, who must not be the node.
     pub fn link(&self, peer: ValidatorIndex) -> &Link {
         self.links[peer.get()].as_ref().expect("the node sends nothing to itself")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    fn rehearsed(loss: f64) -> Timetable {
+        let addresses = (0..400).map(|i| SocketAddr::from((Ipv4Addr::from_bits(i), 1)));
+        let (cast, node) =
+            (Cast::new(&Vec::from_iter(addresses), loss).unwrap(), ValidatorIndex(200));
+        rehearse(&cast, &cast.file(node, &Settings::default()), node, 0).unwrap()
+    }
+
+    #[test]
+    fn a_played_leader_probes_the_node_and_announces_zones_that_leave_out_the_dead() {
+        let Timetable { map, announcements, probes, .. } = rehearsed(0.15);
+        assert!(BTreeSet::from_iter(map.members.iter().filter_map(|it| it.zone())).len() > 2);
+        assert_eq!(map.members[99].zone(), None);
+        assert!(map.members[200].may_relay());
+        assert!(!announcements.is_empty());
+        assert!(probes.iter().any(|(_, probe)| probe.report_for.is_some()));
+    }
+
+    #[test]
+    fn a_played_leader_sends_more_shreds_and_second_copies_when_more_is_lost() {
+        let (lossy, clean) = (rehearsed(0.15), rehearsed(0.01));
+        assert!(lossy.departures.len() > clean.departures.len());
+        assert_eq!([&lossy, &clean].map(|it| it.departures[&(0, 0)].len()), [2, 1]);
     }
 }

@@ -10,12 +10,13 @@ use std::{io, thread};
 
 use kestrel_api::client::Event;
 use kestrel_api::{Address, Client, Target};
-use kestrel_protocol::Time;
+use kestrel_protocol::{Settings, Time};
 use kestrel_shred::{BlockRef, Slot};
 use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
+use super::BLOCK_BYTES;
 use super::generator::{self, Played};
 use super::peers::{Peers, Received, Relayed};
 use super::stage::{Stage, now};
@@ -23,6 +24,9 @@ use crate::process::Process;
 
 /// The number of slots by which the root trails the tip.
 const ROOT_LAG: u64 = 4;
+
+/// The most acknowledgements that a node may send for one slot.
+const MOST_ACKS: usize = 10;
 
 /// How long after the last slot the node may take to complete its blocks. It then has
 /// `SETTLE_DELAY` to finish sending.
@@ -60,6 +64,12 @@ pub struct Trial {
     pub packets_in: usize,
     /// The number of shreds that the node relayed, for each block.
     pub packets_out: usize,
+    /// The bytes of the datagrams that the node was sent, for each byte of block.
+    pub copies_in: f64,
+    /// The bytes of the shreds that the node relayed, for each byte of block.
+    pub copies_out: f64,
+    /// The number of acknowledgements that the node sent, for each block.
+    pub acks: f64,
     /// The number of shreds that the node served as repair, for each block.
     pub served: usize,
     /// The time from a shred being sent to the node until the node's child has that shred.
@@ -69,6 +79,8 @@ pub struct Trial {
     pub complete_ms: Waits,
     /// The number of blocks that the node did not complete in time, or whose bytes read back wrong.
     pub failed_blocks: usize,
+    /// The number of blocks that the node never acknowledged in full, or did more than ten times.
+    pub misacknowledged_blocks: usize,
     /// The number of shreds that the node owed to a child, and that never arrived there.
     pub unrelayed: usize,
     /// The number of datagrams that the node should not have sent: duplicates, altered shreds, and
@@ -82,7 +94,7 @@ pub struct Trial {
 impl Trial {
     /// Whether the node did all its work, and nothing else.
     pub fn is_right(&self) -> bool {
-        self.failed_blocks + self.unrelayed + self.wrong_packets == 0
+        self.failed_blocks + self.misacknowledged_blocks + self.unrelayed + self.wrong_packets == 0
     }
 }
 
@@ -114,7 +126,7 @@ impl Rig<'_> {
                 (generator.join().expect("no panics"), seen)
             })
         });
-        Ok(judge(&played?, &seen?, received))
+        Ok(judge(stage.cluster.settings(), &played?, &seen?, received))
     }
 
     async fn watch(&self, stage: &Stage<'_>, slots: u64, dir: &Path) -> io::Result<Seen> {
@@ -189,32 +201,46 @@ async fn follow(
     Ok(())
 }
 
-fn judge(played: &[Played], seen: &Seen, mut received: Received) -> Trial {
+fn judge(settings: &Settings, played: &[Played], seen: &Seen, mut received: Received) -> Trial {
     received.relayed.par_sort_unstable();
-    let (mut relay_waits, mut owed, mut delivered) = (Vec::new(), 0, 0);
+    let (mut relay_waits, mut owed, mut delivered, mut bytes_out) = (Vec::new(), 0, 0, 0);
+    let mut is_matched = vec![false; received.relayed.len()];
     for duty in played.iter().flat_map(|slot| &slot.duties) {
-        let first = received.relayed.partition_point(|relayed| relayed.shred < duty.shred);
-        let rest = &received.relayed[first..];
-        let copies = &rest[..rest.iter().take_while(|relayed| relayed.shred == duty.shred).count()];
-        owed += duty.children.len();
-        for &child in &duty.children {
-            let Ok(found) = copies.binary_search_by_key(&child, |copy| copy.to) else { continue };
-            let Relayed { at, .. } = copies[found];
-            delivered += 1;
+        owed += duty.packets.len();
+        for packet in &duty.packets {
+            let (wanted, name) = ((packet.shred, packet.to), |it: &Relayed| (it.shred, it.to));
+            let first = received.relayed.partition_point(|relayed| name(relayed) < wanted);
+            let mut copies =
+                (first..is_matched.len()).take_while(|&at| name(&received.relayed[at]) == wanted);
+            let Some(found) = copies.find(|&at| !is_matched[at]) else { continue };
+            is_matched[found] = true;
+            (delivered, bytes_out) = (delivered + 1, bytes_out + packet.len);
             // If the node rebuilt and relayed a shred before it arrived, the time says nothing
             // about the delay of relaying.
+            let at = received.relayed[found].at;
             relay_waits.extend(duty.sent.filter(|&sent| sent <= at).map(|sent| at - sent));
         }
     }
     let wait = |slot: &Played| Some(*seen.completions.get(&slot.block)? - slot.last_needed);
     let is_held = |slot: &&Played| seen.hashes.get(&slot.block) == Some(&slot.hash);
     let lag = played.iter().map(|slot| slot.lateness).max().unwrap_or_default();
+    let is_misacknowledged = |played: &&Played| {
+        let mut acks = received.acks.iter().filter(|(slot, _)| *slot == played.block.slot);
+        let sets = settings.coding.sets(BLOCK_BYTES);
+        acks.clone().count() > MOST_ACKS
+            || acks.any(|(_, ack)| ack.has_all(sets)) != settings.acknowledge
+    };
     let blocks = played.len();
+    let copies = |bytes: usize| bytes as f64 / (blocks * BLOCK_BYTES) as f64;
     Trial {
         cpu_ms: seen.cpu_us as f64 / 1e3 / blocks as f64,
         max_rss_mb: seen.max_rss_bytes as f64 / 1e6,
         packets_in: played.iter().map(|slot| slot.packets).sum::<usize>() / blocks,
         packets_out: delivered / blocks,
+        copies_in: copies(played.iter().map(|slot| slot.bytes).sum()),
+        copies_out: copies(bytes_out),
+        acks: received.acks.len() as f64 / blocks as f64,
+        misacknowledged_blocks: played.iter().filter(is_misacknowledged).count(),
         served: received.served / blocks,
         relay_ms: Waits::of(relay_waits),
         complete_ms: Waits::of(played.iter().filter_map(wait).collect()),
@@ -227,30 +253,62 @@ fn judge(played: &[Played], seen: &Seen, mut received: Received) -> Trial {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_protocol::ValidatorIndex;
+    use kestrel_protocol::{Ack, ValidatorIndex};
 
     use super::*;
-    use crate::bench::generator::Duty;
+    use crate::bench::script::{Duty, Owed};
 
-    /// Judges a node that owed shred 7 to validators 1 and 2, sent `relayed`, and stored `stored`.
-    fn judged(relayed: &[(u64, u32)], stored: &[u8]) -> [usize; 3] {
+    /// Judges a node that owed shred 7 to each of `children`, did what `received` shows, and stored
+    /// `stored`.
+    fn trial(children: &[u32], received: Received, stored: &[u8]) -> Trial {
         let block = BlockRef { slot: Slot(0), id: Default::default() };
-        let children = vec![ValidatorIndex(1), ValidatorIndex(2)];
+        let packets = children.iter().map(|&to| Owed { shred: 7, to: ValidatorIndex(to), len: 1 });
         let played = Played {
             block,
             hash: blake3::hash(b"block"),
             packets: 1,
-            duties: vec![Duty { shred: 7, children, sent: None }],
+            bytes: 1,
+            duties: vec![Duty { packets: packets.collect(), sent: None }],
             last_needed: Time(0),
             lateness: Duration::ZERO,
         };
         let hashes = [(block, blake3::hash(stored))].into();
         let seen = Seen { completions: BTreeMap::new(), hashes, cpu_us: 0, max_rss_bytes: 0 };
-        let received = |&(shred, to)| Relayed { shred, to: ValidatorIndex(to), at: Time(0) };
-        let received =
-            Received { relayed: relayed.iter().map(received).collect(), ..Received::default() };
-        let trial = judge(&[played], &seen, received);
+        judge(&Settings::default(), &[played], &seen, received)
+    }
+
+    fn received(relayed: &[(u64, u32)]) -> Received {
+        let relayed = relayed.iter().map(|&(shred, to)| Relayed {
+            shred,
+            to: ValidatorIndex(to),
+            at: Time(0),
+        });
+        Received { relayed: relayed.collect(), ..Received::default() }
+    }
+
+    /// Judges a node that owed shred 7 to validators 1 and 2, sent `relayed`, and stored `stored`.
+    fn judged(relayed: &[(u64, u32)], stored: &[u8]) -> [usize; 3] {
+        let trial = trial(&[1, 2], received(relayed), stored);
         [trial.failed_blocks, trial.unrelayed, trial.wrong_packets]
+    }
+
+    #[test]
+    fn a_child_that_is_owed_two_copies_must_get_exactly_two() {
+        for (copies, faults) in [(1, [1, 0]), (2, [0, 0]), (3, [0, 1])] {
+            let trial = trial(&[1, 1], received(&vec![(7, 1); copies]), b"block");
+            assert_eq!([trial.unrelayed, trial.wrong_packets], faults);
+        }
+    }
+
+    #[test]
+    fn a_node_must_acknowledge_the_whole_block_and_at_most_ten_times() {
+        let sets = Settings::default().coding.sets(BLOCK_BYTES) as u16;
+        let is_right = |sets, times| {
+            let acks = vec![(Slot(0), Ack::new(0..sets)); times];
+            trial(&[], Received { acks, ..Received::default() }, b"block").is_right()
+        };
+        assert!(is_right(sets, 1) && is_right(sets, 10));
+        assert!(!is_right(sets, 0) && !is_right(sets, 11) && !is_right(sets - 1, 1));
     }
 
     #[test]

@@ -42,6 +42,7 @@ enum Fact {
     Missing(Slot),
     Invalid(Slot),
     Equivocation(Slot),
+    FirstWave(Slot),
     Sent(Slot),
 }
 
@@ -55,6 +56,7 @@ impl Fact {
             RecordEvent::Missing { slot } => Self::Missing(slot),
             RecordEvent::Invalid { slot } => Self::Invalid(slot),
             RecordEvent::Equivocation { slot, .. } => Self::Equivocation(slot),
+            RecordEvent::FirstWave { slot, .. } => Self::FirstWave(slot),
             RecordEvent::Sent { slot } => Self::Sent(slot),
             _ => return None,
         })

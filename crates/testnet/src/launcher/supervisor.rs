@@ -174,7 +174,7 @@ impl NodeSupervisor {
             Step::Cue(Cue::SetRoot(root)) => self.call(|consensus| consensus.set_root(root)),
             Step::Cue(Cue::Publish(slot)) => {
                 // The node's adversary sends a broken block by itself.
-                if self.run.script.slot(slot).is_some_and(|slot| !slot.is_broken()) {
+                if self.run.script.slot(slot).is_some_and(|slot| slot.is_published()) {
                     self.call(|consensus| consensus.publish(slot));
                 }
             }

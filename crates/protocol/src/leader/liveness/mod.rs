@@ -1,117 +1,91 @@
-//! Scouting this node's own slots: from a second before each until a resend would come too late,
-//! the validators are probed, and the slot's [`SlotRoutes`] is kept up to date.
+//! Watching the validators around this node's own slots.
+//!
+//! Watching begins four seconds ahead, which is long enough to tell a silent address from an unlucky
+//! one. It is close from shortly before the slot until the last later wave has been planned.
 
-mod probes;
-mod shortcut;
-mod slot_routes;
+pub(super) mod probes;
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_shred::{SecretKey, Slot};
+use kestrel_shred::Slot;
 
+use self::probes::{Probes, Watch};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::leader::liveness::probes::{Probes, SUSPECT_AFTER};
-use crate::leader::liveness::slot_routes::SlotRoutes;
-use crate::relay::maps::RelayMaps;
-use crate::time::{SlotClock, Time, ms};
+use crate::time::{Time, ms};
 
+/// How often probes are sent while any slot is being watched.
 const PERIOD: Duration = ms(20);
 
-fn watch(clock: &SlotClock, slot: Slot) -> Range<Time> {
-    clock.start(slot) - ms(1000)..clock.end(slot) + ms(700)
-}
+const WATCH_BEFORE_SLOT: Duration = ms(4000);
+const CLOSE_WATCH_BEFORE_SLOT: Duration = ms(1000);
+const WATCH_AFTER_SLOT: Duration = ms(600);
 
-pub(crate) struct LivenessMonitor {
-    pub(crate) wake_at: Time,
+pub(super) struct LivenessMonitor {
+    wake_at: Time,
     /// The first slot whose leader has not been looked up.
     next: Slot,
     /// This node's slots that are being watched.
-    slot_routes: BTreeMap<Slot, SlotRoutes>,
-    pub(crate) probes: Probes,
+    watched: BTreeSet<Slot>,
+    pub(super) probes: Probes,
 }
 
 impl LivenessMonitor {
-    pub(crate) fn new(env: &Env) -> Self {
-        Self {
-            wake_at: if env.cluster.settings().relay_maps { env.now } else { Time::NEVER },
-            next: Slot(0),
-            slot_routes: BTreeMap::new(),
-            probes: Probes::default(),
-        }
+    pub(super) fn new(env: &Env, challenge_key: [u8; 16]) -> Self {
+        let probes = Probes::new(challenge_key);
+        Self { wake_at: env.now, next: Slot(0), watched: BTreeSet::new(), probes }
     }
 
-    /// What is known about `slot`, if it is being watched.
-    pub(crate) fn routes(&self, slot: Slot) -> Option<&SlotRoutes> {
-        self.slot_routes.get(&slot)
+    pub(super) fn wake_at(&self) -> Time {
+        self.wake_at
+    }
+
+    /// This node's slots that are near enough to be watched, in order.
+    pub(super) fn watched(&self) -> impl Iterator<Item = Slot> {
+        self.watched.iter().copied()
     }
 
     /// Starts watching one of this node's slots, if it is not watched yet.
-    pub(crate) fn start(&mut self, env: &Env, out: &mut Outputs, slot: Slot) {
-        if env.cluster.settings().relay_maps && !self.slot_routes.contains_key(&slot) {
-            let routes = SlotRoutes::new(env, slot);
-            routes.watch(env, out, &mut self.probes);
-            self.slot_routes.insert(slot, routes);
+    pub(super) fn watch(&mut self, env: &Env, slot: Slot) {
+        if env.cluster.settings().relay_maps && self.watched.insert(slot) {
             self.wake_at = self.wake_at.min(env.now);
         }
     }
 
     /// Looks at the slots from `first` on again, since a new epoch governs them.
-    pub(crate) fn reschedule(&mut self, first: Slot) {
-        self.next = self.next.min(first);
-        self.slot_routes.retain(|&slot, _| slot < first);
+    pub(super) fn reschedule(&mut self, now: Time, first: Slot) {
+        (self.next, self.wake_at) = (self.next.min(first), now);
+        self.watched.retain(|&slot| slot < first);
     }
 
     /// Goes on from the slot that is running, since the wall clock has stepped.
-    pub(crate) fn follow_clock(&mut self, env: &Env) {
-        let (now, clock) = (env.now, env.clock());
-        self.next = self.next.min(clock.next_after(now));
-        self.slot_routes.retain(|&slot, _| now >= clock.live(slot).start);
-        if self.slot_routes.is_empty() {
-            self.probes.stop();
-        }
-        if env.cluster.settings().relay_maps {
-            self.wake_at = self.wake_at.min(now);
-        }
+    pub(super) fn follow_clock(&mut self, env: &Env) {
+        self.reschedule(env.now, env.clock().next_after(env.now));
     }
 
-    /// Returns the slots whose recent sets must be sent again.
-    pub(crate) fn tick(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        key: &SecretKey,
-        maps: &mut RelayMaps,
-    ) -> Vec<Slot> {
+    pub(super) fn tick(&mut self, env: &Env, out: &mut Outputs) {
         let (now, clock) = (env.now, env.clock());
-        let watching = !self.slot_routes.is_empty();
-        self.slot_routes.retain(|&slot, _| now < watch(&clock, slot).end);
-        // After a pause, what was learnt before it says nothing.
-        if watching && (self.slot_routes.is_empty() || now > self.wake_at + SUSPECT_AFTER) {
-            self.probes.stop();
-            for routes in self.slot_routes.values() {
-                routes.watch(env, out, &mut self.probes);
-            }
-        }
+        self.watched.retain(|&slot| now < clock.end(slot) + WATCH_AFTER_SLOT);
         self.next = self.next.max(clock.slot_at(now).unwrap_or_default());
-        while now >= watch(&clock, self.next).start {
+        while now + WATCH_BEFORE_SLOT >= clock.start(self.next) {
             if !env.is_idle() && env.signer(self.next) == Ok(env.public_key) {
-                self.start(env, out, self.next);
+                self.watch(env, self.next);
             }
             self.next = self.next.next();
         }
-        if self.slot_routes.is_empty() {
-            self.wake_at = watch(&clock, self.next).start;
-            return Vec::new();
+        self.wake_at = match self.watched.is_empty() {
+            true => clock.start(self.next) - WATCH_BEFORE_SLOT,
+            false => now + PERIOD,
+        };
+        let watched = Vec::from_iter(self.watched());
+        let same_epoch =
+            |a: &Slot, b: &Slot| std::ptr::eq(env.cluster.epoch(*a), env.cluster.epoch(*b));
+        for slots in watched.chunk_by(same_epoch) {
+            let is_close = |&slot: &Slot| now + CLOSE_WATCH_BEFORE_SLOT >= clock.start(slot);
+            let wants_reports = slots.iter().any(|&slot| now < clock.start(slot));
+            let watch = Watch { slot: slots[0], is_close: is_close(&slots[0]), wants_reports };
+            self.probes.send_due(env, out, watch);
         }
-        self.wake_at = now + PERIOD;
-        self.probes.send_due(env, out);
-        let alarmed = self.slot_routes.iter_mut().filter_map(|(&slot, routes)| {
-            routes.review(env, out, key, maps, &mut self.probes);
-            routes.announce(env, out).then_some(slot)
-        });
-        alarmed.collect()
     }
 }

@@ -1,102 +1,117 @@
-//! The unit of a leader's sending: some sets, and the trees to send them down.
+//! The unit of a leader's sending: a run of indices from each of some sets, and where they go.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{CodedSet, Slot};
+use kestrel_shred::CodedSet;
 
+use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::rate_limiter::Rate;
-use crate::relay::send_down;
-use crate::tree::SlotTrees;
-use crate::tree::duty::{self, ONE};
-use crate::wire::relay_map::{RelayMap, RelayMapId};
+use crate::rate_limiter::RateLimiter;
+use crate::relay::forward::packets_owed;
+use crate::time::{Time, ms};
+use crate::tree::WaveTrees;
+use crate::wire::packet::{Body, Route};
+use crate::wire::relay_map::RelayMapId;
 
-/// How many sets' shreds are mixed on the leader's link, when there are that many to send.
-pub(crate) const MIXED_SETS: usize = 8;
+/// The shreds that may leave at once, ahead of the pace: a full set and a short one.
+const BURST_SHREDS: u32 = 320;
 
-/// A slot's trees under one relay map, and how fast they can carry shreds.
+/// Consecutive indices of one set. After the set's last index they go on from 0.
 #[derive(Clone)]
-pub(crate) struct Trees {
-    pub(crate) map_id: RelayMapId,
-    pub(crate) slot_trees: Arc<SlotTrees>,
-    pub(crate) pace: Rate,
+pub(super) struct Run {
+    pub set: Arc<CodedSet>,
+    pub first: usize,
+    pub count: usize,
 }
 
-impl Trees {
-    pub(crate) fn new(env: &Env, slot: Slot, number: RelayMapId, map: &RelayMap) -> Self {
-        let slot_trees = env.compute.slot_trees(&env.cluster, slot, map);
-        let full_blocks = Rate(duty::stream_bits_per_slot(&env.cluster))
-            .times(1.0 / env.clock().slot_len.as_secs_f64());
-        let members = env.cluster.epoch(slot).members().iter().enumerate();
-        let limits = members.filter(|(_, member)| member.link_mbit > 0).map(|(rank, member)| {
-            let copies = (slot_trees.duty().load(rank) as f64 / ONE as f64).max(1.0);
-            Rate::mbit(member.link_mbit.into()).times(0.9 / copies)
-        });
-        // As fast as the tightest link allows, but one slow node must not hold up the chain.
-        let fastest = full_blocks.times(2.0).max(Rate::mbit(1000));
-        let pace = limits.fold(fastest, Rate::min).max(full_blocks.times(1.25));
-        Self { map_id: number, slot_trees, pace }
+#[derive(Clone)]
+pub(super) enum Destination {
+    /// Each shred goes to the head of its own tree.
+    Trees(RelayMapId, Arc<WaveTrees>),
+    /// The shreds go straight to one validator, which sends them no further.
+    Validator(ValidatorIndex),
+}
+
+/// How fast a batch may leave.
+pub(super) struct Pacing<'a> {
+    /// Each shred that starts a tree is charged to this, since everyone downstream must carry it.
+    pub limiter: &'a mut RateLimiter,
+    pub time_per_shred: Duration,
+    /// How long a queue the batch may build on the leader's own link.
+    pub backlog: Duration,
+}
+
+impl Pacing<'_> {
+    /// Sends batches in order. Returns when to go on, unless they have all been sent.
+    pub(super) fn send(
+        mut self,
+        env: &Env,
+        out: &mut Outputs,
+        batches: &mut VecDeque<SendBatch>,
+    ) -> Option<Time> {
+        while let Some(batch) = batches.front_mut() {
+            if let Some(go_on) = batch.send(env, out, &mut self) {
+                return Some(go_on);
+            }
+            batches.pop_front();
+        }
+        None
     }
 }
 
-/// Consecutive sets that are sent together.
-pub(crate) type Group = Vec<Arc<CodedSet>>;
-
-/// One sending of one group. It goes index by index, which spreads a run of losses over all the
-/// sets. If they share their trees, it also lets every relay hand them to the kernel at once.
-pub(crate) struct SendBatch {
-    pub(crate) group: Group,
-    pub(crate) trees: Trees,
-    /// The indices that have been sent.
+/// A batch goes index by index, which spreads a run of losses over all its sets. If they share their
+/// trees, it also lets every relay hand them to the kernel at once. Second copies follow the first.
+pub(super) struct SendBatch {
+    runs: Vec<Run>,
+    destination: Destination,
+    /// The length of the longest run.
+    rows: usize,
+    /// How many rows have been sent, and how many are to be, counting second copies.
     sent: usize,
+    to_send: usize,
 }
 
 impl SendBatch {
-    pub(crate) fn new(group: Group, trees: &Trees) -> Self {
-        Self { group, trees: trees.clone(), sent: 0 }
+    pub(super) fn new(runs: Vec<Run>, destination: Destination, is_twice: bool) -> Self {
+        let rows = runs.iter().map(|run| run.count).max().unwrap_or(0);
+        Self { runs, destination, rows, sent: 0, to_send: if is_twice { 2 * rows } else { rows } }
     }
 
-    pub(crate) fn restarted(&self) -> Self {
-        Self::new(self.group.clone(), &self.trees)
-    }
-
-    pub(crate) fn sets(&self) -> usize {
-        self.group.len()
-    }
-
-    pub(crate) fn packets(&self) -> usize {
-        self.group.iter().map(|coded| coded.header().shape.total()).sum()
-    }
-
-    /// The share that has been sent. A group's first set is its longest.
-    pub(crate) fn progress(&self) -> f64 {
-        self.sent as f64 / self.group[0].header().shape.total() as f64
-    }
-
-    /// The sets that have a shred at the next index.
-    pub(crate) fn unsent(&self) -> impl Iterator<Item = &Arc<CodedSet>> {
-        self.group.iter().filter(|coded| self.sent < coded.header().shape.total())
-    }
-
-    pub(crate) fn is_done(&self) -> bool {
-        self.unsent().next().is_none()
-    }
-
-    pub(crate) fn send_next(&mut self, env: &Env, out: &mut Outputs) {
-        let (index, leader) = (self.sent as u8, self.trees.slot_trees.leader());
-        for coded in self.unsent() {
-            let tree = self.trees.slot_trees.tree(coded.header().number, index);
-            send_down(env, out, &tree, leader, self.trees.map_id, &coded.shred(index));
+    /// Sends as much as `pacing` allows. Returns when to go on, unless it has all been sent.
+    fn send(&mut self, env: &Env, out: &mut Outputs, pacing: &mut Pacing) -> Option<Time> {
+        let burst = pacing.time_per_shred * BURST_SHREDS;
+        while self.sent < self.to_send {
+            if out.link().backlog(env.now) > pacing.backlog {
+                return Some(out.link().drains_to(pacing.backlog - ms(2)));
+            }
+            let row = self.sent % self.rows;
+            let runs = self.runs.iter().filter(|run| row < run.count);
+            // A second copy stops at the head, and so is no burden downstream.
+            let cost = pacing.time_per_shred * runs.clone().count() as u32;
+            if self.sent < self.rows && !pacing.limiter.admit(env.now, cost, burst) {
+                return Some(pacing.limiter.drains_to(burst * 3 / 4));
+            }
+            runs.for_each(|run| self.destination.send(env, out, run, row));
+            self.sent += 1;
         }
-        self.sent += 1;
+        None
     }
 }
 
-#[derive(Clone)]
-pub(crate) struct Shortcut {
-    pub(crate) trees: Trees,
-    /// Sets sent longer than this before the block's end arrive soon enough without it.
-    pub(crate) gain: Duration,
+impl Destination {
+    fn send(&self, env: &Env, out: &mut Outputs, run: &Run, row: usize) {
+        let shred = run.set.shred(((run.first + row) % run.set.header().shape.total()) as u8);
+        match self {
+            Self::Trees(id, trees) => {
+                let owed = packets_owed(env.cluster.settings(), trees, *id, trees.leader(), &shred);
+                owed.for_each(|(head, body)| out.send(env, head, body));
+            }
+            Self::Validator(to) => {
+                out.send_bulk(env, *to, Body::Shred(Route::Pushed, shred.into()))
+            }
+        }
+    }
 }

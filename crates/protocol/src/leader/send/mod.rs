@@ -1,5 +1,8 @@
-//! Sending a block's signed sets to the heads of their trees, at a pace that the links can carry.
+//! Putting a leader's packets on its link: the announcement of each wave's map, and its shreds.
 
-pub(crate) mod batch;
-pub(crate) mod queue;
-mod second_copies;
+pub(super) mod ancestor_wave;
+pub(super) mod announcement;
+pub(super) mod batch;
+pub(super) mod first_wave;
+pub(super) mod later_waves;
+pub(super) mod spare_capacity;

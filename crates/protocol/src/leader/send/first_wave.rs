@@ -1,0 +1,182 @@
+//! The first wave: each set goes out as soon as it is signed, with only as many shreds as the relay
+//! map says (L2).
+//!
+//! The block's last sets decide how long everyone waits. When the block ends they are given more
+//! shreds, so that a leaf need not wait for its slowest paths, nor for shreds that relays rebuild.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{CodedSet, Shape, Slot};
+
+use super::announcement::Announcement;
+use super::batch::{Destination, Pacing, Run, SendBatch};
+use crate::cluster::epoch::weighted_quantile;
+use crate::io::action::Event;
+use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::leader::routing::FirstWavePlan;
+use crate::leader::routing::rate::MEAN_PACKET_BYTES;
+use crate::rate_limiter::{Rate, RateLimiter};
+use crate::time::{Time, ms};
+use crate::tree::WaveTrees;
+use crate::tree::duty::ONE;
+use crate::tree::pace::{self, USABLE_SHARE};
+use crate::tree::summary::FirstWaveSummary;
+use crate::wire::packet::MAX_DATAGRAM_BYTES;
+use crate::wire::relay_map::RelayMapId;
+
+/// How long a queue the first wave may build on the link. It is longer than relaying may.
+const BACKLOG: Duration = ms(30);
+
+/// Second copies are left out while they would hold up waiting sets by more than this.
+const LONGEST_DELAY_FOR_SECOND_COPIES: Duration = ms(10);
+
+/// The last sets get as many extra shreds as they had spare ones, and at least this share of the data.
+const LEAST_TAIL_EXTRA: f64 = 0.2;
+
+/// One part in this many of the duty may be with links that are slower than the pace.
+const DUTY_THAT_MAY_QUEUE: u128 = 5;
+
+/// A set that has been sent.
+pub(in crate::leader) struct SentSet {
+    pub coded: Arc<CodedSet>,
+    /// How many of its indices have been sent, from 0 on, counting those that went round again.
+    pub indices_sent: usize,
+    sent_at: Time,
+}
+
+/// Holds one block's sets.
+pub(in crate::leader) struct FirstWave {
+    id: RelayMapId,
+    trees: Arc<WaveTrees>,
+    announcement: Option<Announcement>,
+    twice_to_head: bool,
+    loss: f64,
+    time_per_shred: Duration,
+    batches: VecDeque<SendBatch>,
+    sets: Vec<SentSet>,
+}
+
+impl FirstWave {
+    /// A wave under `plan`, whose map has `id` and is announced by `announcement`.
+    pub(in crate::leader) fn new(
+        env: &Env,
+        slot: Slot,
+        id: RelayMapId,
+        plan: &FirstWavePlan,
+        announcement: Option<Announcement>,
+    ) -> Self {
+        let trees = env.compute.trees(&env.cluster, slot, id, &plan.map);
+        Self {
+            id,
+            announcement,
+            twice_to_head: plan.twice_to_head,
+            loss: plan.loss.unwrap_or(0.0),
+            time_per_shred: fastest_pace(env, slot, &trees).time_for(MEAN_PACKET_BYTES),
+            trees,
+            batches: VecDeque::new(),
+            sets: Vec::new(),
+        }
+    }
+
+    /// Tells the client the wave's rate and zones.
+    pub(in crate::leader) fn report(&self, env: &Env, out: &mut Outputs) {
+        out.note_first_wave(env, &self.trees);
+        out.emit(Event::FirstWave(FirstWaveSummary::new(&env.cluster, &self.trees, env.me)));
+    }
+
+    /// Queues newly signed sets, behind which the leader has the bytes for `waiting` more.
+    pub(in crate::leader) fn push(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        sets: &[Arc<CodedSet>],
+        waiting: usize,
+    ) {
+        let planned = usize::from(self.trees.shape().shreds_per_set);
+        // If the leader's own link is what holds the block up, recovery shreds make up for the first
+        // hop's losses in less time than second copies do.
+        let two_copies = 2 * env.link_rate.time_for(MAX_DATAGRAM_BYTES);
+        let delay = two_copies.saturating_sub(self.time_per_shred) * (waiting * planned) as u32;
+        let is_twice = self.twice_to_head && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
+        let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };
+
+        let runs = Vec::from_iter(sets.iter().map(|set| {
+            let certain = self.trees.first_wave_indices(set.header()).count();
+            let count = ((certain as f64 * make_up) as usize).min(set.header().shape.total());
+            self.sets.push(SentSet { coded: set.clone(), indices_sent: count, sent_at: env.now });
+            Run { set: set.clone(), first: 0, count }
+        }));
+        self.queue(out, runs, is_twice);
+        if sets.last().is_some_and(|set| set.header().last) {
+            self.queue_tail(env, out);
+        }
+    }
+
+    fn queue_tail(&mut self, env: &Env, out: &mut Outputs) {
+        let tail = ms(env.cluster.settings().tail_ms.into());
+        let recent = self.sets.iter_mut().rev().take_while(|set| env.now < set.sent_at + tail);
+        let runs = Vec::from_iter(recent.map(|set| {
+            let (shape, first) = (set.coded.header().shape, set.indices_sent);
+            let count = tail_extra(shape, first);
+            set.indices_sent += count;
+            Run { set: set.coded.clone(), first, count }
+        }));
+        self.queue(out, runs, false);
+    }
+
+    fn queue(&mut self, out: &mut Outputs, runs: Vec<Run>, is_twice: bool) {
+        out.count_many(Counter::FirstWaveShreds, runs.iter().map(|run| run.count).sum());
+        let destination = Destination::Trees(self.id, self.trees.clone());
+        self.batches.push_back(SendBatch::new(runs, destination, is_twice));
+    }
+
+    /// Sends the announcement and then the queued sets. Returns when to go on, if any are left.
+    pub(in crate::leader) fn send(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        limiter: &mut RateLimiter,
+    ) -> Option<Time> {
+        if let Some(go_on) = self.announcement.as_mut().and_then(|it| it.send(env, out)) {
+            return Some(go_on);
+        }
+        Pacing { limiter, time_per_shred: self.time_per_shred, backlog: BACKLOG }.send(
+            env,
+            out,
+            &mut self.batches,
+        )
+    }
+
+    /// Hands over the sets, for the later waves.
+    pub(in crate::leader) fn take_sets(&mut self) -> Vec<SentSet> {
+        std::mem::take(&mut self.sets)
+    }
+}
+
+/// How many more shreds one of a block's last sets is given, after `sent` have been.
+pub(in crate::leader) fn tail_extra(shape: Shape, sent: usize) -> usize {
+    let least = (shape.data() as f64 * LEAST_TAIL_EXTRA) as usize;
+    sent.saturating_sub(shape.data()).max(least).min(shape.total() - sent)
+}
+
+/// As fast as the declared links carry nearly all of the duty. The few tighter ones queue what they
+/// owe, and the code covers for them. Slow validators must not hold up the chain, so the pace is
+/// always enough for full blocks if the common link is.
+fn fastest_pace(env: &Env, slot: Slot, trees: &WaveTrees) -> Rate {
+    let (cluster, load) = (&env.cluster, &trees.duty().load);
+    let limits = cluster.epoch(slot).members().iter().zip(load).map(|(member, &load)| {
+        let link =
+            Rate::mbit(if member.link_mbit == 0 { u32::MAX } else { member.link_mbit }.into());
+        (link.times(1.0 / (load as f64 / ONE as f64).max(1.0)), load)
+    });
+    let carried = weighted_quantile(limits, DUTY_THAT_MAY_QUEUE).expect("an epoch has members");
+    let sets = cluster.settings().coding.sets(cluster.max_block_bytes());
+    let bits = 8 * sets * usize::from(trees.shape().shreds_per_set) * MEAN_PACKET_BYTES;
+    let full_blocks = Rate(bits as u64).times(1.25 / env.clock().slot_len.as_secs_f64());
+    let fastest = pace::common_link(cluster, slot).times(USABLE_SHARE);
+    carried.max(full_blocks).min(fastest)
+}

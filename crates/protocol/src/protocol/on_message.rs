@@ -1,0 +1,150 @@
+//! The way of an authentic message to the part that it is for, and of the store's answers to peers.
+
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::chain::forks::Trace;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::feedback::landmarks::LANDMARK_CHALLENGE;
+use crate::ingest::parked::Awaited;
+use crate::io::outcome::DropReason;
+use crate::io::query::{Answer, Found};
+use crate::protocol::Protocol;
+use crate::readiness::survey;
+use crate::repair::server::Servable;
+use crate::repair::wants::Reason;
+use crate::time::{Time, ms};
+use crate::wire::feedback::Report;
+use crate::wire::freshness;
+use crate::wire::message::{Message, Probe};
+use crate::wire::nonce::Nonce;
+
+/// How long repair tries to fetch a block that only a peer's tip has named.
+const HINT_LIFETIME: std::time::Duration = ms(5000);
+
+impl Protocol {
+    pub(super) fn handle_message(
+        &mut self,
+        from: ValidatorIndex,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let (env, out) = (&self.env, &mut self.out);
+        let message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
+        match freshness::from_wire(message, env.clock().wall) {
+            Message::Probe(nonce, Probe { challenge, report_for }) => {
+                self.server.admit_probe(env, from, nonce)?;
+                let answer = Message::Alive(nonce, challenge, report_for.map(|it| self.report(it)));
+                self.out.send_message(&self.env, from, &answer);
+            }
+            Message::Alive(nonce, LANDMARK_CHALLENGE, _) => {
+                self.landmarks.answered(env.now, from, nonce)
+            }
+            Message::Alive(nonce, challenge, report) => {
+                let is_new =
+                    self.leader.probes().answered(env.now, from, (nonce, challenge), report);
+                is_new.then_some(()).ok_or(DropReason::Unsolicited)?
+            }
+            Message::Ack(slot, ack) => self.leader.handle_ack(from, slot, ack)?,
+            Message::RelayMap(part) => {
+                let awaited = Awaited::RelayMap(part.slot, part.id);
+                if self.relay_maps.learn(env, out, &mut self.signatures, from, part)? {
+                    self.to_handle_again.extend(self.parked.release(awaited));
+                }
+            }
+            Message::Request(nonce, request) => {
+                let is_ready = self.readiness(self.env.now).is_ok();
+                let Self { assembly, forks, equivocations, .. } = self;
+                let (wants, relay_maps) = (self.repair.wants(), &self.relay_maps);
+                let held = Servable { assembly, forks, wants, equivocations, relay_maps, is_ready };
+                self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
+            }
+            Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
+            Message::Headers(nonce, headers) => {
+                self.repair.got_headers(env, from, nonce, headers)?
+            }
+            Message::Tip(nonce, tip, is_ready) => self.handle_tip(from, nonce, tip, is_ready)?,
+        }
+        Ok(())
+    }
+
+    /// What this node has observed, for a leader of the epoch that governs `slot`.
+    fn report(&self, slot: Slot) -> Report {
+        let (now, epoch) = (self.env.now, self.env.cluster.epoch(slot));
+        Report {
+            position: self.landmarks.position(&self.env, epoch),
+            delivery_percent: self.deliveries.percent(now),
+            declines_waves: false,
+            suspects: self.deliveries.suspects(now, epoch),
+        }
+    }
+
+    fn handle_tip(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        tip: Option<BlockRef>,
+        is_ready: bool,
+    ) -> Result<(), DropReason> {
+        let (now, clock) = (self.env.now, self.env.clock());
+        let own = self.forks.tip_up_to(clock.latest_live(now));
+        let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
+        // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
+        let has_lost = tip.is_some_and(|tip| self.forks.trace(tip) == Trace::Lost);
+        let tip_slot = if has_lost { tip_slot.min(own_slot) } else { tip_slot };
+        if self.status_poller.answered(from, nonce) {
+            self.readiness.note_poll(&mut self.out, now, tip_slot, own_slot);
+            self.repair.timed(from, now - nonce.time());
+        } else {
+            let answer = survey::Answer { tip: tip_slot, is_ready };
+            let is_first = self.readiness.note_answer(from, nonce, answer);
+            if !is_first.ok_or(DropReason::Unsolicited)? {
+                return Ok(());
+            }
+            // Surveys favour the large validators, so repair learns of peers from them only when
+            // it is in a hurry. Otherwise every node would come to ask the same few.
+            if self.readiness(now).is_err() {
+                self.repair.timed(from, now - nonce.time());
+            }
+            self.update_readiness();
+        }
+        if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
+            self.server.show_rival(&mut self.out, from, tip);
+        }
+        let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
+        if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
+            self.repair.want_chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
+            self.repair.schedule_round(now);
+        }
+        Ok(())
+    }
+
+    /// Whether the store may hold another version of `block`'s slot, for which there is no proof.
+    fn may_hold_rival_of(&self, block: BlockRef) -> bool {
+        let is_held = self.forks.holds(block) || self.forks.root() == Some(block);
+        !is_held && self.is_stored(block.slot) && !self.equivocations.has(block.slot)
+    }
+
+    /// Handles the answer to an [`Action::Query`](crate::Action::Query).
+    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
+        self.env.now = now;
+        if !matches!(answer.found, Found::Ancestor(..)) {
+            self.server.handle_answer(&answer);
+        }
+        match answer.found {
+            Found::Ancestor(slot, sets) => self.leader.ancestor_read(now, slot, sets),
+            Found::Reply(bodies) => {
+                bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
+            }
+            // The packet has had its outcome counted, and a forgery is charged to the peer.
+            Found::Conflict(Some(proof)) => {
+                _ = self.equivocations.consider(
+                    &self.env,
+                    &mut self.out,
+                    &mut self.signatures,
+                    answer.peer,
+                    proof,
+                )
+            }
+            Found::Conflict(None) => {}
+        }
+    }
+}

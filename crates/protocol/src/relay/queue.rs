@@ -1,0 +1,152 @@
+//! The shreds of one wave that wait for their turn on this node's link.
+//!
+//! Two rules keep a leader from spoiling any slot but its own. The link goes first to the running
+//! slot's first wave, then to the end of the previous one, and last to everything else. And a slot's
+//! shreds may reach a leaf no faster than its link can take them. No single relay sees that rate,
+//! but each knows its share of a leaf's shreds, and so holds itself to that share of the rate.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kestrel_shred::{BareShred, Slot, VerifiedShred};
+
+use super::forward::packets_owed;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::rate_limiter::RateLimiter;
+use crate::time::{Time, ms};
+use crate::tree::duty::ONE;
+use crate::tree::{WaveTrees, pace};
+use crate::wire::packet::MAX_DATAGRAM_BYTES;
+use crate::wire::relay_map::RelayMapId;
+
+/// How long a queue each kind of traffic may build on the link. A longer one is a higher priority.
+const RUNNING_SLOT_BACKLOG: Duration = ms(25);
+const PREVIOUS_SLOT_BACKLOG: Duration = ms(15);
+pub(crate) const SPARE_CAPACITY_BACKLOG: Duration = ms(4);
+
+/// An honest first wave has reached every relay this long after its slot.
+const FIRST_WAVE_TRAVEL_TIME: Duration = ms(300);
+
+/// How far a slot's shreds may run ahead of its rate.
+const INFLOW_BURST: Duration = ms(100);
+
+/// What a shred counts for at most. Otherwise one rare duty would hold up a relay's common ones.
+const LARGEST_INFLOW_COST: Duration = ms(50);
+
+/// The most shreds that wait, and for how long. Older ones would come too late to be of use. There is
+/// room for all that were parked, since those come at once when their relay map does.
+const MAX_WAITING: usize = 8192;
+const LONGEST_WAIT: Duration = ms(700);
+
+struct Waiting {
+    shred: VerifiedShred,
+    since: Time,
+    /// It was rebuilt here, with many others, and may leave after the shreds that are passing through.
+    is_rebuilt: bool,
+    /// How many of its packets have been sent.
+    sent: usize,
+}
+
+/// A wave, as one node sees it.
+#[derive(Clone, Copy)]
+pub(super) struct Wave<'a> {
+    pub(super) slot: Slot,
+    pub(super) id: RelayMapId,
+    pub(super) trees: &'a WaveTrees,
+    pub(super) me: ValidatorIndex,
+}
+
+#[derive(Default)]
+pub(super) struct RelayQueue {
+    waiting: VecDeque<Waiting>,
+}
+
+impl RelayQueue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub(super) fn push(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        shred: VerifiedShred,
+        is_rebuilt: bool,
+    ) {
+        if self.waiting.len() == MAX_WAITING {
+            return out.count(Counter::UnrelayedShreds);
+        }
+        self.waiting.push_back(Waiting { shred, since: env.now, is_rebuilt, sent: 0 });
+    }
+
+    /// Sends what the link and the slot's `inflow` allow. Returns when to go on.
+    pub(super) fn send_due(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        wave: Wave,
+        inflow: &mut RateLimiter,
+    ) -> Time {
+        while self.waiting.pop_front_if(|oldest| env.now > oldest.since + LONGEST_WAIT).is_some() {
+            out.count(Counter::UnrelayedShreds);
+        }
+        let backlog = wave.allowed_backlog(env);
+        while let Some(Waiting { shred, is_rebuilt, sent, .. }) = self.waiting.front_mut() {
+            if *sent == 0 && inflow.backlog(env.now) > INFLOW_BURST {
+                return inflow.drains_to(INFLOW_BURST);
+            }
+            let owed = packets_owed(env.cluster.settings(), wave.trees, wave.id, wave.me, shred);
+            for (child, body) in owed.skip(*sent) {
+                if out.link().backlog(env.now) > backlog {
+                    return out.link().drains_to(backlog / 2);
+                }
+                if *sent == 0 {
+                    inflow.charge(env.now, wave.inflow_cost(env, shred));
+                }
+                match *is_rebuilt || wave.id.is_later_wave() {
+                    true => out.send_bulk(env, child, body),
+                    false => out.send(env, child, body),
+                }
+                *sent += 1;
+            }
+            self.waiting.pop_front();
+        }
+        Time::NEVER
+    }
+}
+
+impl Wave<'_> {
+    fn allowed_backlog(&self, env: &Env) -> Duration {
+        let end = env.clock().end(self.slot);
+        if self.id.is_later_wave() || env.now >= end + FIRST_WAVE_TRAVEL_TIME {
+            SPARE_CAPACITY_BACKLOG
+        } else if env.now >= end {
+            PREVIOUS_SLOT_BACKLOG
+        } else {
+            RUNNING_SLOT_BACKLOG
+        }
+    }
+
+    /// How long a leaf's link is busy with this slot, if every relay does as much as this node does
+    /// by relaying `shred`.
+    fn inflow_cost(&self, env: &Env, shred: &VerifiedShred) -> Duration {
+        let (duty, cluster) = (self.trees.duty(), &env.cluster);
+        let rank = cluster.epoch(self.slot).rank(self.me).expect("only members have duty");
+        let is_head =
+            self.trees.tree(shred.signed_header().number, shred.index()).head() == self.me;
+        let (chance, audience) = match is_head {
+            true => (duty.head_chance[rank], duty.share_served_by_heads()),
+            false => (duty.relay_chance[rank], 1.0),
+        };
+        let rate = match env.now < env.clock().end(self.slot) {
+            true => pace::common_link(cluster, self.slot),
+            false => pace::spare_rate(cluster, self.slot),
+        };
+        let bytes = if self.id.is_later_wave() { MAX_DATAGRAM_BYTES } else { BareShred::BYTES };
+        let seconds = rate.time_for(bytes).as_secs_f64() * audience * ONE as f64 / chance as f64;
+        Duration::from_secs_f64(seconds.min(LARGEST_INFLOW_COST.as_secs_f64()))
+    }
+}

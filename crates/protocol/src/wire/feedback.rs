@@ -1,0 +1,180 @@
+//! What validators tell a leader: a [`Report`] before its slot, and an [`Ack`] during it.
+//!
+//! Both are claims. A leader weighs reports against each other, and an acknowledgement can only
+//! stop shreds from being sent to the node that gave it.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+
+use crate::wire::packet::Route;
+
+/// How many validators serve as landmarks, from which all others measure their distance.
+pub const LANDMARKS: usize = 32;
+
+/// Where a node is: its round trip to each of the epoch's landmarks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position(pub [u8; LANDMARKS]);
+
+impl Position {
+    /// The position of a node that has measured nothing.
+    pub const UNKNOWN: Self = Self([Self::NOT_MEASURED; LANDMARKS]);
+
+    const NOT_MEASURED: u8 = u8::MAX;
+    const UNIT_MS: u32 = 2;
+
+    /// Round trips to this many common landmarks are enough to compare two positions.
+    const ENOUGH_IN_COMMON: u32 = 4;
+
+    /// The position with these round trips, in the order of the landmarks.
+    pub fn new(round_trips: impl IntoIterator<Item = Option<Duration>>) -> Self {
+        let units = |trip: Duration| (trip.as_millis() / u128::from(Self::UNIT_MS)).min(254) as u8;
+        let mut position = Self::UNKNOWN;
+        for (entry, round_trip) in position.0.iter_mut().zip(round_trips) {
+            *entry = round_trip.map_or(Self::NOT_MEASURED, units);
+        }
+        position
+    }
+
+    /// The root mean square of the differences between two nodes' round trips, in ms. Nodes in one
+    /// city are a few ms apart by this measure. It is `None` if too little has been measured.
+    pub fn distance_ms(&self, other: &Self) -> Option<u32> {
+        let (mut squares, mut common) = (0, 0);
+        for (&own, &others) in self.0.iter().zip(&other.0) {
+            let is_common = u32::from(own.max(others) != Self::NOT_MEASURED);
+            squares += is_common * u32::from(own.abs_diff(others)).pow(2);
+            common += is_common;
+        }
+        (common >= Self::ENOUGH_IN_COMMON)
+            .then(|| (squares * Self::UNIT_MS.pow(2) / common).isqrt())
+    }
+}
+
+/// A set of small numbers, as a bitmap of bounded length.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Bitmap(Vec<u8>);
+
+impl Bitmap {
+    /// Numbers from this one up are left out, so that any bitmap fits a datagram.
+    pub const LIMIT: usize = 8 * 1280;
+
+    /// Whether `number` is in the set.
+    pub fn contains(&self, number: usize) -> bool {
+        self.0.get(number / 8).is_some_and(|byte| byte & (1 << (number % 8)) != 0)
+    }
+
+    /// The numbers in the set, rising.
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        let bytes = self.0.iter().enumerate().filter(|(_, byte)| **byte != 0);
+        bytes.flat_map(|(at, _)| 8 * at..8 * at + 8).filter(|&number| self.contains(number))
+    }
+
+    fn read(bytes: &[u8]) -> Option<Self> {
+        (bytes.len() <= Self::LIMIT / 8).then(|| Self(bytes.into()))
+    }
+}
+
+impl FromIterator<usize> for Bitmap {
+    fn from_iter<I: IntoIterator<Item = usize>>(numbers: I) -> Self {
+        let mut bytes = Vec::new();
+        for number in numbers.into_iter().filter(|&number| number < Self::LIMIT) {
+            bytes.resize(bytes.len().max(number / 8 + 1), 0);
+            bytes[number / 8] |= 1 << (number % 8);
+        }
+        Self(bytes)
+    }
+}
+
+/// What a node has observed, for a coming leader to plan its first wave by.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Where the node is.
+    pub position: Position,
+    /// The share of recent first waves' shreds that reached it, in percent, if it has seen enough.
+    pub delivery_percent: Option<u8>,
+    /// Whether the node cannot keep up, and would rather be sent no waves and fetch blocks by repair.
+    pub declines_waves: bool,
+    /// The ranks of the relays that have lately failed to deliver what they owed it.
+    pub suspects: Bitmap,
+}
+
+impl Report {
+    const NO_DELIVERY: u8 = u8::MAX;
+
+    pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
+        out.put_slice(&self.position.0);
+        out.put_u8(self.delivery_percent.unwrap_or(Self::NO_DELIVERY));
+        out.put_u8(self.declines_waves.into());
+        out.put_slice(&self.suspects.0);
+    }
+
+    pub(crate) fn read(bytes: &[u8]) -> Option<Self> {
+        let (&position, mut rest) = bytes.split_first_chunk()?;
+        let delivery_percent = match rest.try_get_u8().ok()? {
+            Self::NO_DELIVERY => None,
+            percent @ ..=100 => Some(percent),
+            _ => return None,
+        };
+        let declines_waves = rest.try_get_u8().ok().filter(|&flag| flag <= 1)? == 1;
+        Some(Self {
+            position: Position(position),
+            delivery_percent,
+            declines_waves,
+            suspects: Bitmap::read(rest)?,
+        })
+    }
+}
+
+/// The sets of one slot that a node has rebuilt. A later one repeats all that an earlier one said.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ack {
+    /// If the node lacks an ancestor of the block: how many slots earlier the latest such one is. It
+    /// is from 1 to [`Route::OLDEST_ANCESTOR`].
+    pub lacking_ancestor: Option<u8>,
+    /// The node has every set below this number.
+    first_lacking: u16,
+    /// The others that it has, counted from `first_lacking`.
+    beyond: Bitmap,
+}
+
+impl Ack {
+    /// Acknowledges the sets with these numbers, given in rising order.
+    pub fn new(numbers: impl IntoIterator<Item = u16>) -> Self {
+        let (mut numbers, mut first_lacking) = (numbers.into_iter().peekable(), 0);
+        while first_lacking < u16::MAX && numbers.next_if_eq(&first_lacking).is_some() {
+            first_lacking += 1;
+        }
+        let beyond = numbers.filter_map(|number| number.checked_sub(first_lacking));
+        Self { lacking_ancestor: None, first_lacking, beyond: beyond.map(usize::from).collect() }
+    }
+
+    /// Whether the set with this number is acknowledged.
+    pub fn has(&self, number: usize) -> bool {
+        let beyond = number.checked_sub(self.first_lacking.into());
+        beyond.is_none_or(|offset| self.beyond.contains(offset))
+    }
+
+    /// Whether the first `sets` sets are all acknowledged.
+    pub fn has_all(&self, sets: usize) -> bool {
+        usize::from(self.first_lacking) >= sets
+    }
+
+    /// How many sets are acknowledged. Of two acknowledgements, the later has no fewer.
+    pub fn count(&self) -> usize {
+        let beyond: u32 = self.beyond.0.iter().map(|byte| byte.count_ones()).sum();
+        usize::from(self.first_lacking) + beyond as usize
+    }
+
+    pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
+        out.put_u8(self.lacking_ancestor.unwrap_or(0));
+        out.put_u16_le(self.first_lacking);
+        out.put_slice(&self.beyond.0);
+    }
+
+    pub(crate) fn read(mut bytes: &[u8]) -> Option<Self> {
+        let age = bytes.try_get_u8().ok().filter(|&age| age <= Route::OLDEST_ANCESTOR)?;
+        let (lacking_ancestor, first_lacking) =
+            ((age > 0).then_some(age), bytes.try_get_u16_le().ok()?);
+        Some(Self { lacking_ancestor, first_lacking, beyond: Bitmap::read(bytes)? })
+    }
+}

@@ -1,0 +1,213 @@
+//! Later waves, and the acknowledgements that take a node out of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use kestrel_protocol::{Ack, Body, Counter, Event, Message, Route, Time};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::net::{Net, Sent, bytes, file, ms, with_links};
+use crate::traffic::{first_wave_shred, is_ack, is_later_wave, shred_in, wave_shred};
+
+/// Forty nodes in three layers, with no repair to hide behind. The last ten are followers, so that
+/// starving those harms nobody else.
+fn unaided() -> Net {
+    let mut file = file((0..40).map(|node| u64::from(node < 30)));
+    (file.protocol.fanout, file.protocol.repair) = (8, false);
+    Net::new(file)
+}
+
+/// Keeps the whole first wave from the `starved` nodes.
+fn starve(net: &mut Net, starved: Range<usize>) {
+    net.meddler = Box::new(move |_, to, body| {
+        (!starved.contains(&to) || first_wave_shred(&body).is_none()).then_some(body)
+    });
+}
+
+fn lose_acks(_: usize, _: usize, body: Body) -> Option<Body> {
+    (!is_ack(&body)).then_some(body)
+}
+
+/// Publishes a block in slot 0, and waits a second. Returns it, and the packets of its later waves.
+fn publish(net: &mut Net, len: usize) -> (BlockRef, Vec<Sent>) {
+    net.record();
+    let block = net.publish(0, None, &bytes(len, 1));
+    net.run(1000);
+    (block, net.recorded().into_iter().filter(|sent| is_later_wave(&sent.body)).collect())
+}
+
+fn receivers<'a>(sent: impl IntoIterator<Item = &'a Sent>) -> BTreeSet<usize> {
+    sent.into_iter().map(|sent| sent.to).collect()
+}
+
+fn first_wave_ended(net: &Net, block: BlockRef) -> Time {
+    net.nodes[0].when(|event| *event == Event::Sent(block)).unwrap()
+}
+
+#[test]
+fn nodes_that_have_acknowledged_are_sent_no_later_wave() {
+    let mut net = unaided();
+    let (block, later) = publish(&mut net, 300_000);
+    assert!(net.nodes.iter().all(|node| node.first_wave_sufficed(block)));
+    assert_eq!(later.len(), 0);
+}
+
+#[test]
+fn a_lone_node_that_has_not_acknowledged_is_served_by_the_leader_itself() {
+    let mut net = unaided();
+    starve(&mut net, 37..38);
+    let (block, later) = publish(&mut net, 300_000);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    assert!(!net.nodes[37].first_wave_sufficed(block), "the client is told of the later wave");
+    assert_eq!(receivers(&later), [37].into());
+    assert!(
+        later.iter().all(|it| it.from == 0 && matches!(it.body, Body::Shred(Route::Pushed, _)))
+    );
+}
+
+#[test]
+fn many_nodes_that_have_not_acknowledged_are_served_through_heads() {
+    let mut net = unaided();
+    starve(&mut net, 30..38);
+    let (block, later) = publish(&mut net, 300_000);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    assert!(later.iter().all(|sent| matches!(sent.body, Body::Shred(Route::Tree(_), _))));
+    let (to_heads, from_heads): (Vec<_>, Vec<_>) = later.iter().partition(|sent| sent.from == 0);
+    assert!(receivers(to_heads).len() > 25);
+    assert!(receivers(from_heads).into_iter().eq(30..38));
+}
+
+#[test]
+fn the_later_waves_alone_are_enough_for_nodes_that_have_nothing_at_heavy_loss() {
+    for starved in [1..2, 1..9, 1..40] {
+        let mut net = unaided();
+        net.loss = 0.15;
+        starve(&mut net, starved.clone());
+        let (block, _) = publish(&mut net, 1_000_000);
+        assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)), "{starved:?}");
+    }
+}
+
+#[test]
+fn the_later_waves_begin_with_the_shreds_that_the_first_wave_left_out() {
+    let mut file = file([1; 10]);
+    (file.protocol.shreds_per_set, file.protocol.tail_ms) = (140, 0);
+    let mut net = Net::new(file);
+    net.meddler = Box::new(|from, _, body| (from != 7 || !is_ack(&body)).then_some(body));
+    let (_, later) = publish(&mut net, 200_000);
+    let places = later.iter().filter_map(|sent| wave_shred(&sent.body));
+    let indices = places.filter(|place| place.number == 0).map(|place| place.index);
+    assert!(indices.take(256).eq((140..=255).chain(0..140)));
+}
+
+#[test]
+fn sets_that_a_node_has_acknowledged_are_left_out_of_its_later_waves() {
+    let mut net = unaided();
+    net.meddler = Box::new(|_, to, body| match wave_shred(&body) {
+        Some(place) if to == 37 && place.number == 1 => None,
+        _ => Some(body),
+    });
+    let (block, later) = publish(&mut net, 500_000);
+    // The first of the later waves leaves before an unfinished block has been acknowledged.
+    let informed = later.iter().filter(|sent| sent.at > first_wave_ended(&net, block) + ms(260));
+    let numbers = informed.filter_map(|sent| Some(wave_shred(&sent.body)?.number));
+    assert_eq!(BTreeSet::from_iter(numbers), [1].into());
+}
+
+#[test]
+fn when_every_acknowledgement_is_lost_every_wave_is_still_sent_and_in_time() {
+    let mut net = unaided();
+    net.meddler = Box::new(lose_acks);
+    let (block, later) = publish(&mut net, 300_000);
+    assert_eq!(net.nodes[0].count(Counter::LaterWaves), 4);
+    assert!(later.iter().all(|sent| sent.at < first_wave_ended(&net, block) + ms(650)));
+    for node in 1..40 {
+        let shreds = later.iter().filter(|it| it.to == node).filter_map(|it| shred_in(&it.body));
+        let (routes, places): (Vec<_>, Vec<_>) = shreds.filter(|(_, it)| it.number == 0).unzip();
+        assert_eq!(BTreeSet::from_iter(places.iter().map(|place| place.index)).len(), 256);
+        assert_eq!(BTreeSet::from_iter(routes.iter().map(|it| format!("{it:?}"))).len(), 4);
+    }
+}
+
+#[test]
+fn an_acknowledgement_speaks_only_for_its_sender_and_its_slot() {
+    let mut net = unaided();
+    starve(&mut net, 37..38);
+    let block = net.publish(0, None, &bytes(300_000, 1));
+    net.run(10);
+    let claim = |slot| Message::Ack(Slot(slot), Ack::new(0..100)).encode();
+    (1..37).for_each(|liar| net.inject(liar, 0, claim(0)));
+    net.inject(37, 0, claim(1));
+    net.run(990);
+    assert_eq!(net.nodes[37].completed(block), Some(false));
+}
+
+#[test]
+fn a_replayed_acknowledgement_does_not_put_a_node_back_into_the_later_waves() {
+    let mut net = unaided();
+    net.publish(0, None, &bytes(300_000, 1));
+    for _ in 0..100 {
+        net.run(10);
+        net.inject(37, 0, Message::Ack(Slot(0), Ack::new(0..1)).encode());
+    }
+    assert_eq!(net.nodes[0].count(Counter::LaterWaves), 0);
+}
+
+#[test]
+fn a_node_acknowledges_a_slot_at_most_ten_times_and_only_to_its_leader() {
+    // A block that is sent at once, and one that takes two seconds.
+    for (len, chunk_len) in [(300_000, 300_000), (6_000_000, 18_000)] {
+        let mut net = Net::of(4);
+        net.record();
+        net.stream(0, &bytes(len, 1), chunk_len);
+        net.run(6000);
+        let mut acks = BTreeMap::<_, usize>::new();
+        for sent in net.recorded().iter().filter(|sent| is_ack(&sent.body)) {
+            *acks.entry((sent.from, sent.to)).or_default() += 1;
+        }
+        assert!(acks.keys().eq(&[(1, 0), (2, 0), (3, 0)]), "{acks:?}");
+        assert!(acks.values().all(|count| (2..=10).contains(count)), "{acks:?}");
+    }
+}
+
+#[test]
+fn later_waves_keep_to_what_the_common_link_has_spare_and_to_one_slots_worth_of_it() {
+    // Full blocks leave a link of 400 Mbit/s only the least spare share, which is 35%.
+    const SPARE_BYTES_PER_MS: usize = 17_500;
+    const BURST_BYTES: usize = 500_000;
+    let mut file = with_links(2, 400);
+    file.validators[0].link_mbit = 10_000;
+    let mut net = Net::new(file);
+    net.meddler = Box::new(lose_acks);
+    net.record();
+    net.publish(0, None, &bytes(8_000_000, 1));
+    net.run(3000);
+    let later = Vec::from_iter(net.recorded().into_iter().filter(|it| is_later_wave(&it.body)));
+    let bytes = |sent: &[Sent]| sent.iter().map(|sent| sent.body.wire_len()).sum::<usize>();
+    assert!((300..=400).contains(&(bytes(&later) / SPARE_BYTES_PER_MS)), "{}", bytes(&later));
+    for first in (0..later.len()).step_by(50) {
+        let end = later.partition_point(|sent| sent.at < later[first].at + ms(100));
+        assert!(bytes(&later[first..end]) <= 100 * SPARE_BYTES_PER_MS + BURST_BYTES);
+    }
+}
+
+#[test]
+fn later_waves_yield_to_the_next_slots_first_wave() {
+    // Three nodes that never acknowledge are enough to fill the leader's link.
+    let outcome = |meddler: fn(usize, usize, Body) -> Option<Body>| {
+        let mut net = Net::new(with_links(4, 400));
+        net.meddler = Box::new(meddler);
+        net.publish(0, None, &bytes(3_000_000, 1));
+        net.run_to_slot(1);
+        net.record();
+        let (start, block) = (net.now, net.publish(1, None, &bytes(3_000_000, 2)));
+        net.run(390);
+        let sent = net.recorded();
+        let is_earlier = |it: &Sent| wave_shred(&it.body).is_some_and(|it| it.slot == Slot(0));
+        (first_wave_ended(&net, block) - start, sent.iter().any(is_earlier))
+    };
+    let ((calm, _), (contended, were_pending)) =
+        (outcome(|_, _, body| Some(body)), outcome(lose_acks));
+    assert!(were_pending, "the later waves of slot 0 were over too soon to show anything");
+    assert!(contended < calm + ms(10), "{contended:?}, against {calm:?}");
+}

@@ -1,0 +1,135 @@
+//! How many shreds of each set the first wave sends: the rate, and the extra shreds for the tail.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_protocol::{Counter, Settings};
+
+use crate::net::{Net, Sent, bytes, file};
+use crate::traffic::{first_wave_map, first_wave_shred, wave_shred};
+
+/// Forty nodes in three layers, which have nothing but the first wave.
+fn first_wave_only(adjust: impl FnOnce(&mut Settings)) -> Net {
+    let mut file = file([1; 40]);
+    (file.protocol.fanout, file.protocol.tail_ms) = (8, 0);
+    (file.protocol.repair, file.protocol.later_waves) = (false, false);
+    adjust(&mut file.protocol);
+    Net::new(file)
+}
+
+/// By set number: how many different shreds the leader sent.
+fn shreds_sent(sent: &[Sent]) -> Vec<usize> {
+    let mut indices = BTreeMap::<_, BTreeSet<_>>::new();
+    for place in sent.iter().filter(|it| it.from == 0).filter_map(|it| first_wave_shred(&it.body)) {
+        indices.entry(place.number).or_default().insert(place.index);
+    }
+    indices.values().map(BTreeSet::len).collect()
+}
+
+/// Publishes two full sets and a short one. Returns how many shreds of the first the leader sent,
+/// and how many nodes completed the block.
+fn publish(net: &mut Net, slot: u64) -> (usize, usize) {
+    net.run_to_slot(slot);
+    net.record();
+    let block = net.publish(slot, None, &bytes(300_000, slot));
+    net.run(390);
+    let completed = net.nodes.iter().filter(|node| node.completed(block).is_some());
+    let completed = completed.count();
+    (shreds_sent(&net.recorded())[0], completed)
+}
+
+#[test]
+fn the_first_wave_of_the_first_block_sends_as_many_shreds_as_the_loss_calls_for() {
+    // The ranges are wide, because 39 peers give a leader only a rough estimate of the loss.
+    for (loss, expected) in [(0.0, 129..160), (0.05, 150..200), (0.15, 180..256), (0.3, 240..257)] {
+        let mut net = first_wave_only(|_| {});
+        net.loss = loss;
+        let (shreds, completed) = publish(&mut net, 0);
+        assert!(expected.contains(&shreds), "{shreds} shreds at a loss of {loss}");
+        assert!(completed == 40 || loss > 0.15, "{completed} nodes at a loss of {loss}");
+    }
+}
+
+#[test]
+fn the_rate_rises_within_a_second_of_the_loss_and_falls_again_after_it() {
+    let mut net = first_wave_only(|_| {});
+    let before = publish(&mut net, 0).0;
+    net.loss = 0.15;
+    let during = publish(&mut net, 4).0;
+    net.loss = 0.0;
+    let after = (5..15).map(|slot| publish(&mut net, slot).0).last().unwrap();
+    assert!(before + 25 < during && after < before + 8, "{before}, {during}, {after}");
+}
+
+#[test]
+fn the_rate_follows_a_loss_of_shreds_that_probes_do_not_show() {
+    let mut net = first_wave_only(|_| {});
+    let mut rng = fastrand::Rng::with_seed(1);
+    net.meddler = Box::new(move |from, _, body| {
+        (from == 0 || wave_shred(&body).is_none() || rng.f64() > 0.15).then_some(body)
+    });
+    let outcomes = Vec::from_iter((0..8).map(|slot| publish(&mut net, slot)));
+    assert!(outcomes[0].1 < 20, "the loss is too light to matter: {outcomes:?}");
+    assert!(outcomes[4..].iter().all(|&(_, completed)| completed == 40), "{outcomes:?}");
+}
+
+#[test]
+fn a_fixed_rate_is_kept_whatever_the_loss() {
+    for loss in [0.0, 0.3] {
+        let mut net = first_wave_only(|settings| settings.shreds_per_set = 170);
+        net.loss = loss;
+        assert_eq!(publish(&mut net, 0).0, 170);
+    }
+}
+
+#[test]
+fn a_fixed_rate_is_never_fewer_shreds_than_a_set_needs_nor_more_than_it_has() {
+    for (fixed, sent) in [(1, 128), (u16::MAX, 256)] {
+        let mut net = first_wave_only(|settings| settings.shreds_per_set = fixed);
+        assert_eq!(publish(&mut net, 0), (sent, 40));
+    }
+}
+
+#[test]
+fn relays_do_not_make_up_the_shreds_that_the_rate_leaves_out() {
+    let mut net = first_wave_only(|settings| settings.shreds_per_set = 170);
+    net.loss = 0.05;
+    net.record();
+    net.publish(0, None, &bytes(300_000, 1));
+    net.run(390);
+    let sent = net.recorded();
+    let mut places = sent.iter().filter_map(|sent| wave_shred(&sent.body));
+    assert!(places.all(|place| place.index < 170));
+    assert!(net.nodes.iter().any(|node| node.count(Counter::RelayedRebuiltShreds) > 0));
+}
+
+#[test]
+fn shreds_go_to_their_heads_twice_only_when_the_network_is_lossy() {
+    for (loss, copies) in [(0.0, 1), (0.15, 2)] {
+        let mut net = first_wave_only(|_| {});
+        net.loss = loss;
+        net.record();
+        net.publish(0, None, &bytes(300_000, 1));
+        net.run(390);
+        let sent = net.recorded();
+        let packets = sent.iter().filter(|it| it.from == 0 && wave_shred(&it.body).is_some());
+        assert_eq!(packets.count(), copies * shreds_sent(&sent).iter().sum::<usize>());
+    }
+}
+
+#[test]
+fn only_the_sets_at_the_end_of_a_block_get_extra_shreds() {
+    // A set is filled every 24 ms, so the last two full ones leave within 40 ms of the end.
+    for (tail_ms, extended) in [(0, 0), (40, 2)] {
+        let mut net = first_wave_only(|settings| settings.tail_ms = tail_ms);
+        let rate = usize::from(first_wave_map(&mut net, 0).shape.shreds_per_set);
+        net.record();
+        net.stream(0, &bytes(6 * 131_072 + 10_240, 1), 32_768);
+        net.run(200);
+        let sent = shreds_sent(&net.recorded());
+        let (body, tail) = sent[..6].split_at(6 - extended);
+        assert!(body.iter().all(|&shreds| shreds == rate), "{sent:?}");
+        assert!(tail.iter().all(|&shreds| shreds >= rate + 25), "{sent:?}");
+        let last = net.shred(0, None, &[0; 10_240]).remove(0);
+        assert_eq!(sent[6], last.header().shape.total(), "the last set is sent in full");
+    }
+}

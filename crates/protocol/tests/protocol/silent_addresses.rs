@@ -1,0 +1,139 @@
+//! Anyone can list any address. One that does not answer must not be sent the stream of blocks.
+
+use kestrel_protocol::{Ack, Body, Counter, Message, Nonce, Probe, Route};
+use kestrel_shred::Slot;
+
+use crate::net::{Net, Sent, bytes, file, ms};
+use crate::traffic::{message, wave_shred};
+
+const SILENT: usize = 19;
+
+/// Twenty equal nodes without repair, the last of which hears nothing.
+fn with_a_silent_address() -> Net {
+    let mut file = file([1; 20]);
+    (file.protocol.fanout, file.protocol.repair) = (5, false);
+    let mut net = Net::new(file);
+    net.nodes[SILENT].linked = false;
+    net
+}
+
+/// Publishes a block, and returns how many shreds of its waves are sent to the silent address.
+fn shreds_drawn(net: &mut Net, slot: u64) -> usize {
+    net.record();
+    net.publish(slot, None, &bytes(200_000, slot));
+    net.run(1000);
+    net.recorded().iter().filter(|it| it.to == SILENT && wave_shred(&it.body).is_some()).count()
+}
+
+/// The latest probe that the leader has sent to `node`.
+fn latest_probe(sent: &[Sent], node: usize) -> Option<(Nonce, Probe)> {
+    let to_node = sent.iter().rev().filter(|sent| (sent.from, sent.to) == (0, node));
+    to_node.filter_map(|sent| message(&sent.body)).find_map(|message| match message {
+        // A probe for a landmark has no challenge.
+        Message::Probe(nonce, probe) if probe.challenge != 0 => Some((nonce, probe)),
+        _ => None,
+    })
+}
+
+#[test]
+fn an_address_that_never_answers_is_not_sent_the_stream() {
+    let mut net = Net::new(file((0..20).map(|node| u64::from(node < 15))));
+    (15..20).for_each(|node| net.nodes[node].linked = false);
+    net.record();
+    net.publish(20, None, &bytes(1_000_000, 1));
+    net.run(400);
+    let drawn = net.recorded().into_iter().filter(|sent| sent.to >= 15);
+    let times = drawn.map(|sent| sent.body.wire_len()).sum::<usize>() as f64 / 1e6;
+    assert!(
+        times < 1.0,
+        "five silent followers drew {times:.1} times the block to their addresses"
+    );
+}
+
+#[test]
+fn a_silent_follower_is_sent_only_a_few_probes_and_its_share_of_the_evidence() {
+    let mut net = Net::new(file((0..20).map(|node| u64::from(node != SILENT))));
+    net.nodes[SILENT].linked = false;
+    net.run_to_slot(5);
+    net.record();
+    net.chain(6..15, 200_000);
+    net.run_to_slot(15);
+    let drawn = net.recorded().into_iter().filter(|sent| sent.to == SILENT);
+    // Each node shows four random members one shred of each block, and cannot know who is silent.
+    let (evidence, drawn): (Vec<_>, Vec<_>) =
+        drawn.partition(|sent| matches!(sent.body, Body::Shred(Route::Evidence, _)));
+    assert!(evidence.len() < 9 * 8, "{} shreds of evidence for 9 blocks", evidence.len());
+    for Sent { from, body, .. } in &drawn {
+        assert!(matches!(message(body), Some(Message::Probe(..))), "node {from} sent {body:?}");
+    }
+    assert!((4..=50).contains(&drawn.len()), "{} probes in 4 s", drawn.len());
+}
+
+#[test]
+fn a_validator_that_has_only_just_stopped_answering_is_still_sent_every_block() {
+    let mut net = with_a_silent_address();
+    net.nodes[SILENT].linked = true;
+    net.run_to_slot(5);
+    net.meddler = Box::new(|from, _, body| (from != SILENT).then_some(body));
+    let chain = net.chain(5..11, 200_000);
+    net.run(390);
+    assert!(chain.iter().all(|&block| net.nodes[SILENT].first_wave_sufficed(block)));
+}
+
+#[test]
+fn a_silent_address_gets_every_block_from_the_moment_that_it_answers() {
+    // It comes back well before a slot, just after that slot's map is made, and just as it starts.
+    for early_ms in [390, 40, 0] {
+        let mut net = with_a_silent_address();
+        assert_eq!(shreds_drawn(&mut net, 6), 0);
+        net.run_until(net.cluster.clock().start(Slot(10)) - ms(early_ms));
+        net.nodes[SILENT].linked = true;
+        let chain = net.chain(10..13, 500_000);
+        net.run(200);
+        let node = &net.nodes[SILENT];
+        assert_eq!(node.completed(chain[0]), Some(false), "{early_ms} ms before its slot");
+        assert!(chain[1..].iter().all(|&block| node.first_wave_sufficed(block)));
+    }
+}
+
+#[test]
+fn a_validator_that_lists_a_strangers_address_cannot_answer_for_it_from_elsewhere() {
+    // It can guess when it was probed and how often, and knows what an accomplice was asked.
+    for can_read_its_probes in [false, true] {
+        let (mut net, mut accomplices_challenge) = (with_a_silent_address(), 0);
+        while net.now < net.cluster.clock().start(Slot(6)) {
+            net.record();
+            net.run(10);
+            let sent = net.recorded();
+            if let Some((_, probe)) = latest_probe(&sent, SILENT - 1) {
+                accomplices_challenge = probe.challenge;
+            }
+            let Some((nonce, Probe { challenge, .. })) = latest_probe(&sent, SILENT) else {
+                continue;
+            };
+            let number = challenge & 0xffff;
+            let guesses =
+                [0, number, accomplices_challenge, accomplices_challenge & !0xffff | number];
+            for guess in guesses.into_iter().chain(can_read_its_probes.then_some(challenge)) {
+                net.inject(SILENT, 0, Message::Alive(nonce, guess, None).encode());
+            }
+            net.inject(SILENT, 0, Message::Probe(Nonce::at(net.now), Probe::default()).encode());
+            net.inject(SILENT, 0, Message::Ack(Slot(6), Ack::new([])).encode());
+        }
+        assert_eq!(shreds_drawn(&mut net, 6) > 0, can_read_its_probes);
+    }
+}
+
+#[test]
+fn replaying_an_old_answer_does_not_keep_an_address_alive() {
+    let mut net = with_a_silent_address();
+    net.record();
+    net.run(100);
+    let (nonce, probe) = latest_probe(&net.recorded(), SILENT).unwrap();
+    while net.now < net.cluster.clock().start(Slot(10)) {
+        net.inject(SILENT, 0, Message::Alive(nonce, probe.challenge, None).encode());
+        net.run(10);
+    }
+    assert_eq!(shreds_drawn(&mut net, 10), 0);
+    assert!(net.nodes[0].count(Counter::SilentAddresses) > 0);
+}

@@ -1,0 +1,140 @@
+//! Relays that answer every probe and send nothing on, and validators that lie about their relays.
+
+use std::ops::Range;
+
+use kestrel_protocol::{Bitmap, Body, Counter, Message, Report};
+use kestrel_shred::BlockRef;
+
+use crate::net::{Net, bytes, file};
+use crate::traffic::{assignment, first_wave_map, message, rank, wave_shred};
+
+const NODES: usize = 40;
+
+/// Three layers, and no repair to hide behind.
+fn unaided(stakes: impl IntoIterator<Item = u64>) -> Net {
+    let mut file = file(stakes);
+    (file.protocol.fanout, file.protocol.repair) = (8, false);
+    Net::new(file)
+}
+
+fn withhold(net: &mut Net, withholders: Range<usize>) {
+    net.meddler = Box::new(move |from, _, body| {
+        (!withholders.contains(&from) || wave_shred(&body).is_none()).then_some(body)
+    });
+}
+
+/// Has the `liars` report that the `accused` have failed them, on top of the present meddling.
+fn accuse(net: &mut Net, liars: Range<usize>, accused: Range<usize>) {
+    let suspects = Bitmap::from_iter(accused.map(|node| rank(net, node)));
+    let mut meddler = std::mem::replace(&mut net.meddler, Box::new(|_, _, _| None));
+    net.meddler = Box::new(move |from, to, body: Body| match message(&body) {
+        Some(Message::Alive(nonce, challenge, Some(report))) if liars.contains(&from) => {
+            let report = Report { suspects: suspects.clone(), ..report };
+            Some(Message::Alive(nonce, challenge, Some(report)).encode())
+        }
+        _ => meddler(from, to, body),
+    });
+}
+
+fn publish(net: &mut Net, slots: Range<u64>, len: usize) -> Vec<BlockRef> {
+    slots.map(|slot| net.publish(slot, None, &bytes(len, slot))).collect()
+}
+
+/// The nodes, other than the leader, that may not relay in the first wave of the coming `slot`.
+fn without_duty(net: &mut Net, slot: u64) -> Vec<usize> {
+    let map = first_wave_map(net, slot);
+    let has_duty = |node| assignment(net, &map, node).may_relay();
+    assert!((1..NODES).all(|node| has_duty(node) || !assignment(net, &map, node).may_be_head()));
+    (1..NODES).filter(|&node| !has_duty(node)).collect()
+}
+
+#[test]
+fn withholders_are_voted_out_within_three_seconds_and_nobody_misses_a_block_meanwhile() {
+    for withholders in [1..2, 1..5, 1..13] {
+        let mut net = unaided([1; NODES]);
+        publish(&mut net, 0..5, 500_000);
+        withhold(&mut net, withholders.clone());
+        let blocks = publish(&mut net, 5..12, 500_000);
+        assert_eq!(without_duty(&mut net, 12), Vec::from_iter(withholders));
+        net.run(600);
+        assert!(blocks.iter().all(|&it| net.nodes.iter().all(|node| node.completed(it).is_some())));
+    }
+}
+
+#[test]
+fn a_relay_that_was_voted_out_gets_every_block_and_is_let_back_within_a_minute() {
+    let mut net = unaided([1; NODES]);
+    withhold(&mut net, 1..5);
+    publish(&mut net, 0..7, 500_000);
+    assert_eq!(without_duty(&mut net, 7), [1, 2, 3, 4]);
+    withhold(&mut net, 0..0);
+
+    let mut blocks = publish(&mut net, 7..30, 20_000);
+    assert_eq!(without_duty(&mut net, 30), [1, 2, 3, 4], "they are let back too soon");
+    blocks.extend(publish(&mut net, 30..150, 20_000));
+    assert_eq!(without_duty(&mut net, 150), [0; 0]);
+    for node in &net.nodes[1..5] {
+        assert!(blocks.iter().all(|&block| node.first_wave_sufficed(block)));
+    }
+}
+
+#[test]
+fn random_loss_gets_no_relay_voted_out() {
+    let mut net = unaided([1; NODES]);
+    net.loss = 0.15;
+    publish(&mut net, 0..15, 500_000);
+    assert_eq!(net.nodes[0].count(Counter::RelaysDemoted), 0);
+}
+
+#[test]
+fn only_a_majority_of_the_stake_or_a_third_of_it_with_most_keys_can_vote_a_relay_out() {
+    // The liars, the stake of each when an honest node has 1,000, and whether they prevail.
+    for (liars, stake, prevail) in [
+        (21..40, 1000, false),   // Just under half of the keys and of the stake.
+        (10..40, 1, false),      // Three quarters of the keys, and no real stake.
+        (38..40, 17_000, false), // Two keys with just under half of the stake.
+        (19..40, 1000, true),
+        (38..40, 20_000, true),
+        (15..40, 400, true),
+    ] {
+        let mut net = unaided((0..NODES).map(|n| if liars.contains(&n) { stake } else { 1000 }));
+        accuse(&mut net, liars.clone(), 1..4);
+        let demoted = if prevail { vec![1, 2, 3] } else { vec![] };
+        assert_eq!(without_duty(&mut net, 3), demoted, "{liars:?} with {stake} each");
+    }
+}
+
+/// Nodes 28 to 39 are a city of their own, in which eight liars vote out the four honest relays.
+/// Publishes twelve blocks while some of the liars withhold.
+fn captured_city(withholders: Range<usize>) -> (Net, Vec<BlockRef>) {
+    let mut net = unaided([1; NODES]);
+    net.distance = |a, b| if (a < 28) == (b < 28) { 3 } else { 50 };
+    withhold(&mut net, withholders);
+    accuse(&mut net, 32..40, 28..32);
+    let blocks = publish(&mut net, 0..12, 500_000);
+    net.run(600);
+    (net, blocks)
+}
+
+fn are_served_by_the_first_wave_again((net, blocks): (Net, Vec<BlockRef>)) -> bool {
+    net.nodes[..32].iter().all(|node| blocks[8..].iter().all(|&it| node.first_wave_sufficed(it)))
+}
+
+#[test]
+fn liars_who_vote_out_every_honest_relay_of_their_city_and_withhold_starve_nobody() {
+    let (net, blocks) = captured_city(32..40);
+    for node in &net.nodes[..32] {
+        assert!(blocks.iter().all(|&block| node.completed(block) == Some(false)));
+    }
+}
+
+#[test]
+fn nodes_that_are_outvoted_about_withholders_are_moved_to_another_zone() {
+    assert!(are_served_by_the_first_wave_again(captured_city(32..36)));
+}
+
+#[test]
+#[ignore = "fails: a node that gets under 15% of a first wave suspects nobody, and is not moved"]
+fn outvoted_nodes_are_moved_even_if_their_relays_send_them_nothing_at_all() {
+    assert!(are_served_by_the_first_wave_again(captured_city(32..40)));
+}

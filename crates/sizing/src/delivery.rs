@@ -1,0 +1,242 @@
+//! The chance that a block's waves leave nodes with too few shreds to rebuild a set.
+//!
+//! A shred can be lost in two ways. If it never gets past its head, every node lacks it: that luck
+//! is *shared*. If it is lost further down, only one node or a few lack it: that luck is *private*.
+//! For each degree of shared luck, the model finds the chance that one node is short of a set, and
+//! takes the nodes to be independent of each other.
+//!
+//! Nodes that do rebuild a set then relay the first wave's shreds that they had missed, which helps
+//! others to rebuild it. The model follows that for a few rounds.
+
+use kestrel_protocol::forecast::{RELAY_MAP_COPIES, Wave};
+use kestrel_protocol::{Cluster, duty::ONE};
+
+use crate::odds::{any_of, either, falls_short, more_than, normal_values};
+use crate::sample::{Role, Sample};
+use crate::traffic;
+
+/// How many times rebuilt shreds can help others to rebuild, before the second is over.
+const REBUILD_ROUNDS: usize = 3;
+
+/// A block is late if more than one in this many of the live nodes are late.
+const NODES_FOR_ONE_LATE: usize = 100;
+
+/// Which waves deliver anything to the nodes in question.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Waves {
+    First,
+    All,
+    /// An attacker has all the relaying duty in the nodes' zone.
+    LaterOnly,
+}
+
+/// What becomes of one block.
+pub(crate) struct Outcome {
+    /// The expected share of the live nodes that are left short of some set.
+    pub short_share: f64,
+    /// The chance that at least one node is.
+    pub any_short: f64,
+    /// The chance that more nodes are than the promise allows.
+    pub late: f64,
+}
+
+/// The way from the leader to a node in one wave.
+struct Path {
+    /// The share of the head duty that is with members who do it.
+    working_heads: f64,
+    /// The chance that the leader's packet, or its second copy, reaches the head.
+    to_head: f64,
+    relays: Option<Relays>,
+    last_hop: f64,
+}
+
+/// The layer between the heads and the leaves.
+#[derive(Clone, Copy)]
+struct Relays {
+    /// The share of the relay duty that is with members who do it.
+    working: f64,
+    /// The chance that the head's packet, or its second copy, reaches a relay.
+    reached: f64,
+    /// The share of the shreds for which a typical relay is itself a relay, and not a leaf.
+    own_share: f64,
+}
+
+/// Whose chances are meant. Members with much duty get more shreds straight from the heads, and so
+/// are the first to rebuild a set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Receiver {
+    Relay,
+    Leaf,
+}
+
+/// The chances that one sending of a shred gets past its head, and that it then reaches one node.
+#[derive(Clone, Copy)]
+struct Sending {
+    shared: f64,
+    private: f64,
+}
+
+impl Path {
+    fn new(sample: &Sample, wave: &Wave, loss: f64, twice_to_head: bool) -> Self {
+        let hop = |is_twice: bool| 1.0 - if is_twice { loss * loss } else { loss };
+        let working = |chances: &[u64]| {
+            let failing =
+                chances.iter().zip(&sample.roles).filter(|(_, role)| **role == Role::Fails);
+            let failing: u64 = failing.map(|(chance, _)| chance).sum();
+            1.0 - failing as f64 / chances.iter().sum::<u64>().max(ONE) as f64
+        };
+        let has_relays = wave.duty.zones.iter().any(|zone| zone.leaves() > 0);
+        let leader_is_head = wave.duty.head_chance.iter().all(|&chance| chance == 0);
+        Self {
+            working_heads: working(&wave.duty.head_chance),
+            to_head: if leader_is_head { 1.0 } else { hop(twice_to_head) },
+            relays: has_relays.then(|| Relays {
+                working: working(&wave.duty.relay_chance),
+                reached: hop(wave.twice_to_relays),
+                own_share: typical_chance(sample, &wave.duty.relay_chance),
+            }),
+            last_hop: hop(false),
+        }
+    }
+
+    /// The chances of a shred, when a share `rebuilt` of the heads and relays have rebuilt its set.
+    fn sending(&self, to: Receiver, rebuilt: f64) -> Sending {
+        let past_head = self.working_heads * either(self.to_head, rebuilt);
+        let Some(relays) = self.relays else {
+            return Sending { shared: past_head, private: self.last_hop };
+        };
+        // A relay that has rebuilt the set no longer depends on the head.
+        let (shared, from_head) = (either(past_head, rebuilt), past_head * relays.reached);
+        let from_relay = either(from_head, rebuilt) * relays.working * self.last_hop;
+        let as_relay = if to == Receiver::Relay { relays.own_share } else { 0.0 };
+        let arrives = as_relay * from_head + (1.0 - as_relay) * from_relay;
+        Sending { shared, private: arrives / shared.max(f64::MIN_POSITIVE) }
+    }
+}
+
+/// The mean of the honest members' chances, weighted by those chances.
+fn typical_chance(sample: &Sample, chances: &[u64]) -> f64 {
+    let honest = chances.iter().zip(&sample.roles).filter(|(_, role)| **role == Role::Honest);
+    let honest = honest.map(|(&chance, _)| chance as f64 / ONE as f64);
+    honest.clone().map(|chance| chance * chance).sum::<f64>() / honest.sum::<f64>().max(1.0)
+}
+
+/// The chances that one node lacks an index of a set, and that two given nodes both lack it.
+#[derive(Clone, Copy)]
+struct Lack {
+    one: f64,
+    two: f64,
+}
+
+impl Lack {
+    fn after(self, Sending { shared, private }: Sending) -> Self {
+        Self {
+            one: self.one * (1.0 - shared * private),
+            two: self.two * (1.0 - shared * either(private, private)),
+        }
+    }
+}
+
+/// One set on its way to the nodes.
+struct Set<'a> {
+    needed: usize,
+    first_wave: &'a Path,
+    /// The first wave delivers the indices below this.
+    first_wave_shreds: usize,
+    /// By index: what the later waves alone would leave lacking.
+    later_waves: Vec<Lack>,
+    rebuild_rounds: usize,
+}
+
+impl Set<'_> {
+    /// The chance that a node stays short of the set, if the shared luck is this many standard
+    /// deviations better than usual.
+    fn chance_of_staying_short(&self, luck: f64) -> f64 {
+        let mut rebuilt = 0.0;
+        for _ in 0..self.rebuild_rounds {
+            rebuilt =
+                (1.0 - self.chance_of_being_short(Receiver::Relay, luck, rebuilt)).max(rebuilt);
+        }
+        self.chance_of_being_short(Receiver::Leaf, luck, rebuilt)
+    }
+
+    /// The same for one round, before which a share `rebuilt` of the relays have rebuilt the set.
+    fn chance_of_being_short(&self, receiver: Receiver, luck: f64, rebuilt: f64) -> f64 {
+        let sending = self.first_wave.sending(receiver, rebuilt);
+        let (mut mean, mut shared_variance, mut private_variance) = (0.0, 0.0, 0.0);
+        for (index, &lack) in self.later_waves.iter().enumerate() {
+            let Lack { one, two } =
+                if index < self.first_wave_shreds { lack.after(sending) } else { lack };
+            mean += 1.0 - one;
+            shared_variance += two - one * one;
+            private_variance += one - two;
+        }
+        let mean = mean + luck * shared_variance.max(0.0).sqrt();
+        falls_short(self.needed, mean, private_variance)
+    }
+}
+
+/// The sets of the sample's block, each with the number of sets that are like it.
+fn sets<'a>(
+    cluster: &Cluster,
+    sample: &Sample,
+    loss: f64,
+    waves: Waves,
+    first_wave: &'a Path,
+) -> [(Set<'a>, usize); 2] {
+    let forecast = &sample.forecast;
+    [0, 1].map(|kind| {
+        let (shape, mut next_index) = (forecast.sets[kind].shape, forecast.first_wave.shreds[kind]);
+        let first_wave_shreds = if waves == Waves::LaterOnly { 0 } else { next_index };
+        let mut later_waves = vec![Lack { one: 1.0, two: 1.0 }; shape.total()];
+        for wave in forecast.later_waves.iter().filter(|_| waves != Waves::First) {
+            let mut sending =
+                Path::new(sample, wave, loss, wave.twice_to_head).sending(Receiver::Leaf, 0.0);
+            // A head that misses every copy of a later wave's map has no time to ask for it.
+            sending.shared *= 1.0 - loss.powi(RELAY_MAP_COPIES as i32);
+            for index in next_index..next_index + wave.shreds[kind] {
+                let lack = &mut later_waves[index % shape.total()];
+                *lack = lack.after(sending);
+            }
+            next_index += wave.shreds[kind];
+        }
+        let rebuild_rounds = if cluster.settings().relay_rebuilt { REBUILD_ROUNDS } else { 0 };
+        let set = Set {
+            needed: shape.data(),
+            first_wave,
+            first_wave_shreds,
+            later_waves,
+            rebuild_rounds,
+        };
+        (set, forecast.sets[kind].count)
+    })
+}
+
+/// What becomes of the sample's block, if `waves` deliver it over hops that each lose `loss`.
+pub(crate) fn outcome(cluster: &Cluster, sample: &Sample, loss: f64, waves: Waves) -> Outcome {
+    let (forecast, nodes) = (&sample.forecast, sample.receivers());
+    if !traffic::fits_common_link(cluster, forecast) {
+        return Outcome { short_share: 1.0, any_short: 1.0, late: 1.0 };
+    }
+    let twice_to_head = traffic::sends_twice_to_heads(cluster, forecast);
+    let first_wave = Path::new(sample, &forecast.first_wave, loss, twice_to_head);
+    let allowed = nodes / NODES_FOR_ONE_LATE;
+
+    // A block is late if one set leaves too many nodes short, or if several each leave a few.
+    let (mut short_share, mut any_short, mut by_one_set, mut stragglers) = (0.0, 0.0, 0.0, 0.0);
+    for (set, count) in sets(cluster, sample, loss, waves, &first_wave) {
+        let mut of_one_set = [0.0; 4];
+        for (luck, weight) in normal_values() {
+            let short = set.chance_of_staying_short(luck);
+            let too_many = more_than(allowed, nodes, short);
+            let chances = [short, any_of(nodes, short), too_many, short * (1.0 - too_many)];
+            of_one_set.iter_mut().zip(chances).for_each(|(sum, chance)| *sum += weight * chance);
+        }
+        let of_block = [&mut short_share, &mut any_short, &mut by_one_set, &mut stragglers];
+        for (all, one) in of_block.into_iter().zip(of_one_set) {
+            *all = either(*all, any_of(count, one));
+        }
+    }
+    let late = either(by_one_set, more_than(allowed, nodes, stragglers)).min(any_short);
+    Outcome { short_share, any_short, late }
+}

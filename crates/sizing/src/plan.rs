@@ -1,0 +1,88 @@
+//! The planner's whole answer.
+
+use std::sync::Arc;
+
+use kestrel_protocol::{Cluster, Settings, ValidatorFile};
+use serde::Serialize;
+
+use crate::BadInput;
+use crate::conditions::Conditions;
+use crate::delivery::{Outcome, Waves, outcome};
+use crate::sample::{Sample, Trouble, mean};
+use crate::traffic::{Bandwidth, Traffic};
+use crate::withholding::Withholding;
+
+/// How a cluster fares under some conditions. Its `Display` is the summary for the terminal.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Plan {
+    /// The load and the faults that the cluster bears.
+    pub conditions: Conditions,
+    /// The length of a slot.
+    pub slot_ms: u32,
+    /// The protocol's settings.
+    pub protocol: Settings,
+    /// Whether the chance of a late block is within the target, and no link is too slow.
+    pub feasible: bool,
+    /// The risks while the leader knows which nodes are down.
+    pub steady: Risk,
+    /// The risks for the block that is in flight when they all fail at once.
+    pub sudden_outage: Risk,
+    /// The withholding that the cluster survives.
+    pub withholding: Withholding,
+    /// What first waves cost.
+    pub traffic: Traffic,
+}
+
+/// What may go wrong with one block.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Risk {
+    /// The chance that the first wave leaves some live node short, so that a later wave is needed.
+    pub later_wave_chance: f64,
+    /// The expected share of the live nodes that need a later wave.
+    pub later_wave_share: f64,
+    /// The chance that more than 1% of the live nodes are still short after the last wave.
+    pub late_chance: f64,
+}
+
+impl Plan {
+    /// Plans for the validators and settings of `file`.
+    pub fn new(file: ValidatorFile, conditions: Conditions) -> Result<Self, BadInput> {
+        conditions.check(file.max_block_bytes).map_err(BadInput::Conditions)?;
+        let cluster = Arc::new(Cluster::new(file.clone())?);
+        let [usual, sudden] = [Trouble::None, Trouble::SuddenOutage]
+            .map(|trouble| Sample::draw_all(&cluster, &conditions, trouble));
+        let mut plan = Self {
+            conditions,
+            slot_ms: file.slot_ms,
+            feasible: false,
+            steady: Risk::new(&cluster, &usual, conditions.loss),
+            sudden_outage: Risk::new(&cluster, &sudden, conditions.loss),
+            withholding: Withholding::new(&file, &cluster, &conditions),
+            traffic: Traffic::new(&cluster, &usual),
+            protocol: file.protocol,
+        };
+        plan.feasible = plan.meets_target() && plan.slow_links().next().is_none();
+        Ok(plan)
+    }
+
+    pub(crate) fn meets_target(&self) -> bool {
+        self.steady.late_chance.max(self.sudden_outage.late_chance) <= self.conditions.target
+    }
+
+    pub(crate) fn slow_links(&self) -> impl Iterator<Item = &Bandwidth> {
+        self.traffic.validators.iter().filter(|validator| validator.too_slow)
+    }
+}
+
+impl Risk {
+    fn new(cluster: &Cluster, samples: &[Sample], loss: f64) -> Self {
+        let figure = |waves, of: fn(Outcome) -> f64| {
+            mean(samples, |sample| of(outcome(cluster, sample, loss, waves)))
+        };
+        Self {
+            later_wave_chance: figure(Waves::First, |it| it.any_short),
+            later_wave_share: figure(Waves::First, |it| it.short_share),
+            late_chance: figure(Waves::All, |it| it.late),
+        }
+    }
+}

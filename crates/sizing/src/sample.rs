@@ -1,0 +1,119 @@
+//! One imagined slot: who leads it, who is down, who withholds, and what the leader then sends.
+//!
+//! A validator file does not say where validators are or which of them will fail, so the planner
+//! averages over several such samples. Their draws are fixed, so one question has one answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_protocol::forecast::{Forecast, Situation};
+use kestrel_protocol::{Cluster, Epoch};
+use kestrel_scenario::rng;
+use kestrel_shred::Slot;
+use rayon::prelude::*;
+
+use crate::conditions::Conditions;
+
+/// How many slots are sampled for each figure.
+const SAMPLES: u64 = 16;
+
+/// The round trips from the leader, in ms. Only their order matters much: it decides who are heads.
+const ROUND_TRIPS_MS: std::ops::Range<u64> = 20..200;
+
+/// What a member does in a sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Leads,
+    Honest,
+    /// It is down, and the leader knows that.
+    Down,
+    /// It relays nothing, and the leader does not know that. It withholds, or has only just crashed.
+    Fails,
+}
+
+/// Who fails, beyond what the [`Conditions`] say.
+#[derive(Clone, Copy)]
+pub(crate) enum Trouble<'a> {
+    None,
+    /// The nodes that are down have all crashed after the leader announced its relay map.
+    SuddenOutage,
+    /// The members that are flagged here, by rank, withhold. They are nearer to the leader than
+    /// anyone else.
+    Attack(&'a [bool]),
+}
+
+pub(crate) struct Sample {
+    /// By rank.
+    pub roles: Vec<Role>,
+    pub forecast: Forecast,
+}
+
+/// The validators that a plan is for: those of the file.
+pub(crate) fn epoch(cluster: &Cluster) -> &Epoch {
+    cluster.epoch(Slot(0))
+}
+
+impl Sample {
+    /// Draws all the samples for one figure.
+    pub(crate) fn draw_all(
+        cluster: &Arc<Cluster>,
+        conditions: &Conditions,
+        trouble: Trouble,
+    ) -> Vec<Self> {
+        let draw = |number| Self::draw(cluster, conditions, trouble, number);
+        (0..SAMPLES).into_par_iter().map(draw).collect()
+    }
+
+    fn draw(
+        cluster: &Arc<Cluster>,
+        conditions: &Conditions,
+        trouble: Trouble,
+        number: u64,
+    ) -> Self {
+        let (epoch, mut rng) = (epoch(cluster), rng::stream(0, "planner", number));
+        let members = epoch.members();
+        let is_attacker = |rank: usize| matches!(trouble, Trouble::Attack(flags) if flags[rank]);
+        let leader = |slot| epoch.rank(cluster.leader(slot)).expect("a leader is a member");
+        let mut slots = (number << 32..).map(Slot);
+        let slot =
+            slots.find(|&slot| !is_attacker(leader(slot))).expect("someone honest has stake");
+
+        let role = |rank| if is_attacker(rank) { Role::Fails } else { Role::Honest };
+        let mut roles = Vec::from_iter((0..members.len()).map(role));
+        roles[leader(slot)] = Role::Leads;
+        let mut honest = Vec::from_iter((0..members.len()).filter(|&it| roles[it] == Role::Honest));
+        rng.shuffle(&mut honest);
+        let down = ((conditions.down * members.len() as f64).round() as usize).min(honest.len());
+        let is_known = cluster.settings().relay_maps && !matches!(trouble, Trouble::SuddenOutage);
+        for &rank in &honest[..down] {
+            roles[rank] = if is_known { Role::Down } else { Role::Fails };
+        }
+        let mut stake_left = conditions.withholding * epoch.total_stake() as f64;
+        for &rank in &honest[down..] {
+            let stake = members[rank].stake as f64;
+            if 0.0 < stake && stake <= stake_left {
+                stake_left -= stake;
+                roles[rank] = Role::Fails;
+            }
+        }
+
+        let round_trips = Vec::from_iter((0..members.len()).map(|rank| {
+            let ms = if is_attacker(rank) { 1 } else { rng.u64(ROUND_TRIPS_MS) };
+            (roles[rank] != Role::Down).then(|| Duration::from_millis(ms))
+        }));
+        let Conditions { block_bytes, loss, .. } = *conditions;
+        let situation = Situation { block_bytes, loss, round_trips: &round_trips };
+        Self { roles, forecast: Forecast::new(cluster, slot, situation) }
+    }
+
+    /// How many members the promise is about: those that are up and honest, without the leader.
+    pub(crate) fn receivers(&self) -> usize {
+        self.roles.iter().filter(|&&role| role == Role::Honest).count()
+    }
+}
+
+/// The mean of one figure over the samples.
+pub(crate) fn mean(samples: &[Sample], figure: impl Fn(&Sample) -> f64 + Sync + Send) -> f64 {
+    let figures: Vec<f64> = samples.par_iter().map(figure).collect();
+    figures.iter().sum::<f64>() / samples.len() as f64
+}

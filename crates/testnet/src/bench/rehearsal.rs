@@ -1,0 +1,252 @@
+//! Finding out what a leader would send, by running the protocol's own leader in virtual time.
+//!
+//! The benchmark must not have its own idea of zones, rates, second copies or probes. So before a
+//! trial each leader is rehearsed once: a real [`Protocol`] probes the played validators, plans its
+//! first wave from their answers, and sends one block. What it sent, and when, is its [`Timetable`],
+//! which the trial follows in each of that leader's slots.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_protocol::{
+    Ack, Action, Authenticator, Bitmap, Body, Cluster, Compute, Event, Identity, Message, Packet,
+    PairKey, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report,
+    Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, default_map,
+};
+use kestrel_scenario::rng;
+use kestrel_shred::{ClusterId, PublicKey, SecretKey, Slot};
+
+use super::BLOCK_BYTES;
+use super::stage::Cast;
+
+/// A rehearsal begins this long before its slot, which is before a leader's first probe.
+pub(super) const BEFORE_SLOT: Duration = Duration::from_millis(4500);
+
+/// It goes on for this long after its slot, which is until after the leader's last probe.
+const AFTER_SLOT: Duration = Duration::from_secs(1);
+
+/// What one leader does around its slot. Times count from [`BEFORE_SLOT`] before the slot starts.
+pub(super) struct Timetable {
+    pub id: RelayMapId,
+    pub map: RelayMap,
+    /// When each copy of the map's announcement to the node leaves.
+    pub announcements: Vec<Duration>,
+    /// The probes that go to the node.
+    pub probes: Vec<(Duration, Probe)>,
+    /// By set number and index: when each copy of that shred leaves for its head.
+    pub departures: BTreeMap<(u16, u8), Vec<Duration>>,
+}
+
+/// Gives every pair of validators the same key, since agreeing on real ones would take most of a
+/// rehearsal's time.
+struct OnePairKey;
+
+impl Compute for OnePairKey {
+    fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
+        vec![PairKey::default(); peers.len()].into()
+    }
+}
+
+enum Input {
+    Packet(Packet),
+    /// The client gives the leader this many more bytes of its block.
+    Bytes(usize),
+    Begin,
+    Finish,
+}
+
+struct Rehearsal<'a> {
+    cast: &'a Cast,
+    cluster: Arc<Cluster>,
+    node: ValidatorIndex,
+    slot: Slot,
+    leader: Protocol,
+    began: Time,
+    now: Time,
+    /// What is on its way to the leader, by time and then by a serial number.
+    inputs: BTreeMap<(Time, usize), Input>,
+    serial: usize,
+    rng: fastrand::Rng,
+    map_parts: BTreeMap<u8, RelayMapPart>,
+    timetable: Timetable,
+}
+
+/// Rehearses the leader that is at `turn` in the list of leaders of `file`.
+pub(super) fn rehearse(
+    cast: &Cast,
+    file: &ValidatorFile,
+    node: ValidatorIndex,
+    turn: usize,
+) -> io::Result<Timetable> {
+    // The leader has a single slot within reach, and the one that really follows it has all others.
+    let (own, next) = (file.leaders[turn], file.leaders[(turn + 1) % file.leaders.len()]);
+    let next = if next == own { cast.validators[node.get()].key } else { next };
+    let slot = 3 * BEFORE_SLOT.as_millis() as usize / file.slot_ms as usize;
+    let mut file = file.clone();
+    file.leaders = [vec![next; slot], vec![own]].concat();
+
+    let cluster = Arc::new(Cluster::new(file).map_err(io::Error::other)?);
+    let slot = Slot(slot as u64);
+    let (key, now) =
+        (&cast.keys[cluster.leader(slot).get()], cluster.clock().start(slot) - BEFORE_SLOT);
+    let identity = Identity { key: key.clone(), seed: turn as u64 };
+    let leader =
+        Protocol::new(cluster.clone(), identity, Recovered::default(), Arc::new(OnePairKey), now);
+    let rehearsal = Rehearsal {
+        timetable: Timetable {
+            id: RelayMapId::DEFAULT,
+            map: default_map(&cluster, slot),
+            announcements: Vec::new(),
+            probes: Vec::new(),
+            departures: BTreeMap::new(),
+        },
+        leader: leader.map_err(io::Error::other)?,
+        cast,
+        cluster,
+        node,
+        slot,
+        began: now,
+        now,
+        inputs: BTreeMap::new(),
+        serial: 0,
+        rng: rng::stream(0, "bench rehearsal", turn as u64),
+        map_parts: BTreeMap::new(),
+    };
+    rehearsal.run()
+}
+
+impl Rehearsal<'_> {
+    fn run(mut self) -> io::Result<Timetable> {
+        self.schedule_block();
+        let end = self.cluster.clock().end(self.slot) + AFTER_SLOT;
+        while self.now < end {
+            let next_input = self.inputs.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
+            self.now = next_input.min(self.leader.next_deadline()).max(self.now);
+            if next_input <= self.now
+                && let Some((_, input)) = self.inputs.pop_first()
+            {
+                self.give(input).map_err(io::Error::other)?;
+            }
+            self.leader.tick(self.now);
+            self.take_outputs();
+        }
+        if let Some(map) = RelayMap::from_parts(self.map_parts.values(), self.cast.keys.len()) {
+            (self.timetable.id, self.timetable.map) = (RelayMapId::FIRST_WAVE, map);
+        }
+        Ok(self.timetable)
+    }
+
+    fn schedule(&mut self, at: Time, input: Input) {
+        self.serial += 1;
+        self.inputs.insert((at, self.serial), input);
+    }
+
+    /// The client gives the leader its block evenly over the slot, a set's bytes at a time.
+    fn schedule_block(&mut self) {
+        let (clock, set_bytes) =
+            (*self.cluster.clock(), self.cluster.settings().coding.set_bytes());
+        self.schedule(clock.start(self.slot), Input::Begin);
+        for given in (0..BLOCK_BYTES).step_by(set_bytes) {
+            let len = set_bytes.min(BLOCK_BYTES - given);
+            let elapsed = clock.slot_len.mul_f64((given + len) as f64 / BLOCK_BYTES as f64);
+            self.schedule(clock.start(self.slot) + elapsed, Input::Bytes(len));
+        }
+        self.schedule(clock.end(self.slot), Input::Finish);
+    }
+
+    fn give(&mut self, input: Input) -> Result<(), kestrel_protocol::PublishError> {
+        let (leader, now, slot) = (&mut self.leader, self.now, self.slot);
+        match input {
+            Input::Packet(packet) => leader.receive(now, packet),
+            Input::Begin => leader.begin_block(now, slot, None)?,
+            Input::Bytes(len) => leader.append_block(now, slot, vec![0; len].into())?,
+            Input::Finish => leader.finish_block(now, slot)?,
+        }
+        Ok(())
+    }
+
+    fn take_outputs(&mut self) {
+        while let Some(action) = self.leader.poll_action() {
+            match action {
+                Action::Write(write) => self.leader.handle_write_result(self.now, write, Ok(())),
+                Action::Event(Event::Sent(_)) => self.acknowledge(),
+                Action::Event(_) | Action::Query(_) => {}
+            }
+        }
+        while let Some(Transmit { to, packet, .. }) = self.leader.poll_transmit() {
+            match packet.body {
+                Body::Shred(Route::Tree(id), shred) if !id.is_later_wave() => {
+                    let place = (shred.signed_header().number, shred.index());
+                    self.timetable.departures.entry(place).or_default().push(self.now - self.began);
+                }
+                Body::Message(bytes) => {
+                    self.take_message(to, Message::parse(&bytes).expect("the leader is honest"));
+                }
+                Body::Shred(..) | Body::Bare(..) => {}
+            }
+        }
+    }
+
+    fn take_message(&mut self, to: ValidatorIndex, message: Message) {
+        let (is_for_node, elapsed) = (to == self.node, self.now - self.began);
+        match message {
+            Message::Probe(nonce, probe) => {
+                // The probes by which any node finds its own position have no challenge.
+                if is_for_node && probe.challenge != 0 {
+                    self.timetable.probes.push((elapsed, probe));
+                }
+                let report = probe.report_for.map(|_| self.report(to));
+                self.answer(to, &Message::Alive(nonce, probe.challenge, report));
+            }
+            Message::Request(nonce, Request::Status { .. }) => {
+                self.answer(to, &Message::Tip(nonce, None, true));
+            }
+            Message::RelayMap(part) if is_for_node && part.id == RelayMapId::FIRST_WAVE => {
+                self.timetable.announcements.extend((part.number == 0).then_some(elapsed));
+                self.map_parts.insert(part.number, part);
+            }
+            _ => {}
+        }
+    }
+
+    /// What an honest validator reports when every relay that has duty is doing it.
+    fn report(&self, from: ValidatorIndex) -> Report {
+        let landmarks = self.cluster.epoch(self.slot).landmarks().iter();
+        let round_trips = landmarks.map(|&landmark| {
+            self.cast.is_up(landmark, self.node).then(|| self.cast.round_trip(from, landmark))
+        });
+        Report {
+            position: Position::new(round_trips),
+            delivery_percent: Some((100.0 * (1.0 - self.cast.loss)) as u8),
+            declines_waves: false,
+            suspects: Bitmap::default(),
+        }
+    }
+
+    /// Has `from` answer, unless it is down or either packet is lost. The node's answers are never
+    /// lost, because a leader would then give it no duty to measure.
+    fn answer(&mut self, from: ValidatorIndex, message: &Message) {
+        let arrives = from == self.node || self.rng.f64() < (1.0 - self.cast.loss).powi(2);
+        if arrives && self.cast.is_up(from, self.node) {
+            let round_trip = self.cast.round_trip(self.cluster.leader(self.slot), from);
+            self.send(self.now + round_trip, from, message);
+        }
+    }
+
+    /// Has everyone acknowledge the whole block, so that the leader sends no later wave.
+    fn acknowledge(&mut self) {
+        let sets = self.cluster.settings().coding.sets(BLOCK_BYTES) as u16;
+        let ack = Message::Ack(self.slot, Ack::new(0..sets));
+        for from in (0..self.cast.keys.len() as u32).map(ValidatorIndex) {
+            self.send(self.now, from, &ack);
+        }
+    }
+
+    fn send(&mut self, at: Time, from: ValidatorIndex, message: &Message) {
+        let keys = Arc::new([PairKey::default()]);
+        let sender = Authenticator::with_keys(self.cluster.key(from), keys);
+        self.schedule(at, Input::Packet(sender.seal(ValidatorIndex(0), message.encode())));
+    }
+}

@@ -1,0 +1,131 @@
+"""The audit acknowledges, reports or stays silent, and sees which waves it is sent for that."""
+
+import socket
+import time
+
+from checker.record import slot_of
+from harness import PATIENCE, sleep_until, wait_for
+from spec import maps, wire
+from spec.trees import Trees
+
+SET = 32 * 1024
+BODY = [["body", 2 * SET + 5000]]
+LATER = (wire.PUSHED, *(wire.TREE + map_id for map_id in maps.LATER_WAVES))
+
+
+def sets_heard(rogue, slot, **options):
+    bare = (heard.body.bare for heard in rogue.shreds_heard(**options))
+    return {shred.number for shred in bare if shred.slot == slot}
+
+
+def acks_heard(rogue, slot, sender):
+    bodies = (h.body for h in rogue.heard[:] if h.kind == wire.MESSAGE and h.sender == sender)
+    messages = map(wire.split_message, bodies)
+    return [wire.decode_ack(rest) for *start, rest in messages if start == [wire.ACK, slot]]
+
+
+def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
+    cluster = make_cluster([1000] * 3, rogue=True, leaders=[2], coding="32:32").start()
+    cluster.nodes[1].kill()
+    rogue, slot = cluster.rogue, cluster.next_slot(cluster.rogue, after=1.5)
+    first, middle, last = rogue.sign(slot, f"{slot - 2}/{'ab' * 32}", BODY).sets
+    rogue.wait_live(slot)
+    rogue.send(0, first + middle[:31] + last)
+    assert wait_for(lambda: acks_heard(rogue, slot, 0), "an ack")[0].sets <= {0, 2}
+    wait_for(lambda: wire.Ack({0, 2}, age=2) in acks_heard(rogue, slot, 0), "a partial ack")
+    rogue.send(0, middle)
+    whole = wire.Ack({0, 1, 2}, age=2)
+    wait_for(lambda: acks_heard(rogue, slot, 0).count(whole) > 1, "a repeated ack of the block")
+    sleep_until(cluster.rules.start_of(slot) + 3)
+    assert len(acks_heard(rogue, slot, 0)) <= 10
+
+
+def test_later_waves_bring_only_the_sets_that_are_not_acknowledged(make_cluster):
+    cluster = make_cluster([1000] * 4, rogue=True, leaders=[0], coding="32:32").start()
+    rogue, leader = cluster.rogue, cluster.nodes[0]
+    for acknowledged in set(), {0, 2}, {0, 1, 2}:
+
+        def publish():
+            slot = cluster.next_slot(leader, after=0.5)
+
+            def acknowledge():
+                sleep_until(cluster.rules.start_of(slot))
+                wait_for(lambda: sets_heard(rogue, slot), "the first wave")
+                if acknowledged:
+                    rogue.say(leader.index, wire.ACK, slot, wire.encode_ack(wire.Ack(acknowledged)))
+                return True
+
+            return leader.publish(slot, cluster.root, BODY, before_finish=acknowledge).block
+
+        cluster.root = wait_for(publish, "the leader to publish")
+        slot, lacking = slot_of(cluster.root), {0, 1, 2} - acknowledged
+        wait_for(lambda: sets_heard(rogue, slot, kinds=LATER) >= lacking, "the later waves")
+        time.sleep(1.5)
+        assert sets_heard(rogue, slot, kinds=[wire.PUSHED]) <= lacking
+
+
+def test_no_wave_goes_to_a_silent_address_or_to_a_validator_that_declines(make_cluster):
+    cluster = make_cluster([1000] * 4, rogue=True, leaders=[0], coding="32:32").start()
+    rogue, answer = cluster.rogue, cluster.rogue.answer
+
+    def is_left_out():
+        cluster.root = cluster.publish(cluster.nodes[0], cluster.root, BODY)
+        cluster.wait_complete(cluster.root)
+        time.sleep(1)
+        return not sets_heard(rogue, slot_of(cluster.root))
+
+    def answer_without_the_challenge(asker, request, nonce, rest):
+        answer(asker, request, nonce, wire.u64(1) if request == wire.PROBE else rest)
+
+    rogue.answer = answer_without_the_challenge
+    wait_for(is_left_out, "the leader to give up the address")
+    rogue.answer = answer
+    wait_for(lambda: not is_left_out(), "the leader to send waves again")
+    rogue.report = rogue.report._replace(declines=True)
+    wait_for(is_left_out, "the leader to heed the report")
+
+
+def test_a_head_asks_for_a_map_that_it_missed_and_then_relays(make_cluster):
+    """The audit plays the leader, and a follower that is the wave's only recipient."""
+    cluster = make_cluster([1000, 900, 0], rogue=True, leaders=[1], slot_ms=60_000, coding="32:32")
+    head, leader, rogue = *cluster.nodes, cluster.rogue
+    head.start("empty")
+    link = wire.Link(cluster.rules.id, cluster.keys[1], cluster.key(0))
+    some = cluster.sign_as(leader.index, 0, None, BODY)[1][0][:8]
+    relay_map = maps.RelayMap(maps.FIRST_WAVE, maps.Shape(1, 40), b"\x80\x00\x01")
+    (part,) = maps.sign_map(cluster.rules.id, cluster.keys[1], 0, relay_map, level=0)
+    with socket.socket(type=socket.SOCK_DGRAM) as inbox:
+        inbox.bind(("127.0.0.1", cluster.base_port + leader.index))
+        inbox.settimeout(PATIENCE)
+        for shred in some:
+            rogue.raw(head.index, link.seal(wire.TREE + maps.FIRST_WAVE, shred))
+        messages = (wire.split_message(link.open(inbox.recv(2000))[1]) for _ in range(100))
+        asked = next(message for message in messages if message[0] == wire.ASK_RELAY_MAP)
+    assert asked[2] == wire.u64(0) + b"\1"
+    rogue.say(head.index, wire.RELAY_MAP, 0, bytes(part))
+    wait_for(lambda: len(rogue.shreds_heard()) >= len(some), "the shreds to be relayed")
+    owed = {Trees(cluster.rules, 0, relay_map).hop(shred, rogue.rank) for shred in some}
+    assert {(heard.kind, heard.body) for heard in rogue.shreds_heard()} == owed
+
+
+def test_a_hoarded_parent_comes_down_the_next_leaders_ancestor_wave(make_cluster):
+    """Repair is off, so nothing else can bring the parent."""
+    cluster = make_cluster([1000] * 6, rogue=True, leaders=[5, 0], coding="32:32", repair=False)
+    rogue, successor = cluster.start().rogue, cluster.nodes[0]
+    parent = rogue.sign(rogue.next_slot(), None, BODY)
+    rogue.wait_live(slot_of(parent.block))
+    rogue.send(successor.index, [shred for each in parent.sets for shred in each], wire.PUSHED)
+    cluster.wait_complete(parent.block, [successor])
+    sleep_until(cluster.rules.start_of(slot_of(parent.block)))
+    cluster.root = cluster.publish(successor, parent.block, BODY)
+    cluster.wait_complete(parent.block)
+    assert all(
+        node.told("complete", slot_of(parent.block))[0].repaired for node in cluster.nodes[1:]
+    )
+    heard = wait_for(lambda: rogue.shreds_heard(wire.ANCESTORS), "the wave to reach the audit")
+    wave = wait_for(lambda: rogue.trees(slot_of(cluster.root), maps.ANCESTOR_WAVE), "its map")
+    for sender, kind, shred, _ in heard:
+        parents = wave.tree(shred.header.number, shred.index).parents
+        assert shred in parent.sets[shred.header.number]
+        assert (kind, shred) == wave.hop(shred, rogue.rank)
+        assert sender == cluster.index_of(parents[rogue.rank])
