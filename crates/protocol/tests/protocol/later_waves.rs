@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use kestrel_protocol::{Ack, Body, Counter, Event, Message, Route, Time};
 use kestrel_shred::{BlockRef, Slot};
@@ -191,23 +192,37 @@ fn later_waves_keep_to_what_the_common_link_has_spare_and_to_one_slots_worth_of_
     }
 }
 
+/// When the last packet of the first wave of `slot` would have left the leader's link of 400 Mbit/s.
+fn first_wave_left_the_link(sent: &[Sent], slot: Slot) -> Time {
+    let (mut free_at, mut left) = (Time(0), Time(0));
+    for Sent { at, body, .. } in sent.iter().filter(|sent| sent.from == 0) {
+        free_at = free_at.max(*at) + Duration::from_nanos(20 * (body.wire_len() as u64 + 28));
+        if first_wave_shred(body).is_some_and(|place| place.slot == slot) {
+            left = free_at;
+        }
+    }
+    left
+}
+
 #[test]
 fn later_waves_yield_to_the_next_slots_first_wave() {
     // Three nodes that never acknowledge are enough to fill the leader's link.
-    let outcome = |meddler: fn(usize, usize, Body) -> Option<Body>| {
+    let sent = |meddler: fn(usize, usize, Body) -> Option<Body>, next_len| {
         let mut net = Net::new(with_links(4, 400));
         net.meddler = Box::new(meddler);
-        net.publish(0, None, &bytes(3_000_000, 1));
-        net.run_to_slot(1);
         net.record();
-        let (start, block) = (net.now, net.publish(1, None, &bytes(3_000_000, 2)));
+        net.publish(0, None, &bytes(3_000_000, 1));
+        net.publish(1, None, &bytes(next_len, 2));
         net.run(390);
-        let sent = net.recorded();
-        let is_earlier = |it: &Sent| wave_shred(&it.body).is_some_and(|it| it.slot == Slot(0));
-        (first_wave_ended(&net, block) - start, sent.iter().any(is_earlier))
+        net.recorded()
     };
-    let ((calm, _), (contended, were_pending)) =
-        (outcome(|_, _, body| Some(body)), outcome(lose_acks));
-    assert!(were_pending, "the later waves of slot 0 were over too soon to show anything");
-    assert!(contended < calm + ms(10), "{contended:?}, against {calm:?}");
+    for next_len in [1000, 3_000_000] {
+        let (calm, contended) =
+            (sent(|_, _, body| Some(body), next_len), sent(lose_acks, next_len));
+        let [without, with] = [&calm, &contended].map(|it| first_wave_left_the_link(it, Slot(1)));
+        let is_earlier = |it: &&Sent| wave_shred(&it.body).is_some_and(|it| it.slot == Slot(0));
+        let earlier_ended = contended.iter().rfind(is_earlier).unwrap().at;
+        assert!(earlier_ended > with, "the waves of slot 0 were over too soon to show anything");
+        assert!(with < without + ms(10), "it was held up by {:?}", with - without);
+    }
 }

@@ -139,7 +139,6 @@ fn a_remote_leaders_neighbours_are_spared_the_trip_to_the_others_and_back() {
 }
 
 #[test]
-#[ignore = "fails: a leader takes at least 23 heads, so its nine neighbours wait 250 ms"]
 fn even_a_few_neighbours_of_a_remote_leader_are_spared_that_trip() {
     assert!(wait_in_a_remote_region::<10>(false) > 240);
     assert!(wait_in_a_remote_region::<10>(true) < 50);
