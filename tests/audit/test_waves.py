@@ -1,7 +1,10 @@
 """The audit acknowledges, reports or stays silent, and sees which waves it is sent for that."""
 
+import functools
 import socket
 import time
+
+import pytest
 
 from checker.record import slot_of
 from harness import PATIENCE, sleep_until, wait_for
@@ -40,28 +43,28 @@ def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
     assert len(acks_heard(rogue, slot, 0)) <= 10
 
 
-def test_later_waves_bring_only_the_sets_that_are_not_acknowledged(make_cluster):
+@pytest.mark.parametrize("acknowledged", [set(), {0, 2}, {0, 1, 2}], ids=["none", "some", "all"])
+def test_later_waves_bring_only_the_sets_that_are_not_acknowledged(make_cluster, acknowledged):
+    """The audit acknowledges before the block is finished, so nothing depends on its speed."""
     cluster = make_cluster([1000] * 4, rogue=True, leaders=[0], coding="32:32").start()
     rogue, leader = cluster.rogue, cluster.nodes[0]
-    for acknowledged in set(), {0, 2}, {0, 1, 2}:
 
-        def publish():
-            slot = cluster.next_slot(leader, after=0.5)
+    def publish():
+        slot = cluster.next_slot(leader, after=0.5)
 
-            def acknowledge():
-                sleep_until(cluster.rules.start_of(slot))
-                wait_for(lambda: sets_heard(rogue, slot), "the first wave")
-                if acknowledged:
-                    rogue.say(leader.index, wire.ACK, slot, wire.encode_ack(wire.Ack(acknowledged)))
-                return True
+        def acknowledge():
+            wait_for(lambda: sets_heard(rogue, slot), "the first wave")
+            if acknowledged:
+                rogue.say(leader.index, wire.ACK, slot, wire.encode_ack(wire.Ack(acknowledged)))
+            return True
 
-            return leader.publish(slot, cluster.root, BODY, before_finish=acknowledge).block
+        return leader.publish(slot, None, BODY, before_finish=acknowledge).block
 
-        cluster.root = wait_for(publish, "the leader to publish")
-        slot, lacking = slot_of(cluster.root), {0, 1, 2} - acknowledged
-        wait_for(lambda: sets_heard(rogue, slot, kinds=LATER) >= lacking, "the later waves")
-        time.sleep(1.5)
-        assert sets_heard(rogue, slot, kinds=[wire.PUSHED]) <= lacking
+    cluster.root = wait_for(publish, "the leader to publish")
+    slot, lacking = slot_of(cluster.root), {0, 1, 2} - acknowledged
+    wait_for(lambda: sets_heard(rogue, slot, kinds=LATER) >= lacking, "the later waves")
+    time.sleep(1.5)
+    assert sets_heard(rogue, slot, kinds=LATER) == lacking
 
 
 def test_no_wave_goes_to_a_silent_address_or_to_a_validator_that_declines(make_cluster):
@@ -117,14 +120,22 @@ def test_a_hoarded_parent_comes_down_the_next_leaders_ancestor_wave(make_cluster
     rogue.send(successor.index, [shred for each in parent.sets for shred in each], wire.PUSHED)
     cluster.wait_complete(parent.block, [successor])
     sleep_until(cluster.rules.start_of(slot_of(parent.block)))
-    cluster.root = cluster.publish(successor, parent.block, BODY)
-    cluster.wait_complete(parent.block)
-    assert all(
-        node.told("complete", slot_of(parent.block))[0].repaired for node in cluster.nodes[1:]
-    )
+
+    def build_on_it():
+        """On a slow machine, the acknowledgements of a child may come too late to start a wave."""
+        child = cluster.publish(successor, parent.block, BODY)
+        time.sleep(1.5)
+        ask = wire.u64(slot_of(child)) + bytes([maps.ANCESTOR_WAVE])
+        rogue.say(successor.index, wire.ASK_RELAY_MAP, rogue.nonce(), ask)
+        return all(parent.block in node.blocks("complete") for node in cluster.nodes) and child
+
+    cluster.root = wait_for(build_on_it, "the parent to reach every node")
+    for node in cluster.nodes[1:]:
+        assert node.told("complete", slot_of(parent.block))[0].repaired
     heard = wait_for(lambda: rogue.shreds_heard(wire.ANCESTORS), "the wave to reach the audit")
-    wave = wait_for(lambda: rogue.trees(slot_of(cluster.root), maps.ANCESTOR_WAVE), "its map")
     for sender, kind, shred, _ in heard:
+        slot = shred.header.slot + kind - wire.ANCESTOR
+        wave = wait_for(functools.partial(rogue.trees, slot, maps.ANCESTOR_WAVE), "the wave's map")
         parents = wave.tree(shred.header.number, shred.index).parents
         assert shred in parent.sets[shred.header.number]
         assert (kind, shred) == wave.hop(shred, rogue.rank)

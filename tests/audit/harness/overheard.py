@@ -1,4 +1,4 @@
-"""Checks that all which honest nodes sent to the dishonest validator was made by a slot's leader."""
+"""Checks that the shreds and maps which reached the dishonest validator are their leaders'."""
 
 from collections import Counter, defaultdict
 

@@ -249,6 +249,25 @@ fn a_map_of_any_size_is_joined_from_no_more_parts_than_a_node_accepts() {
 }
 
 #[test]
+fn a_map_may_be_deflated_in_any_way_and_bytes_after_the_stream_are_ignored() {
+    let map = incompressible_map(3);
+    let signed = sign(&example_cluster(), RelayMapId::FIRST_WAVE, &map).remove(0);
+    let before_the_stream = &to_bytes(&Message::RelayMap(signed))[..9 + 64 + 8];
+    let assignments = &blake3::hash(b"").as_bytes()[..3].to_vec();
+    let join = |stream: &[&[u8]]| {
+        let message = Message::parse(&[before_the_stream, &stream.concat()].concat());
+        let Ok(Message::RelayMap(part)) = message else { panic!("{message:?}") };
+        RelayMap::from_parts([&part], 3)
+    };
+    // Stored blocks, each of which starts with whether it is the last, and then its length twice.
+    let (empty, unfinished, last) =
+        ([0, 0, 0, 0xff, 0xff], [0, 3, 0, 0xfc, 0xff], [1, 3, 0, 0xfc, 0xff]);
+    assert_eq!(join(&[&empty, &last, assignments]), Some(map.clone()));
+    assert_eq!(join(&[&last, assignments, b"ignored"]), Some(map));
+    assert_eq!(join(&[&unfinished, assignments]), None);
+}
+
+#[test]
 fn no_flipped_bit_leaves_a_datagram_authentic() {
     let cluster = example_cluster();
     let [sender, receiver] = [0, 1].map(|node| Authenticator::new(&cluster, &key(node)));
