@@ -1,8 +1,8 @@
 //! A leader that holds its block back, and then has the others relay it during the next slot.
 //!
 //! A relay limits itself to its share of what a recipient's link can take, and it reads that share
-//! from the relay map. So the jammer signs a different map for every validator, in which that
-//! validator is the only head. Each of them then sends at the full rate, and all to the same victims.
+//! from the relay map. So the jammer signs a different map for each head, in which that
+//! validator is the only one. Each of them then sends at the full rate, and all to the same victims.
 
 use std::sync::Arc;
 
@@ -26,8 +26,14 @@ const LONGEST_BURST: Micros = 5 * MILLI;
 const ANNOUNCEMENT_LEAD: Micros = 200 * MILLI;
 const ANNOUNCEMENT_COPIES: usize = 3;
 
-/// One in this many validators is a victim.
-const VICTIMS_ONE_IN: usize = 5;
+/// The victims are the next leader, and this percentage of the validators with least stake. With
+/// fewer, the heads would not build up the queues that prolong the jam. With more, each victim would
+/// still get enough of the next block.
+const VICTIM_PERCENT: usize = 15;
+
+/// This percentage of the validators with most stake are not made heads. Their large links would
+/// pass the jammer's shreds on too quickly for a queue to build up.
+const SPARED_PERCENT: usize = 10;
 
 pub(crate) struct Jammer {
     script: Arc<Script>,
@@ -106,24 +112,26 @@ impl Jammer {
         let sets = Vec::from_iter(script.shredder(&self.scripted).sets(&bytes));
         self.shreds = sets.iter().flat_map(CodedSet::shreds).map(Shred::from).collect();
 
-        let (members, key) =
-            (self.cluster.epoch(slot).members(), script.test_key(self.scripted.leader));
-        let next_leader = self.cluster.leader(slot.next());
-        let zone = |rank: usize| {
-            (rank.is_multiple_of(VICTIMS_ONE_IN) || members[rank].index == next_leader).then_some(0)
-        };
-        let shape = WaveShape { relays: u16::MAX, ..WaveShape::default() };
-        for (head_rank, head) in members.iter().map(|member| member.index.get()).enumerate() {
-            if head == self.scripted.leader {
-                continue;
-            }
-            let assign = |rank| Assignment::new(zone(rank), false, rank == head_rank);
+        let (epoch, jammer) = (self.cluster.epoch(slot), self.scripted.leader);
+        let (members, next_leader) = (epoch.members(), self.cluster.leader(slot.next()));
+        let first_victim = members.len() - members.len() * VICTIM_PERCENT / 100;
+        let is_victim = |rank: usize| rank >= first_victim || members[rank].index == next_leader;
+        let others = (0..members.len()).filter(|&rank| members[rank].index.get() != jammer);
+        let (victims, heads): (Vec<_>, Vec<_>) = others.partition(|&rank| is_victim(rank));
+        // With all victims but one as its relays, a head sends every shred to each of them twice.
+        let relays = victims.len().saturating_sub(1) as u16;
+        let shape = WaveShape { relays, twice_to_relays: true, ..WaveShape::default() };
+
+        let key = script.test_key(jammer);
+        for head in heads.into_iter().skip(members.len() * SPARED_PERCENT / 100) {
+            let assign = |rank| Assignment::new(is_victim(rank).then_some(0), true, rank == head);
             let map = RelayMap { shape, members: (0..members.len()).map(assign).collect() };
+            let to = members[head].index.get();
             for part in map.sign(script.cluster, &key, slot, RelayMapId::FIRST_WAVE) {
                 let body = Message::RelayMap(part).encode();
-                (0..ANNOUNCEMENT_COPIES).for_each(|_| out.seal(head, body.clone()));
+                (0..ANNOUNCEMENT_COPIES).for_each(|_| out.seal(to, body.clone()));
             }
-            self.heads.push(head);
+            self.heads.push(to);
         }
     }
 }

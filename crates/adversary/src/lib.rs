@@ -14,6 +14,7 @@
 //! All times are true times, not those of the node's own clock.
 
 mod broken;
+mod capture;
 mod equivocate;
 mod hoard;
 mod jam;
@@ -90,7 +91,9 @@ impl Adversary {
             node,
             rng: rng::stream(script.scenario.seed, "mischief", node as u64),
             withholders: faults().filter_map(|(_, fault)| Withholder::new(script, fault)).collect(),
-            liars: faults().filter_map(|(_, fault)| Liar::new(script, cluster, fault)).collect(),
+            liars: faults()
+                .filter_map(|(_, fault)| Liar::new(script, cluster, node, fault))
+                .collect(),
             garbles: garbling.map(|(_, fault)| fault.span).collect(),
             noises: faults()
                 .filter_map(|(_, fault)| Noise::new(script, node, fault, genesis, now))
@@ -113,8 +116,8 @@ impl Adversary {
         let during = |spans: &[Span]| spans.iter().any(|span| span.contains(now));
         let leads =
             |shred: &Shred| self.cluster.leader(shred.signed_header().slot).get() == self.node;
-        if let Some(lie) = self.liars.iter().find_map(|liar| liar.falsify(now, &packet.body)) {
-            return self.outbox.seal(to, lie.encode());
+        if self.liars.iter_mut().any(|liar| liar.replace(now, to, &packet.body, &mut self.outbox)) {
+            return;
         }
         match &packet.body {
             body if self.hoarders.iter().any(|cheat| cheat.hides(to, body)) => {}
@@ -149,6 +152,7 @@ impl Adversary {
     /// Sends whatever is due. Calling this early is harmless.
     pub fn tick(&mut self, now: Micros) {
         self.noises.iter_mut().for_each(|noise| noise.tick(now, &mut self.rng, &mut self.outbox));
+        self.liars.iter_mut().for_each(|liar| liar.tick(now, &mut self.outbox));
         self.equivocators.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
         self.broken.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
         self.hoarders.iter_mut().for_each(|cheat| cheat.tick(now, &mut self.outbox));
@@ -160,6 +164,7 @@ impl Adversary {
     /// change this.
     pub fn next_deadline(&self) -> Micros {
         (self.noises.iter().map(Noise::next_deadline))
+            .chain(self.liars.iter().map(Liar::next_deadline))
             .chain(self.equivocators.iter().map(Equivocator::next_deadline))
             .chain(self.broken.iter().map(BrokenBlock::next_deadline))
             .chain(self.hoarders.iter().map(Hoarder::next_deadline))

@@ -1,49 +1,107 @@
-//! The answers of a relay that lies.
+//! What a relay says when it lies.
+//!
+//! | it is asked | it answers | so that |
+//! | --- | --- | --- |
+//! | where it is | in a zone that the liars can outvote | the liars take that zone over ([`Plan`]) |
+//! | who failed it | every honest validator | they are voted out |
+//! | how much arrives | everything | leaders send fewer shreds |
+//! | what it has of a block | nothing, not even the parent | leaders spend their spare capacity |
+//! | for a round trip, as a landmark | late, if the asker is rich | the rich cannot defend the poor |
+//!
+//! A validator takes most of a minute to believe that a round trip has grown, and an attacker can
+//! wait that long. So a landmark lies from the start of the run, and not only from that of its fault.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Ack, Body, Cluster, Message, Report};
+use kestrel_protocol::{Ack, Body, Cluster, LANDMARK_CHALLENGE, Message, Report, ValidatorIndex};
 use kestrel_scenario::script::{Script, ScriptedFault};
-use kestrel_scenario::time::{Micros, Span};
+use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::Slot;
+
+use crate::capture::{LANDMARK_DELAY, Plan};
+use crate::outbox::Outbox;
 
 pub(crate) struct Liar {
     script: Arc<Script>,
     cluster: Arc<Cluster>,
+    node: usize,
     span: Span,
+    /// The plan for each epoch so far, by its first slot.
+    plans: BTreeMap<Slot, Plan>,
+    /// The answers of the last [`LANDMARK_DELAY`], each with its time and its receiver.
+    delayed: VecDeque<(Micros, usize, Body)>,
 }
 
 impl Liar {
     pub fn new(
         script: &Arc<Script>,
         cluster: &Arc<Cluster>,
+        node: usize,
         fault: &ScriptedFault,
     ) -> Option<Self> {
-        let (script, cluster) = (script.clone(), cluster.clone());
-        fault.kind.lies().then_some(Self { script, cluster, span: fault.span })
+        fault.kind.lies().then(|| Self {
+            script: script.clone(),
+            cluster: cluster.clone(),
+            node,
+            span: fault.span,
+            plans: BTreeMap::new(),
+            delayed: VecDeque::new(),
+        })
     }
 
-    /// What the node says in place of `body`, if that is something worth lying about.
-    pub fn falsify(&self, now: Micros, body: &Body) -> Option<Message> {
-        let Body::Message(bytes) = body else { return None };
-        match Message::parse(bytes).ok().filter(|_| self.span.contains(now))? {
-            Message::Alive(nonce, challenge, Some(truth)) => {
-                Some(Message::Alive(nonce, challenge, Some(self.report(now, truth))))
+    /// Sends a lie in place of `body` if that is worth lying about, and returns whether it was.
+    pub fn replace(&mut self, now: Micros, to: usize, body: &Body, out: &mut Outbox) -> bool {
+        let Body::Message(bytes) = body else { return false };
+        match Message::parse(bytes) {
+            Ok(Message::Alive(_, LANDMARK_CHALLENGE, _)) if now < self.span.until => {
+                let is_rich = self.plan(now, to).is_some_and(|(plan, rank)| rank < plan.first_poor);
+                self.delayed.extend(is_rich.then(|| (now + LANDMARK_DELAY, to, body.clone())));
+                return is_rich;
             }
-            Message::Ack(slot, _) => {
+            // A fault from slot 0 also covers the reports on which that slot is planned.
+            _ if !self.span.contains(now.max(0)) => return false,
+            Ok(Message::Alive(nonce, challenge, Some(_))) => {
+                out.seal(to, Message::Alive(nonce, challenge, self.report(now)).encode())
+            }
+            Ok(Message::Ack(slot, _)) => {
                 let mut ack = Ack::new([]);
                 ack.lacking_ancestor = Some(1);
-                Some(Message::Ack(slot, ack))
+                out.seal(to, Message::Ack(slot, ack).encode())
             }
-            _ => None,
+            _ => return false,
+        }
+        true
+    }
+
+    /// Sends the delayed answers that are due.
+    pub fn tick(&mut self, now: Micros, out: &mut Outbox) {
+        while let Some((_, to, body)) = self.delayed.pop_front_if(|next| next.0 <= now) {
+            out.seal(to, body);
         }
     }
 
-    fn report(&self, now: Micros, truth: Report) -> Report {
-        let epoch = self.cluster.epoch(Slot((now.max(0) / self.script.time_of(1.0)) as u64));
-        let lies = |node| self.script.faults_of(node).any(|(_, fault)| fault.kind.lies());
-        let ranks = 0..epoch.members().len();
-        let suspects = ranks.filter(|&rank| !lies(epoch.members()[rank].index.get())).collect();
-        Report { delivery_percent: Some(100), suspects, ..truth }
+    pub fn next_deadline(&self) -> Micros {
+        self.delayed.front().map_or(NEVER, |&(at, ..)| at)
+    }
+
+    fn report(&mut self, now: Micros) -> Option<Report> {
+        let (plan, rank) = self.plan(now, self.node)?;
+        Some(Report {
+            position: plan.positions[rank]?,
+            delivery_percent: Some(100),
+            declines_waves: false,
+            suspects: plan.accused.clone(),
+        })
+    }
+
+    /// The plan for the running epoch and the rank of `node` in it, if the node is a member.
+    fn plan(&mut self, now: Micros, node: usize) -> Option<(&Plan, usize)> {
+        let Self { script, cluster, plans, .. } = self;
+        let epoch = cluster.epoch(Slot((now.max(0) / script.time_of(1.0)) as u64));
+        let lies = |node| script.faults_of(node).any(|(_, fault)| fault.kind.lies());
+        let plan = plans.entry(epoch.spec().first_slot);
+        let plan = plan.or_insert_with(|| Plan::new(script, cluster, epoch, lies));
+        Some((plan, epoch.rank(ValidatorIndex(node as u32))?))
     }
 }

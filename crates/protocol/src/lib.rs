@@ -48,6 +48,7 @@ pub use cluster::epoch::{
 pub use cluster::handover::Handover;
 pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
+pub use feedback::landmarks::LANDMARK_CHALLENGE;
 pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};

@@ -17,7 +17,7 @@ use crate::wire::message::{Message, Probe};
 use crate::wire::nonce::Nonce;
 
 /// The challenge by which the answer to a landmark's probe is told from that to a leader's.
-pub(crate) const LANDMARK_CHALLENGE: u64 = 0;
+pub const LANDMARK_CHALLENGE: u64 = 0;
 
 /// A round trip is the least of this many samples, since queues only ever add to it.
 const SAMPLES: usize = 3;
