@@ -171,9 +171,12 @@ impl Judge {
         match write {
             Write::Root(path) if succeeded => self.rooted.extend(path),
             Write::Lead(slot) if succeeded => _ = self.led.insert(*slot),
-            // The relay trees of the epoch's slots have changed, so the node may rightly relay
-            // their shreds again.
-            Write::Epoch(spec) => self.process.relayed.retain(|hop, _| hop.0 < spec.first_slot),
+            // The relay trees of the epoch's slots have changed, and their leaders may have. So the
+            // node may rightly relay their shreds again, and acknowledge them again.
+            Write::Epoch(spec) => {
+                self.process.relayed.retain(|hop, _| hop.0 < spec.first_slot);
+                self.process.acks_sent.retain(|&slot, _| slot < spec.first_slot);
+            }
             _ => {}
         }
     }
