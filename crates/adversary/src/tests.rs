@@ -7,6 +7,8 @@ use kestrel_shred::{CodedSet, EquivocationProof, SetId};
 
 use super::*;
 
+mod attackers;
+
 /// Five nodes and one slot of three sets, with one fault.
 struct Bench {
     script: Arc<Script>,
@@ -28,9 +30,15 @@ impl Bench {
     }
 
     fn at(fault: &str, node: impl Fn(&Script) -> usize) -> Self {
-        let text =
-            format!("slots = 1\nvalidators.count = 5\nblocks.size = '300kB'\n[[fault]]\n{fault}");
-        let script = Arc::new(Script::new(Scenario::parse(&text).unwrap(), 1).unwrap());
+        Self::of(
+            &format!("slots = 1\nvalidators.count = 5\nblocks.size = '300kB'\n[[fault]]\n{fault}"),
+            node,
+        )
+    }
+
+    /// A test bench at one node of any scenario.
+    fn of(text: &str, node: impl Fn(&Script) -> usize) -> Self {
+        let script = Arc::new(Script::new(Scenario::parse(text).unwrap(), 1).unwrap());
         let cluster = Arc::new(script.offline_cluster(1_000_000).unwrap());
         let node = node(&script);
         let adversary = Adversary::new(&script, &cluster, node, &Uncached, -SECOND).unwrap();

@@ -148,6 +148,19 @@ fn cheats_are_acted_out_and_even_a_dishonest_nodes_blocks_are_read_at_the_end() 
     assert!(record.lines().any(|line| line.contains(r#""node":8,"#) && line.contains("final")));
 }
 
+#[test]
+fn lying_sybils_and_leaders_that_hoard_or_jam_are_acted_out() {
+    let bench = Bench::new(
+        "[[fault]]\nkind = 'withhold'\npick = 'sybils'\nfrom_slot = 4\nevery = 2\nlie = true
+        [[fault]]\nkind = 'hoard'\nfrom_slot = 1\nuntil_slot = 2
+        [[fault]]\nkind = 'jam'\nfrom_slot = 3\nuntil_slot = 4",
+    );
+    let report = bench.report(bench.cluster("--set validators.sybils=2"));
+    assert_safe(&report);
+    let record = fs::read_to_string(bench.path("events/host-0.jsonl")).unwrap();
+    assert_eq!(record.lines().filter(|line| line.contains("cheated")).count(), 2);
+}
+
 /// Starts a long run, and returns once one of its nodes is frozen.
 fn launch_with_a_frozen_node(bench: &Bench) -> Child {
     fs::create_dir(bench.path("data")).unwrap();

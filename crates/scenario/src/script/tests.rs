@@ -259,3 +259,60 @@ fn a_bare_majority_that_has_all_restarted_is_not_relied_on_to_lead() {
     assert!(chain_slots(&script("0-6")).iter().all(|&slot| slot < 10));
     assert!(chain_slots(&script("0-5")).iter().any(|&slot| slot > 10));
 }
+
+const SYBILS: &str = "validators = { count = 40, sybils = 10, sybil_stake = 0.05 }\n";
+
+#[test]
+fn a_sybil_pick_takes_every_sybil_even_after_a_random_crash() {
+    let faults =
+        "[[fault]]\nshare = 0.5\n[[fault]]\nkind = 'withhold'\nfrom_slot = 3\npick = 'sybils'";
+    let script = script(&format!("{SYBILS}{faults}"));
+    assert_eq!(script.faults[0].nodes.len(), 20);
+    assert_eq!(script.faults[1].nodes, Vec::from_iter(30..40));
+    assert_eq!(script.offline_epoch(0).validators[39].link_mbit, u32::MAX);
+}
+
+#[test]
+fn a_top_stake_pick_takes_a_sybil_that_has_most_stake() {
+    let sybil = "validators = { sybils = 1, sybil_stake = 0.6 }";
+    let script = script(&format!("{sybil}\n[[fault]]\npick = 'top-stake'\ncount = 1"));
+    assert_eq!(script.faults[0].nodes, [19]);
+}
+
+#[test]
+fn a_sybil_pick_needs_sybils() {
+    let error = Script::new(Scenario::parse("[[fault]]\npick = 'sybils'").unwrap(), 1).unwrap_err();
+    assert!(error.to_string().contains("validators.sybils"), "{error}");
+}
+
+#[test]
+fn a_hoarded_block_is_rooted_only_if_another_leader_is_sure_to_build_on_it() {
+    let leaders = Vec::from_iter(script("").slots.iter().map(|slot| slot.leader));
+    let hoard = |slot: usize, others: &str| {
+        let until = slot + 1;
+        script(&format!(
+            "[[fault]]\nkind = 'hoard'\nfrom_slot = {slot}\nuntil_slot = {until}\n{others}"
+        ))
+    };
+    let is_rooted =
+        |slot: usize, others: &str| chain_slots(&hoard(slot, others)).contains(&(slot as u64));
+
+    let slot = leaders.windows(2).position(|two| two[0] != two[1]).unwrap();
+    let (script, heir) = (hoard(slot, ""), leaders[slot + 1]);
+    assert_eq!(script.slots[slot].cheat, Some(Cheat::Hoard { heir }));
+    assert_eq!(chain_slots(&script), Vec::from_iter(0..40));
+
+    assert!(!is_rooted(slot, &format!("[[fault]]\npick = 'nodes:{heir}'\nfrom_slot = 39")));
+    assert!(!is_rooted(slot, "[[fault]]\nkind = 'truncate'"));
+    assert!(!is_rooted(leaders.windows(2).position(|two| two[0] == two[1]).unwrap(), ""));
+    assert!(!is_rooted(39, ""));
+}
+
+#[test]
+fn a_jammer_has_the_largest_block_and_a_large_link_that_it_does_not_declare() {
+    let script =
+        script("network.link_mbit = 1000\n[[fault]]\nkind = 'jam'\nfrom_slot = 2\nuntil_slot = 3");
+    let (slot, jammer) = (&script.slots[2], &script.world.nodes[script.slots[2].leader]);
+    assert_eq!((slot.len, jammer.link_mbit, jammer.declared_link_mbit), (8_000_000, 10_000, 1000));
+    assert_eq!(script.slots[3].parent, Some(script.slots[1].block()));
+}

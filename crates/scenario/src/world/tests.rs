@@ -81,3 +81,28 @@ fn sites_put_each_host_in_its_city() {
         assert!(world.nodes_on(host).all(|node| world.cities[world.nodes[node].city] == city));
     }
 }
+
+#[test]
+fn sybils_come_last_split_their_stake_evenly_and_overstate_the_largest_link() {
+    let world = world(
+        "validators = { count = 200, sybils = 20, sybil_stake = 0.05 }
+         network = { link_mbit = 1000, top_link_mbit = 10000 }",
+    );
+    let (honest, sybils) = world.nodes.split_at(180);
+    assert!((stake_share(&world, sybils) - 0.05).abs() < 1e-9);
+    assert_eq!(sybils, vec![sybils[0].clone(); 20]);
+    assert_eq!((sybils[0].link_mbit, sybils[0].declared_link_mbit), (10_000, u32::MAX));
+    assert!(honest.iter().all(|node| node.declared_link_mbit == node.link_mbit));
+}
+
+#[test]
+fn sybils_stand_in_the_city_with_most_stake_of_the_world_or_of_their_region() {
+    for (key, region) in [("", None), (", sybil_region = 'asia'", Some(Region::Asia))] {
+        let world = world(&format!("validators = {{ count = 500, sybils = 1{key} }}"));
+        let (sybil, honest) = world.nodes.split_last().unwrap();
+        let stake_in = |city| stake_share(&world, honest.iter().filter(|node| node.city == city));
+        let mut rivals = honest.iter().filter(|node| region.is_none() || node.region == region);
+        assert!(rivals.all(|node| stake_in(node.city) <= stake_in(sybil.city)));
+        assert_eq!(sybil.region, region.or(Some(Region::Europe)));
+    }
+}

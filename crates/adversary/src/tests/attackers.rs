@@ -1,0 +1,162 @@
+//! The attackers that aim at the choice of relays, or at the next leader's slot.
+
+use std::collections::BTreeMap;
+
+use kestrel_protocol::{Ack, Bitmap, LANDMARK_CHALLENGE, Position, RelayMap, Report, WaveTrees};
+
+use super::*;
+use crate::capture::{LANDMARK_DELAY, Plan};
+
+const A_THIRD_LIES: &str = "
+    slots = 1
+    validators.count = 300
+    blocks.size = '1kB'
+    network = { link_mbit = 1000, top_link_mbit = 10000 }
+    fault = [{ kind = 'withhold', from_slot = 1, stake = 0.33, lie = true }]";
+
+impl Bench {
+    fn liar() -> Self {
+        Self::of(A_THIRD_LIES, |script| script.faults[0].nodes[0])
+    }
+
+    fn pass_to(&mut self, now: Micros, to: usize, body: Body) {
+        let packet = self.adversary.outbox.authenticator.seal(ValidatorIndex(to as u32), body);
+        self.adversary.pass(now, to, packet);
+    }
+
+    fn bodies_until(&mut self, end: Micros) -> Vec<(usize, Body)> {
+        let body = |(to, datagram)| match datagram {
+            Datagram::Packet(packet) => (to, packet.body),
+            Datagram::Raw(_) => panic!("only a flood sends junk"),
+        };
+        self.sent_until(end).into_iter().map(body).collect()
+    }
+
+    /// What goes out at once when the node says `message` at `now`.
+    fn says(&mut self, now: Micros, message: &Message) -> Message {
+        self.pass_to(now, self.peer(), message.encode());
+        match &self.bodies_until(now)[..] {
+            [(_, Body::Message(bytes))] => Message::parse(bytes).unwrap(),
+            others => panic!("{others:?}"),
+        }
+    }
+
+    fn first_shred(&self, slot: usize) -> Shred {
+        let slot = &self.script.slots[slot];
+        let bytes = self.script.contents(slot, 0);
+        self.script.shredder(slot).sets(&bytes).next().unwrap().shred(0).into()
+    }
+}
+
+#[test]
+fn intermittent_withholders_all_keep_back_the_same_one_slot_in_every_few() {
+    let text = "slots = 10\nblocks.size = '1kB'
+        fault = [{ kind = 'withhold', from_slot = 2.5, every = 3, count = 2 }]";
+    for nth in 0..2 {
+        let mut bench = Bench::of(text, |script| script.faults[0].nodes[nth]);
+        let withheld = (2..10).filter(|&slot| {
+            let body = Body::Shred(Route::Repair, bench.first_shred(slot));
+            bench.pass_to(5 * SECOND, bench.peer(), body);
+            bench.bodies_until(0).is_empty()
+        });
+        assert_eq!(Vec::from_iter(withheld), [2, 5, 8]);
+    }
+}
+
+#[test]
+fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_lasts() {
+    let mut bench = Bench::liar();
+    let truth = Report {
+        position: Position::UNKNOWN,
+        delivery_percent: Some(40),
+        declines_waves: false,
+        suspects: Bitmap::default(),
+    };
+    let (answer, ack) =
+        (Message::Alive(Nonce(1), 7, Some(truth)), Message::Ack(Slot(0), Ack::new([0])));
+    assert_eq!(
+        [bench.says(MILLI, &answer), bench.says(MILLI, &ack)],
+        [answer.clone(), ack.clone()]
+    );
+
+    let Message::Alive(Nonce(1), 7, Some(lie)) = bench.says(SECOND, &answer) else { panic!() };
+    assert_eq!(lie.delivery_percent, Some(100));
+    for (rank, member) in bench.cluster.epoch(Slot(0)).members().iter().enumerate() {
+        assert_ne!(lie.suspects.contains(rank), bench.script.faults[0].picks(member.index.get()));
+    }
+    let Message::Ack(_, lie) = bench.says(SECOND, &ack) else { panic!() };
+    assert_eq!((lie.count(), lie.lacking_ancestor), (0, Some(1)));
+}
+
+#[test]
+fn a_lying_landmark_answers_the_rich_late_and_the_poor_at_once() {
+    let mut bench = Bench::liar();
+    let answer = Message::Alive(Nonce(1), LANDMARK_CHALLENGE, None).encode();
+    let (rich, poor) = (usize::from(bench.node == 0), 299);
+    [rich, poor].into_iter().for_each(|to| bench.pass_to(0, to, answer.clone()));
+    assert_eq!(bench.bodies_until(LANDMARK_DELAY - 1), [(poor, answer.clone())]);
+    assert_eq!(bench.bodies_until(LANDMARK_DELAY), [(rich, answer)]);
+}
+
+#[test]
+fn a_third_of_the_stake_marks_out_most_honest_validators_and_spreads_over_their_zones() {
+    let Bench { script, cluster, .. } = Bench::liar();
+    let liars = &script.faults[0];
+    let plan = Plan::new(&script, &cluster, cluster.epoch(Slot(0)), |node| liars.picks(node));
+    let victims = plan.accused.iter().filter(|&rank| rank >= plan.first_poor).count();
+    assert!(2 * victims > 300 - liars.nodes.len(), "{victims}");
+    let claimed = Vec::from_iter(plan.positions.iter().flatten().map(|position| position.0));
+    assert_eq!(claimed.len(), liars.nodes.len());
+    assert!(BTreeSet::from_iter(claimed).len() > 3);
+}
+
+#[test]
+fn a_hoarder_sends_and_serves_its_block_to_the_next_leader_alone() {
+    let text = "slots = 2\nvalidators.stake = 'equal'\nblocks.size = '1kB'
+        fault = [{ kind = 'hoard', until_slot = 1 }]";
+    let mut bench = Bench::of(text, |script| script.slots[0].leader);
+    let (heir, shred) = (bench.script.slots[1].leader, bench.first_shred(0));
+    let pushed = bench.bodies_until(SECOND);
+    assert_eq!(pushed.len(), shred.signed_header().shape.total());
+    assert!(pushed.iter().all(|&(to, _)| to == heir));
+    assert_eq!(bench.adversary.poll_cheated(), Some(Slot(0)));
+
+    let headers = Message::Headers(Nonce(1), vec![**shred.signed_header()]).encode();
+    let routes = [Route::Tree(RelayMapId::FIRST_WAVE), Route::Pushed, Route::Repair];
+    for to in 0..20 {
+        let shreds = routes.map(|route| Body::Shred(route, shred.clone()));
+        shreds.into_iter().for_each(|body| bench.pass_to(SECOND, to, body));
+        bench.pass_to(SECOND, to, headers.clone());
+    }
+    let served = [(heir, Body::Shred(Route::Repair, shred)), (heir, headers)];
+    assert_eq!(bench.bodies_until(SECOND), served);
+}
+
+#[test]
+fn a_jammer_waits_for_the_next_slot_and_has_every_head_send_twice_to_the_same_victims() {
+    let text = "slots = 1\nvalidators.count = 60\nfault = [{ kind = 'jam' }]";
+    let mut bench = Bench::of(text, |script| script.slots[0].leader);
+    let (next_slot, id) = (bench.script.span_of(Slot(1)), RelayMapId::FIRST_WAVE);
+    let maps = bench.bodies_until(next_slot.from - 1).into_iter().map(|(head, body)| {
+        let Body::Message(bytes) = body else { panic!("a shred left during the jammer's slot") };
+        let Ok(Message::RelayMap(part)) = Message::parse(&bytes) else { panic!() };
+        (head, RelayMap::from_parts([&part], 60).unwrap())
+    });
+    let maps = BTreeMap::from_iter(maps);
+    assert!(maps.len() > 40);
+    let mut victims = BTreeSet::new();
+    for (&head, map) in &maps {
+        let trees = WaveTrees::new(&bench.cluster, Slot(0), id, map);
+        let tree = trees.tree(3, 7);
+        assert_eq!(tree.head().get(), head);
+        assert!(map.shape.twice_to_relays && tree.children(tree.head()).all(|it| it.has_duty));
+        victims.extend(tree.children(tree.head()).map(|child| child.validator));
+    }
+    assert!((8..=10).contains(&victims.len()), "{victims:?}");
+
+    let sent = bench.bodies_until(next_slot.until);
+    assert!(sent.iter().all(|(to, _)| maps.contains_key(to)));
+    let gigabits = sent.iter().map(|(_, body)| 8.0 * body.wire_len() as f64).sum::<f64>() / 1e9;
+    assert!((3.3..4.0).contains(&gigabits), "{gigabits}");
+    assert_eq!(bench.adversary.poll_cheated(), Some(Slot(0)));
+}
