@@ -3,6 +3,8 @@
 //! A relay limits itself to its share of what a recipient's link can take, and it reads that share
 //! from the relay map. So the jammer signs a different map for each head, in which that
 //! validator is the only one. Each of them then sends at the full rate, and all to the same victims.
+//!
+//! Just before that, it [frames](crate::frame) the richest relays, which does harm for much longer.
 
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ use kestrel_scenario::script::{Cheat, Script, ScriptedSlot};
 use kestrel_scenario::time::{MILLI, Micros, Span};
 use kestrel_shred::{CodedSet, Shred};
 
+use crate::frame::frame_richest;
 use crate::outbox::Outbox;
 
 /// The rate at which the jammer sends, which leaves a little of its link for its node.
@@ -22,9 +25,11 @@ const SENDING_MBIT: usize = 9_500;
 /// After a pause, the jammer sends the packets that were due in at most this much of the lost time.
 const LONGEST_BURST: Micros = 5 * MILLI;
 
-/// How long before the jam the maps are announced, and how often each is sent.
+/// The wave whose maps carry the jam. The first wave's map is needed for the framing.
+const JAMMING_WAVE: RelayMapId = RelayMapId::LATER_WAVES[0];
+
+/// How long before the jam the maps are announced, and the framing is done.
 const ANNOUNCEMENT_LEAD: Micros = 200 * MILLI;
-const ANNOUNCEMENT_COPIES: usize = 3;
 
 /// The victims are the next leader, and this percentage of the validators with least stake. With
 /// fewer, the heads would not build up the queues that prolong the jam. With more, each victim would
@@ -92,7 +97,7 @@ impl Jammer {
             // Each head begins at a place of its own, so that the victims must rebuild every set.
             let (round, head) = (packet / self.heads.len(), packet % self.heads.len());
             let place = (head * self.shreds.len() / self.heads.len() + round) % self.shreds.len();
-            let route = Route::Tree(RelayMapId::FIRST_WAVE);
+            let route = Route::Tree(JAMMING_WAVE);
             out.seal(self.heads[head], Body::Shred(route, self.shreds[place].clone()));
         }
         (self.sent, self.next_tick) = (self.sent + due, now + MILLI);
@@ -105,7 +110,7 @@ impl Jammer {
         self.next_tick
     }
 
-    /// Shreds the block, and sends every head its own map.
+    /// Shreds the block, frames the richest relays, and sends every head its own map.
     fn prepare(&mut self, out: &mut Outbox) {
         let (script, slot) = (&self.script, self.scripted.slot);
         let bytes = script.contents(&self.scripted, 0);
@@ -123,14 +128,12 @@ impl Jammer {
         let shape = WaveShape { relays, twice_to_relays: true, ..WaveShape::default() };
 
         let key = script.test_key(jammer);
+        frame_richest(&self.cluster, &key, slot, &self.shreds, out);
         for head in heads.into_iter().skip(members.len() * SPARED_PERCENT / 100) {
             let assign = |rank| Assignment::new(is_victim(rank).then_some(0), true, rank == head);
             let map = RelayMap { shape, members: (0..members.len()).map(assign).collect() };
             let to = members[head].index.get();
-            for part in map.sign(script.cluster, &key, slot, RelayMapId::FIRST_WAVE) {
-                let body = Message::RelayMap(part).encode();
-                (0..ANNOUNCEMENT_COPIES).for_each(|_| out.seal(to, body.clone()));
-            }
+            out.announce(to, &map.sign(script.cluster, &key, slot, JAMMING_WAVE));
             self.heads.push(to);
         }
     }

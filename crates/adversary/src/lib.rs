@@ -16,6 +16,7 @@
 mod broken;
 mod capture;
 mod equivocate;
+mod frame;
 mod hoard;
 mod jam;
 mod lie;

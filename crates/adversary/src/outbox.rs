@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kestrel_protocol::{Authenticator, Body, Packet, ValidatorIndex};
+use kestrel_protocol::{Authenticator, Body, Message, Packet, RelayMapPart, ValidatorIndex};
 use kestrel_scenario::rng::Rng;
 use kestrel_shred::Slot;
 
@@ -44,6 +44,14 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn seal(&mut self, to: usize, body: Body) {
         self.send(to, self.authenticator.seal(ValidatorIndex(to as u32), body));
+    }
+
+    /// Sends the parts of a relay map, often enough that loss will hardly keep them from `to`.
+    pub fn announce(&mut self, to: usize, parts: &[RelayMapPart]) {
+        const COPIES: usize = 3;
+        for part in parts.iter().cycle().take(COPIES * parts.len()) {
+            self.seal(to, Message::RelayMap(part.clone()).encode());
+        }
     }
 
     pub fn send(&mut self, to: usize, packet: Packet) {

@@ -132,17 +132,45 @@ fn a_hoarder_sends_and_serves_its_block_to_the_next_leader_alone() {
     assert_eq!(bench.bodies_until(SECOND), served);
 }
 
+const JAM: &str = "slots = 1\nvalidators.count = 60\nfault = [{ kind = 'jam' }]";
+
+/// The map with this id that each node was sent.
+fn maps(sent: &[(usize, Body)], id: RelayMapId) -> BTreeMap<usize, RelayMap> {
+    let map = |(to, body): &(usize, Body)| {
+        let Body::Message(bytes) = body else { return None };
+        let Ok(Message::RelayMap(part)) = Message::parse(bytes) else { return None };
+        Some((*to, RelayMap::from_parts([&part], 60).filter(|_| part.id == id)?))
+    };
+    sent.iter().filter_map(map).collect()
+}
+
+#[test]
+fn a_jammer_frames_the_richest_relays_with_too_few_shreds_to_rebuild_any_set() {
+    let mut bench = Bench::of(JAM, |script| script.slots[0].leader);
+    let id = RelayMapId::FIRST_WAVE;
+    let sent = bench.bodies_until(bench.script.span_of(Slot(0)).until - 1);
+    let map = maps(&sent, id).into_values().next().unwrap();
+    let trees = WaveTrees::new(&bench.cluster, Slot(0), id, &map);
+    let (mut places, mut relays) = (BTreeSet::new(), BTreeSet::new());
+    for (_, body) in &sent {
+        if let Body::Shred(_, shred) = body {
+            let tree = trees.tree(shred.signed_header().number, shred.index());
+            relays.insert(tree.children(tree.head()).next().unwrap().validator.get());
+            places.insert((shred.signed_header().number, shred.index()));
+        }
+    }
+    assert_eq!(relays, (20..35).filter(|&node| node != bench.node).collect());
+    for number in 0..24 {
+        let count = places.range((number, 0)..=(number, u8::MAX)).count();
+        assert!((64..128).contains(&count), "{count}");
+    }
+}
+
 #[test]
 fn a_jammer_waits_for_the_next_slot_and_has_every_head_send_twice_to_the_same_victims() {
-    let text = "slots = 1\nvalidators.count = 60\nfault = [{ kind = 'jam' }]";
-    let mut bench = Bench::of(text, |script| script.slots[0].leader);
-    let (next_slot, id) = (bench.script.span_of(Slot(1)), RelayMapId::FIRST_WAVE);
-    let maps = bench.bodies_until(next_slot.from - 1).into_iter().map(|(head, body)| {
-        let Body::Message(bytes) = body else { panic!("a shred left during the jammer's slot") };
-        let Ok(Message::RelayMap(part)) = Message::parse(&bytes) else { panic!() };
-        (head, RelayMap::from_parts([&part], 60).unwrap())
-    });
-    let maps = BTreeMap::from_iter(maps);
+    let mut bench = Bench::of(JAM, |script| script.slots[0].leader);
+    let (next_slot, id) = (bench.script.span_of(Slot(1)), RelayMapId::LATER_WAVES[0]);
+    let maps = maps(&bench.bodies_until(next_slot.from - 1), id);
     assert!(maps.len() > 40);
     let mut victims = BTreeSet::new();
     for (&head, map) in &maps {
