@@ -99,6 +99,7 @@ fn lacking_ancestor(assembly: &Assembly, forks: &Forks, slot: Slot) -> Option<u8
     u8::try_from(age).ok().filter(|age| (1..=Route::OLDEST_ANCESTOR).contains(age))
 }
 
-fn partial_ack_period(env: &Env) -> Duration {
+/// The time between two acknowledgements of a block that is still arriving.
+pub(crate) fn partial_ack_period(env: &Env) -> Duration {
     env.clock().slot_len / PARTIAL_ACKS_PER_SLOT
 }

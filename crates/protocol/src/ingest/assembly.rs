@@ -23,7 +23,7 @@ use crate::wire::relay_map::RelayMapId;
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// A first wave's shred counts as late if it comes this long after the first of its set.
-pub(crate) const PUNCTUAL_WITHIN: std::time::Duration = ms(200);
+const PUNCTUAL_WITHIN: std::time::Duration = ms(200);
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
 const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
@@ -79,6 +79,11 @@ impl SetState {
     pub(crate) fn first_wave_sufficed(&self, now: Time) -> bool {
         let is_still_coming = self.first_wave && now < self.first_seen + PUNCTUAL_WITHIN;
         !self.repaired && (!self.later_wave || is_still_coming)
+    }
+
+    /// Whether [`Self::punctual`] is final.
+    pub(crate) fn first_wave_is_over(&self, now: Time) -> bool {
+        now >= self.first_seen + PUNCTUAL_WITHIN || (self.later_wave && !self.first_wave)
     }
 
     /// Notes that a shred has come, whether or not the set has a use for it.

@@ -99,7 +99,7 @@ pub enum Counter {
     RelayMaps,
     /// The validators to which its first waves gave no duty, added up.
     ValidatorsWithoutDuty,
-    /// Those of them that their zones had voted out for failing to deliver.
+    /// Those of them that over a third of the stake had reported for failing to deliver.
     RelaysDemoted,
     /// Those of them that were sent nothing, because their addresses had long been silent.
     SilentAddresses,

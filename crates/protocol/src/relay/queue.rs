@@ -36,10 +36,15 @@ const INFLOW_BURST: Duration = ms(100);
 /// What a shred counts for at most. Otherwise one rare duty would hold up a relay's common ones.
 const LARGEST_INFLOW_COST: Duration = ms(50);
 
+/// A leader could sign each node a map of its own, in which that node has all the duty. So once the
+/// first wave should be over, a node believes no more than this many times its share of the stake, or
+/// of the keys if that is more.
+const MOST_CREDIBLE_DUTY: f64 = 2.0;
+
 /// The most shreds that wait, and for how long. Older ones would come too late to be of use. There is
 /// room for all that were parked, since those come at once when their relay map does.
 const MAX_WAITING: usize = 8192;
-const LONGEST_WAIT: Duration = ms(700);
+const LONGEST_WAIT: Duration = ms(300);
 
 struct Waiting {
     shred: VerifiedShred,
@@ -137,16 +142,25 @@ impl Wave<'_> {
         let rank = cluster.epoch(self.slot).rank(self.me).expect("only members have duty");
         let is_head =
             self.trees.tree(shred.signed_header().number, shred.index()).head() == self.me;
+        let copies = if self.trees.shape().twice_to_relays { 2.0 } else { 1.0 };
         let (chance, audience) = match is_head {
-            true => (duty.head_chance[rank], duty.share_served_by_heads()),
+            true => (duty.head_chance[rank], duty.share_served_by_heads() * copies),
             false => (duty.relay_chance[rank], 1.0),
         };
-        let rate = match env.now < env.clock().end(self.slot) {
+        let end = env.clock().end(self.slot);
+        let rate = match env.now < end {
             true => pace::common_link(cluster, self.slot),
             false => pace::spare_rate(cluster, self.slot),
         };
+        let mut chance = chance as f64 / ONE as f64;
+        if self.id.is_later_wave() || env.now >= end + FIRST_WAVE_TRAVEL_TIME {
+            let epoch = cluster.epoch(self.slot);
+            let by_stake = epoch.members()[rank].stake as f64 / epoch.total_stake() as f64;
+            chance =
+                chance.min(MOST_CREDIBLE_DUTY * by_stake.max(1.0 / epoch.staked().len() as f64));
+        }
         let bytes = if self.id.is_later_wave() { MAX_DATAGRAM_BYTES } else { BareShred::BYTES };
-        let seconds = rate.time_for(bytes).as_secs_f64() * audience * ONE as f64 / chance as f64;
+        let seconds = rate.time_for(bytes).as_secs_f64() * audience / chance;
         Duration::from_secs_f64(seconds.min(LARGEST_INFLOW_COST.as_secs_f64()))
     }
 }

@@ -81,12 +81,10 @@ impl Duty {
         Self { zones, relay_chance, head_chance, load }
     }
 
-    /// The share of the recipients that are in zones which the head itself serves.
+    /// The share of the recipients that get a shred from its head.
     pub fn share_served_by_heads(&self) -> f64 {
-        let members =
-            |zones: &mut dyn Iterator<Item = &Zone>| zones.map(|z| z.members).sum::<usize>();
-        let direct = members(&mut self.zones.iter().filter(|zone| zone.leaves() == 0));
-        direct as f64 / members(&mut self.zones.iter()).max(1) as f64
+        let sum = |count: fn(&Zone) -> usize| self.zones.iter().map(count).sum::<usize>();
+        sum(|zone| zone.relays) as f64 / sum(|zone| zone.members).max(1) as f64
     }
 }
 

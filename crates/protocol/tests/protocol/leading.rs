@@ -132,8 +132,8 @@ fn a_restart_cannot_have_a_slot_signed_twice_even_on_an_empty_disk() {
 #[test]
 fn while_nobody_publishes_nodes_only_keep_in_touch() {
     let mut net = Net::of(10);
-    // The leader has stopped expecting blocks after 5 s, and had by then looked 4 s ahead.
-    net.run_to_slot(26);
+    // The leader has stopped expecting blocks after 5 s.
+    net.run_to_slot(20);
     let sent =
         |net: &Net| net.nodes.iter().map(|node| node.count(Counter::SentPackets)).sum::<u64>();
     let before = sent(&net);

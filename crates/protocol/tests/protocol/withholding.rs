@@ -134,7 +134,6 @@ fn nodes_that_are_outvoted_about_withholders_are_moved_to_another_zone() {
 }
 
 #[test]
-#[ignore = "fails: a node that gets under 15% of a first wave suspects nobody, and is not moved"]
 fn outvoted_nodes_are_moved_even_if_their_relays_send_them_nothing_at_all() {
     assert!(are_served_by_the_first_wave_again(captured_city(32..40)));
 }

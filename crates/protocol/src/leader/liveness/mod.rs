@@ -1,6 +1,6 @@
 //! Watching the validators around this node's own slots.
 //!
-//! Watching begins four seconds ahead, which is long enough to tell a silent address from an unlucky
+//! Watching begins eight seconds ahead, which is long enough to tell a silent address from an unlucky
 //! one. It is close from shortly before the slot until the last later wave has been planned.
 
 pub(super) mod probes;
@@ -18,7 +18,7 @@ use crate::time::{Time, ms};
 /// How often probes are sent while any slot is being watched.
 const PERIOD: Duration = ms(20);
 
-const WATCH_BEFORE_SLOT: Duration = ms(4000);
+const WATCH_BEFORE_SLOT: Duration = ms(8000);
 const CLOSE_WATCH_BEFORE_SLOT: Duration = ms(1000);
 const WATCH_AFTER_SLOT: Duration = ms(600);
 
@@ -67,6 +67,9 @@ impl LivenessMonitor {
     pub(super) fn tick(&mut self, env: &Env, out: &mut Outputs) {
         let (now, clock) = (env.now, env.clock());
         self.watched.retain(|&slot| now < clock.end(slot) + WATCH_AFTER_SLOT);
+        if env.is_idle() {
+            self.watched.retain(|&slot| now + CLOSE_WATCH_BEFORE_SLOT >= clock.start(slot));
+        }
         self.next = self.next.max(clock.slot_at(now).unwrap_or_default());
         while now + WATCH_BEFORE_SLOT >= clock.start(self.next) {
             if !env.is_idle() && env.signer(self.next) == Ok(env.public_key) {

@@ -27,7 +27,7 @@ const LONGEST_GAP: Duration = ms(500);
 const USUAL_MEMBERS: usize = 2000;
 
 /// Before the leader watches closely, one answer in this time is enough.
-const DISTANT_GAP: Duration = ms(4000);
+const DISTANT_GAP: Duration = ms(8000);
 
 /// A probe that has not been answered is repeated this often, and less often after many failures.
 const RETRY: Duration = ms(40);
@@ -39,9 +39,10 @@ const QUICK_RETRIES: u16 = 10;
 const UNRESPONSIVE_AFTER: Duration = ms(100);
 const UNKNOWN_ROUND_TRIP: Duration = ms(250);
 
-/// An address is silent once it has left this many probes in a row unanswered, over this long.
-const SILENT_AFTER_PROBES: u16 = 25;
-const SILENT_AFTER: Duration = ms(3000);
+/// An address is silent once it has left this many probes in a row unanswered, over this long. A
+/// node that sends little else can lose its answers for 3 s in a single run of losses.
+const SILENT_AFTER_PROBES: u16 = 50;
+const SILENT_AFTER: Duration = ms(7000);
 
 /// While the leader watches closely, a report is asked for again when it is this old.
 const REPORT_LIFETIME: Duration = ms(300);

@@ -6,6 +6,7 @@
 //! recipients themselves, so that no region and no single layer of relays can stop them.
 
 pub(super) mod rate;
+mod votes;
 mod zones;
 
 use std::time::Duration;
@@ -45,7 +46,7 @@ pub(super) struct FirstWavePlan {
     pub twice_to_head: bool,
     /// The share of packets that a hop loses, if that is known.
     pub loss: Option<f64>,
-    /// By rank: the relays that their zones have voted out.
+    /// By rank: the validators that the whole cluster has voted out.
     pub demoted: Vec<bool>,
 }
 
@@ -91,8 +92,8 @@ pub(super) fn plan_from_observations(
     let (cluster, settings) = (&env.cluster, env.cluster.settings());
     let (epoch, members) = (cluster.epoch(slot), observations.len());
     let (budgets, spared) = (link_budgets(cluster, epoch), spared_ranks(env, slot));
-    let evidence =
-        Evidence { epoch, observations: &observations, budgets: &budgets, spared: &spared };
+    let (observations, budgets, spared) = (&observations[..], &budgets[..], &spared[..]);
+    let evidence = Evidence { epoch, observations, budgets, spared, loss: loss.unwrap_or(0.0) };
     let Zoning { zones, may_relay, demoted } = evidence.zoning(settings.uses_zones(members));
 
     let has_relays = settings.uses_relays(members);
@@ -102,7 +103,7 @@ pub(super) fn plan_from_observations(
     let path = Path { loss, has_relays, twice_to_head, twice_to_relays };
     let shape = WaveShape {
         relays: relays.try_into().unwrap_or(u16::MAX),
-        shreds_per_set: rate::shreds_per_set(env, slot, path, &observations, recent_block_bytes)
+        shreds_per_set: rate::shreds_per_set(env, slot, path, observations, recent_block_bytes)
             as u16,
         twice_to_relays,
         ignores_stake: false,
@@ -110,7 +111,7 @@ pub(super) fn plan_from_observations(
     let assign = |rank: usize| Assignment::new(zones[rank], may_relay[rank], may_relay[rank]);
     let mut map = RelayMap { shape, members: (0..members).map(assign).collect() };
     if settings.zones {
-        keep_nearest_heads(env, slot, &observations, &mut map);
+        keep_nearest_heads(env, slot, observations, &mut map);
     }
     FirstWavePlan { map, twice_to_head, loss, demoted }
 }
@@ -162,7 +163,7 @@ fn keep_nearest_heads(env: &Env, slot: Slot, observations: &[Observation], map: 
 /// The map of a later wave to the members for which `is_recipient` holds.
 ///
 /// There are two kinds of attacker: few keys with much stake, and many keys with little. So the waves
-/// take turns. One draws heads by stake and avoids those that were voted out. The next draws them
+/// take turns. One draws heads by stake and avoids those that were demoted. The next draws them
 /// equally from all keys that are up, in case the vote was rigged.
 pub(super) fn later_wave_map(
     observations: &[Observation],

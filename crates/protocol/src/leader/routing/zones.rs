@@ -1,207 +1,180 @@
 //! Sorting the recipients into zones, and deciding who may relay in each.
 //!
-//! Zones start as clusters of reported positions. A zone's members then vote on its relays, since
-//! only they can see whether those deliver. Liars who control a zone can outvote its honest members,
-//! so a member that still distrusts its zone's relays is moved to the nearest zone that it does not.
-//! So are the members of a zone that has too few relays left. A false position or a false accusation
-//! can thus make a path longer, but cannot leave anyone without relays.
+//! Zones start as clusters of reported positions. Liars can gather in a zone by claiming its position,
+//! outvote its honest members, and starve them. So a zone in which many are poorly served is merged
+//! into the largest, and if that one is too, there is a single world-wide zone. There the liars are a
+//! minority, and enough validators see them fail to demote them, after which the zones return. A
+//! false position or a false report can thus make paths longer, and nothing worse.
 
 use std::iter::repeat_n;
 
+use super::votes::Votes;
 use crate::cluster::epoch::Epoch;
 use crate::leader::liveness::probes::{Liveness, Observation};
 use crate::tree::duty::{LARGEST_DIRECT_ZONE, ONE};
-use crate::wire::feedback::Position;
+use crate::wire::feedback::{Position, Report};
 use crate::wire::relay_map::Assignment;
 
 /// A validator joins a zone if its position is within this distance of the zone's first member.
 const RADIUS_MS: u32 = 14;
 
-/// A member distrusts a zone if it suspects relays that have more than this share of the duty.
-const MOST_SUSPECT_DUTY: f64 = 0.25;
+/// A member is poorly served if it suspects relays with more than this share of its zone's duty, or
+/// if it reports less than this share of the delivery that the network's loss would allow.
+const MOST_SUSPECT_DUTY: f64 = 0.2;
+const LEAST_DELIVERY: f64 = 0.7;
 
-/// A zone's relays may be given this many times their budgets before the zone is dissolved.
+/// A zone is merged into another if more than this share of its members' weight is poorly served.
+const MOST_POORLY_SERVED: f64 = 0.15;
+
+/// A zone's relays may be given this many times their budgets.
 const MOST_OVERLOAD: f64 = 1.5;
 
 /// The outcome, by rank.
 pub(super) struct Zoning {
     /// It is `None` for a silent address.
     pub zones: Vec<Option<usize>>,
-    /// Those that are up, have stake, and have not been voted out.
+    /// Those that are up, have stake, and have lost no vote.
     pub may_relay: Vec<bool>,
-    /// Those that have been voted out.
     pub demoted: Vec<bool>,
 }
 
 struct Zone<'a> {
     centre: &'a Position,
+    /// Their ranks.
     members: Vec<usize>,
 }
 
 /// What the zones are made from.
 pub(super) struct Evidence<'a> {
     pub epoch: &'a Epoch,
+    /// By rank.
     pub observations: &'a [Observation<'a>],
-    /// The load that each member's link may be given.
+    /// By rank: the load that each member's link may be given.
     pub budgets: &'a [u64],
     /// The ranks that are to have no duty in any case.
     pub spared: &'a [usize],
+    /// The share of packets that a hop loses.
+    pub loss: f64,
 }
 
-impl<'a> Evidence<'a> {
+impl Evidence<'_> {
     /// With `by_position` unset, there is a single zone.
     pub(super) fn zoning(&self, by_position: bool) -> Zoning {
-        let zones = self.cluster(by_position);
-        let count = self.observations.len();
-        let mut zoning = Zoning {
-            zones: vec![None; count],
-            may_relay: vec![false; count],
-            demoted: vec![false; count],
-        };
+        let mut zones = cluster(self.observations, by_position);
+        let votes =
+            Votes::new(self.epoch, self.observations, zones.iter().map(|it| &it.members[..]));
+        self.merge_the_poorly_served(&votes, &mut zones);
+        let mut may_relay = vec![false; self.observations.len()];
+        for rank in zones.iter().flat_map(|zone| self.relays(&votes, zone)) {
+            may_relay[rank] = true;
+        }
+        self.merge_the_overloaded(&may_relay, &mut zones);
+
+        let mut numbers = vec![None; self.observations.len()];
         for (number, zone) in zones.iter().enumerate() {
-            zone.members.iter().for_each(|&rank| zoning.zones[rank] = Some(number));
-            self.voted_out(&zone.members).for_each(|rank| zoning.demoted[rank] = true);
+            zone.members.iter().for_each(|&rank| numbers[rank] = Some(number));
         }
-        let is_fit = |rank: usize| {
-            let is_up = self.observations[rank].liveness == Liveness::Up;
-            is_up && self.budgets[rank] > 0 && !self.spared.contains(&rank)
+        Zoning { zones: numbers, may_relay, demoted: votes.demoted }
+    }
+
+    /// The members that may relay in `zone`.
+    fn relays(&self, votes: &Votes, zone: &Zone) -> Vec<usize> {
+        let voted_out = votes.voted_out_of(&zone.members);
+        let is_fit = |rank: &usize| {
+            let is_excused = self.spared.contains(rank) || self.budgets[*rank] == 0;
+            votes.is_in_good_standing(*rank) && !is_excused && !voted_out.contains(rank)
         };
-        zoning.may_relay = (0..count).map(|rank| is_fit(rank) && !zoning.demoted[rank]).collect();
-        if !zoning.may_relay.contains(&true) {
-            zoning.may_relay = (0..count).map(is_fit).collect();
-        }
-        self.move_the_unserved(&zones, &mut zoning);
-        zoning
+        zone.members.iter().copied().filter(is_fit).collect()
     }
 
-    fn position(&self, rank: usize) -> Option<&'a Position> {
-        let position = &self.observations[rank].report?.position;
-        position.distance_ms(position).map(|_| position)
-    }
-
-    /// Takes the members by falling stake, so that cheap keys cannot use up the zones. Those whose
-    /// position is unknown, most of whom are down, are dealt out in proportion to the zones' sizes.
-    fn cluster(&self, by_position: bool) -> Vec<Zone<'a>> {
-        let (mut zones, mut unplaced) = (Vec::<Zone>::new(), Vec::new());
-        let is_recipient = |&rank: &usize| self.observations[rank].liveness != Liveness::Silent;
-        for rank in (0..self.observations.len()).filter(is_recipient) {
-            let Some(position) = self.position(rank).filter(|_| by_position) else {
-                unplaced.push(rank);
-                continue;
-            };
-            let is_full = zones.len() == Assignment::ZONES;
-            let distances = zones.iter_mut().map(|zone| (distance(zone, position), zone));
-            match distances.min_by_key(|(distance, _)| *distance) {
-                Some((distance, zone)) if distance <= RADIUS_MS || is_full => {
-                    zone.members.push(rank)
-                }
-                _ => zones.push(Zone { centre: position, members: vec![rank] }),
-            }
-        }
-        if zones.is_empty() {
-            return vec![Zone { centre: &Position::UNKNOWN, members: unplaced }];
-        }
-        let numbers = zones
-            .iter()
-            .enumerate()
-            .flat_map(|(number, zone)| repeat_n(number, zone.members.len()));
-        let (numbers, count) = (Vec::from_iter(numbers), unplaced.len());
-        for (nth, rank) in unplaced.into_iter().enumerate() {
-            zones[numbers[(2 * nth + 1) * numbers.len() / (2 * count)]].members.push(rank);
-        }
-        zones
-    }
-
-    /// The members that the zone votes out. It takes more than half of the voters' stake, or more
-    /// than a third of it together with more than half of the voters.
-    fn voted_out(&self, members: &[usize]) -> impl Iterator<Item = usize> {
-        let (mut against, mut all) = (vec![(0, 0); self.observations.len()], (0, 0));
-        let voters =
-            members.iter().filter(|&&rank| self.observations[rank].liveness == Liveness::Up);
-        for (rank, report) in voters.filter_map(|&r| Some((r, self.observations[r].report?))) {
-            let stake = u128::from(self.epoch.members()[rank].stake);
-            all = (all.0 + stake, all.1 + 1);
-            for suspect in report.suspects.iter().take_while(|&it| it < self.observations.len()) {
-                against[suspect] = (against[suspect].0 + stake, against[suspect].1 + 1);
-            }
-        }
-        members.iter().copied().filter(move |&rank| {
-            let (stake, voters) = against[rank];
-            2 * stake > all.0 || (3 * stake > all.0 && 2 * voters > all.1)
-        })
-    }
-
-    fn move_the_unserved(&self, zones: &[Zone], zoning: &mut Zoning) {
-        let relays = |zone: &Zone| {
-            Vec::from_iter(zone.members.iter().copied().filter(|&r| zoning.may_relay[r]))
+    fn merge_the_poorly_served(&self, votes: &Votes, zones: &mut Vec<Zone>) {
+        let stake = |zone: &Zone| -> u128 {
+            zone.members.iter().map(|&rank| u128::from(self.epoch.members()[rank].stake)).sum()
         };
-        let relays = Vec::from_iter(zones.iter().map(relays));
+        zones.sort_by_cached_key(|zone| std::cmp::Reverse(stake(zone)));
+        let poor = Vec::from_iter(zones.extract_if(1.., |zone| self.is_poorly_served(votes, zone)));
+        zones[0].members.extend(poor.into_iter().flat_map(|zone| zone.members));
+        if zones.len() > 1 && self.is_poorly_served(votes, &zones[0]) {
+            let others = zones.split_off(1);
+            zones[0].members.extend(others.into_iter().flat_map(|zone| zone.members));
+        }
+    }
+
+    fn is_poorly_served(&self, votes: &Votes, zone: &Zone) -> bool {
+        let (mut duty, relays) = (vec![0.0; self.observations.len()], self.relays(votes, zone));
+        relays.iter().for_each(|&rank| duty[rank] = votes.weights[rank]);
+        let most_suspect = MOST_SUSPECT_DUTY * duty.iter().sum::<f64>();
+        let least_percent = 100.0 * LEAST_DELIVERY * (1.0 - self.loss);
+        let complains = |report: &Report| {
+            report.delivery_percent.is_some_and(|percent| f64::from(percent) < least_percent)
+                || report.suspects.iter().filter_map(|rank| duty.get(rank)).sum::<f64>()
+                    > most_suspect
+        };
+        let (mut all, mut poorly_served) = (0.0, 0.0);
+        for (rank, report) in zone.members.iter().filter_map(|&it| Some((it, votes.ballot(it)?))) {
+            all += votes.weights[rank];
+            poorly_served += if complains(report) { votes.weights[rank] } else { 0.0 };
+        }
+        zone.members.len() > LARGEST_DIRECT_ZONE && poorly_served > MOST_POORLY_SERVED * all
+    }
+
+    /// Merges each zone whose relays are too few for its members into the nearest one, smallest first.
+    fn merge_the_overloaded(&self, may_relay: &[bool], zones: &mut Vec<Zone>) {
+        let relays =
+            |zone: &Zone| Vec::from_iter(zone.members.iter().copied().filter(|&it| may_relay[it]));
         let capacity =
-            |relays: &Vec<usize>| relays.iter().map(|&r| self.budgets[r] as f64).sum::<f64>();
-        let capacities = Vec::from_iter(relays.iter().map(capacity));
+            |zone: &Zone| relays(zone).iter().map(|&it| self.budgets[it] as f64).sum::<f64>();
+        // If all the links together are too small, every zone is allowed the same overload.
         let recipients: usize = zones.iter().map(|zone| zone.members.len()).sum();
-        let per_member = (capacities.iter().sum::<f64>() / recipients as f64).min(ONE as f64);
-        // How many more members each zone could serve. It is negative if it cannot serve its own.
-        let mut room = Vec::from_iter(zones.iter().zip(&capacities).map(|(zone, capacity)| {
-            MOST_OVERLOAD * capacity / per_member - zone.members.len() as f64
-        }));
-        let has_relays = |number: usize| relays[number].len() > LARGEST_DIRECT_ZONE;
-        let weights = self.duty_weights();
-        let duty =
-            Vec::from_iter(relays.iter().map(|it| it.iter().map(|&r| weights[r]).sum::<f64>()));
-
-        let mut moves = Vec::new();
-        for (number, zone) in
-            zones.iter().enumerate().filter(|(_, zone)| zone.members.len() > LARGEST_DIRECT_ZONE)
+        let per_member =
+            (zones.iter().map(capacity).sum::<f64>() / recipients as f64).min(ONE as f64);
+        let is_overloaded = |zone: &Zone| {
+            let is_short = MOST_OVERLOAD * capacity(zone) < per_member * zone.members.len() as f64;
+            zone.members.len() > LARGEST_DIRECT_ZONE
+                && (is_short || relays(zone).len() < LARGEST_DIRECT_ZONE)
+        };
+        while zones.len() > 1
+            && let Some(number) = zones.iter().rposition(is_overloaded)
         {
-            let is_viable = room[number] >= 0.0 && relays[number].len() >= LARGEST_DIRECT_ZONE;
-            for &rank in &zone.members {
-                let suspect_duty = self.suspect_duty(rank, zoning, &weights);
-                let trusts = |zone: usize| suspect_duty[zone] <= MOST_SUSPECT_DUTY * duty[zone];
-                if is_viable && trusts(number) {
-                    continue;
-                }
-                let others = (0..zones.len()).filter(|&other| other != number && has_relays(other));
-                let by_merit = |&other: &usize| {
-                    let from = self.position(rank).unwrap_or(zone.centre);
-                    (room[other] < 1.0, !trusts(other), distance(&zones[other], from))
-                };
-                let best = others.min_by_key(by_merit);
-                if let Some(best) =
-                    best.filter(|&it| (room[it] >= 1.0 && trusts(it)) || relays[number].is_empty())
-                {
-                    room[best] -= 1.0;
-                    moves.push((rank, best));
-                }
-            }
-        }
-        // A member that is served from afar would be a detour for the others in its new zone.
-        for (rank, zone) in moves {
-            (zoning.zones[rank], zoning.may_relay[rank]) = (Some(zone), false);
+            let zone = zones.remove(number);
+            let nearest = zones.iter_mut().min_by_key(|other| distance(other, zone.centre));
+            nearest.expect("another zone is left").members.extend(zone.members);
         }
     }
+}
 
-    /// By rank: roughly how much duty each relay will get, since caps flatten the large stakes.
-    fn duty_weights(&self) -> Vec<f64> {
-        let mean = self.epoch.total_stake() as f64 / self.epoch.staked().len() as f64;
-        self.epoch.members().iter().map(|member| (member.stake as f64).min(mean)).collect()
-    }
+fn position<'a>(observation: &Observation<'a>) -> Option<&'a Position> {
+    let position = &observation.report?.position;
+    position.distance_ms(position).map(|_| position)
+}
 
-    /// By zone: the weight of the relays that the member of this rank suspects.
-    fn suspect_duty(
-        &self,
-        rank: usize,
-        zoning: &Zoning,
-        weights: &[f64],
-    ) -> [f64; Assignment::ZONES] {
-        let mut sums = [0.0; Assignment::ZONES];
-        let suspects = self.observations[rank].report.into_iter().flat_map(|it| it.suspects.iter());
-        for suspect in suspects.filter(|&it| zoning.may_relay.get(it) == Some(&true)) {
-            sums[zoning.zones[suspect].expect("a relay is up, and so has a zone")] +=
-                weights[suspect];
+/// Takes the members by falling stake, so that cheap keys cannot use up the zones. Those whose
+/// position is unknown, most of whom are down, are dealt out in proportion to the zones' sizes.
+fn cluster<'a>(observations: &[Observation<'a>], by_position: bool) -> Vec<Zone<'a>> {
+    let (mut zones, mut unplaced) = (Vec::<Zone>::new(), Vec::new());
+    let is_recipient = |&rank: &usize| observations[rank].liveness != Liveness::Silent;
+    for rank in (0..observations.len()).filter(is_recipient) {
+        let Some(position) = position(&observations[rank]).filter(|_| by_position) else {
+            unplaced.push(rank);
+            continue;
+        };
+        let is_full = zones.len() == Assignment::ZONES;
+        let distances = zones.iter_mut().map(|zone| (distance(zone, position), zone));
+        match distances.min_by_key(|(distance, _)| *distance) {
+            Some((distance, zone)) if distance <= RADIUS_MS || is_full => zone.members.push(rank),
+            _ => zones.push(Zone { centre: position, members: vec![rank] }),
         }
-        sums
     }
+    if zones.is_empty() {
+        return vec![Zone { centre: &Position::UNKNOWN, members: unplaced }];
+    }
+    let numbers =
+        zones.iter().enumerate().flat_map(|(number, zone)| repeat_n(number, zone.members.len()));
+    let (numbers, count) = (Vec::from_iter(numbers), unplaced.len());
+    for (nth, rank) in unplaced.into_iter().enumerate() {
+        zones[numbers[(2 * nth + 1) * numbers.len() / (2 * count)]].members.push(rank);
+    }
+    zones
 }
 
 fn distance(zone: &Zone, position: &Position) -> u32 {

@@ -45,7 +45,7 @@ pub(in crate::leader) struct SentSet {
     pub coded: Arc<CodedSet>,
     /// How many of its indices have been sent, from 0 on, counting those that went round again.
     pub indices_sent: usize,
-    sent_at: Time,
+    pub sent_at: Time,
 }
 
 /// Holds one block's sets.

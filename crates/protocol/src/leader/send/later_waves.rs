@@ -14,7 +14,8 @@ use kestrel_shred::Slot;
 
 use super::batch::{Destination, Run, SendBatch};
 use super::first_wave::SentSet;
-use super::spare_capacity::{Acks, PACKET_BYTES, Planning, SpareCapacityQueue, time_per_shred};
+use super::spare_capacity::{PACKET_BYTES, Planning, SpareCapacityQueue, time_per_shred};
+use crate::feedback::acks::partial_ack_period;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -49,13 +50,13 @@ const ACK_DELAY: Duration = ms(70);
 
 /// If this share of the acknowledgements that are due has not come, the first wave has failed
 /// widely. Then the waves go to everyone who has not acknowledged, one straight after another.
-const WIDE_FAILURE: f64 = 1.0 / 3.0;
+const WIDE_FAILURE: f64 = 0.15;
 
 /// Going through heads costs the leader about as much as serving this many nodes itself.
 const COST_OF_TREES: usize = 3;
 
 /// A wave is sent to its heads twice if that takes the leader's link no longer than this.
-const LONGEST_WAVE_SENT_TWICE: Duration = ms(50);
+const LONGEST_WAVE_SENT_TWICE: Duration = ms(100);
 
 /// Holds one block's sets.
 pub(in crate::leader) struct LaterWaves {
@@ -107,7 +108,7 @@ impl LaterWaves {
     fn plan_next(&mut self, env: &Env, out: &mut Outputs, planning: &mut Planning) {
         let (epoch, acks) = (env.cluster.epoch(self.slot), planning.acks);
         let observations = planning.probes.observations(env.now, epoch);
-        let ranks = self.recipients(env, &observations, acks);
+        let ranks = self.recipients(env, &observations, planning);
         let recipients = Vec::from_iter(ranks.iter().map(|&rank| epoch.members()[rank].index));
         let lacked_by = |set| recipients.iter().filter(|&&it| acks.lacks(it, set)).count();
         let demand = Vec::from_iter((0..self.sets.len()).map(|set| (set, lacked_by(set))));
@@ -143,7 +144,13 @@ impl LaterWaves {
     }
 
     /// The ranks to which the next wave goes, rising.
-    fn recipients(&mut self, env: &Env, observations: &[Observation], acks: &Acks) -> Vec<usize> {
+    fn recipients(
+        &mut self,
+        env: &Env,
+        observations: &[Observation],
+        planning: &Planning,
+    ) -> Vec<usize> {
+        let Planning { acks, demoted, .. } = planning;
         let members = env.cluster.epoch(self.slot).members();
         let is_audible = |&rank: &usize| {
             observations[rank].liveness != Liveness::Silent && Some(members[rank].index) != env.me
@@ -155,17 +162,26 @@ impl LaterWaves {
         let is_unfinished = |&rank: &usize| {
             acks.get(members[rank].index).is_none_or(|ack| !ack.has_all(self.sets.len()))
         };
+        // A distant node's last word may still be on its way, but its earlier ones should have come.
+        let is_behind = |&rank: &usize| {
+            let delay = observations[rank].round_trip.unwrap_or_default() + partial_ack_period(env);
+            let old_sets =
+                self.sets.iter().take_while(|set| env.now >= set.sent_at + delay + ACK_DELAY);
+            (0..old_sets.count()).any(|set| acks.lacks(members[rank].index, set))
+        };
         let all = (0..members.len()).filter(is_audible);
         let due = all.clone().filter(is_due);
-        let overdue = Vec::from_iter(due.clone().filter(is_unfinished));
 
-        // Nodes that have died say nothing of how the first wave went.
-        let is_up = |&rank: &usize| observations[rank].liveness == Liveness::Up;
-        let failed = overdue.iter().copied().filter(is_up).count();
+        // Nodes that have died or been demoted say nothing of how the first wave went.
+        let is_up = |&rank: &usize| {
+            observations[rank].liveness == Liveness::Up && demoted.get(rank) != Some(&true)
+        };
+        let failed = due.clone().filter(is_unfinished).filter(is_up).count();
         let is_wide = failed > COST_OF_TREES
             && failed as f64 > WIDE_FAILURE * due.filter(is_up).count() as f64;
         let waits = SCHEDULE[self.next].waits_for_distant && !is_wide && !self.has_failed_widely;
-        let recipients = if waits { overdue } else { all.filter(is_unfinished).collect() };
+        let is_overdue = |rank: &usize| !waits || is_due(rank) || is_behind(rank);
+        let recipients = all.filter(is_unfinished).filter(is_overdue).collect();
         self.has_failed_widely |= is_wide;
         recipients
     }
