@@ -15,7 +15,7 @@ use kestrel_node::shred::Shredder;
 use kestrel_node::store::{Access, Disk, DiskFile, OsDisk, Reader};
 use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
 
-use crate::rig::{Rig, contents, pause, publish, read, run, told};
+use crate::rig::{Rig, contents, pause, publish, read, run, told, until};
 
 /// Loses every fifth packet, delays the rest, and sends junk in place of the lost ones.
 #[derive(Default)]
@@ -260,8 +260,10 @@ fn on_a_full_disk_a_call_fails_rather_than_hangs_and_the_node_recovers() {
         assert!(node.status().await?.disk_fault);
         assert!(read(&node, second).await.is_err());
 
+        // The recovery is not replayed, so the subscription must be open before it.
+        let mut events = node.subscribe(None).await?;
         disk.0.store(false, SeqCst);
-        told(&node, Event::DiskRecovered).await?;
+        until(&mut events, &Event::DiskRecovered).await?;
         told(&node, Event::Connected(second)).await?;
         assert_eq!(read(&node, second).await?, b"second");
         Ok(())

@@ -15,8 +15,8 @@ use crate::time::{Time, ms};
 /// later.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
-/// After a failed write, repair fetches nothing for this long. Only a write that succeeds later
-/// than this ends the disk fault.
+/// After a failed write, repair fetches nothing for this long. The disk fault lasts at least as long, so
+/// that a nearly full disk does not make it come and go with every write.
 const FAILURE_BACKOFF: Duration = ms(500);
 
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub(crate) struct WriteQueue {
     queued_bytes: usize,
     /// When the latest write failed; `None` unless there is a disk fault.
     failed_at: Option<Time>,
+    /// Whether a write that takes space has succeeded since then.
+    has_written_since: bool,
 }
 
 impl WriteQueue {
@@ -61,14 +63,20 @@ impl WriteQueue {
         }
         let took_space = !matches!(write, Write::Prune(_) | Write::Discard(_) | Write::Void(_));
         if result.is_err() {
+            self.has_written_since = false;
             if self.failed_at.replace(env.now).is_none() {
                 out.emit(Event::DiskFault);
             }
-        } else if self
-            .failed_at
-            .take_if(|at| took_space && env.now > *at + FAILURE_BACKOFF)
-            .is_some()
-        {
+        } else {
+            self.has_written_since |= took_space;
+            self.end_fault_if_over(env, out);
+        }
+    }
+
+    /// Ends the disk fault if a write has succeeded since the last failure, and that is long enough ago.
+    pub(crate) fn end_fault_if_over(&mut self, env: &Env, out: &mut Outputs) {
+        let is_over = |at: &mut Time| self.has_written_since && env.now > *at + FAILURE_BACKOFF;
+        if self.failed_at.take_if(is_over).is_some() {
             out.emit(Event::DiskRecovered);
         }
     }

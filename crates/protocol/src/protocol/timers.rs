@@ -121,6 +121,7 @@ impl Protocol {
         self.env.update_link_rate();
         self.forget_waves(|slot| !clock.live(slot).contains(&now));
         self.parked.sweep(now);
+        self.write_queue.end_fault_if_over(&self.env, &mut self.out);
         self.vetting.sweep(now);
         self.assembly.sweep(
             &self.env,

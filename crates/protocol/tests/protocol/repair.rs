@@ -98,6 +98,21 @@ fn a_block_that_the_chain_needs_is_fetched_long_after_it_was_reported_missing() 
 }
 
 #[test]
+fn a_disk_fault_ends_even_if_the_last_write_comes_straight_after_the_last_failure() {
+    let mut net = Net::of(4);
+    net.nodes[1].disk.full = true;
+    let block = net.publish(0, None, b"small");
+    while !net.nodes[1].saw(&Event::DiskFault) {
+        net.run(1);
+    }
+    net.nodes[1].disk.full = false;
+    net.run(100);
+    assert_eq!(net.nodes[1].completed(block), Some(false));
+    net.run(2000);
+    assert!(net.nodes[1].saw(&Event::DiskRecovered));
+}
+
+#[test]
 fn on_a_full_disk_a_node_relays_claims_nothing_and_recovers() {
     let mut net = Net::of(4);
     net.nodes[1].disk.full = true;
