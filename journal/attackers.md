@@ -76,7 +76,9 @@ wave was not tried, since it draws on the same budget.
 
 **Framing** does less harm, for much longer. The jammer's first wave leaves out the shreds that its targets would relay. One
 such slot made the 300 nodes record 21,806 suspicions in place of 2, and blocks two seconds later had a p99 of 581 ms in place
-of 177. It needs only one map, so `jam` does both.
+of 177. It needs the first wave's map, and so does the strongest jam: once relays had stopped believing a later wave's
+map, the jam left the next block a p99 of 159 ms as a later wave, and of 629 ms as a first wave. So framing has a key of its
+own, `frame = true`.
 
 Two tactics were stronger still, but are outside what the key means. Jamming 1.2 s *before* the next slot made two blocks
 late (95% and 78%), because a slot that has not begun had the priority of the running one. Jamming for 700 ms longer made

@@ -4,7 +4,8 @@
 //! from the relay map. So the jammer signs a different map for each head, in which that
 //! validator is the only one. Each of them then sends at the full rate, and all to the same victims.
 //!
-//! Just before that, it [frames](crate::frame) the richest relays, which does harm for much longer.
+//! The jam goes as a first wave, which relays hold back least. If the jammer needs that wave to
+//! [frame](crate::frame) the richest relays, the jam goes as a later wave.
 
 use std::sync::Arc;
 
@@ -25,10 +26,7 @@ const SENDING_MBIT: usize = 9_500;
 /// After a pause, the jammer sends the packets that were due in at most this much of the lost time.
 const LONGEST_BURST: Micros = 5 * MILLI;
 
-/// The wave whose maps carry the jam. The first wave's map is needed for the framing.
-const JAMMING_WAVE: RelayMapId = RelayMapId::LATER_WAVES[0];
-
-/// How long before the jam the maps are announced, and the framing is done.
+/// How long before the jam the maps are announced, and any framing is done.
 const ANNOUNCEMENT_LEAD: Micros = 200 * MILLI;
 
 /// The victims are the next leader, and this percentage of the validators with least stake. With
@@ -44,6 +42,8 @@ pub(crate) struct Jammer {
     script: Arc<Script>,
     cluster: Arc<Cluster>,
     scripted: ScriptedSlot,
+    /// The wave whose maps carry the jam.
+    wave: RelayMapId,
     /// When the shreds are sent.
     span: Span,
     next_tick: Micros,
@@ -61,7 +61,9 @@ impl Jammer {
         scripted: &ScriptedSlot,
     ) -> Option<Self> {
         let span = script.span_of(scripted.slot.next());
-        (scripted.cheat == Some(Cheat::Jam)).then(|| Self {
+        let Some(Cheat::Jam { frame }) = scripted.cheat else { return None };
+        Some(Self {
+            wave: if frame { RelayMapId::LATER_WAVES[0] } else { RelayMapId::FIRST_WAVE },
             script: script.clone(),
             cluster: cluster.clone(),
             scripted: scripted.clone(),
@@ -97,7 +99,7 @@ impl Jammer {
             // Each head begins at a place of its own, so that the victims must rebuild every set.
             let (round, head) = (packet / self.heads.len(), packet % self.heads.len());
             let place = (head * self.shreds.len() / self.heads.len() + round) % self.shreds.len();
-            let route = Route::Tree(JAMMING_WAVE);
+            let route = Route::Tree(self.wave);
             out.seal(self.heads[head], Body::Shred(route, self.shreds[place].clone()));
         }
         (self.sent, self.next_tick) = (self.sent + due, now + MILLI);
@@ -110,7 +112,7 @@ impl Jammer {
         self.next_tick
     }
 
-    /// Shreds the block, frames the richest relays, and sends every head its own map.
+    /// Shreds the block, does any framing, and sends every head its own map.
     fn prepare(&mut self, out: &mut Outbox) {
         let (script, slot) = (&self.script, self.scripted.slot);
         let bytes = script.contents(&self.scripted, 0);
@@ -128,12 +130,14 @@ impl Jammer {
         let shape = WaveShape { relays, twice_to_relays: true, ..WaveShape::default() };
 
         let key = script.test_key(jammer);
-        frame_richest(&self.cluster, &key, slot, &self.shreds, out);
+        if self.wave != RelayMapId::FIRST_WAVE {
+            frame_richest(&self.cluster, &key, slot, &self.shreds, out);
+        }
         for head in heads.into_iter().skip(members.len() * SPARED_PERCENT / 100) {
             let assign = |rank| Assignment::new(is_victim(rank).then_some(0), true, rank == head);
             let map = RelayMap { shape, members: (0..members.len()).map(assign).collect() };
             let to = members[head].index.get();
-            out.announce(to, &map.sign(script.cluster, &key, slot, JAMMING_WAVE));
+            out.announce(to, &map.sign(script.cluster, &key, slot, self.wave));
             self.heads.push(to);
         }
     }

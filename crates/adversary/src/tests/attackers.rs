@@ -146,7 +146,8 @@ fn maps(sent: &[(usize, Body)], id: RelayMapId) -> BTreeMap<usize, RelayMap> {
 
 #[test]
 fn a_jammer_frames_the_richest_relays_with_too_few_shreds_to_rebuild_any_set() {
-    let mut bench = Bench::of(JAM, |script| script.slots[0].leader);
+    let mut bench =
+        Bench::of(&JAM.replace("'jam'", "'jam', frame = true"), |script| script.slots[0].leader);
     let id = RelayMapId::FIRST_WAVE;
     let sent = bench.bodies_until(bench.script.span_of(Slot(0)).until - 1);
     let map = maps(&sent, id).into_values().next().unwrap();
@@ -169,7 +170,7 @@ fn a_jammer_frames_the_richest_relays_with_too_few_shreds_to_rebuild_any_set() {
 #[test]
 fn a_jammer_waits_for_the_next_slot_and_has_every_head_send_twice_to_the_same_victims() {
     let mut bench = Bench::of(JAM, |script| script.slots[0].leader);
-    let (next_slot, id) = (bench.script.span_of(Slot(1)), RelayMapId::LATER_WAVES[0]);
+    let (next_slot, id) = (bench.script.span_of(Slot(1)), RelayMapId::FIRST_WAVE);
     let maps = maps(&bench.bodies_until(next_slot.from - 1), id);
     assert!(maps.len() > 40);
     let mut victims = BTreeSet::new();

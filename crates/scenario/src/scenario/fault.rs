@@ -138,7 +138,12 @@ pub enum FaultKind {
     Hoard {},
     /// The leader holds its block back, and then has the others relay as much as it can during the
     /// next slot.
-    Jam {},
+    Jam {
+        /// If this is set, the leader spends its first wave on making honest relays look lazy, and
+        /// jams with a later wave.
+        #[serde(default)]
+        frame: bool,
+    },
     /// The leader builds on a competing tip, while the root stands still.
     Fork {
         /// How many tips compete.
@@ -245,7 +250,7 @@ impl FaultKind {
             Self::BadCode {} => "bad-code",
             Self::Truncate {} => "truncate",
             Self::Hoard {} => "hoard",
-            Self::Jam {} => "jam",
+            Self::Jam { .. } => "jam",
             Self::Fork { .. } => "fork",
         }
     }
@@ -258,7 +263,7 @@ impl FaultKind {
                 | Self::BadCode {}
                 | Self::Truncate {}
                 | Self::Hoard {}
-                | Self::Jam {}
+                | Self::Jam { .. }
                 | Self::Fork { .. }
         )
     }

@@ -71,7 +71,10 @@ pub enum Cheat {
         heir: usize,
     },
     /// The leader sends a block of the largest size during the next slot, so as to spoil that one.
-    Jam,
+    Jam {
+        /// Whether it also makes honest relays look lazy.
+        frame: bool,
+    },
 }
 
 impl ScriptedSlot {
@@ -90,7 +93,7 @@ impl ScriptedSlot {
 
     /// Whether the leader's node is asked to publish the block. If not, its adversary acts alone.
     pub fn is_published(&self) -> bool {
-        !self.is_broken() && self.cheat != Some(Cheat::Jam)
+        !self.is_broken() && !matches!(self.cheat, Some(Cheat::Jam { .. }))
     }
 
     /// Whether no node may ever complete this slot.
@@ -160,7 +163,7 @@ impl Script {
         let sending = (coded_bits * 3 / 2).checked_div(link_mbit).unwrap_or(0) as Micros;
         let late = match slot.cheat {
             Some(Cheat::Equivocate { how: EquivocationStyle::Late, .. }) => LATE_VERSION,
-            Some(Cheat::Jam) => self.time_of(1.0),
+            Some(Cheat::Jam { .. }) => self.time_of(1.0),
             _ => 0,
         };
         self.publish_at(slot) + self.time_of(1.0) + sending + late
@@ -173,7 +176,7 @@ impl Script {
         let three_sets = 2 * self.settings.coding.set_bytes() + MARK_BYTES;
         let least = match cheat {
             Some(FaultKind::Truncate {}) => three_sets,
-            Some(FaultKind::Jam {}) => self.scenario.max_block_len() as usize,
+            Some(FaultKind::Jam { .. }) => self.scenario.max_block_len() as usize,
             Some(FaultKind::Equivocate(with)) if with.how == EquivocationStyle::Interleave => {
                 three_sets
             }

@@ -36,7 +36,7 @@ pub(super) fn play(script: &mut Script, leaders: &[usize]) {
         let parent = forks.get(turn).copied().unwrap_or(tip);
         let scripted = script_slot(script, slot, leaders, parent);
         let link_mbit = &mut script.world.nodes[leader].link_mbit;
-        if scripted.cheat == Some(Cheat::Jam) && *link_mbit > 0 {
+        if matches!(scripted.cheat, Some(Cheat::Jam { .. })) && *link_mbit > 0 {
             *link_mbit = JAMMER_LINK_MBIT.max(*link_mbit);
         }
         // The fork with the latest block wins.
@@ -87,7 +87,7 @@ fn script_slot(
         Some(FaultKind::BadCode {}) => (Some(Cheat::BadCode), 1, 0),
         Some(FaultKind::Truncate {}) => (Some(Cheat::Truncate), 1, 0),
         Some(FaultKind::Hoard {}) => (Some(Cheat::Hoard { heir: next_leader }), 1, 0),
-        Some(FaultKind::Jam {}) => (Some(Cheat::Jam), 1, 0),
+        Some(FaultKind::Jam { frame }) => (Some(Cheat::Jam { frame }), 1, 0),
         _ => (None, 1, 0),
     };
     let len = script.draw_len(slot, kind);

@@ -127,7 +127,8 @@ fn add_hoarding(rng: &mut Rng, scenario: &mut Scenario) {
 }
 
 fn add_jamming(rng: &mut Rng, scenario: &mut Scenario) {
-    add_leader_fault(rng, scenario, FaultKind::Jam {});
+    let jam = FaultKind::Jam { frame: rng.bool() };
+    add_leader_fault(rng, scenario, jam);
 }
 
 fn add_leader_fault(rng: &mut Rng, scenario: &mut Scenario, kind: FaultKind) {
