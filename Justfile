@@ -59,6 +59,14 @@ seeds count="20":
 audit *args:
     tests/audit/run "$@"
 
+# Run four nodes on one archive, with kills: half an hour by default. Needs Python. See `--help`.
+history *args:
+    tests/history/run "$@"
+
+# The same for 20 s, against an S3 server that freezes for a while.
+history-s3:
+    tests/history/run --s3 --seconds 20 --limit-bytes 8000000 --kill-gap 4
+
 # Check the node against Python's grpcio, Prometheus, systemd and a browser.
 ecosystem:
     .ci/ecosystem

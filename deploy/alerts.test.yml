@@ -27,3 +27,24 @@ tests:
           - { labels: '{alertname="KestrelSocketOverflow",instance="socket"}', value: 1 }
           - { labels: '{alertname="KestrelDiskSlow",instance="disk"}', value: 1 }
           - { labels: '{alertname="KestrelClockWrong",instance="clock"}', value: 1 }
+  - name: an archive that is slow, down or damaged raises an alert, and so does a disk that fills
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_history_limit_bytes{instance="well"}', values: 500x15 }
+      - { series: 'kestrel_history_local_bytes{instance="well"}', values: 470x15 }
+      - { series: 'kestrel_archive_fault{instance="well"}', values: 0x15 }
+      - { series: 'kestrel_archive_damaged_blocks_total{instance="well"}', values: 0x15 }
+      - { series: 'kestrel_disk_filling{instance="well"}', values: 0x15 }
+      - { series: 'kestrel_history_limit_bytes{instance="slow"}', values: 500x15 }
+      - { series: 'kestrel_history_local_bytes{instance="slow"}', values: 470+10x15 }
+      - { series: 'kestrel_archive_fault{instance="down"}', values: 1x15 }
+      - { series: 'kestrel_archive_damaged_blocks_total{instance="damaged"}', values: 0 1x14 }
+      - { series: 'kestrel_disk_filling{instance="filling"}', values: 1x15 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="KestrelArchiveBehind",instance="slow"}', value: 1 }
+          - { labels: '{alertname="KestrelArchiveBehind",instance="down"}', value: 1 }
+          - { labels: '{alertname="KestrelArchiveDamaged",instance="damaged"}', value: 1 }
+          - { labels: '{alertname="KestrelDiskFilling",instance="filling"}', value: 1 }

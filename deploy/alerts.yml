@@ -17,6 +17,20 @@ groups:
         expr: kestrel_disk_fault == 1
         labels: { severity: critical }
         annotations: { summary: "Writes are failing, so no block completes. Is the disk full?" }
+      - alert: KestrelDiskFilling
+        expr: kestrel_disk_filling == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The disk is nine tenths full, or will be full within three days. Grow it, or use an archive." }
+      - alert: KestrelArchiveBehind
+        expr: kestrel_history_local_bytes > kestrel_history_limit_bytes or kestrel_archive_fault == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "The archive is slow, down or full, so blocks pile up on the local disk." }
+      - alert: KestrelArchiveDamaged
+        expr: increase(kestrel_archive_damaged_blocks_total[1h]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "The archive has lost or changed a block. The node is asking its peers for it." }
       - alert: KestrelDamagedBlocks
         expr: increase(kestrel_disk_damaged_blocks_total[1h]) > 0
         labels: { severity: warning }

@@ -71,4 +71,4 @@ jobs:
       - uses: actions/checkout@v4
       - uses: ./.github/actions/setup
       - run: just install-tools ecosystem
-      - run: just ecosystem
+      - run: just ecosystem history-s3

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use kestrel_api::server::{Options, Tls};
 use kestrel_api::{Address, Token};
-use kestrel_node::{Cluster, Config, EpochSpec, read_key_file, read_validator_file};
+use kestrel_node::{Cluster, Config, EpochSpec, History, read_key_file, read_validator_file};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -30,11 +30,21 @@ pub struct NodeFile {
     flood_filter_threads: Option<usize>,
     scrub_bytes_per_second: Option<u64>,
     cache_bytes: Option<usize>,
+    history: Option<HistoryTable>,
     #[serde(default)]
     pub api: Api,
     metrics: Option<Metrics>,
     #[serde(default)]
     pub log: Log,
+}
+
+/// The `[history]` table.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HistoryTable {
+    /// A folder, or `s3://BUCKET/PREFIX`.
+    archive: String,
+    local_limit_bytes: u64,
 }
 
 /// The `[api]` table.
@@ -75,6 +85,10 @@ impl NodeFile {
         for relative in sockets.chain(required).chain(optional) {
             *relative = path.parent().unwrap_or(path).join(&*relative);
         }
+        if let Some(history) = file.history.as_mut().filter(|it| !it.archive.contains("://")) {
+            let folder = path.parent().unwrap_or(path).join(&history.archive);
+            history.archive = folder.to_str().context("the archive's path is not UTF-8")?.into();
+        }
         Ok(file)
     }
 
@@ -93,6 +107,10 @@ impl NodeFile {
         config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =
             self.scrub_bytes_per_second.unwrap_or(config.scrub_bytes_per_second);
+        if let Some(HistoryTable { archive, local_limit_bytes }) = &self.history {
+            let archive = kestrel_archive::open(archive).context("[history] archive")?;
+            config.history = Some(History { archive, local_limit_bytes: *local_limit_bytes });
+        }
         Ok(config)
     }
 

@@ -30,10 +30,17 @@ pub struct Args {
     /// The validator file. With it, the leaders' signatures are checked too.
     #[arg(long, value_name = "FILE", requires = "verify")]
     validators: Option<PathBuf>,
+    /// The node's archive: a folder, or s3://BUCKET/PREFIX. With it, the blocks that have moved
+    /// there are checked too.
+    #[arg(long, value_name = "LOCATION", requires = "verify")]
+    archive: Option<String>,
 }
 
 pub fn run(args: Args) -> Outcome {
     let reader = Reader::open(&args.folder)?;
+    if let Some(location) = &args.archive {
+        reader.set_archive(kestrel_archive::open(location)?);
+    }
     let cluster = args.validators.map(|file| read_cluster(&file, &reader)).transpose()?;
     let out = &mut io::stdout().lock();
     let listed = list(out, &reader, args.from)?;
@@ -54,6 +61,9 @@ fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
 fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Result<bool> {
     writeln!(out, "cluster {}", reader.cluster())?;
     writeln!(out, "root    {}", reader.root().map_or("genesis".into(), |root| root.to_string()))?;
+    if reader.archived_before() > Slot(0) {
+        writeln!(out, "the blocks before slot {} are in an archive", reader.archived_before())?;
+    }
 
     let after_root = reader.root().map_or(0, |root| root.slot.next().0);
     let first = Slot(from.unwrap_or(after_root.saturating_sub(RECENT_SLOTS)));
@@ -91,6 +101,9 @@ fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> i
     };
     let (blocks, bytes, proofs) = (verdict.blocks, verdict.bytes, verdict.proofs);
     writeln!(out, "\nchecked {blocks} blocks ({bytes} bytes) and {proofs} proofs, {signatures}")?;
+    if verdict.archived > 0 {
+        writeln!(out, "left out {} archived blocks (give --archive for those)", verdict.archived)?;
+    }
     writeln!(out, "flaws: {}", verdict.flaws.len())?;
     verdict.flaws.iter().try_for_each(|flaw| writeln!(out, "  {flaw}"))?;
     Ok(verdict.flaws.is_empty())

@@ -8,10 +8,24 @@ use std::time::Duration;
 
 use kestrel_protocol::Cluster;
 use kestrel_shred::SecretKey;
-use kestrel_store::Disk;
+use kestrel_store::{Archive, Disk};
 
 use crate::clock::ClockOffset;
 use crate::hook::Hook;
+
+/// A limit for the blocks on the local disk, and the archive to which older blocks move.
+///
+/// The node then relies on the archive to keep the root's ancestors. It removes a local copy only
+/// after it has read the block back from the archive and verified it. While the archive is slow,
+/// down or full, the node goes over the limit.
+#[derive(Clone, Debug)]
+pub struct History {
+    /// The archive, which other nodes may share. The crate `kestrel-archive` opens a folder or an
+    /// S3 bucket as one.
+    pub archive: Arc<dyn Archive>,
+    /// The most bytes of block files to keep locally. The root and the blocks above it always stay.
+    pub local_limit_bytes: u64,
+}
 
 /// How to run a node. Make one with [`Config::new`], then change the fields that you need to.
 #[non_exhaustive]
@@ -46,6 +60,8 @@ pub struct Config {
     /// The size of the cache of sets that were stored in the last second. It lets a client read a
     /// new block without a disk read. Make it about one and a half times the usual block size.
     pub cache_bytes: usize,
+    /// Where old rooted blocks move. By default the node keeps every one on its local disk.
+    pub history: Option<History>,
     /// For test rigs: intercepts the packets between the node and the network.
     pub hook: Option<Box<dyn Hook>>,
     /// For test rigs: shifts the node's wall clock from the system's.
@@ -70,6 +86,7 @@ impl Config {
             flood_filter_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,
+            history: None,
             hook: None,
             clock_offset: None,
             disk: None,

@@ -20,6 +20,8 @@ pub enum StartError {
          address to bind"
     )]
     Unlisted(PublicKey),
+    #[error("the blocks before slot {0} have moved to an archive, and the node was given none")]
+    NoArchive(Slot),
     #[error("cannot listen on UDP {0}: {1}")]
     Bind(SocketAddr, io::Error),
     #[error("cannot start the node's threads: {0}")]
@@ -51,6 +53,8 @@ pub enum Error {
     Ambiguous(Slot, Vec<BlockId>),
     #[error("the stored copy of block {0} is damaged, and is being fetched again")]
     Damaged(BlockRef),
+    #[error("the block is in the archive, which cannot be read now: {0}")]
+    ArchiveDown(String),
     #[error("the subscriber fell too far behind; subscribe again from the last rooted slot")]
     Lagged,
     #[error("the node has as many subscribers as it allows")]
@@ -64,6 +68,7 @@ impl From<kestrel_store::Error> for Error {
         match error {
             kestrel_store::Error::NotHeld(block) => Self::NotFound(block.slot),
             kestrel_store::Error::Damaged(block) => Self::Damaged(block),
+            kestrel_store::Error::Archive(cause) => Self::ArchiveDown(cause.to_string()),
             other => Self::Store(other.to_string()),
         }
     }

@@ -52,7 +52,8 @@
 //! A node starts its own threads. The *packet thread* owns the protocol, and never waits for a disk
 //! or a client. One thread writes to the store, one reads it for peers, and one reads it for
 //! clients. Send threads start only if the packet thread cannot keep up, and filter threads only
-//! during a flood of junk packets.
+//! during a flood of junk packets. One thread watches the disk's free space. With a [`History`], six
+//! more wait for the archive, so that none of the others ever does.
 //!
 //! # Reading the source
 //!
@@ -82,7 +83,7 @@ pub use client::publisher::Publisher;
 pub use client::subscribers::TimedEvent;
 pub use client::subscription::Subscription;
 pub use clock::ClockOffset;
-pub use config::Config;
+pub use config::{Config, History};
 pub use error::{Error, StartError};
 pub use files::{
     FileError, FileProblem, generate_key, read_key_file, read_validator_file, write_key_file,
@@ -100,7 +101,7 @@ pub use kestrel_store as store;
 pub use net::listener::default_bind;
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
-pub use stats::{DiskStats, Histogram, NetworkStats, Stats};
+pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, Stats};
 pub use status::{Fork, Forks, Status};
 
 /// Compiles and runs the README's example with the documentation tests.

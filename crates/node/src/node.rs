@@ -19,7 +19,7 @@ use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::Config;
 use crate::disk::reads::Reads;
-use crate::disk::threads::DiskThreads;
+use crate::disk::threads::{DiskOptions, DiskThreads};
 use crate::driver::Driver;
 use crate::error::{Error, StartError};
 use crate::files;
@@ -67,6 +67,10 @@ impl Node {
         let (mut store, mut recovered) =
             Store::open_on(disk, &config.data_dir, config.cluster.id())?;
         store.set_cache_bytes(config.cache_bytes);
+        let archived_before = store.reader().archived_before();
+        if archived_before > Slot(0) && config.history.is_none() {
+            return Err(StartError::NoArchive(archived_before));
+        }
 
         kestrel_shred::warm_up();
 
@@ -99,8 +103,13 @@ impl Node {
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
         let disk_mailer = mailer.clone();
         let report = move |result| disk_mailer.post(Mail::Disk(result));
-        let disk = DiskThreads::start(store, compute, config.scrub_bytes_per_second, report)
-            .map_err(StartError::Threads)?;
+        let options = DiskOptions {
+            folder: config.data_dir,
+            scrub_bytes_per_second: config.scrub_bytes_per_second,
+            history: config.history,
+        };
+        let disk =
+            DiskThreads::start(store, compute, options, report).map_err(StartError::Threads)?;
         let reads = disk.reads();
         let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
         let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
@@ -203,7 +212,8 @@ impl Node {
     /// # Errors
     /// If the block is not held, [`Error::NotFound`] means that it is not on the rooted chain and
     /// never will be. [`Error::NotYetKnown`] means that the node is not ready, or that its root has
-    /// not reached the slot.
+    /// not reached the slot. [`Error::ArchiveDown`] means that the block has moved to the archive,
+    /// and may be readable later.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
         // This is asked first: a block that was absent before the root moved may be rooted after.
         let can_deny = self.mailer().call(|reply| Command::CanDeny(slot, id, reply)).await?;

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use kestrel_protocol::{Counters, FirstWaveSummary};
+use kestrel_shred::Slot;
+use kestrel_store::ArchiveCounts;
 
 /// A snapshot of a node's statistics. Every count starts at zero when the node starts.
 #[derive(Clone, Debug, Default)]
@@ -16,6 +18,8 @@ pub struct Stats {
     pub network: NetworkStats,
     /// Statistics about the store.
     pub disk: DiskStats,
+    /// How much room the history takes, and what has moved to the archive.
+    pub history: HistoryStats,
     /// How often the wall clock has jumped.
     pub clock_steps: u64,
     /// The subscriptions and byte streams that are open.
@@ -78,6 +82,34 @@ pub struct DiskStats {
     pub damaged_blocks: u64,
     /// The block bytes that the scrub has checked.
     pub scrubbed_bytes: u64,
+}
+
+/// How much room the history takes, and what has moved to the archive.
+#[derive(Clone, Copy, Debug, Default)]
+#[non_exhaustive]
+pub struct HistoryStats {
+    /// The space that is left on the data folder's disk.
+    pub disk_free_bytes: u64,
+    /// Whether less than a tenth of that disk is free, or it will be full within three days at the
+    /// rate of the last hour.
+    pub disk_filling: bool,
+    /// The limit on the local blocks; `None` if the node has no archive.
+    pub limit_bytes: Option<u64>,
+    /// The size of the local block files. It is measured only if there is a limit.
+    pub local_bytes: u64,
+    /// Every rooted block before this slot has moved to the archive.
+    pub archived_before: Slot,
+    /// Whether the last attempt to move blocks to the archive failed.
+    pub archive_fault: bool,
+    /// What has been done with the archive.
+    pub archive: ArchiveCounts,
+}
+
+impl HistoryStats {
+    /// Whether the local blocks take more room than their limit allows.
+    pub fn is_over_limit(&self) -> bool {
+        self.limit_bytes.is_some_and(|limit| self.local_bytes > limit)
+    }
 }
 
 /// Durations, counted in buckets that double from 125 µs to about 8 s.

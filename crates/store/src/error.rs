@@ -52,6 +52,12 @@ pub enum Error {
     /// The block, or one of its sets, is not in the store.
     #[error("block {0} is not held")]
     NotHeld(BlockRef),
+    /// The block has moved to the archive, from which `Reader::read_archived` reads it.
+    #[error("block {0} has moved to the archive")]
+    Archived(BlockRef),
+    /// The archive refused or failed.
+    #[error("the archive failed: {0}")]
+    Archive(Arc<io::Error>),
     /// The block cannot be the next root.
     #[error("block {0} does not extend the rooted chain")]
     OffChain(BlockRef),

@@ -4,7 +4,7 @@
 //! [`Reader`]s read. A write that has been acknowledged as durable survives a power cut at any
 //! instant. Checksums detect damaged data, which is never returned; the block is
 //! [reported](Reader::take_damaged) so that it can be fetched and written again. The root and its
-//! ancestors are never dropped.
+//! ancestors are never dropped, but an [`Archiver`] can move the ancestors to an [`Archive`].
 //!
 //! Each slot has one file, which holds the data of its sets and then a *manifest* that lists them.
 //! The file is named after the slot, so there is no separate index to update: a block costs one
@@ -46,9 +46,11 @@ mod version;
 mod write;
 
 pub use error::Error;
+pub use io::archive::Archive;
 pub use io::disk::{Access, Disk, DiskFile, OsDisk};
 pub use read::reader::{BlockSets, Reader};
 pub use read::scrub::Scrubber;
 pub use read::verify::{Flaw, VerifyReport};
 pub use version::FORMAT;
+pub use write::archiver::{ArchiveCounts, Archiver};
 pub use write::store::Store;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_node::{Histogram, Stats, Status};
+use kestrel_node::{Histogram, HistoryStats, Stats, Status};
 use kestrel_protocol::{Event, FirstWaveSummary};
 use kestrel_shred::BlockRef;
 use prometheus::TextEncoder;
@@ -15,7 +15,7 @@ const OUTCOME: &str = "packet_";
 
 /// Every count that the node keeps: its name, what it means, and its value.
 pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
-    let Stats { network, disk, .. } = stats;
+    let Stats { network, disk, history: HistoryStats { archive, .. }, .. } = stats;
     let protocol = stats.protocol.iter().map(|(it, count)| (it.name(), it.meaning(), count));
     protocol.chain([
         ("socket_received_packets", "Datagrams read from the socket.", network.packets_received),
@@ -29,6 +29,11 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
         ("disk_failed_writes", "Writes to the store that failed.", disk.failed_writes),
         ("disk_damaged_blocks", "Times that a held block was found damaged.", disk.damaged_blocks),
         ("disk_scrubbed_bytes", "Stored bytes that the scrub has checked.", disk.scrubbed_bytes),
+        ("archive_moved_blocks", "Blocks whose local copy was removed.", archive.moved_blocks),
+        ("archive_uploads", "Blocks that this node wrote to the archive.", archive.uploads),
+        ("archive_reads", "Archived blocks read for clients and peers.", archive.reads),
+        ("archive_errors", "Calls to the archive that failed.", archive.errors),
+        ("archive_damaged_blocks", "Archived blocks found absent or damaged.", archive.damaged),
         ("clock_steps", "Times that the wall clock has jumped.", stats.clock_steps),
         ("subscribers_cut_off", "Subscribers dropped for being slow.", stats.subscribers_cut_off),
     ])
@@ -94,7 +99,8 @@ pub(super) fn page(status: &Status, stats: &Stats, event_counts: &EventCounts) -
         [identity],
     ));
     let first_wave = stats.first_wave.iter().flat_map(first_wave_gauges);
-    for (name, help, value) in gauges(status, stats).into_iter().chain(first_wave) {
+    let others = first_wave.chain(archive_gauges(&stats.history));
+    for (name, help, value) in gauges(status, stats).into_iter().chain(others) {
         families.push(family(name, help, [gauge(value)]));
     }
     for (name, help, times) in [
@@ -141,6 +147,28 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ),
         ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
+        ("disk_free_bytes", "The space left on the disk.", stats.history.disk_free_bytes as f64),
+        (
+            "disk_filling",
+            "1 if the disk is nine tenths full, or will be full within three days.",
+            stats.history.disk_filling.into(),
+        ),
+    ]
+}
+
+/// These gauges are all 0 unless the node has an archive.
+fn archive_gauges(history: &HistoryStats) -> [(&'static str, &'static str, f64); 4] {
+    let archived_before = history.archived_before.0 as f64;
+    let limit_bytes = history.limit_bytes.unwrap_or(0) as f64;
+    [
+        ("history_limit_bytes", "The limit on the local blocks.", limit_bytes),
+        ("history_local_bytes", "The size of the local blocks.", history.local_bytes as f64),
+        ("archived_before_slot", "Older rooted blocks are in the archive.", archived_before),
+        (
+            "archive_fault",
+            "1 while blocks fail to move to the archive.",
+            history.archive_fault.into(),
+        ),
     ]
 }
 

@@ -11,7 +11,9 @@ pub(super) fn refusal(error: Error) -> Status {
 fn code(error: &Error) -> Code {
     match error {
         Error::Publish(error) => publish_code(error),
-        Error::Stopped | Error::DiskFault | Error::NotYetKnown(_) => Code::Unavailable,
+        Error::Stopped | Error::DiskFault | Error::NotYetKnown(_) | Error::ArchiveDown(_) => {
+            Code::Unavailable
+        }
         Error::Root(_) | Error::RootRefused(_) | Error::Ambiguous(..) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::EpochTaken(_) | BadCluster::EpochTooLate(_)) => {
             Code::FailedPrecondition

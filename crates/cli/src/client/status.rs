@@ -78,9 +78,22 @@ fn as_text(status: &NodeStatus) -> String {
         ("leads", list(&status.next_leader_slots)),
         ("wave", wave),
         ("epochs", epochs),
+        ("disk", disk_as_text(status)),
         ("version", status.version.clone()),
     ];
     rows.map(|(label, value)| format!("{label:8} {value}\n")).concat()
+}
+
+fn disk_as_text(status: &NodeStatus) -> String {
+    let mb = |bytes: u64| bytes / 1_000_000;
+    let filling = if status.disk_filling { ", and filling up" } else { "" };
+    let history = status.archive.map_or("it keeps every rooted block".into(), |archive| {
+        let (local, limit) = (mb(archive.local_bytes), mb(archive.limit_bytes));
+        let fault = if archive.fault { ", which is failing" } else { "" };
+        let before = archive.archived_before;
+        format!("blocks take {local} of {limit} MB; before slot {before} in the archive{fault}")
+    });
+    format!("{} MB free{filling}; {history}", mb(status.disk_free_bytes))
 }
 
 fn as_json(status: &NodeStatus) -> serde_json::Value {
@@ -88,6 +101,14 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "ready": status.ready,
         "not_ready": status.not_ready.map(|why| why.to_string()),
         "disk_fault": status.disk_fault,
+        "disk_free_bytes": status.disk_free_bytes,
+        "disk_filling": status.disk_filling,
+        "archive": status.archive.map(|archive| json!({
+            "local_bytes": archive.local_bytes,
+            "limit_bytes": archive.limit_bytes,
+            "archived_before": archive.archived_before,
+            "fault": archive.fault,
+        })),
         "key": status.key,
         "address": status.address,
         "cluster": status.cluster,

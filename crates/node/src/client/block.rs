@@ -1,10 +1,12 @@
 //! Reading a completed block from the store, a set at a time. Each set is checked against its
-//! checksum before it is returned.
+//! checksum before it is returned. A block that has moved to the archive is read from there whole.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockId, Set, Slot};
-use kestrel_store::{BlockSets, Reader};
+use kestrel_store::{BlockSets, Error as StoreError, Reader};
 
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -17,11 +19,21 @@ pub struct BlockReader {
     /// Whether the node knew, before the block was looked for, that an absent one does not exist.
     can_deny: bool,
     reads: Reads,
-    /// The sets that have been read from disk and not yet returned: at most 1 MiB.
+    /// The sets that have been read from disk and not yet returned: at most 1 MiB, or the rest of
+    /// an archived block.
     run: std::vec::IntoIter<Set>,
-    /// The read of the following sets, which is started in advance. After the last set it is
-    /// `Err(None)`, and after a failure `Err(Some(error))`.
-    ahead: Result<Reply<(Vec<Set>, BlockSets)>, Option<Error>>,
+    /// How many sets have been returned.
+    returned: usize,
+    ahead: Ahead,
+}
+
+/// The read of the following sets, which is started in advance.
+enum Ahead {
+    /// The reply is `None` if the block has moved to the archive meanwhile.
+    Local(Reply<Option<(Vec<Set>, BlockSets)>>),
+    Archived(Reply<Arc<[Set]>>),
+    Finished,
+    Failed(Error),
 }
 
 impl BlockReader {
@@ -32,10 +44,13 @@ impl BlockReader {
         can_deny: bool,
     ) -> Result<Self, Error> {
         let found = reads.start(move |reader| find(reader, slot, id)).await;
-        let (sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
-        let info = sets.info();
-        let (run, ahead) = (Default::default(), Ok(read_next(reads, sets)));
-        Ok(Self { info, rooted, can_deny, run, ahead, reads: reads.clone() })
+        let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
+        let (run, ahead) = match sets {
+            Some(sets) => (Vec::new(), read_next(reads, sets)),
+            None => (reads.start_archived(info.block).await?.to_vec(), Ahead::Finished),
+        };
+        let (run, reads) = (run.into_iter(), reads.clone());
+        Ok(Self { info, rooted, can_deny, reads, run, returned: 0, ahead })
     }
 
     /// The block's name, its parent and its length.
@@ -58,19 +73,26 @@ impl BlockReader {
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
         loop {
             if let Some(set) = self.run.next() {
+                self.returned += 1;
                 return Ok(Some(set.data().clone()));
             }
             let read = match &mut self.ahead {
-                Ok(reply) => reply.await,
-                Err(end) => return end.clone().map_or(Ok(None), Err),
-            };
-            self.ahead = match read {
-                Ok((run, sets)) if !run.is_empty() => {
-                    self.run = run.into_iter();
-                    Ok(read_next(&self.reads, sets))
+                Ahead::Local(reply) => reply.await.map(|read| match read {
+                    Some((run, _)) if run.is_empty() => (run, Ahead::Finished),
+                    Some((run, sets)) => (run, read_next(&self.reads, sets)),
+                    None => {
+                        (Vec::new(), Ahead::Archived(self.reads.start_archived(self.info.block)))
+                    }
+                }),
+                Ahead::Archived(reply) => {
+                    reply.await.map(|sets| (sets[self.returned..].to_vec(), Ahead::Finished))
                 }
-                end => Err(end.err().map(|error| claim(error, self.can_deny))),
+                Ahead::Finished => return Ok(None),
+                Ahead::Failed(error) => return Err(error.clone()),
             };
+            let failed = |error| (Vec::new(), Ahead::Failed(claim(error, self.can_deny)));
+            let (run, ahead) = read.unwrap_or_else(failed);
+            (self.run, self.ahead) = (run.into_iter(), ahead);
         }
     }
 
@@ -93,20 +115,32 @@ fn claim(error: Error, can_deny: bool) -> Error {
 }
 
 /// Opens the version of `slot` with this `id`, or else its rooted or only version. Also returns
-/// whether that version is rooted.
-fn find(reader: &Reader, slot: Slot, id: Option<BlockId>) -> Result<(BlockSets, bool), Error> {
+/// whether that version is rooted. There are no sets if it has moved to the archive.
+fn find(
+    reader: &Reader,
+    slot: Slot,
+    id: Option<BlockId>,
+) -> Result<(BlockInfo, Option<BlockSets>, bool), Error> {
     let rooted = reader.rooted(slot)?.map(|info| info.block);
-    let mut held = Vec::from_iter(reader.blocks_at(slot)?.iter().map(|info| info.block));
+    let mut held = reader.blocks_at(slot)?;
     if let Some(id) = id.or(rooted.map(|block| block.id)) {
-        held.retain(|block| block.id == id);
+        held.retain(|info| info.block.id == id);
     }
     match held[..] {
         [] => Err(Error::NotFound(slot)),
-        [block] => Ok((reader.block_sets(block)?, rooted == Some(block))),
-        _ => Err(Error::Ambiguous(slot, held.iter().map(|block| block.id).collect())),
+        [info] => Ok((info, if_local(reader.block_sets(info.block))?, rooted == Some(info.block))),
+        _ => Err(Error::Ambiguous(slot, held.iter().map(|info| info.block.id).collect())),
     }
 }
 
-fn read_next(reads: &Reads, mut sets: BlockSets) -> Reply<(Vec<Set>, BlockSets)> {
-    reads.start(move |_| Ok((sets.next_run()?, sets)))
+fn read_next(reads: &Reads, mut sets: BlockSets) -> Ahead {
+    Ahead::Local(reads.start(move |_| Ok(if_local(sets.next_run())?.map(|run| (run, sets)))))
+}
+
+/// Turns "moved to the archive" into `None`.
+fn if_local<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match read {
+        Err(StoreError::Archived(_)) => Ok(None),
+        read => read.map(Some),
+    }
 }

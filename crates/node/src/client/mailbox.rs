@@ -13,7 +13,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::client::command::Command;
-use crate::disk::threads::DiskResult;
+use crate::disk::reporter::DiskResult;
 use crate::error::Error;
 use crate::net::socket::Socket;
 use crate::reply::{Replier, Reply};

@@ -1,6 +1,9 @@
 //! The queue of the reads that clients are waiting for.
 
+use std::sync::Arc;
+
 use crossbeam_channel::{Receiver, Sender};
+use kestrel_shred::{BlockRef, Set};
 use kestrel_store::Reader;
 
 use crate::error::Error;
@@ -12,15 +15,20 @@ pub(super) enum Job {
     Stop,
 }
 
-/// Runs clients' reads on the read thread. Clones share the queue.
+/// Runs clients' reads on the read thread, or on the threads that may wait for the archive. Clones
+/// share the queues.
 #[derive(Clone)]
-pub(crate) struct Reads(Sender<Job>);
+pub(crate) struct Reads {
+    local: Sender<Job>,
+    archived: Sender<Job>,
+}
 
 impl Reads {
-    /// The clients' end of a new queue, and the read thread's.
-    pub(super) fn new() -> (Self, Receiver<Job>) {
-        let (sender, queue) = crossbeam_channel::unbounded();
-        (Self(sender), queue)
+    /// The clients' end of two new queues, the read thread's end, and the archive threads'.
+    pub(super) fn new() -> (Self, Receiver<Job>, Receiver<Job>) {
+        let (local, local_queue) = crossbeam_channel::unbounded();
+        let (archived, archived_queue) = crossbeam_channel::unbounded();
+        (Self { local, archived }, local_queue, archived_queue)
     }
 
     /// Queues a read. It is skipped if the reply has been dropped before its turn comes.
@@ -28,8 +36,20 @@ impl Reads {
         &self,
         read: impl FnOnce(&Reader) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {
+        Self::enqueue(&self.local, read)
+    }
+
+    /// Queues the read of a block that has moved to the archive.
+    pub(crate) fn start_archived(&self, block: BlockRef) -> Reply<Arc<[Set]>> {
+        Self::enqueue(&self.archived, move |reader| Ok(reader.read_archived(block)?))
+    }
+
+    fn enqueue<T: Send + 'static>(
+        queue: &Sender<Job>,
+        read: impl FnOnce(&Reader) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
         let (replier, reply) = Reply::new();
-        let _ = self.0.send(Job::Read(Box::new(move |reader| {
+        let _ = queue.send(Job::Read(Box::new(move |reader| {
             if !replier.is_closed() {
                 let _ = replier.send(read(reader));
             }
@@ -37,8 +57,9 @@ impl Reads {
         reply
     }
 
-    /// Ends the read thread. Clients hold clones of the queue, so it would not close by itself.
-    pub(super) fn stop(&self) {
-        let _ = self.0.send(Job::Stop);
+    /// Ends the threads. Clients hold clones of the queues, so those would not close by themselves.
+    pub(super) fn stop(&self, archive_threads: usize) {
+        let _ = self.local.send(Job::Stop);
+        (0..archive_threads).for_each(|_| drop(self.archived.send(Job::Stop)));
     }
 }

@@ -1,17 +1,21 @@
-//! Starting the three disk threads, and the loop that each one runs.
+//! Starting the disk threads, and the loop that each one runs.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::thread::{self};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use kestrel_protocol::{Answer, Compute, Query, Write};
-use kestrel_shred::BlockRef;
+use kestrel_protocol::{Compute, Query, Write};
 use kestrel_store::{Reader, Scrubber, Store};
 
+use crate::config::History;
+use crate::disk::history::HistoryThreads;
 use crate::disk::reads::{Job, Reads};
+use crate::disk::reporter::{DiskResult, Reporter};
 use crate::joiner::Joiner;
+use crate::stats::HistoryStats;
 
 /// The most writes that are applied as one batch. None is acknowledged until the whole batch is
 /// done.
@@ -24,33 +28,18 @@ const WRITE_BATCH_DELAY: Duration = Duration::from_millis(25);
 /// The least time between two blocks that the scrub checks, so that an idle node uses little CPU.
 const SCRUB_PAUSE: Duration = Duration::from_secs(2);
 
-/// What a disk thread reports to the packet thread.
-pub(crate) enum DiskResult {
-    /// A batch of writes has been applied. There is one result for each write, in order.
-    Written { writes: Vec<Write>, results: Vec<Result<(), kestrel_store::Error>>, took: Duration },
-    /// A peer's query has been answered.
-    Answered(Answer),
-    /// The scrub has checked this many more bytes.
-    Scrubbed { bytes: u64 },
-    /// A read has found a block damaged.
-    Damaged(BlockRef),
-    /// A thread has ended, perhaps by a panic. The node cannot go on without it.
-    ThreadEnded,
-}
+/// The most queries of peers that may wait for the archive. A peer may have twice as many open, so
+/// a slow archive never keeps a peer from being served recent blocks.
+const MAX_ARCHIVE_QUERIES: usize = 32;
 
-/// One disk thread's way to the packet thread. Dropping it reports [`DiskResult::ThreadEnded`].
-struct Reporter(Arc<dyn Fn(DiskResult) + Send + Sync>);
+/// How many archived blocks can be read for clients at once.
+const ARCHIVE_READ_THREADS: usize = 4;
 
-impl Reporter {
-    fn report(&self, result: DiskResult) {
-        (self.0)(result);
-    }
-}
-
-impl Drop for Reporter {
-    fn drop(&mut self) {
-        self.report(DiskResult::ThreadEnded);
-    }
+/// The node's settings that concern the disk threads.
+pub(crate) struct DiskOptions {
+    pub(crate) folder: PathBuf,
+    pub(crate) scrub_bytes_per_second: u64,
+    pub(crate) history: Option<History>,
 }
 
 /// The packet thread's handle on the disk threads. Dropping it waits for the queued writes to
@@ -59,6 +48,7 @@ pub(crate) struct DiskThreads {
     writes: Sender<Write>,
     queries: Sender<Query>,
     reads: Reads,
+    history: HistoryThreads,
     /// The write thread is at index 0. This field is declared last, so that the queues are closed
     /// before the threads are joined.
     threads: Joiner,
@@ -66,23 +56,42 @@ pub(crate) struct DiskThreads {
 
 impl DiskThreads {
     pub(crate) fn start(
-        store: Store,
+        mut store: Store,
         compute: Arc<dyn Compute>,
-        scrub_bytes_per_second: u64,
+        DiskOptions { folder, scrub_bytes_per_second, history }: DiskOptions,
         report: impl Fn(DiskResult) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let report = Arc::new(report);
         let reporter = || Reporter(report.clone());
         let (writes, write_queue) = crossbeam_channel::unbounded();
         let (queries, query_queue) = crossbeam_channel::unbounded();
-        let (reads, read_queue) = Reads::new();
-        let mut disk = Self { writes, queries, reads, threads: Joiner::default() };
+        let (reads, read_queue, archive_read_queue) = Reads::new();
+        let (archive_queries, archive_query_queue) =
+            crossbeam_channel::bounded(MAX_ARCHIVE_QUERIES);
+        let archiver = history.map(|History { archive, local_limit_bytes }| {
+            (store.archive_to(archive, local_limit_bytes), local_limit_bytes)
+        });
+        if archiver.is_some() {
+            // These threads are never joined, so that stopping a node does not wait for its archive.
+            let (reader, compute) = (store.reader(), compute.clone());
+            spawn("kestrel-serve-old", reporter(), move |reporter| {
+                serve_archived(&reader, &*compute, archive_query_queue, reporter);
+            })?;
+            for _ in 0..ARCHIVE_READ_THREADS {
+                let (reader, queue) = (store.reader(), archive_read_queue.clone());
+                spawn("kestrel-read-old", reporter(), move |reporter| {
+                    read(reader, queue, 0, reporter)
+                })?;
+            }
+        }
+        let history = HistoryThreads::start(folder, store.reader(), archiver, reporter)?;
+        let mut disk = Self { writes, queries, reads, history, threads: Joiner::default() };
         let (for_peers, for_clients) = (store.reader(), store.reader());
         disk.spawn("kestrel-write", reporter(), move |reporter| {
             write(store, write_queue, reporter)
         })?;
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
-            serve(for_peers, &*compute, query_queue, reporter);
+            serve(for_peers, &*compute, query_queue, &archive_queries, reporter);
         })?;
         disk.spawn("kestrel-read", reporter(), move |reporter| {
             read(for_clients, read_queue, scrub_bytes_per_second, reporter);
@@ -96,8 +105,7 @@ impl DiskThreads {
         reporter: Reporter,
         work: impl FnOnce(&Reporter) + Send + 'static,
     ) -> io::Result<()> {
-        let thread = thread::Builder::new().name(name.into()).spawn(move || work(&reporter))?;
-        self.threads.0.push(thread);
+        self.threads.0.push(spawn(name, reporter, work)?);
         Ok(())
     }
 
@@ -119,6 +127,10 @@ impl DiskThreads {
         self.reads.clone()
     }
 
+    pub(crate) fn history(&self) -> HistoryStats {
+        self.history.stats()
+    }
+
     pub(crate) fn queued_writes(&self) -> usize {
         self.writes.len()
     }
@@ -126,8 +138,16 @@ impl DiskThreads {
 
 impl Drop for DiskThreads {
     fn drop(&mut self) {
-        self.reads.stop();
+        self.reads.stop(ARCHIVE_READ_THREADS);
     }
+}
+
+fn spawn(
+    name: &str,
+    reporter: Reporter,
+    work: impl FnOnce(&Reporter) + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name.into()).spawn(move || work(&reporter))
 }
 
 fn write(mut store: Store, queue: Receiver<Write>, reporter: &Reporter) {
@@ -149,11 +169,36 @@ fn is_mid_block(write: &Write) -> bool {
     matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
 }
 
-fn serve(mut reader: Reader, compute: &dyn Compute, queue: Receiver<Query>, reporter: &Reporter) {
-    for query in queue {
+fn serve(
+    mut reader: Reader,
+    compute: &dyn Compute,
+    queue: Receiver<Query>,
+    archive_queries: &Sender<Query>,
+    reporter: &Reporter,
+) {
+    for mut query in queue {
+        if query.block_slot().is_some_and(|slot| slot < reader.archived_before()) {
+            // If too many queries wait for the archive, the local disk answers: it has nothing.
+            let Err(refused) = archive_queries.try_send(query) else { continue };
+            query = refused.into_inner();
+        }
         let answer = query.answer(&mut reader, compute);
         reporter.report(DiskResult::Answered(answer));
-        report_damage(&reader, reporter);
+        reporter.report_damage(&reader);
+    }
+}
+
+fn serve_archived(
+    reader: &Reader,
+    compute: &dyn Compute,
+    queue: Receiver<Query>,
+    reporter: &Reporter,
+) {
+    for query in queue {
+        let slot = query.block_slot().expect("only queries about blocks wait for the archive");
+        let answer = query.answer(&mut reader.with_archived(slot), compute);
+        reporter.report(DiskResult::Answered(answer));
+        reporter.report_damage(reader);
     }
 }
 
@@ -177,13 +222,6 @@ fn read(reader: Reader, queue: Receiver<Job>, scrub_bytes_per_second: u64, repor
                 }
             }
         }
-        report_damage(&reader, reporter);
-    }
-}
-
-fn report_damage(reader: &Reader, reporter: &Reporter) {
-    for block in reader.take_damaged() {
-        tracing::warn!(%block, "a stored block is damaged; fetching it again");
-        reporter.report(DiskResult::Damaged(block));
+        reporter.report_damage(&reader);
     }
 }

@@ -254,6 +254,7 @@ impl Driver {
             ..self.outbox.stats()
         };
         stats.disk.queued_writes = self.disk.queued_writes();
+        stats.history = self.disk.history();
         stats.clock_steps = self.clock.steps();
         (stats.subscribers, stats.subscribers_cut_off) = self.subscribers.counts();
         stats

@@ -12,7 +12,7 @@ use crate::client::mailbox::Mail;
 use crate::client::replay::Replay;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::{Attempt, Awaited};
-use crate::disk::threads::DiskResult;
+use crate::disk::reporter::DiskResult;
 use crate::error::Error;
 use crate::reply::Replier;
 use crate::status::{Forks, Status};

@@ -4,6 +4,7 @@ mod calls;
 mod epochs;
 mod faults;
 mod files;
+mod history;
 mod rig;
 mod socket;
 mod streams;

@@ -87,6 +87,18 @@ pub(crate) enum Found {
 }
 
 impl Query {
+    /// The slot whose blocks the query reads first; `None` if it reads no block.
+    pub fn block_slot(&self) -> Option<Slot> {
+        match &self.lookup {
+            Lookup::Shreds { slot, .. }
+            | Lookup::Headers { slot, .. }
+            | Lookup::Tail { slot, .. } => Some(*slot),
+            Lookup::Conflict(shred) => Some(shred.signed_header().slot),
+            Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
+            Lookup::Proof(_) => None,
+        }
+    }
+
     /// Looks up the answer. For a peer it reads and codes at most one set, or reads the headers
     /// of at most 64 slots. For this node as leader it may read and code one block.
     pub fn answer(self, store: &mut dyn StoreReader, compute: &dyn Compute) -> Answer {

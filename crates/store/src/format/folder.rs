@@ -24,7 +24,7 @@ pub const EPOCH_LIST: &str = "epoch-list";
 
 /// How many consecutive slots share one directory, or *bucket*. Opening a folder lists only the
 /// root's bucket and later ones.
-const BUCKET_SLOTS: u64 = 8192;
+pub const BUCKET_SLOTS: u64 = 8192;
 
 /// The secret under which a folder's manifests are authenticated. It never leaves the folder.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! What a data folder holds, and how each part is encoded. `docs/storage.md` specifies it.
 
+pub(crate) mod archived;
 pub(crate) mod chain;
 pub(crate) mod epochs;
 pub(crate) mod folder;

@@ -35,6 +35,10 @@ pub trait Disk: Debug + Send + Sync {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Removes a file. A reader that already has it open can go on reading it.
     fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Removes a directory if it is empty. This only saves space, so by default it does nothing.
+    fn remove_dir(&self, _dir: &Path) -> io::Result<()> {
+        Ok(())
+    }
     /// Locks a directory until the result is dropped. Fails with `WouldBlock` if it is locked.
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>>;
 }
@@ -89,6 +93,10 @@ impl Disk for OsDisk {
 
     fn remove(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
+    }
+
+    fn remove_dir(&self, dir: &Path) -> io::Result<()> {
+        fs::remove_dir(dir)
     }
 
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {

@@ -91,8 +91,7 @@ fn rebuild_page(index: &Index, number: u64, mut child: BlockInfo) -> Result<Vec<
     let mut blocks = Vec::new();
     for _ in 0..PAGE_BLOCKS {
         let parent = child.parent.ok_or_else(|| Error::DamagedFile(path.clone()))?;
-        let manifest = index.manifest(parent.slot)?;
-        child = manifest.block(parent).ok_or_else(|| index.report(parent))?.0;
+        child = describe(index, parent)?;
         blocks.push(child);
     }
     blocks.reverse();
@@ -107,4 +106,17 @@ fn rebuild_page(index: &Index, number: u64, mut child: BlockInfo) -> Result<Vec<
         let _ = file.and_then(|file| file.write_at(&pages, number * PAGE as u64));
     }
     Ok(blocks)
+}
+
+/// A rooted block's parent and length, from its own headers.
+fn describe(index: &Index, block: BlockRef) -> Result<BlockInfo> {
+    match index.manifest(block.slot)?.block(block) {
+        Some((info, _)) => Ok(info),
+        None if index.is_archived(block.slot) => {
+            let sets = index.read_archived(BlockInfo { block, parent: None, len: u32::MAX })?;
+            let len = sets.iter().map(|set| set.header().len).sum();
+            Ok(BlockInfo { block, parent: sets[0].header().parent(), len })
+        }
+        None => Err(index.report(block)),
+    }
 }

@@ -5,7 +5,7 @@
 //! was opened with it. The lock is never held while a set is read, or during a write or a sync.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use kestrel_protocol::BlockInfo;
@@ -18,6 +18,7 @@ use crate::format::folder::Folder;
 use crate::format::manifest::{Entry, Manifest};
 use crate::io::disk::Access;
 use crate::io::page::Pages;
+use crate::read::archived::ArchiveLink;
 use crate::read::recent_sets::RecentSets;
 
 /// How many manifests are cached for readers. The manifest of an 8 MB block takes about 25 kB.
@@ -67,6 +68,11 @@ pub struct Tables {
     /// Damaged pages of the chain file that a read-only process has rebuilt, and may not write
     /// back.
     pub rebuilt_pages: BTreeMap<u64, Vec<BlockInfo>>,
+    /// Every rooted block before this slot has been verified in the archive, and need not be local.
+    pub archived_before: Slot,
+    /// Whether a local rooted block has been mended, which changes its file's size, since the
+    /// archiver last looked.
+    pub was_mended: bool,
     /// The manifests of closed slots, the most recently used first.
     cache: VecDeque<(Slot, Arc<Manifest>)>,
 }
@@ -85,6 +91,11 @@ impl Tables {
         };
         self.cache(slot, manifest.clone());
         Ok(manifest)
+    }
+
+    /// Whether a slot is not being written, and holds no fork.
+    pub fn is_settled(&self, slot: Slot) -> bool {
+        !self.open.contains_key(&slot) && self.forks.keys().all(|fork| fork.slot != slot)
     }
 
     /// Ends the writing of a slot.
@@ -133,12 +144,18 @@ pub struct Index {
     /// disk.
     damaged: Mutex<BTreeSet<BlockRef>>,
     pub recent_sets: Mutex<RecentSets>,
+    pub archive: OnceLock<Arc<ArchiveLink>>,
+    /// Whether the store still has the folder's lock. The archiver holds this while it changes the
+    /// folder, and takes it before `tables`.
+    pub is_open: Mutex<bool>,
 }
 
 impl Index {
     pub fn new(folder: Folder, access: Access, chain: Chain) -> Self {
         let tables = Mutex::new(Tables { chain: Arc::new(chain), ..Tables::default() });
-        Self { folder, access, tables, damaged: Mutex::default(), recent_sets: Mutex::default() }
+        let (damaged, recent_sets, archive) = Default::default();
+        let is_open = Mutex::new(access == Access::Write);
+        Self { folder, access, tables, damaged, recent_sets, archive, is_open }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Tables> {

@@ -87,7 +87,8 @@ impl Reader {
         Ok(blocks)
     }
 
-    /// A block's sets, read one at a time.
+    /// A block's sets, read one at a time. If the block has moved to the archive, or moves while it
+    /// is being read, the error is [`Error::Archived`].
     pub fn block_sets(&self, block: BlockRef) -> Result<BlockSets> {
         let mut manifest = self.index.manifest(block.slot)?;
         if !manifest.sets.contains_key(&block.id.into()) {
@@ -157,15 +158,21 @@ impl Reader {
     }
 
     fn holds(&self, block: BlockRef) -> Result<bool> {
-        let is_fork = self.index.lock().forks.contains_key(&block);
-        Ok(is_fork || self.index.is_rooted(block)?)
+        Ok(self.is_fork(block) || self.index.is_rooted(block)?)
     }
 
-    /// The error for a block of which a part cannot be read: it has either been pruned or is
-    /// damaged.
+    fn is_fork(&self, block: BlockRef) -> bool {
+        self.index.lock().forks.contains_key(&block)
+    }
+
+    /// The error for a block of which a part cannot be read: it has been pruned, or has moved to
+    /// the archive, or is damaged.
     fn explain_loss(&self, block: BlockRef) -> Error {
         match self.holds(block) {
             Ok(false) => Error::NotHeld(block),
+            _ if self.index.is_archived(block.slot) && !self.is_fork(block) => {
+                Error::Archived(block)
+            }
             _ => self.index.report(block),
         }
     }

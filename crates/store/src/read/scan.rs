@@ -8,9 +8,9 @@ use kestrel_protocol::Recovered;
 use kestrel_shred::Slot;
 
 use crate::error::Result;
-use crate::format::epochs;
 use crate::format::folder::{Folder, PROOFS};
 use crate::format::state::State;
+use crate::format::{archived, epochs};
 use crate::io::disk::Access;
 use crate::read::index::Index;
 
@@ -29,6 +29,7 @@ impl FolderScan {
         let state = State::load(&folder)?;
         let above = folder.slots_after(state.chain.root().map(|root| root.slot))?;
         let index = Arc::new(Index::new(folder, access, state.chain.clone()));
+        index.lock().archived_before = archived::load_archived_before(&index.folder)?;
         let mut slots = Vec::new();
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;

@@ -9,7 +9,7 @@ use crate::read::reader::Reader;
 /// root backwards.
 ///
 /// Damaged blocks are reported through [`Reader::take_damaged`]. Damaged pages of the chain file
-/// are rebuilt on the way.
+/// are rebuilt on the way. Blocks that have moved to the archive are left out.
 #[derive(Debug)]
 pub struct Scrubber {
     reader: Reader,
@@ -49,6 +49,11 @@ impl Scrubber {
         } else {
             self.pages_left -= 1;
             self.queue = chain.page(&self.reader.index, self.pages_left).unwrap_or_default();
+        }
+        let (archived_before, queued) = (self.reader.archived_before(), self.queue.len());
+        self.queue.retain(|info| info.block.slot >= archived_before);
+        if self.queue.len() < queued {
+            self.pages_left = 0;
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Checking everything in a folder against what its leaders signed, not just against checksums.
 
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, CodedSet, PublicKey, Slot};
+use kestrel_shred::{BlockRef, CodedSet, PublicKey, Set, Slot};
 
 use crate::error::Error;
 use crate::read::reader::Reader;
@@ -38,6 +38,9 @@ pub struct VerifyReport {
     pub blocks: u64,
     /// The total size of those blocks.
     pub bytes: u64,
+    /// The number of blocks that were not checked, because they are in an archive that the reader
+    /// was not given.
+    pub archived: u64,
     /// The number of proofs checked.
     pub proofs: u64,
     /// What is wrong, with at most one flaw for each block or proof. If this is empty, the folder
@@ -80,12 +83,16 @@ impl Reader {
     fn verify_block(&self, info: BlockInfo, leaders: Leaders<'_>, report: &mut VerifyReport) {
         let (block, leader) = (info.block, leaders(info.block.slot));
         let check = || {
-            let sets = self.block_sets(block)?;
-            if sets.info() != info {
+            let sets =
+                match self.block_sets(block).and_then(Iterator::collect::<Result<Vec<Set>, _>>) {
+                    Err(Error::Archived(_)) => self.read_archived(block)?.to_vec(),
+                    local => local?,
+                };
+            let len: u32 = sets.iter().map(|set| set.header().len).sum();
+            if sets[0].header().parent() != info.parent || len != info.len {
                 return Err(Flaw::BrokenChain(block));
             }
             for set in sets {
-                let set = set?;
                 let header = set.header();
                 if leader.is_some_and(|key| header.verify(self.cluster(), &key).is_err()) {
                     return Err(Flaw::WrongSigner(block, header.number));
@@ -94,9 +101,14 @@ impl Reader {
             }
             Ok(())
         };
-        report.blocks += 1;
-        report.bytes += u64::from(info.len);
-        report.flaws.extend(check().err());
+        match check() {
+            Err(Flaw::Unreadable(Error::Archived(_))) => report.archived += 1,
+            checked => {
+                report.blocks += 1;
+                report.bytes += u64::from(info.len);
+                report.flaws.extend(checked.err());
+            }
+        }
     }
 
     fn verify_proofs(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {

@@ -1,5 +1,7 @@
-//! The single writer: applying writes durably, and cleaning up after a crash.
+//! The single writer: applying writes durably, cleaning up after a crash, and moving old blocks to
+//! an archive.
 
+pub(crate) mod archiver;
 pub(crate) mod recovery;
 pub(crate) mod slot_writer;
 pub(crate) mod store;

@@ -172,6 +172,8 @@ impl SlotWriter {
         let mut tables = self.index.lock();
         if is_fork {
             tables.forks.insert(info.block, info);
+        } else if slot >= tables.archived_before {
+            tables.was_mended = true;
         }
         if is_done {
             tables.close(slot);

@@ -13,12 +13,14 @@ use crate::error::{At, Error, Result};
 use crate::format::epochs;
 use crate::format::folder::{EPOCHS, Folder, PROOFS};
 use crate::format::state::{STATE_FILES, State};
+use crate::io::archive::Archive;
 use crate::io::disk::{Access, Disk, OsDisk};
 use crate::io::files::Files;
 use crate::io::page::Pages;
 use crate::read::index::{Found, Index};
 use crate::read::reader::Reader;
 use crate::read::scan::FolderScan;
+use crate::write::archiver::Archiver;
 use crate::write::slot_writer::SlotWriter;
 
 /// The most blocks in one commit. Each holds a file open until the commit ends, and is reread by
@@ -90,6 +92,12 @@ impl Store {
     /// 0.
     pub fn set_cache_bytes(&mut self, bytes: usize) {
         self.index.recent_sets.lock().limit = bytes;
+    }
+
+    /// Gives the store its archive, and returns the archiver that keeps the local blocks within
+    /// `limit_bytes`. Blocks move only when the caller runs the archiver. Call this once.
+    pub fn archive_to(&mut self, archive: Arc<dyn Archive>, limit_bytes: u64) -> Archiver {
+        Archiver::new(self.index.clone(), self.index.link_to(archive), limit_bytes)
     }
 
     /// A reader, which other threads can use while this store writes.
@@ -299,6 +307,13 @@ impl Store {
                 let _ = files.remove(&path);
             }
         })
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        // The archiver may be waiting for its archive, and must not touch the folder afterwards.
+        *self.index.is_open.lock() = false;
     }
 }
 

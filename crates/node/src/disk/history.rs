@@ -1,0 +1,236 @@
+//! Keeping the history within the disk. One thread watches the disk's space. If the node has an
+//! archive, another thread moves old blocks there.
+//!
+//! They are two threads so that an archive which hangs cannot hide that the node is over its limit.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use kestrel_store::{Archiver, Reader};
+
+use crate::disk::reporter::Reporter;
+use crate::stats::HistoryStats;
+
+/// How often the space is measured, and how long the archiver rests when it has nothing to move.
+const PERIOD: Duration = Duration::from_millis(250);
+/// How often the space is measured on a node that has no archive.
+const PERIOD_WITHOUT_ARCHIVE: Duration = Duration::from_secs(10);
+/// After each failure the archiver rests for twice as long, up to this.
+const LONGEST_REST: Duration = Duration::from_secs(5);
+/// A warning is logged when its cause begins, and then this often while the cause lasts.
+const REMINDER: Duration = Duration::from_secs(600);
+
+/// The disk counts as filling once less than `1 / LOW_SHARE` of it is free, or if it will be full
+/// within `NOTICE`.
+const LOW_SHARE: u64 = 10;
+const NOTICE: Duration = Duration::from_secs(3 * 24 * 3600);
+
+/// The forecast uses one sample of the free space from each minute of the last hour, and needs
+/// five minutes of them.
+const SAMPLE_GAP: Duration = Duration::from_secs(60);
+const MAX_SAMPLES: usize = 60;
+const LEAST_TREND: Duration = Duration::from_secs(300);
+
+/// The handle on the two threads. Dropping it ends them, but does not wait for the archive.
+pub(super) struct HistoryThreads {
+    stats: Arc<Mutex<HistoryStats>>,
+    _stop: Sender<()>,
+}
+
+impl HistoryThreads {
+    /// `archiver` comes with its limit in bytes.
+    pub(super) fn start(
+        folder: PathBuf,
+        reader: Reader,
+        archiver: Option<(Archiver, u64)>,
+        reporter: impl FnOnce() -> Reporter,
+    ) -> io::Result<Self> {
+        let (archiver, limit_bytes) = archiver.map(|(it, limit)| (Arc::new(it), limit)).unzip();
+        let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
+        let (stop, stopped) = crossbeam_channel::bounded(0);
+        if let Some(archiver) = archiver.clone() {
+            let (reader, stats, stopped) = (reader.clone(), stats.clone(), stopped.clone());
+            let reporter = reporter();
+            let work = move || archive(&archiver, &reader, &stats, &stopped, &reporter);
+            thread::Builder::new().name("kestrel-archive".into()).spawn(work)?;
+        }
+        let mut watch = Watch {
+            folder,
+            reader,
+            archiver,
+            stats: stats.clone(),
+            trend: Trend::default(),
+            filling: Warning::default(),
+            over_limit: Warning::default(),
+        };
+        watch.measure_disk();
+        thread::Builder::new().name("kestrel-space".into()).spawn(move || watch.run(&stopped))?;
+        Ok(Self { stats, _stop: stop })
+    }
+
+    pub(super) fn stats(&self) -> HistoryStats {
+        update(&self.stats, |_| ())
+    }
+}
+
+/// Changes the statistics, and returns them as they then are.
+fn update(stats: &Mutex<HistoryStats>, change: impl FnOnce(&mut HistoryStats)) -> HistoryStats {
+    let mut stats = stats.lock().expect("no change to the statistics panics");
+    change(&mut stats);
+    *stats
+}
+
+/// Waits for `time`, and returns whether the node is still running.
+fn rest(stopped: &Receiver<()>, time: Duration) -> bool {
+    stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
+}
+
+fn archive(
+    archiver: &Archiver,
+    reader: &Reader,
+    stats: &Mutex<HistoryStats>,
+    stopped: &Receiver<()>,
+    reporter: &Reporter,
+) {
+    let (mut pause, mut failing) = (Duration::ZERO, Warning::default());
+    while rest(stopped, pause) {
+        let step = archiver.step();
+        reporter.report_damage(reader);
+        update(stats, |stats| stats.archive_fault = step.is_err());
+        let is_due = failing.is_due(step.is_err());
+        pause = match step {
+            Ok(true) => Duration::ZERO,
+            Ok(false) => PERIOD,
+            Err(error) => {
+                if is_due {
+                    tracing::warn!(%error, "cannot move old blocks to the archive; keeping them");
+                }
+                (2 * pause).clamp(PERIOD, LONGEST_REST)
+            }
+        };
+    }
+}
+
+struct Watch {
+    folder: PathBuf,
+    reader: Reader,
+    archiver: Option<Arc<Archiver>>,
+    stats: Arc<Mutex<HistoryStats>>,
+    trend: Trend,
+    filling: Warning,
+    over_limit: Warning,
+}
+
+impl Watch {
+    fn run(mut self, stopped: &Receiver<()>) {
+        let period = if self.archiver.is_some() { PERIOD } else { PERIOD_WITHOUT_ARCHIVE };
+        self.measure_blocks();
+        while rest(stopped, period) {
+            self.measure_disk();
+            self.measure_blocks();
+        }
+    }
+
+    fn measure_disk(&mut self) {
+        let Ok(disk) = rustix::fs::statvfs(&self.folder) else { return };
+        let (free_bytes, total) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
+        let time_left = self.trend.time_left(Instant::now(), free_bytes);
+        let is_filling = is_filling(free_bytes, total, time_left);
+        update(&self.stats, |stats| {
+            (stats.disk_free_bytes, stats.disk_filling) = (free_bytes, is_filling);
+            stats.archived_before = self.reader.archived_before();
+        });
+        if self.filling.is_due(is_filling) {
+            let hours_left = time_left.map(|time| time.as_secs() / 3600);
+            tracing::warn!(free_bytes, hours_left, "the disk is filling up");
+        }
+    }
+
+    fn measure_blocks(&mut self) {
+        let Some(archiver) = &self.archiver else { return };
+        let (local_bytes, counts) = (archiver.local_bytes(), archiver.counts());
+        let stats = update(&self.stats, |stats| {
+            stats.local_bytes = local_bytes.unwrap_or(stats.local_bytes);
+            stats.archive = counts;
+        });
+        if self.over_limit.is_due(stats.is_over_limit()) {
+            let HistoryStats { local_bytes, limit_bytes, .. } = stats;
+            tracing::warn!(local_bytes, limit_bytes, "the local blocks are over their limit");
+        }
+    }
+}
+
+fn is_filling(free_bytes: u64, total_bytes: u64, time_left: Option<Duration>) -> bool {
+    free_bytes < total_bytes / LOW_SHARE || time_left.is_some_and(|time| time < NOTICE)
+}
+
+/// The disk's free bytes over the last hour, oldest first.
+#[derive(Default)]
+struct Trend(VecDeque<(Instant, u64)>);
+
+impl Trend {
+    /// Takes a sample, and forecasts when the disk will be full if the free space is falling.
+    fn time_left(&mut self, now: Instant, free_bytes: u64) -> Option<Duration> {
+        if self.0.back().is_none_or(|&(at, _)| now - at >= SAMPLE_GAP) {
+            self.0.drain(..self.0.len().saturating_sub(MAX_SAMPLES - 1));
+            self.0.push_back((now, free_bytes));
+        }
+        let &(then, free_then) = self.0.front().filter(|&&(at, _)| now - at >= LEAST_TREND)?;
+        let bytes_per_second =
+            free_then.checked_sub(free_bytes)? as f64 / (now - then).as_secs_f64();
+        Duration::try_from_secs_f64(free_bytes as f64 / bytes_per_second).ok()
+    }
+}
+
+/// When a warning was last logged.
+#[derive(Default)]
+struct Warning(Option<Instant>);
+
+impl Warning {
+    fn is_due(&mut self, applies: bool) -> bool {
+        let is_due = applies && self.0.is_none_or(|at| at.elapsed() >= REMINDER);
+        self.0 = if is_due { Some(Instant::now()) } else { self.0.filter(|_| applies) };
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TERABYTE: u64 = 1_000_000_000_000;
+
+    /// The hours for which a disk that loses so many bytes a minute has been reported as filling
+    /// when it is full.
+    fn hours_of_notice(total: u64, bytes_per_minute: u64) -> u64 {
+        let (start, mut trend) = (Instant::now(), Trend::default());
+        let minutes = (0..total / bytes_per_minute).filter(|&minute| {
+            let free = total - minute * bytes_per_minute;
+            is_filling(free, total, trend.time_left(start + SAMPLE_GAP * minute as u32, free))
+        });
+        minutes.count() as u64 / 60
+    }
+
+    #[test]
+    fn a_disk_is_reported_as_filling_long_before_it_is_full() {
+        let full_blocks = 150 * 8_000_000;
+        assert_eq!(hours_of_notice(2 * TERABYTE, full_blocks), 27, "all but its first minutes");
+        assert_eq!(hours_of_notice(20 * TERABYTE, full_blocks), 71, "three days");
+        assert_eq!(hours_of_notice(TERABYTE, full_blocks / 100), 138, "its last tenth");
+    }
+
+    #[test]
+    fn a_disk_whose_free_space_is_steady_or_growing_has_no_forecast() {
+        let (start, mut trend) = (Instant::now(), Trend::default());
+        for minute in 0..200_u32 {
+            let free = TERABYTE + u64::from(minute.saturating_sub(100));
+            assert_eq!(trend.time_left(start + SAMPLE_GAP * minute, free), None);
+        }
+        assert_eq!(trend.0.len(), MAX_SAMPLES);
+    }
+}

@@ -1,0 +1,44 @@
+//! How the disk threads tell the packet thread what they have done.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_protocol::{Answer, Write};
+use kestrel_shred::BlockRef;
+use kestrel_store::Reader;
+
+/// What a disk thread reports to the packet thread.
+pub(crate) enum DiskResult {
+    /// A batch of writes has been applied. There is one result for each write, in order.
+    Written { writes: Vec<Write>, results: Vec<Result<(), kestrel_store::Error>>, took: Duration },
+    /// A peer's query has been answered.
+    Answered(Answer),
+    /// The scrub has checked this many more bytes.
+    Scrubbed { bytes: u64 },
+    /// A read has found a block damaged.
+    Damaged(BlockRef),
+    /// A thread has ended, perhaps by a panic. The node cannot go on without it.
+    ThreadEnded,
+}
+
+/// One disk thread's way to the packet thread. Dropping it reports [`DiskResult::ThreadEnded`].
+pub(super) struct Reporter(pub(super) Arc<dyn Fn(DiskResult) + Send + Sync>);
+
+impl Reporter {
+    pub(super) fn report(&self, result: DiskResult) {
+        (self.0)(result);
+    }
+
+    pub(super) fn report_damage(&self, reader: &Reader) {
+        for block in reader.take_damaged() {
+            tracing::warn!(%block, "a stored block is damaged; fetching it again");
+            self.report(DiskResult::Damaged(block));
+        }
+    }
+}
+
+impl Drop for Reporter {
+    fn drop(&mut self) {
+        self.report(DiskResult::ThreadEnded);
+    }
+}

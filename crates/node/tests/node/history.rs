@@ -1,0 +1,169 @@
+//! A node with a limit on its local blocks, and an archive for the rest.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Condvar, Mutex};
+
+use kestrel_node::store::Archive;
+use kestrel_node::{BlockRef, Bytes, Error, Event, History, HistoryStats, Node, Slot, StartError};
+
+use crate::rig::{Rig, contents, pause, publish, read, run, told};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Health {
+    #[default]
+    Up,
+    Down,
+    Hung,
+}
+
+#[derive(Debug, Default)]
+struct MemoryArchive {
+    objects: Mutex<BTreeMap<String, Bytes>>,
+    health: Mutex<Health>,
+    changed: Condvar,
+}
+
+impl MemoryArchive {
+    fn set(&self, health: Health) {
+        *self.health.lock().unwrap() = health;
+        self.changed.notify_all();
+    }
+
+    fn reach(&self) -> io::Result<()> {
+        let health = self.changed.wait_while(self.health.lock().unwrap(), |it| *it == Health::Hung);
+        if *health.unwrap() == Health::Up { Ok(()) } else { Err(io::Error::other("it is down")) }
+    }
+}
+
+impl Archive for MemoryArchive {
+    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        self.reach().map(|()| _ = self.objects.lock().unwrap().insert(name.into(), object))
+    }
+
+    fn get(&self, name: &str, _max_bytes: u64) -> io::Result<Option<Bytes>> {
+        self.reach().map(|()| self.objects.lock().unwrap().get(name).cloned())
+    }
+}
+
+const LEN: usize = 300_000;
+
+/// Starts a node whose limit has room for one block.
+fn start(rig: &Rig, index: usize, archive: &Arc<MemoryArchive>) -> Node {
+    let mut config = rig.config(index);
+    config.history = Some(History { archive: archive.clone(), local_limit_bytes: 400_000 });
+    Node::start(config).unwrap()
+}
+
+/// Publishes a block on the end of `chain`, and roots it at every node.
+async fn grow(nodes: &[Node], chain: &mut Vec<BlockRef>, len: usize) -> Result<(), Error> {
+    let block =
+        publish(&nodes[0], chain.last().copied(), &contents(len, chain.len() as u8)).await?;
+    chain.push(block);
+    for node in nodes {
+        node.set_root(block).await?;
+        told(node, Event::Rooted(block)).await?;
+    }
+    Ok(())
+}
+
+async fn wait_for(node: &Node, holds: impl Fn(HistoryStats) -> bool) -> Result<(), Error> {
+    while !holds(node.stats().await?.history) {
+        pause().await;
+    }
+    Ok(())
+}
+
+#[test]
+fn archived_blocks_are_read_by_clients_and_served_to_a_peer_with_an_empty_disk() {
+    run(async {
+        let (mut rig, archive) = (Rig::new(2), Arc::default());
+        rig.file.validators[1].stake = 0;
+        let (nodes, mut chain) = ([start(&rig, 0, &archive)], Vec::new());
+        for _ in 0..4 {
+            grow(&nodes, &mut chain, LEN).await?;
+        }
+        wait_for(&nodes[0], |history| history.archive.moved_blocks == 3).await?;
+        let newcomer = rig.start(1);
+        newcomer.ready().await?;
+        told(&newcomer, Event::Connected(chain[3])).await?;
+        for (&block, seed) in chain.iter().zip(0..) {
+            assert!(read(&nodes[0], block).await? == contents(LEN, seed));
+            assert!(read(&newcomer, block).await? == contents(LEN, seed));
+        }
+        nodes[0].shutdown().await;
+        let without_archive = Node::start(rig.config(0)).err();
+        assert!(matches!(without_archive, Some(StartError::NoArchive(it)) if it > Slot(0)));
+        Ok(())
+    });
+}
+
+#[test]
+fn while_the_archive_hangs_or_is_down_a_node_goes_over_its_limit_and_keeps_up() {
+    run(async {
+        let (rig, archive) = (Rig::new(1), Arc::default());
+        let (nodes, mut chain) = ([start(&rig, 0, &archive)], Vec::new());
+        let node = &nodes[0];
+        for _ in 0..2 {
+            grow(&nodes, &mut chain, LEN).await?;
+        }
+        wait_for(node, |history| history.archive.moved_blocks == 1).await?;
+
+        archive.set(Health::Hung);
+        let (reader, oldest) = (node.clone(), chain[0]);
+        let waiting = tokio::spawn(async move { read(&reader, oldest).await });
+        for _ in 0..3 {
+            grow(&nodes, &mut chain, LEN).await?;
+        }
+        wait_for(node, |history| history.is_over_limit()).await?;
+        assert!(read(node, chain[1]).await? == contents(LEN, 1));
+
+        archive.set(Health::Down);
+        assert!(matches!(waiting.await.unwrap(), Err(Error::ArchiveDown(_))));
+        wait_for(node, |history| history.archive_fault).await?;
+
+        archive.set(Health::Up);
+        wait_for(node, |history| !history.is_over_limit() && !history.archive_fault).await?;
+        assert!(read(node, oldest).await? == contents(LEN, 0));
+
+        archive.set(Health::Hung);
+        grow(&nodes, &mut chain, LEN).await?;
+        wait_for(node, |history| history.is_over_limit()).await?;
+        node.shutdown().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_block_that_is_damaged_in_the_archive_is_fetched_from_a_peer_and_archived_again() {
+    run(async {
+        let (rig, archive) = (Rig::new(2), Arc::<MemoryArchive>::default());
+        let (nodes, mut chain) = ([rig.start(0), start(&rig, 1, &archive)], Vec::new());
+        for _ in 0..2 {
+            grow(&nodes, &mut chain, LEN).await?;
+        }
+        wait_for(&nodes[1], |history| history.archive.moved_blocks == 1).await?;
+        let good = archive.objects.lock().unwrap().clone();
+        archive.objects.lock().unwrap().values_mut().for_each(|object| object.truncate(1000));
+        assert_eq!(read(&nodes[1], chain[0]).await, Err(Error::Damaged(chain[0])));
+        wait_for(&nodes[1], |history| history.archive.moved_blocks == 2).await?;
+        assert!(*archive.objects.lock().unwrap() == good);
+        assert!(read(&nodes[1], chain[0]).await? == contents(LEN, 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_block_that_moves_while_it_is_being_read_is_read_to_its_end() {
+    run(async {
+        let (rig, archive) = (Rig::new(1), Arc::default());
+        let (nodes, mut chain) = ([start(&rig, 0, &archive)], Vec::new());
+        grow(&nodes, &mut chain, 3_500_000).await?;
+        let mut reader = nodes[0].block(chain[0].slot, None).await?;
+        let first = reader.next().await?.unwrap();
+        grow(&nodes, &mut chain, 10).await?;
+        wait_for(&nodes[0], |history| history.archive.moved_blocks == 1).await?;
+        assert!([first.to_vec(), reader.read_to_end().await?].concat() == contents(3_500_000, 0));
+        Ok(())
+    });
+}

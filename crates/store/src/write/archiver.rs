@@ -1,0 +1,269 @@
+//! Moving old rooted blocks to an archive, so that the rest fit a limit on the local disk.
+//!
+//! A block moves in three steps, and a crash between any two of them loses nothing. Its object is
+//! put in the archive, read back, and checked against the signed Merkle roots. Then the folder
+//! durably records that the chain is archived up to that block. Only then is the slot's file
+//! removed. A file that is found before the recorded slot, because of a crash or because the block
+//! was fetched again, goes through the same steps again.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{Set, Slot};
+use parking_lot::Mutex;
+
+use crate::error::{At, Error, Result};
+use crate::format::archived;
+use crate::format::folder::BLOCKS;
+use crate::io::files::Files;
+use crate::read::archived::ArchiveLink;
+use crate::read::index::Index;
+use crate::read::reader::Reader;
+
+/// How many blocks are moved at once, each by a thread of its own. One connection to S3 is too slow
+/// to send and read back a full block in every slot.
+const BATCH_BLOCKS: usize = 4;
+
+/// Blocks start to move when less than `1 / HEADROOM_SHARE` of the limit is left, so that a node
+/// whose archive works stays under its limit.
+const HEADROOM_SHARE: u64 = 16;
+
+/// The blocks that are counted with the lock on [`Counted`] held.
+const COUNT_BLOCKS: usize = 256;
+
+/// What an [`Archiver`] has done since the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct ArchiveCounts {
+    /// The blocks whose local copy was removed.
+    pub moved_blocks: u64,
+    /// The objects that this node wrote. Other nodes had already written the rest.
+    pub uploads: u64,
+    /// The blocks that were read from the archive for a client or a peer.
+    pub reads: u64,
+    /// The calls to the archive that failed.
+    pub errors: u64,
+    /// How often an archived block was found to be absent or damaged.
+    pub damaged: u64,
+}
+
+/// The size of the files of the rooted blocks from `archived_before` up to, but not including,
+/// `end`. It is kept up to date as the chain grows, and is counted afresh only after a block has
+/// been mended.
+#[derive(Debug)]
+struct Counted {
+    end: Slot,
+    bytes: u64,
+}
+
+/// Keeps a store's blocks within a limit. See [`Store::archive_to`](crate::Store::archive_to).
+///
+/// It works beside the store's writer, and never makes the writer wait for the archive. Once the
+/// store has been dropped, it changes nothing in the folder.
+#[derive(Debug)]
+pub struct Archiver {
+    reader: Reader,
+    link: Arc<ArchiveLink>,
+    limit_bytes: u64,
+    counted: Mutex<Counted>,
+    /// This lock is held for the whole of a step, so steps never overlap.
+    files: Mutex<Files>,
+    moved_blocks: AtomicU64,
+    uploads: AtomicU64,
+}
+
+impl Archiver {
+    pub(crate) fn new(index: Arc<Index>, link: Arc<ArchiveLink>, limit_bytes: u64) -> Self {
+        let counted = Mutex::new(Counted { end: index.lock().archived_before, bytes: 0 });
+        let mut files = Files::new(index.folder.disk.clone());
+        // This creates the record while the disk has room. If it fails, the first move tries again.
+        let _ = archived::save_archived_before(&index.folder, &mut files, counted.lock().end);
+        let files = Mutex::new(files);
+        let (moved_blocks, uploads) = Default::default();
+        Self {
+            reader: Reader::new(index),
+            link,
+            limit_bytes,
+            counted,
+            files,
+            moved_blocks,
+            uploads,
+        }
+    }
+
+    /// The size of the block files on the local disk. This never waits for a step. The first call
+    /// looks at every local file, and later calls only at the new ones.
+    pub fn local_bytes(&self) -> Result<u64> {
+        loop {
+            let mut counted = self.counted.lock();
+            if std::mem::take(&mut self.index().lock().was_mended) {
+                *counted = Counted { end: self.reader.archived_before(), bytes: 0 };
+            }
+            let blocks = self.reader.chain(counted.end.., COUNT_BLOCKS)?;
+            let settled = blocks.iter().map(|info| info.block.slot);
+            let settled = Vec::from_iter(settled.take_while(|&slot| self.is_settled(slot)));
+            for &slot in &settled {
+                counted.bytes += self.file_bytes(slot)?;
+                counted.end = slot.next();
+            }
+            if settled.len() < COUNT_BLOCKS {
+                let last_counted = counted.end.0.checked_sub(1).map(Slot);
+                let later = self.index().folder.slots_after(last_counted)?;
+                let later_bytes = later.into_iter().map(|slot| self.file_bytes(slot));
+                return Ok(counted.bytes + later_bytes.sum::<Result<u64>>()?);
+            }
+        }
+    }
+
+    /// Moves a few blocks to the archive, if any need to go, and returns whether it moved any. After
+    /// an error, the blocks that did not move are still on the local disk.
+    pub fn step(&self) -> Result<bool> {
+        let mut files = self.files.lock();
+        // One leftover block that cannot be moved must not hold up the rest of the chain.
+        let leftovers = self.leftovers().and_then(|blocks| self.move_blocks(&mut files, &blocks));
+        let oldest = self.move_blocks(&mut files, &self.oldest_over_limit()?)?;
+        Ok(oldest || leftovers?)
+    }
+
+    /// What has been done since the store was opened.
+    pub fn counts(&self) -> ArchiveCounts {
+        let count = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        ArchiveCounts {
+            moved_blocks: count(&self.moved_blocks),
+            uploads: count(&self.uploads),
+            reads: count(&self.link.reads),
+            errors: count(&self.link.errors),
+            damaged: count(&self.link.damaged),
+        }
+    }
+
+    /// The rooted blocks that count as archived, and yet have a local file. This also removes the
+    /// directories that have been emptied.
+    fn leftovers(&self) -> Result<Vec<BlockInfo>> {
+        let (folder, before) = (&self.index().folder, self.reader.archived_before());
+        let mut blocks = Vec::new();
+        for first in folder.numbers(BLOCKS)?.into_iter().filter(|&first| first < before) {
+            let bucket = folder.bucket(first);
+            let slots = folder.numbers(&bucket)?;
+            if slots.is_empty() && bucket != folder.bucket(before) {
+                let (is_open, tables) = (self.index().is_open.lock(), self.index().lock());
+                if *is_open && tables.open.keys().all(|&slot| folder.bucket(slot) != bucket) {
+                    // An empty directory that cannot be removed only wastes space.
+                    let _ = folder.disk.remove_dir(&bucket);
+                }
+            }
+            for slot in slots.into_iter().filter(|&slot| slot < before && self.is_settled(slot)) {
+                blocks.extend(self.reader.rooted(slot)?);
+                if blocks.len() == BATCH_BLOCKS {
+                    return Ok(blocks);
+                }
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// The oldest local blocks that must go for the rest to fit. The root is never among them.
+    fn oldest_over_limit(&self) -> Result<Vec<BlockInfo>> {
+        let target = self.limit_bytes - self.limit_bytes / HEADROOM_SHARE;
+        let mut excess = self.local_bytes()?.saturating_sub(target);
+        let Some(root) = self.reader.root() else { return Ok(Vec::new()) };
+        let end = root.slot.min(self.counted.lock().end);
+        let mut blocks = Vec::new();
+        for info in self.reader.chain(self.reader.archived_before()..end, BATCH_BLOCKS)? {
+            if excess > 0 {
+                excess = excess.saturating_sub(self.file_bytes(info.block.slot)?);
+                blocks.push(info);
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// Archives `blocks`, and removes the local copies of those before the first that fails.
+    fn move_blocks(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
+        let results = std::thread::scope(|scope| {
+            let start =
+                |&info| std::thread::Builder::new().spawn_scoped(scope, move || self.archive(info));
+            let threads = Vec::from_iter(blocks.iter().map(start));
+            Vec::from_iter(threads.into_iter().map(|thread| match thread {
+                Ok(thread) => {
+                    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+                }
+                Err(cause) => Err(self.link.failed(cause)),
+            }))
+        });
+        let safe = &blocks[..results.iter().take_while(|result| result.is_ok()).count()];
+        let removed_any = self.remove_local(files, safe)?;
+        results.into_iter().collect::<Result<()>>().map(|()| removed_any)
+    }
+
+    /// Returns `Ok` only after the archive has given back the whole block, and it has been verified.
+    fn archive(&self, info: BlockInfo) -> Result<()> {
+        let block = info.block;
+        let name = archived::object_name(self.reader.cluster(), block);
+        let stored = self.link.get(&name, info)?;
+        if stored.is_some_and(|object| archived::decode(block, &object).is_some()) {
+            return Ok(());
+        }
+        // A leftover whose local copy is unreadable is damaged, since the archive lacks it too.
+        let sets = self.reader.block_sets(block).and_then(Iterator::collect::<Result<Vec<Set>>>);
+        let object = archived::encode(&sets.map_err(|_| self.index().report(block))?);
+        // Another node may store a good copy at any moment, so a bad one must never be written.
+        archived::decode(block, &object).ok_or_else(|| self.index().report(block))?;
+        self.link.archive.put(&name, object.clone()).map_err(|cause| self.link.failed(cause))?;
+        self.uploads.fetch_add(1, Ordering::Relaxed);
+        if self.link.get(&name, info)? != Some(object) {
+            let cause = io::Error::other(format!("block {block} came back changed, or not at all"));
+            return Err(self.link.failed(cause));
+        }
+        Ok(())
+    }
+
+    /// Records that `blocks` are archived, and then removes their files. They are either the oldest
+    /// blocks that were not archived yet, in order, or leftovers.
+    fn remove_local(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
+        let (index, is_open) = (self.index(), self.index().is_open.lock());
+        let Some(last) = blocks.last().filter(|_| *is_open) else { return Ok(false) };
+        if !index.is_archived(last.block.slot) {
+            let before = last.block.slot.next();
+            archived::save_archived_before(&index.folder, files, before)?;
+            let mut counted = self.counted.lock();
+            let slots = blocks.iter().map(|info| info.block.slot).filter(|&it| it < counted.end);
+            let bytes = slots.map(|slot| self.file_bytes(slot)).sum::<Result<u64>>()?;
+            *counted = Counted {
+                end: counted.end.max(before),
+                bytes: counted.bytes.saturating_sub(bytes),
+            };
+            index.lock().archived_before = before;
+        }
+        let mut removed_any = false;
+        for slot in blocks.iter().map(|info| info.block.slot) {
+            let path = index.folder.slot_file(slot);
+            // The file stays open, so the slow part of removing it happens after the lock is
+            // released. The removal needs no sync: a file that comes back is only a leftover.
+            let _file = index.folder.file(&path)?;
+            let mut tables = index.lock();
+            if tables.is_settled(slot) {
+                files.remove(&path)?;
+                tables.uncache(slot);
+                self.moved_blocks.fetch_add(1, Ordering::Relaxed);
+                removed_any = true;
+            }
+        }
+        Ok(removed_any)
+    }
+
+    fn is_settled(&self, slot: Slot) -> bool {
+        self.index().lock().is_settled(slot)
+    }
+
+    fn file_bytes(&self, slot: Slot) -> Result<u64, Error> {
+        let path = self.index().folder.slot_file(slot);
+        self.index().folder.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path)
+    }
+
+    fn index(&self) -> &Index {
+        &self.reader.index
+    }
+}

@@ -1,0 +1,388 @@
+//! Moving old blocks to an archive that fails, damages bytes and is shared, on a disk that loses power.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use kestrel_protocol::StoreReader;
+use kestrel_shred::Slot;
+use kestrel_store::{Access, Archive, Archiver, Disk, DiskFile, Error, Reader, Scrubber, Store};
+
+use crate::blocks::{Block, CLUSTER, SET, apply, chain, leader, open, prune, root, store_rooted};
+use crate::frail_disk::{FrailDisk, Image};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Down,
+    Full,
+    /// Writes succeed, and store nothing.
+    Forgets,
+    /// Writes succeed, and store the object with one bit changed.
+    Garbles,
+}
+
+#[derive(Debug, Default)]
+struct Shelf {
+    objects: BTreeMap<String, Bytes>,
+    fault: Option<Fault>,
+    gets: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+struct FrailArchive(Arc<Mutex<Shelf>>);
+
+impl FrailArchive {
+    fn shelf(&self) -> MutexGuard<'_, Shelf> {
+        self.0.lock().unwrap()
+    }
+
+    fn name_of(&self, block: &Block) -> String {
+        let id = block.info.block.id.to_string();
+        self.shelf().objects.keys().find(|name| name.ends_with(&id)).unwrap().clone()
+    }
+
+    fn serve(&self, store: &mut Store, limit_bytes: u64) -> Archiver {
+        store.archive_to(Arc::new(self.clone()), limit_bytes)
+    }
+}
+
+impl Archive for FrailArchive {
+    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        let mut shelf = self.shelf();
+        let stored = match shelf.fault {
+            Some(Fault::Down | Fault::Full) => return Err(io::Error::other("refused")),
+            Some(Fault::Forgets) => return Ok(()),
+            Some(Fault::Garbles) => flipped(&object, object.len() / 2),
+            None => object,
+        };
+        shelf.objects.insert(name.into(), stored);
+        Ok(())
+    }
+
+    fn get(&self, name: &str, _max_bytes: u64) -> io::Result<Option<Bytes>> {
+        let mut shelf = self.shelf();
+        shelf.gets += 1;
+        match shelf.fault {
+            Some(Fault::Down) => Err(io::Error::other("refused")),
+            _ => Ok(shelf.objects.get(name).cloned()),
+        }
+    }
+}
+
+fn flipped(object: &[u8], at: usize) -> Bytes {
+    let mut bytes = object.to_vec();
+    bytes[at] ^= 1;
+    bytes.into()
+}
+
+/// The object with its checksum made right again, as a dishonest archive would make it.
+fn resealed(object: &[u8]) -> Bytes {
+    let body = &object[..object.len() - 4];
+    let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, body) as u32;
+    [body, &checksum.to_le_bytes()].concat().into()
+}
+
+fn settle(archiver: &Archiver) {
+    while archiver.step().unwrap() {}
+}
+
+fn is_local(reader: &Reader, block: &Block) -> bool {
+    reader.read_block(block.info.block).is_ok()
+}
+
+fn read(reader: &Reader, block: &Block) -> Result<Vec<u8>, Error> {
+    match reader.read_block(block.info.block) {
+        Err(Error::Archived(moved)) => {
+            Ok(reader.read_archived(moved)?.iter().flat_map(|set| set.data().to_vec()).collect())
+        }
+        local => local,
+    }
+}
+
+#[track_caller]
+fn assert_readable(store: &Store, blocks: &[Block]) {
+    for block in blocks {
+        assert!(read(&store.reader(), block).unwrap() == block.bytes);
+    }
+}
+
+fn open_frail(image: Image) -> (FrailDisk, Store) {
+    let disk = FrailDisk::new(image);
+    let (store, _) = Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap();
+    (disk, store)
+}
+
+/// A store with these blocks rooted, and all but the last in the archive.
+fn archived(blocks: &[Block]) -> (Store, Archiver, FrailArchive) {
+    let ((_, mut store), archive) = (open_frail(Image::default()), FrailArchive::default());
+    store_rooted(&mut store, blocks);
+    let archiver = archive.serve(&mut store, 0);
+    settle(&archiver);
+    (store, archiver, archive)
+}
+
+#[test]
+fn the_oldest_blocks_move_until_the_rest_fit_and_all_can_be_read_after_a_restart() {
+    let (folder, archive) = (tempfile::tempdir().unwrap(), FrailArchive::default());
+    let (mut store, _) = open(folder.path());
+    let blocks = chain(8160..8220, None, SET + 1);
+    let limit = 10 * SET as u64;
+    let archiver = archive.serve(&mut store, limit);
+    for some in blocks.chunks(7) {
+        store_rooted(&mut store, some);
+        settle(&archiver);
+    }
+    let local = Vec::from_iter(blocks.iter().map(|block| is_local(&store.reader(), block)));
+    assert_eq!(local, [vec![false; 52], vec![true; 8]].concat());
+    let files = std::fs::read_dir(folder.path().join("blocks/8192")).unwrap();
+    let on_disk: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert_eq!(archiver.local_bytes().unwrap(), on_disk);
+    assert!(!folder.path().join("blocks/0").exists(), "an emptied directory is removed");
+    drop(store);
+
+    let (mut store, recovered) = open(folder.path());
+    assert_eq!((recovered.root, recovered.blocks), (Some(blocks[59].info.block), Vec::new()));
+    let leaders = |_| Some(leader().public());
+    let report = store.reader().verify(&leaders);
+    assert_eq!((report.blocks, report.archived, report.flaws.len()), (8, 52, 0));
+    assert_eq!(archive.serve(&mut store, limit).local_bytes().unwrap(), on_disk);
+    assert_readable(&store, &blocks);
+    let report = store.reader().verify(&leaders);
+    assert_eq!((report.blocks, report.archived, report.flaws.len()), (60, 0, 0));
+}
+
+#[test]
+fn the_root_and_the_forks_stay_local_whatever_the_limit() {
+    let blocks = chain(0..4, None, 100);
+    let loser = Block::new(2, Some(&blocks[0]), 50);
+    let (mut store, archiver, _) = archived(&blocks[..1]);
+    apply(&mut store, &[blocks[1].writes(), blocks[2].writes(), loser.writes()].concat());
+    apply(&mut store, &blocks[3].writes());
+    settle(&archiver);
+    assert!(blocks.iter().all(|block| is_local(&store.reader(), block)));
+
+    apply(&mut store, &[root(&blocks)]);
+    settle(&archiver);
+    assert!(is_local(&store.reader(), &loser), "only a prune drops a fork");
+    apply(&mut store, &[prune([&loser])]);
+    settle(&archiver);
+    let local = Vec::from_iter(blocks.iter().map(|block| is_local(&store.reader(), block)));
+    assert_eq!(local, [false, false, false, true]);
+}
+
+#[test]
+fn no_local_copy_goes_until_the_archive_has_given_back_the_right_bytes() {
+    for fault in [Fault::Down, Fault::Full, Fault::Forgets, Fault::Garbles] {
+        let ((_, mut store), archive) = (open_frail(Image::default()), FrailArchive::default());
+        let blocks = chain(0..6, None, 5000);
+        store_rooted(&mut store, &blocks);
+        let archiver = archive.serve(&mut store, 0);
+        archive.shelf().fault = Some(fault);
+        for _ in 0..2 {
+            assert!(matches!(archiver.step(), Err(Error::Archive(_))), "{fault:?}");
+        }
+        assert!(blocks.iter().all(|block| is_local(&store.reader(), block)), "{fault:?}");
+
+        archive.shelf().fault = None;
+        settle(&archiver);
+        assert_eq!(archiver.counts().moved_blocks, 5);
+        assert_readable(&store, &blocks);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_move_loses_nothing_and_the_move_is_finished_later() {
+    let ((disk, mut store), archive) = (open_frail(Image::default()), FrailArchive::default());
+    let blocks = chain(8186..8196, None, 5000);
+    store_rooted(&mut store, &blocks);
+    let archiver = archive.serve(&mut store, 0);
+    let mut instants = Vec::new();
+    loop {
+        disk.machine().history = Some(Vec::new());
+        let moved = archiver.step().unwrap();
+        let images = disk.machine().history.take().unwrap();
+        let objects = archive.shelf().objects.clone();
+        instants.extend(images.into_iter().map(|image| (image, objects.clone())));
+        if !moved {
+            break;
+        }
+    }
+    assert!(instants.len() > 15);
+    for ((image, objects), step) in instants.into_iter().zip(0..) {
+        let cuts = (0..10).map(|seed| image.after_power_cut(seed * step));
+        for image in cuts.chain([image.clone()]) {
+            let ((disk, mut store), archive) = (open_frail(image), FrailArchive::default());
+            archive.shelf().objects = objects.clone();
+            let archiver = archive.serve(&mut store, 0);
+            assert_readable(&store, &blocks);
+            settle(&archiver);
+            let files = disk.machine().image.files();
+            assert_eq!(files.keys().filter(|path| path.starts_with("/data/blocks")).count(), 1);
+        }
+    }
+}
+
+/// A disk on which no file can be created.
+#[derive(Debug)]
+struct FullDisk(FrailDisk, Arc<AtomicBool>);
+
+impl Disk for FullDisk {
+    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+        if access == Access::Write && self.1.load(Relaxed) {
+            self.0.open(path, Access::Read).or(Err(io::ErrorKind::StorageFull))?;
+        }
+        self.0.open(path, access)
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        self.0.list(dir)
+    }
+
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        self.0.create_dir(dir)
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.0.sync_dir(dir)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.0.remove(path)
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
+        self.0.lock(dir)
+    }
+}
+
+#[test]
+fn a_disk_that_filled_during_an_outage_can_still_be_emptied() {
+    let is_full = Arc::<AtomicBool>::default();
+    let disk = Arc::new(FullDisk(FrailDisk::default(), is_full.clone()));
+    let (mut store, _) = Store::open_on(disk, Path::new("/data"), CLUSTER).unwrap();
+    let archiver = FrailArchive::default().serve(&mut store, 0);
+    store_rooted(&mut store, &chain(0..9, None, 5000));
+    is_full.store(true, Relaxed);
+    settle(&archiver);
+    assert_eq!(archiver.counts().moved_blocks, 8);
+}
+
+#[test]
+fn nodes_that_share_an_archive_upload_each_block_once() {
+    let blocks = chain(0..9, None, 5000);
+    let (_, first, archive) = archived(&blocks[..6]);
+    let (_, mut store) = open_frail(Image::default());
+    store_rooted(&mut store, &blocks);
+    let second = archive.serve(&mut store, 0);
+    settle(&second);
+    assert_eq!([first.counts().uploads, second.counts().uploads], [5, 3]);
+    assert_readable(&store, &blocks);
+}
+
+#[test]
+fn a_damaged_or_forged_object_is_never_returned_and_is_replaced_once_the_block_is_fetched_again() {
+    let blocks = chain(0..3, None, SET + 100);
+    let victim = &blocks[0];
+    let (_, _, archive) = archived(&blocks);
+    let [good, other] = [0, 1].map(|at| {
+        let name = archive.name_of(&blocks[at]);
+        archive.shelf().objects[&name].clone()
+    });
+    assert_eq!(resealed(&good), good);
+    let (header, signature, data, second_set) = (20, 8 + 89 + 5, 1000, 8 + 153 + SET);
+    let mut wrong = Vec::from([0, header, signature, data].map(|at| Some(flipped(&good, at))));
+    wrong.extend([70, data, good.len() - 5].map(|at| Some(resealed(&flipped(&good, at)))));
+    wrong.push(Some(resealed(&good[..second_set + 4])));
+    wrong.push(Some(resealed(&[&good[..8], &good[second_set..]].concat())));
+    wrong.extend([Some(other), Some(Bytes::new()), None]);
+
+    for object in wrong {
+        let (mut store, archiver, archive) = archived(&blocks);
+        let (mut reader, name) = (store.reader(), archive.name_of(victim));
+        archive.shelf().objects.remove(&name);
+        archive.shelf().objects.extend(object.map(|object| (name.clone(), object)));
+        assert!(matches!(read(&reader, victim), Err(Error::Damaged(_))));
+        let set = victim.sets[0].header().id();
+        assert_eq!(reader.with_archived(Slot(0)).set(Slot(0), set), None);
+        assert_eq!(reader.take_damaged(), [victim.info.block]);
+
+        apply(&mut store, &victim.writes());
+        assert!(reader.set(Slot(0), set).is_some());
+        settle(&archiver);
+        assert!(!is_local(&reader, victim));
+        assert_eq!(archive.shelf().objects[&name], good);
+        assert_readable(&store, &blocks);
+    }
+}
+
+#[test]
+fn an_archive_that_is_down_is_not_taken_for_damage() {
+    let blocks = chain(0..2, None, 100);
+    let (store, _, archive) = archived(&blocks);
+    archive.shelf().fault = Some(Fault::Down);
+    assert!(matches!(read(&store.reader(), &blocks[0]), Err(Error::Archive(_))));
+    assert_eq!(store.reader().take_damaged(), []);
+}
+
+#[test]
+fn a_block_that_is_lost_locally_is_reported_and_not_passed_over() {
+    let (folder, archive) = (tempfile::tempdir().unwrap(), FrailArchive::default());
+    let (mut store, _) = open(folder.path());
+    let blocks = chain(0..4, None, 5000);
+    store_rooted(&mut store, &blocks);
+    std::fs::remove_file(folder.path().join("blocks/0/1")).unwrap();
+    let archiver = archive.serve(&mut store, 0);
+    assert!(matches!(archiver.step(), Err(Error::Damaged(_))));
+    assert_eq!(store.reader().archived_before(), Slot(1));
+    assert_eq!(store.reader().take_damaged(), [blocks[1].info.block]);
+
+    // The writer closes a mended file when the root is next set.
+    apply(&mut store, &[blocks[1].writes(), vec![root(&blocks)]].concat());
+    settle(&archiver);
+    assert_eq!(store.reader().archived_before(), Slot(3));
+    assert_readable(&store, &blocks);
+}
+
+#[test]
+fn a_query_reads_one_block_from_the_archive_and_the_scrub_none() {
+    let blocks = chain(0..40, None, 100);
+    let (store, _, archive) = archived(&blocks);
+    let gets = archive.shelf().gets;
+    let mut scrubber = Scrubber::new(store.reader());
+    (0..100).for_each(|_| _ = scrubber.step());
+    let mut query = store.reader().with_archived(Slot(5));
+    let [parent, asked] = [4, 5].map(|at| blocks[at].info.block);
+    assert_eq!(query.blocks(asked.slot), [asked.id]);
+    assert_eq!(query.set(asked.slot, asked.id.into()).as_ref(), blocks[5].sets.last());
+    assert_eq!(query.header(parent.slot, parent.id.into()), None);
+    assert_eq!((archive.shelf().gets, store.reader().take_damaged()), (gets + 1, Vec::new()));
+}
+
+#[test]
+fn a_lost_chain_file_is_rebuilt_from_the_archive() {
+    let (folder, archive) = (tempfile::tempdir().unwrap(), FrailArchive::default());
+    let (mut store, _) = open(folder.path());
+    let blocks = chain(0..70, None, 100);
+    store_rooted(&mut store, &blocks);
+    settle(&archive.serve(&mut store, 0));
+    std::fs::remove_file(folder.path().join("chain")).unwrap();
+    assert_readable(&store, &blocks);
+}
+
+#[test]
+fn an_archiver_that_outlives_its_store_leaves_the_folder_alone() {
+    let (disk, mut store) = open_frail(Image::default());
+    store_rooted(&mut store, &chain(0..4, None, 100));
+    let archiver = FrailArchive::default().serve(&mut store, 0);
+    drop(store);
+    let steps = disk.machine().steps;
+    assert!(!archiver.step().unwrap());
+    assert_eq!(disk.machine().steps, steps);
+}

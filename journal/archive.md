@@ -1,0 +1,42 @@
+# History that fits a disk
+
+Full blocks come to 1.7 TB a day, and the fifth promise forbids pruning the root's ancestors. So a node filled any disk in days. It may
+now move old blocks to an archive. [`docs/storage.md`](../docs/storage.md#the-archive) has the format and the steps. One design was
+built and measured; the alternatives below were rejected by reasoning.
+
+## Decisions
+
+**One object for each block, not the slot's file.** A slot's file has its sets in the order of their arrival, and a manifest under the
+folder's secret key, so no two nodes' files are alike. An object made of signed headers and data is the same at every node, and verifies
+against the id that the local chain already holds. That is what lets nodes share an archive with no locks and no leader: each reads first,
+and writes only if the object is absent or wrong. Packing many blocks into an object would save requests, but nodes would have to agree on
+the packs.
+
+**Read back, and not only an acknowledged write.** An archive that acknowledges and stores nothing, or something else, would otherwise
+destroy the only copy. It doubles the traffic of the node that writes. The tests have archives that forget and that garble.
+
+**One recorded slot, and no list of what has moved.** The record is written after the blocks are verified and before their files go. It
+never passes a block that could not be moved. Were it to, a block that had been lost locally would count as archived, and the scrub would
+stop looking for it. The record is overwritten in place, because a disk that filled during an outage has no room for a new file.
+
+**Threads of their own.** Reading an archived block on the serve thread or the read thread would have put every recent block behind an
+archive that hangs. The size of the local blocks is measured on yet another thread, or the alert would hang with the archive.
+
+**One block for each request of a peer.** A request for headers may cover 64 slots. From the archive, that would let one datagram cause
+512 MB of downloads, so such a request is answered for one block. A peer that catches up through archived history therefore learns of one
+block in each round trip.
+
+**`object_store` is in a crate of its own,** because it brings an HTTP client and TLS. The store knows only a trait with `put` and `get`,
+so `kestrel-node` needs no further package.
+
+## What failed
+
+The size of the local blocks is a running total, since looking at every file four times a second would not scale. A test that lost a
+block's file and mended it showed the total drifting: the file was counted as empty, and later subtracted at its full size, so the node
+would have settled above its limit. The total is now counted afresh after a block is mended.
+
+## Measured
+
+`just history-s3` runs four node processes for 20 s against the S3 server of `moto`, with 1 MB blocks, an 8 MB limit and five kills.
+It freezes the server until node 0 is over its limit and has rooted ten more slots. Every node then gave back all 43 blocks. Amazon's own
+S3 has not been tried.

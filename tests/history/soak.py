@@ -1,0 +1,287 @@
+"""Runs a ledger on four nodes that share one archive, and kills them at random.
+
+Node 0 is never killed, so that its memory shows any leak. At the end every rooted block is read
+back from every node, and each data folder is verified together with the archive.
+"""
+
+import argparse
+import os
+import random
+import re
+import signal
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+
+import grpc
+
+sys.path.append(str(Path(__file__).parents[2] / "crates/api/proto"))
+pb, services = grpc.protos_and_services("kestrel/v1/turbine.proto")
+
+KESTREL = os.environ["KESTREL"]
+NODES = 4
+PATIENCE = 120
+# The root follows the best block at this distance.
+ROOT_LAG = 3
+
+
+def wait_for(condition, what):
+    deadline = time.monotonic() + PATIENCE
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"waited {PATIENCE} s for {what}"
+        time.sleep(0.1)
+    return result
+
+
+def attempt(call):
+    """The reply, or None if the node refused or is down."""
+    try:
+        return call()
+    except grpc.RpcError:
+        return None
+
+
+def contents(slot, length):
+    return random.Random(slot).randbytes(length)
+
+
+class Node:
+    def __init__(self, folder, archive, limit):
+        self.folder = folder
+        config = folder / "node.toml"
+        text = re.sub(r"listen = \[.*\]", 'listen = ["unix:api.sock"]', config.read_text())
+        config.write_text(f'{text}[history]\narchive = "{archive}"\nlocal_limit_bytes = {limit}\n')
+        options = [("grpc.default_authority", "localhost"), ("grpc.max_reconnect_backoff_ms", 200)]
+        channel = grpc.insecure_channel(f"unix:{folder}/api.sock", options)
+        self.api = services.TurbineStub(channel)
+        self.start()
+
+    def start(self):
+        with open(self.folder / "log", "a") as log:
+            command = [KESTREL, "node", "--config", self.folder / "node.toml"]
+            self.process = subprocess.Popen(command, stderr=log)
+
+    def kill(self):
+        has_crashed = self.process.poll() not in (None, -signal.SIGKILL)
+        assert not has_crashed, (self.folder / "log").read_text()[-2000:]
+        self.process.kill()
+        self.process.wait()
+
+    def status(self, timeout=PATIENCE):
+        return attempt(lambda: self.api.GetStatus(pb.GetStatusRequest(), timeout))
+
+    def memory_mb(self):
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        return int(re.search(r"VmRSS:\s*(\d+)", status)[1]) * 1024 / 1e6
+
+    def disk_mb(self):
+        """The size of its block files, as the file system gives it."""
+        du = subprocess.run(["du", "-sb", self.folder / "data/blocks"], capture_output=True)
+        return int(du.stdout.split()[0]) / 1e6
+
+    def set_root(self, block):
+        request = pb.SetRootRequest(block=pb.BlockRef(slot=block[0], id=block[1]))
+        reply = attempt(lambda: self.api.SetRoot(request, 5))
+        return reply is not None and reply.rooted
+
+    def read(self, block):
+        parts = self.api.GetBlock(pb.GetBlockRequest(slot=block[0], id=block[1]), PATIENCE)
+        return b"".join(part.data for part in parts)
+
+
+class Ledger:
+    """A stand-in for consensus. Leaders build on the latest block that two nodes have."""
+
+    def __init__(self, nodes, block_bytes):
+        self.nodes, self.block_bytes = nodes, block_bytes
+        self.parents, self.root, self.slots = {}, None, 0
+
+    def chain(self, block, end=None):
+        """The block and its ancestors, down to but not including the block `end`."""
+        while block is not None and block != end:
+            yield block
+            block = self.parents[block]
+
+    def above_root(self, status):
+        """A node's chain above the root, if its tip is a known descendant of the root."""
+        tip = status and (status.tip.slot, status.tip.id)
+        chain = list(self.chain(tip, self.root)) if tip in self.parents else []
+        return chain if chain and self.parents[chain[-1]] == self.root else []
+
+    def publish(self, node, slot, parent):
+        begin = pb.PublishRequest.Begin(slot=slot)
+        if parent:
+            begin.parent.slot, begin.parent.id = parent
+        data, step = contents(slot, self.block_bytes), 1_000_000
+        parts = [pb.PublishRequest(data=data[at : at + step]) for at in range(0, len(data), step)]
+        parts = [pb.PublishRequest(begin=begin), *parts, pb.PublishRequest(finish=pb.Nothing())]
+        if reply := attempt(lambda: node.api.Publish(iter(parts), 5)):
+            self.parents[slot, reply.block.id] = parent
+
+    def run(self, seconds):
+        first = self.nodes[0].status()
+        by_key = {node.status().key: node for node in self.nodes}
+        self.slots = int(seconds * 1000 / first.slot_ms)
+        with ThreadPoolExecutor(32) as calls:
+            for slot in range(first.slot + 2, first.slot + 2 + self.slots):
+                start = (first.genesis_unix_ms + slot * first.slot_ms) / 1000
+                time.sleep(max(0, start - 0.03 - time.time()))
+                chains = [self.above_root(node.status(0.1)) for node in self.nodes]
+                held = [block for chain in chains for block in chain]
+                best = max((block for block in held if held.count(block) >= 2), default=self.root)
+                leaders = self.nodes[0].api.GetLeaders(pb.GetLeadersRequest(first_slot=slot, count=1))
+                calls.submit(self.publish, by_key[leaders.leaders[0]], slot, best)
+                self.root = [*list(self.chain(best, self.root))[ROOT_LAG:], self.root][0]
+                for node in self.nodes if self.root else ():
+                    calls.submit(node.set_root, self.root)
+
+
+def kill_at_random(nodes, chance, mean_gap, done):
+    kills = 0
+    while not done.wait(chance.uniform(0.5, 1.5) * mean_gap):
+        node = chance.choice(nodes)
+        node.kill()
+        kills += 1
+        time.sleep(chance.uniform(0, 1))
+        node.start()
+    return kills
+
+
+def sample(nodes, done):
+    """Node 0's memory, and the largest data folder, about once a second."""
+    samples = []
+    while not done.wait(1):
+        samples.append((nodes[0].memory_mb(), max(node.disk_mb() for node in nodes)))
+    return samples
+
+
+def start_s3(stack):
+    """Starts an S3 server with one bucket, and points the nodes' environment at it."""
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(port)]
+    server = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    stack.callback(server.kill)
+    endpoint = f"http://127.0.0.1:{port}"
+    os.environ.update(AWS_ENDPOINT=endpoint, AWS_ALLOW_HTTP="true", no_proxy="127.0.0.1")
+    os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
+
+    def make_bucket():
+        try:
+            return urllib.request.urlopen(urllib.request.Request(f"{endpoint}/ledger", method="PUT"))
+        except OSError:
+            return None
+
+    wait_for(make_bucket, "the S3 server")
+    return server
+
+
+def freeze_for_a_while(server, node, done, after):
+    """Stops the S3 server, until `node` is over its limit and has rooted ten more slots."""
+    done.wait(after)
+    server.send_signal(signal.SIGSTOP)
+
+    def over_limit():
+        status = node.status()
+        return status.archive.local_bytes > status.archive.limit_bytes and status
+
+    try:
+        slot = wait_for(over_limit, "node 0 to go over its limit").root.slot
+        wait_for(lambda: node.status().root.slot >= slot + 10, "node 0 to keep up")
+    finally:
+        server.send_signal(signal.SIGCONT)
+    print("while S3 was frozen, node 0 went over its limit and kept up")
+
+
+def check_node(node, ledger):
+    wait_for(lambda: node.set_root(ledger.root), "a node to reach the root")
+
+    def within_limit():
+        history = node.status().archive
+        return history.archived_before > 0 and history.local_bytes <= history.limit_bytes
+
+    wait_for(within_limit, "a node to get within its limit")
+    for block in ledger.chain(ledger.root):
+        assert node.read(block) == contents(block[0], ledger.block_bytes), f"{block} is wrong"
+    counters = node.status().counters
+    assert counters["archive_reads"] > 0 and counters["disk_damaged_blocks"] == 0, counters
+    return counters
+
+
+def verify_folder(node, archive):
+    command = [KESTREL, "inspect", node.folder / "data", "--verify", "--archive", archive]
+    command += ["--validators", node.folder.parent / "validators.toml"]
+    inspected = subprocess.run(command, capture_output=True, text=True)
+    assert inspected.returncode == 0, inspected.stdout[-2000:] + inspected.stderr
+    return ", ".join(inspected.stdout.splitlines()[-2:])
+
+
+def main(options, stack):
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-history-")))
+    init = [KESTREL, "init", folder / "net", "--nodes", str(NODES), "--port", str(options.port)]
+    subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+    (folder / "archive").mkdir()
+    server = start_s3(stack) if options.s3 else None
+    archive = "s3://ledger/blocks" if server else str(folder / "archive")
+    nodes = []
+    for index in range(NODES):
+        nodes.append(Node(folder / f"net/node-{index}", archive, options.limit_bytes))
+        stack.callback(nodes[-1].kill)
+    wait_for(lambda: all((it := node.status()) and it.ready for node in nodes), "ready nodes")
+
+    ledger, done = Ledger(nodes, options.block_bytes), threading.Event()
+    with ThreadPoolExecutor(NODES) as pool:
+        chance = random.Random(options.seed)
+        kills = pool.submit(kill_at_random, nodes[1:], chance, options.kill_gap, done)
+        samples = pool.submit(sample, nodes, done)
+        if server:
+            frozen = pool.submit(freeze_for_a_while, server, nodes[0], done, options.seconds / 3)
+        try:
+            ledger.run(options.seconds)
+        finally:
+            done.set()
+        if server:
+            frozen.result()
+        blocks = len(list(ledger.chain(ledger.root)))
+        print(f"{blocks} blocks were rooted in {ledger.slots} slots, with {kills.result()} kills")
+        memory, disk = zip(*samples.result())
+        sixths = [memory[len(memory) * n // 6 : len(memory) * (n + 1) // 6] for n in range(6)]
+        medians = [round(statistics.median(sixth)) for sixth in sixths]
+        print(f"node 0's median memory in each sixth of the run: {medians} MB")
+        print(f"its peak: {max(memory):.0f} MB; the most that any node had on disk: {max(disk):.0f} MB")
+        sys.stdout.flush()
+        counters = list(pool.map(lambda node: check_node(node, ledger), nodes))
+        moved, uploads = (counters[0][f"archive_{what}"] for what in ("moved_blocks", "uploads"))
+        print(f"node 0 moved {moved} blocks to the archive, and uploaded {uploads} of them")
+        print(f"every node gave back all {blocks} blocks", flush=True)
+        for node in nodes:
+            node.kill()
+        print(*pool.map(lambda node: verify_folder(node, archive), nodes), sep="\n")
+    # A short run ends before the node's buffers have reached their full size.
+    if options.seconds >= 600:
+        assert medians[-1] <= 1.1 * medians[2], "node 0's memory grew"
+    assert server or max(disk) <= options.limit_bytes / 1e6, "a node went over its limit"
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=float, default=1800)
+    parser.add_argument("--block-bytes", type=int, default=1_000_000)
+    parser.add_argument("--limit-bytes", type=int, default=500_000_000)
+    parser.add_argument("--kill-gap", type=float, default=15, help="mean seconds between kills")
+    parser.add_argument("--s3", action="store_true", help="use an S3 server, and freeze it once")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--port", type=int, default=7950)
+    with ExitStack() as stack:
+        main(parser.parse_args(), stack)
