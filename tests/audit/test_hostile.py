@@ -198,8 +198,9 @@ def test_late_and_replayed_shreds_change_nothing(make_cluster):
         rogue.send(node.index, flat(loser.sets + winner.sets))
 
 
-def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster):
-    cluster = make_cluster([1000] * 4 + [100_000], rogue=True, leaders=range(4), coding="32:32")
+@pytest.mark.parametrize("stake", [1000, 100_000])
+def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster, stake):
+    cluster = make_cluster([1000] * 4 + [stake], rogue=True, leaders=range(4), coding="32:32")
     rogue, chance = cluster.rogue, random.Random(5)
     honest_answer = rogue.answer
 
@@ -219,7 +220,9 @@ def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster):
         else:
             honest_answer(asker, request, nonce, rest)
 
-    # A liar with this much stake could keep a node from ever being ready (D4), so it starts later.
+    # A liar with most of the stake could keep a node from ever being ready (D4), so it starts later.
+    if stake == 1000:
+        rogue.answer = lie
     cluster.start()
     rogue.answer = lie
     with Ledger(cluster, 200_000, quorum=3) as ledger:

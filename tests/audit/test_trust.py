@@ -176,7 +176,7 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
 
     cluster.wait_complete(block)
     assert not node.told("complete")[0].repaired
-    assert node.counter("sets_rechecked") or form == "whole", "nothing false was taken on trust"
+    assert bool(node.counter("sets_rechecked")) == (form == "bare"), "it trusts only bare shreds"
     genuine = set(itertools.chain(*sets))
     assert {heard.body for heard in rogue.shreds_heard([wire.ANSWER])} <= genuine
     owed = {onward.hop(shred) for shred in genuine if onward.parent(shred) == node.index}
@@ -240,7 +240,7 @@ def test_altered_shreds_neither_mend_nor_hide_a_bad_code(make_cluster, forge, fo
     assert not node.told("invalid"), "it judged the leader by shreds that the leader did not sign"
     rogue.send(node.index, first[1:K])
     wait_for(lambda: node.told("invalid", 0), "the block to be found invalid")
-    assert node.counter("sets_rechecked") or form == "whole", "nothing false was taken on trust"
+    assert bool(node.counter("sets_rechecked")) == (form == "bare"), "it trusts only bare shreds"
     for other in others:
         other.start()
         rogue.send(other.index, first)

@@ -50,6 +50,14 @@ fn the_first_wave_of_the_first_block_sends_as_many_shreds_as_the_loss_calls_for(
 }
 
 #[test]
+fn at_the_promised_loss_the_first_wave_leaves_some_shreds_out_on_average() {
+    let mut net = first_wave_only(|_| {});
+    net.loss = 0.15;
+    let mean = (0..10).map(|slot| publish(&mut net, slot).0).sum::<usize>() / 10;
+    assert!((180..240).contains(&mean), "{mean} shreds");
+}
+
+#[test]
 fn the_rate_rises_within_a_second_of_the_loss_and_falls_again_after_it() {
     let mut net = first_wave_only(|_| {});
     let before = publish(&mut net, 0).0;

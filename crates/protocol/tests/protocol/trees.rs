@@ -5,11 +5,11 @@ use kestrel_protocol::{
     Assignment, Body, Cluster, RelayMap, RelayMapId, Route, ValidatorFile, ValidatorIndex,
     WaveShape, WaveTrees, default_map,
 };
-use kestrel_shred::{ClusterId, Slot};
+use kestrel_shred::{ClusterId, CodingRule, Slot};
 use proptest::prelude::*;
 
 use crate::net::{Net, bytes, file, key};
-use crate::traffic::announcement;
+use crate::traffic::{announcement, first_wave_shred};
 
 const LEADER: ValidatorIndex = ValidatorIndex(0);
 
@@ -198,6 +198,30 @@ proptest! {
         net.run(3000);
         prop_assert!(net.nodes.iter().all(|node| node.completed(block).is_some()));
     }
+
+    #[test]
+    fn the_waves_bring_a_block_to_everyone_whatever_the_coding_rule_and_the_length_of_a_slot(
+        (data, recovery) in prop_oneof![(1..4usize, 1..4usize), (1..=128usize, 1..=128usize), Just((255, 1)), Just((1, 255))],
+        slot_ms in prop_oneof![Just(10u32), 10..3000u32],
+        (nodes, fanout) in (1..12usize, 1..6u32),
+        sets_per_tree in prop_oneof![1..4u16, Just(u16::MAX)],
+        shreds_per_set in prop_oneof![Just(0u16), any::<u16>()],
+        (len, room) in (0..20_000usize, prop_oneof![Just(1usize), 1..8_000_000usize]),
+        loses_first_wave in any::<bool>(),
+    ) {
+        let mut file = file_of(&vec![1; nodes], fanout, |_| 0);
+        (file.slot_ms, file.max_block_bytes) = (slot_ms, len + room);
+        file.protocol.coding = CodingRule::new(data, recovery).unwrap();
+        (file.protocol.sets_per_tree, file.protocol.shreds_per_set) = (sets_per_tree, shreds_per_set);
+        file.protocol.repair = false;
+        let mut net = Net::new(file);
+        net.meddler = Box::new(move |_, _, body| {
+            (!loses_first_wave || first_wave_shred(&body).is_none()).then_some(body)
+        });
+        let block = net.publish(1, None, &bytes(len, 1));
+        net.run(1000);
+        prop_assert!(net.nodes.iter().all(|node| node.completed(block).is_some()));
+    }
 }
 
 #[test]
@@ -221,13 +245,14 @@ fn no_node_owes_more_than_its_link_allows_while_the_map_leaves_others_room() {
     let link_mbit = |n| if n < 30 { 10_000 } else { 1000 };
     let cluster = cluster(&zipf(300), 30, link_mbit);
     let stream_mbit = stream_bits_per_slot(&cluster) as f64 / 0.4e6;
-    for spared in [0..0, 0..30, 100..300] {
+    // When many are spared the others have too little room, and their caps of 40% are raised.
+    for (spared, share) in [(0..0, 0.401), (0..30, 0.601), (100..300, 0.601)] {
         let map = map_without(&cluster, |rank| spared.contains(&rank));
         let duty = Duty::new(&cluster, Slot(0), &map);
         for rank in 1..300 {
             let mbit = duty.load[rank] as f64 / ONE as f64 * stream_mbit;
             assert!(
-                mbit <= 0.601 * f64::from(link_mbit(rank)),
+                mbit <= share * f64::from(link_mbit(rank)),
                 "{spared:?}: {rank} sends {mbit} Mbit/s"
             );
         }
@@ -275,4 +300,18 @@ fn leaders_are_drawn_by_stake_whatever_the_order_of_the_file() {
 fn a_lone_validator_with_a_declared_link_has_nobody_to_send_to() {
     let trees = default_trees(&cluster(&[1], 200, |_| 1000));
     assert_eq!(trees.tree(0, 0).children(LEADER).count(), 0);
+}
+
+#[test]
+fn the_crash_of_a_whale_among_keys_with_no_real_stake_makes_no_block_late() {
+    // Such keys get next to no duty, so the whale's share is far above the cap.
+    let mut file = file_of(&[vec![1, 1_000_000], vec![1; 28]].concat(), 6, |_| 0);
+    file.protocol.repair = false;
+    let mut net = Net::new(file);
+    net.loss = 0.15;
+    net.run_to_slot(3);
+    net.nodes[1].linked = false;
+    let block = net.publish(3, None, &bytes(1_000_000, 1));
+    net.run(1000);
+    assert!(net.linked().all(|node| node.completed(block).is_some()));
 }
