@@ -23,6 +23,10 @@ use crate::time::Time;
 use crate::wire::relay_map::RelayMapId;
 use crate::wire::shred_bitmap::ShredBitmap;
 
+/// The most shreds that wait in all queues together, which is about 28 MB. There is room for all that
+/// were parked, since those come at once when their relay map does.
+const MAX_WAITING: usize = 16_384;
+
 /// A shred names a relay map that this node does not have.
 pub(crate) struct UnknownMap;
 
@@ -53,6 +57,12 @@ struct SlotRelay {
     uses_default_map: bool,
     /// The one budget of the slot, across all its waves and versions.
     inflow: RateLimiter,
+}
+
+impl SlotRelay {
+    fn waiting(&self) -> usize {
+        self.waves.iter().map(|wave| wave.queue.len()).sum()
+    }
 }
 
 /// What has been relayed in the live slots, and what is waiting to be.
@@ -117,9 +127,9 @@ impl Relay {
         let is_first = wave.claim(shred.signed_header().number, shred.index());
         assert!(is_first, "R2: a shred is relayed once in each wave");
         out.count(Counter::RelayedShreds);
-        wave.queue.push(env, out, shred.clone(), false);
+        wave.queue.push(env, shred.clone(), false);
         let due = wave.queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
-        self.wake_at = self.wake_at.min(due);
+        self.resume_at(out, due);
     }
 
     /// The map under which the first wave of `slot` is being sent, as far as this node can tell.
@@ -149,11 +159,26 @@ impl Relay {
         for index in trees.first_wave_indices(header) {
             if trees.tree(header.number, index).has_duty(me) && wave.claim(header.number, index) {
                 out.count(Counter::RelayedRebuiltShreds);
-                wave.queue.push(env, out, coded.shred(index), true);
+                wave.queue.push(env, coded.shred(index), true);
             }
         }
         let due = wave.queue.send_due(env, out, Wave { slot, id, trees, me }, &mut state.inflow);
+        self.resume_at(out, due);
+    }
+
+    /// Notes when a queue that has just grown is to go on, and keeps the queues within their bound.
+    /// The slot with the most shreds waiting gives way, so that a leader crowds out only its own.
+    fn resume_at(&mut self, out: &mut Outputs, due: Time) {
+        if due == Time::NEVER {
+            return;
+        }
         self.wake_at = self.wake_at.min(due);
+        for _ in MAX_WAITING..self.slots.values().map(SlotRelay::waiting).sum() {
+            let fullest = self.slots.values_mut().max_by_key(|state| state.waiting());
+            let waves = &mut fullest.expect("shreds are waiting").waves;
+            let latest = waves.iter_mut().rfind(|wave| !wave.queue.is_empty());
+            latest.expect("the slot has the most").queue.drop_newest(out);
+        }
     }
 
     pub(crate) fn wake_at(&self) -> Time {

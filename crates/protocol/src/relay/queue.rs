@@ -41,9 +41,7 @@ const LARGEST_INFLOW_COST: Duration = ms(50);
 /// of the keys if that is more.
 const MOST_CREDIBLE_DUTY: f64 = 2.0;
 
-/// The most shreds that wait, and for how long. Older ones would come too late to be of use. There is
-/// room for all that were parked, since those come at once when their relay map does.
-const MAX_WAITING: usize = 8192;
+/// How long a shred may wait. An older one would come too late to be of use.
 const LONGEST_WAIT: Duration = ms(300);
 
 struct Waiting {
@@ -74,16 +72,17 @@ impl RelayQueue {
         self.waiting.is_empty()
     }
 
-    pub(super) fn push(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        shred: VerifiedShred,
-        is_rebuilt: bool,
-    ) {
-        if self.waiting.len() == MAX_WAITING {
-            return out.count(Counter::UnrelayedShreds);
-        }
+    pub(super) fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Gives up the shred that came last.
+    pub(super) fn drop_newest(&mut self, out: &mut Outputs) {
+        self.waiting.pop_back();
+        out.count(Counter::UnrelayedShreds);
+    }
+
+    pub(super) fn push(&mut self, env: &Env, shred: VerifiedShred, is_rebuilt: bool) {
         self.waiting.push_back(Waiting { shred, since: env.now, is_rebuilt, sent: 0 });
     }
 

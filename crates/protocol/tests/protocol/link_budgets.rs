@@ -1,13 +1,15 @@
 //! A leader that signs whatever relay maps it likes, to fill a relay's link or a leaf's.
 
+use std::collections::BTreeSet;
+
 use kestrel_protocol::{
-    Assignment, Body, Event, RelayMap, RelayMapId, Route, ValidatorFile, ValidatorIndex, WaveTrees,
-    default_map,
+    Assignment, Body, Counter, Event, RelayMap, RelayMapId, Route, ValidatorFile, ValidatorIndex,
+    WaveTrees, default_map,
 };
 use kestrel_shred::Slot;
 
 use crate::net::{Net, Sent, bytes, key, ms, with_links};
-use crate::traffic::{announcement, rank, wave_shred};
+use crate::traffic::{announcement, rank, shred_in, wave_shred};
 
 const VICTIM: usize = 1;
 
@@ -103,4 +105,30 @@ fn all_the_waves_of_a_slot_that_has_ended_leave_a_leafs_link_room_for_the_runnin
     net.run(500);
     let rate = mbit(&net.recorded(), 500, |sent| sent.to == VICTIM);
     assert!((200..=1000 - 320).contains(&rate), "{rate} Mbit/s");
+}
+
+#[test]
+fn the_shreds_that_wait_at_a_relay_are_bounded_over_all_the_waves_together() {
+    let mut net = at_slot(2);
+    net.record();
+    let map = aimed_map(&net);
+    flood(&mut net, &map, |node| node == VICTIM);
+    let places = net.recorded().into_iter().filter_map(|sent| shred_in(&sent.body));
+    let sent = BTreeSet::from_iter(places.map(|it| format!("{it:?}"))).len() as u64;
+    let [owed, given_up] =
+        [Counter::RelayedShreds, Counter::UnrelayedShreds].map(|it| net.nodes[VICTIM].count(it));
+    assert!(owed - given_up - sent <= 16_384, "{} shreds wait", owed - given_up - sent);
+
+    // The queues are full, and it is not the running slot's shreds that make room.
+    let (slot, id, map) = (2, RelayMapId::FIRST_WAVE, aimed_map(&net));
+    net.inject(0, VICTIM, announcement(&net, 0, slot, id, &map));
+    net.record();
+    let sets = net.shred(slot, None, &bytes(1_400_000, 2));
+    for shred in sets[..10].iter().flat_map(|set| set.shreds().take(100)) {
+        net.inject(0, VICTIM, Body::Shred(Route::Tree(id), shred.into()));
+    }
+    net.run(300);
+    let relayed = net.recorded().into_iter().filter(|sent| (sent.from, sent.to) == (VICTIM, 2));
+    let places = relayed.filter_map(|sent| wave_shred(&sent.body));
+    assert_eq!(places.filter(|place| place.slot == Slot(slot)).count(), 1000);
 }
