@@ -93,6 +93,37 @@ up. But the leader chooses when its versions complete, so it could wait until th
 block is now shown, at four datagrams a block. Those datagrams are lost in a partition, so a node also shows its
 version to any peer whose tip is another version of the same slot.
 
+## Requests that aim at a stranger
+
+Leaders send no waves to a silent address, but repair still answered there. A validator could list a stranger's address
+and send its requests from elsewhere. In a test, 7 kB of requests drew 14 MB from one node in 10 s, and every node would
+do the same, up to 64 Mbit/s each. Checking a datagram's source would not help, since that can be forged. Challenging
+every asker before serving it would add a round trip to each first repair. So an asker is served a one-off allowance,
+and is challenged while it uses that up. The same test now draws under 2 MB once, and then under 1 kB a second. An
+answer to a leader's probe is not accepted in place of the challenge, because it could be held back until the address
+has changed.
+
+Evidence shreds and status polls still go to silent addresses. Each address gets about four shreds for a block of ten
+thousand, whatever the size of the cluster, and no node could learn who is silent without probing everyone.
+
+## Searching for garblers that are not there
+
+A set that fails its check searches for garbled shreds as more arrive. A leader can make every set fail, by signing one
+wrong payload that it never sends. Sixty such sets cost a node 840 tries and 1,469 ms of CPU time on a busy machine,
+where a sound block cost 76 ms. Giving up once the payloads form a codeword would let garblers fake one and escape their
+ban. Instead, only 8 sets of a slot search at full speed, which is enough to find the garblers, and the others try once
+in 64 shreds. A second secret no longer repeats the decoding if it locates the same payloads. The same block then cost
+238 ms, against 53 ms for a sound one.
+
+## Labels and spare shreds
+
+Any member can label a genuine shred as part of an ancestor wave. That made its set count as repaired, so the node did
+not relay what it rebuilt, and a trickle of such shreds kept an unfinished block in memory. The label is now believed
+only if the node wants a block of that slot.
+
+A spare shred counts as delivered in its relay's score without being authenticated. That was left so. A shred is spare
+only once the node has no use for it, and a relay could earn the same score by sending its true shred at that moment.
+
 ## Fuzzing
 
 The protocol target runs on the real store, over a file system in memory, so that no model of the

@@ -121,13 +121,16 @@ impl CodedSet {
         if payloads.len() == header.shape.data() {
             return Self::decode(header, payloads.iter().copied());
         }
-        let attempt = |secret| {
-            let wrong = crate::locate::wrong_payloads(header.shape, payloads, secret)?;
+        let locate = |secret| crate::locate::wrong_payloads(header.shape, payloads, secret);
+        let decode_without = |wrong: &[u8]| {
             let right = payloads.iter().filter(|(index, _)| !wrong.contains(index));
-            Some(Self::decode(header, right.copied()))
+            Self::decode(header, right.copied())
         };
+        let wrong = locate(secret).ok_or(BadCode)?;
         // Once in 65,536 times a wrong payload escapes notice, so a failure gets a second try.
-        attempt(secret).ok_or(BadCode)?.or_else(|_| attempt(!secret).ok_or(BadCode)?)
+        decode_without(&wrong).or_else(|_| {
+            decode_without(&locate(!secret).filter(|others| *others != wrong).ok_or(BadCode)?)
+        })
     }
 
     /// Decodes from just enough payloads. Exactly one codeword passes through those, so if it has the

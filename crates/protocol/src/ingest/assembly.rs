@@ -31,6 +31,10 @@ const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
 /// How long a slot whose sets all belong to stored blocks is kept after its last useful shred.
 const FINISHED_SLOT_TIMEOUT: std::time::Duration = ms(1000);
 
+/// This many sets of a slot may search at full speed for garbled shreds, which is enough to find the
+/// garblers. A leader that codes every set badly would otherwise cost each node several slots of CPU time.
+const MOST_QUICK_SEARCHES: usize = 8;
+
 /// How far a set has got.
 pub(crate) enum Stage {
     PartialSet(PartialSet),
@@ -112,7 +116,7 @@ impl SetState {
                 self.stage = Stage::Writing;
             }
             InsertOutcome::Invalid(_) => self.stage = Stage::Invalid,
-            InsertOutcome::New | InsertOutcome::Recheck(_) => {}
+            InsertOutcome::New | InsertOutcome::Recheck(_) | InsertOutcome::Garbled => {}
         }
         self.first_wave |= matches!(route, Route::Tree(id) if !id.is_later_wave());
         self.later_wave |= route.is_later_wave();
@@ -139,17 +143,31 @@ struct SlotState {
 }
 
 impl SlotState {
-    fn note_use(&mut self, env: &Env, slot: Slot, route: Route, outcome: &InsertOutcome) {
-        if matches!(outcome, InsertOutcome::Spare) {
-            return;
+    fn note_use(&mut self, env: &Env, place: Place, route: Route, outcome: &InsertOutcome) {
+        match outcome {
+            InsertOutcome::Spare => return,
+            InsertOutcome::Garbled => self.limit_searches(place.number, place.set),
+            _ => {}
         }
         if route.is_repair() {
             self.touched = env.now;
         } else {
             // Shreds that nobody asked for keep a slot in memory only while it is live. Otherwise a
             // trickle of them would keep it here for hours.
-            self.touched = env.now.min(env.clock().live(slot).end).max(self.touched);
+            self.touched = env.now.min(env.clock().live(place.slot).end).max(self.touched);
             self.fed_by_tree = env.now;
+        }
+    }
+
+    /// Slows the search that a set has just begun, if too many are under way.
+    fn limit_searches(&mut self, number: u16, id: SetId) {
+        let is_searching =
+            |set: &&SetState| matches!(&set.stage, Stage::PartialSet(it) if it.is_searching());
+        if self.sets().filter(is_searching).count() > MOST_QUICK_SEARCHES
+            && let Some(Stage::PartialSet(partial)) =
+                self.get_mut(number, id).map(|it| &mut it.stage)
+        {
+            partial.search_slowly();
         }
     }
 
@@ -304,11 +322,12 @@ impl Assembly {
     ) -> InsertOutcome {
         let state = self.slots.entry(shred.signed_header().slot).or_default();
         let (set, index) = (state.entry(env.now, &shred), shred.index());
-        let slot = set.header.slot;
+        let Header { slot, number, .. } = **set.header;
+        let place = Place { slot, number, set: set.header.id(), index };
         let outcome = set.insert(env.now, route, index, |partial, header| {
             partial.insert_verified(env, out, header, shred)
         });
-        state.note_use(env, slot, route, &outcome);
+        state.note_use(env, place, route, &outcome);
         outcome
     }
 
@@ -354,7 +373,7 @@ impl Assembly {
         let outcome = set.insert(env.now, route, index, |partial, header| {
             partial.insert_bare(env, out, header, bare, is_vetted)
         });
-        state.note_use(env, slot, route, &outcome);
+        state.note_use(env, bare.shred.place, route, &outcome);
         Some(outcome)
     }
 

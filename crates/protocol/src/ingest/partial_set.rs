@@ -36,6 +36,8 @@ pub(crate) enum InsertOutcome {
     Invalid(Box<SignedHeader>),
     /// The set failed its check. These packets have been taken out of it, and must be vetted.
     Recheck(Vec<Packet>),
+    /// The set failed its check although every bare shred was vetted, and has begun a search.
+    Garbled,
 }
 
 /// A bare shred, with what is needed to vet it later.
@@ -60,21 +62,29 @@ impl HeldBare {
     }
 }
 
+/// A slow search makes one try for this many shreds.
+const SHREDS_PER_SLOW_TRY: usize = 64;
+
 /// The search for garbled shreds. Each try costs about as much as rebuilding the set, so the tries
 /// are made further and further apart.
-#[derive(Default)]
 struct Search {
     shreds_since_failure: usize,
     next_try: usize,
+    least_gap: usize,
 }
 
 impl Search {
+    fn new(least_gap: usize) -> Self {
+        Self { shreds_since_failure: 0, next_try: least_gap, least_gap }
+    }
+
     /// Counts one more shred, and returns whether it is time for another try.
     fn advance(&mut self) -> bool {
         self.shreds_since_failure += 1;
-        let is_due = self.shreds_since_failure >= self.next_try.max(2);
+        let is_due = self.shreds_since_failure >= self.next_try;
         if is_due {
-            self.next_try = self.shreds_since_failure + (self.shreds_since_failure / 3).max(2);
+            self.next_try =
+                self.shreds_since_failure + (self.shreds_since_failure / 3).max(self.least_gap);
         }
         is_due
     }
@@ -98,6 +108,16 @@ impl PartialSet {
     /// The indices that a repair request need not ask for. They are fewer than the set needs.
     pub(crate) fn usable(&self) -> ShredBitmap {
         if self.search.is_some() { self.verified_indices } else { self.held }
+    }
+
+    /// Whether the set is searching for garbled shreds.
+    pub(crate) fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    /// Has the search that has just begun make only a few tries.
+    pub(crate) fn search_slowly(&mut self) {
+        self.search = Some(Search::new(SHREDS_PER_SLOW_TRY));
     }
 
     /// Whether the set has a verified shred at `index`.
@@ -196,6 +216,7 @@ impl PartialSet {
         if self.search.as_mut().is_some_and(|search| !search.advance()) {
             return InsertOutcome::New;
         }
+        out.count_many(Counter::GarbledShredSearches, self.search.is_some().into());
         let verified = self.verified.iter().map(|shred| (shred.index(), shred.payload()));
         let payloads =
             Vec::from_iter(verified.chain(self.bare.iter().map(HeldBare::indexed_payload)));
@@ -215,11 +236,12 @@ impl PartialSet {
     fn failed(&mut self, out: &mut Outputs, header: &VerifiedHeader) -> InsertOutcome {
         let unvetted = Vec::from_iter(self.bare.extract_if(.., |bare| !bare.is_vetted));
         if unvetted.is_empty() {
-            if self.search.is_none() {
-                out.count(Counter::GarbledSets);
-                self.search = Some(Search::default());
+            if self.search.is_some() {
+                return InsertOutcome::New;
             }
-            return InsertOutcome::New;
+            out.count(Counter::GarbledSets);
+            self.search = Some(Search::new(2));
+            return InsertOutcome::Garbled;
         }
         out.count(Counter::SetsRechecked);
         self.held = self.verified_indices;

@@ -77,6 +77,8 @@ pub enum Counter {
     SetsRechecked,
     /// Sets that still failed their check after that, because a relay had garbled a shred.
     GarbledSets,
+    /// Tries at locating the garbled shreds of those sets.
+    GarbledShredSearches,
     /// Sets that were dropped, to be fetched again, since the disk was failing or far behind.
     UnstoredSets,
     /// Repair requests sent.

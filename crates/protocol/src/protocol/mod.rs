@@ -123,6 +123,7 @@ impl Protocol {
         env.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
+            server: Server::new(&key),
             leader: Leader::new(&env, &mut out, key),
             led: recovered.led.clone(),
             clock_at_start: env.clock(),
@@ -140,7 +141,6 @@ impl Protocol {
             finality: Finality::default(),
             equivocations: Equivocations::new(recovered.proofs),
             repair: Repair::default(),
-            server: Server::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, holds_blocks),
             sweep_at: now,

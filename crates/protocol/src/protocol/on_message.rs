@@ -41,7 +41,8 @@ impl Protocol {
             Message::Alive(nonce, challenge, report) => {
                 let is_new =
                     self.leader.probes().answered(env.now, from, (nonce, challenge), report);
-                is_new.then_some(()).ok_or(DropReason::Unsolicited)?
+                let is_expected = is_new || self.server.addresses.confirm(env, from, challenge);
+                is_expected.then_some(()).ok_or(DropReason::Unsolicited)?
             }
             Message::Ack(slot, ack) => self.leader.handle_ack(from, slot, ack)?,
             Message::RelayMap(part) => {

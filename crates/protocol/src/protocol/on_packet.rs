@@ -4,7 +4,7 @@
 //! that hashes nothing ([`Protocol::handle_unhashed`]). Messages go on to `on_message`.
 
 use kestrel_shred::{
-    CodedSet, EquivocationProof, Shred, SignedHeader, Slot, Unhashed, VerifiedShred,
+    BlockRef, CodedSet, EquivocationProof, Shred, SignedHeader, Slot, Unhashed, VerifiedShred,
 };
 
 use crate::cluster::epoch::ValidatorIndex;
@@ -179,6 +179,10 @@ impl Protocol {
             }
             Err(_) => {}
         }
+        // Any member can label a shred as an ancestor wave's. Only a wanted one counts as repair.
+        let is_unwanted = matches!(route, Route::Ancestor(_))
+            && self.wanted_ancestors(header.slot).next().is_none();
+        let route = if is_unwanted { Route::Pushed } else { route };
         let (env, out, shred) = (&self.env, &mut self.out, admitted?);
         let outcome = self.assembly.insert_whole(env, out, route, shred);
         if route == Route::Repair && !matches!(outcome, InsertOutcome::Spare) {
@@ -224,7 +228,7 @@ impl Protocol {
     fn act_on(&mut self, outcome: InsertOutcome) -> Outcome {
         match outcome {
             InsertOutcome::Spare => return Err(DropReason::ShredSpare),
-            InsertOutcome::New => {}
+            InsertOutcome::New | InsertOutcome::Garbled => {}
             InsertOutcome::Rebuilt(coded, garblers) => {
                 self.vetting.ban(self.env.now, garblers);
                 self.handle_rebuilt(&coded);
@@ -302,11 +306,16 @@ impl Protocol {
 
     /// Whether an ancestor wave has brought the next set, backwards, of a block that this node wants.
     fn is_lacking_ancestor(&self, route: Route, header: &SignedHeader) -> bool {
-        let wants = self.repair.wants().iter().filter(|&(_, reason)| reason >= Reason::Ancestor);
-        let mut wanted = wants.map(|(block, _)| block).filter(|block| block.slot == header.slot);
         matches!(route, Route::Ancestor(_))
-            && wanted
+            && self
+                .wanted_ancestors(header.slot)
                 .any(|block| header.block() == Some(block) || self.assembly.has_successor(header))
+    }
+
+    /// The blocks of `slot` that this node wants for more than a peer's word.
+    fn wanted_ancestors(&self, slot: Slot) -> impl Iterator<Item = BlockRef> {
+        let wants = self.repair.wants().iter().filter(|&(_, reason)| reason >= Reason::Ancestor);
+        wants.map(|(block, _)| block).filter(move |block| block.slot == slot)
     }
 
     /// Whether the store may hold a block of `slot`.

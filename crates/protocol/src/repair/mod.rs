@@ -2,9 +2,11 @@
 //!
 //! [`wants`] lists the blocks that are wanted by id. In each round, [`walk`] works out which shreds
 //! and headers those blocks and the overdue slots lack, [`requests`] paces and retries the requests
-//! for them, and [`peers`] chooses whom to ask. [`server`] is the other end. [`status`] polls peers
-//! for their tips, which is how a node learns of blocks that it missed altogether.
+//! for them, and [`peers`] chooses whom to ask. [`server`] is the other end, and [`addresses`] keeps
+//! its answers from flooding a stranger. [`status`] polls peers for their tips, which is how a node
+//! learns of blocks that it missed altogether.
 
+mod addresses;
 mod peers;
 mod requests;
 pub(crate) mod server;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use kestrel_protocol::{Body, Counter, ENVELOPE_BYTES, Packet, RelayMapId};
-use kestrel_shred::{BareShred, CodedSet, Place, SetId, Slot};
+use kestrel_shred::{BareShred, CodedSet, Header, Place, SetId, Slot};
 
-use crate::net::{Net, bytes, file, id_of};
+use crate::net::{Net, bytes, file, id_of, key};
 use crate::scene::{Scene, VICTIM};
 use crate::traffic::wave_shred;
 
@@ -242,4 +242,25 @@ fn a_flood_of_bare_shreds_for_made_up_sets_takes_bounded_room_and_shuts_nobody_o
 
     scene.net.run(1600);
     assert!(flood(&mut scene, 5) > 8000, "the room is freed when its packets have waited too long");
+}
+
+#[test]
+fn a_leader_that_codes_every_set_badly_costs_only_a_few_searches_for_each() {
+    const SETS: usize = 60;
+    let mut scene = Scene::new();
+    scene.sets = scene.net.shred(0, None, &bytes(SETS << 17, 1));
+    for number in 0..SETS {
+        // Only the last payload is wrong, and it is never sent, so the others look sound.
+        let (header, mut payloads) = (**scene.sets[number].header(), scene.sets[number].payloads());
+        *payloads.last_mut().unwrap() ^= 1;
+        let previous = scene.sets[..number].last().map_or(header.previous, |it| it.header().id());
+        let header = Header { previous, ..header };
+        scene.sets[number] = CodedSet::sign(header, payloads, scene.net.cluster.id(), &key(0));
+        scene.send_whole(number, 0);
+        (1..255).for_each(|index| scene.send_bare(number, index));
+    }
+    assert_eq!(scene.count(Counter::GarbledSets), SETS as u64);
+    let searches = scene.count(Counter::GarbledShredSearches);
+    assert!(searches <= 3 * SETS as u64, "{searches} searches");
+    assert_eq!(scene.banned(), [0; 0]);
 }

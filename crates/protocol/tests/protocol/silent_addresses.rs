@@ -1,9 +1,11 @@
 //! Anyone can list any address. One that does not answer must not be sent the stream of blocks.
 
-use kestrel_protocol::{Ack, Body, Counter, Message, Nonce, Probe, Route};
+use kestrel_protocol::{
+    Ack, Body, Counter, EpochSpec, Message, Nonce, Probe, Report, Request, Route, ShredBitmap,
+};
 use kestrel_shred::Slot;
 
-use crate::net::{Net, Sent, bytes, file, ms};
+use crate::net::{Net, Sent, bytes, file, id_of, ms};
 use crate::traffic::{message, wave_shred};
 
 const SILENT: usize = 19;
@@ -137,4 +139,114 @@ fn replaying_an_old_answer_does_not_keep_an_address_alive() {
     }
     assert_eq!(shreds_drawn(&mut net, 20), 0);
     assert!(net.nodes[0].count(Counter::SilentAddresses) > 0);
+}
+
+/// Has the node at the last address ask node 1 for 100 shreds every 100 ms, from wherever it really
+/// is. Returns how many bytes node 1 sends to that address in each of three periods of 10 s.
+fn bytes_drawn_by_requests(is_at_its_address: bool) -> [usize; 3] {
+    let mut net = with_a_silent_address();
+    net.nodes[SILENT].linked = is_at_its_address;
+    let set = net.shred(0, None, &bytes(200_000, 1))[0].header().id();
+    net.publish(0, None, &bytes(200_000, 1));
+    net.run(1000);
+    let request = Request::Shreds { slot: Slot(0), set, held: ShredBitmap::default(), count: 100 };
+    [(); 3].map(|()| {
+        net.record();
+        for _ in 0..100 {
+            let nonce = Nonce::at(net.now);
+            net.inject(SILENT, 1, Message::Request(nonce, request.clone()).encode());
+            net.inject(SILENT, 1, Message::Alive(nonce, net.now.0 | 1, None).encode());
+            net.run(100);
+        }
+        let drawn = net.recorded().into_iter().filter(|it| (it.from, it.to) == (1, SILENT));
+        drawn.map(|sent| sent.body.wire_len()).sum()
+    })
+}
+
+#[test]
+fn repair_requests_cannot_aim_a_stream_at_a_strangers_address() {
+    let [first, second, third] = bytes_drawn_by_requests(false);
+    assert!(first < 2_000_000 && second.max(third) < 10_000, "{first}, {second}, {third} bytes");
+    assert!(bytes_drawn_by_requests(true).iter().all(|&bytes| bytes > 100 * 100 * 1400));
+}
+
+#[test]
+fn a_validator_that_moves_to_a_strangers_address_must_answer_there_too() {
+    let mut net = with_a_silent_address();
+    net.nodes[SILENT].linked = true;
+    let set = net.shred(0, None, &bytes(200_000, 1))[0].header().id();
+    net.publish(0, None, &bytes(200_000, 1));
+    let request = Request::Shreds { slot: Slot(0), set, held: ShredBitmap::default(), count: 100 };
+    let mut answers = Vec::new();
+    let mut served = |net: &mut Net| {
+        let before = net.nodes[1].count(Counter::RepairsServed);
+        for _ in 0..50 {
+            net.record();
+            net.run(100);
+            let sent = net.recorded().into_iter().filter(|it| (it.from, it.to) == (SILENT, 1));
+            let is_answer = |body: &Body| matches!(message(body), Some(Message::Alive(..)));
+            answers.extend(sent.map(|sent| sent.body).filter(is_answer));
+            answers.iter().for_each(|answer| net.inject(SILENT, 1, answer.clone()));
+            net.inject(SILENT, 1, Message::Request(Nonce::at(net.now), request.clone()).encode());
+        }
+        net.nodes[1].count(Counter::RepairsServed) - before
+    };
+    net.run(1000);
+    assert_eq!(served(&mut net), 50);
+
+    let mut spec = EpochSpec { first_slot: Slot(20), ..net.cluster.epoch(Slot(0)).spec().clone() };
+    spec.validators[SILENT].address.set_port(53);
+    net.with(1, |protocol, now| protocol.add_epoch(now, spec)).unwrap();
+    net.run_to_slot(20);
+    net.nodes[SILENT].linked = false;
+    assert!(served(&mut net) < 15);
+}
+
+/// Has the `decliners` report that they cannot keep up.
+fn decline(net: &mut Net, decliners: std::ops::Range<usize>) {
+    net.meddler = Box::new(move |from, _, body: Body| match message(&body) {
+        Some(Message::Alive(nonce, challenge, Some(report))) if decliners.contains(&from) => {
+            let report = Report { declines_waves: true, ..report };
+            Some(Message::Alive(nonce, challenge, Some(report)).encode())
+        }
+        _ => Some(body),
+    });
+}
+
+#[test]
+fn a_node_that_declines_the_waves_is_sent_none_and_fetches_the_block_by_repair() {
+    let mut file = file([1; 20]);
+    file.protocol.fanout = 5;
+    let mut net = Net::new(file);
+    decline(&mut net, SILENT..20);
+    assert_eq!(shreds_drawn(&mut net, 3), 0);
+    net.run(2000);
+    let block = id_of(&net.shred(3, None, &bytes(200_000, 3)));
+    assert_eq!(net.nodes[SILENT].completed(block), Some(true));
+    assert!(net.nodes[..SILENT].iter().all(|node| node.first_wave_sufficed(block)));
+}
+
+#[test]
+fn a_node_that_stops_declining_is_in_the_first_wave_two_slots_later() {
+    let mut net = with_a_silent_address();
+    net.nodes[SILENT].linked = true;
+    decline(&mut net, SILENT..20);
+    assert_eq!(shreds_drawn(&mut net, 3), 0);
+    net.run_to_slot(6);
+    decline(&mut net, 0..0);
+    let block = net.publish(8, None, &bytes(200_000, 1));
+    net.run(390);
+    assert!(net.nodes[SILENT].first_wave_sufficed(block));
+}
+
+#[test]
+fn however_many_nodes_decline_the_waves_the_others_get_the_block_from_them() {
+    for decliners in [15..20, 8..20, 2..20] {
+        let mut net = with_a_silent_address();
+        net.nodes[SILENT].linked = true;
+        decline(&mut net, decliners.clone());
+        let block = net.publish(3, None, &bytes(200_000, 1));
+        net.run(390);
+        assert!(net.nodes[..decliners.start].iter().all(|node| node.first_wave_sufficed(block)));
+    }
 }

@@ -94,6 +94,12 @@ fn left_behind(blocks: u64) -> (Net, BlockRef) {
 
 #[test]
 fn a_trickle_of_shreds_does_not_keep_an_unfinished_block_in_memory() {
+    for route in [Route::Tree(RelayMapId::DEFAULT), Route::Pushed, Route::Ancestor(1)] {
+        trickle(route);
+    }
+}
+
+fn trickle(route: Route) {
     let mut net = Net::of(3);
     net.run_to_slot(0);
     let set = net.shred(0, None, &bytes(100_000, 1)).remove(0);
@@ -111,13 +117,13 @@ fn a_trickle_of_shreds_does_not_keep_an_unfinished_block_in_memory() {
     let request = Request::Shreds { slot, set: id, held, count: 100 };
     let mut in_memory = Vec::new();
     for index in 0..6 {
-        net.inject(0, VICTIM, by_tree(&set, index));
+        net.inject(0, VICTIM, shred(route, &set, index));
         net.inject(2, VICTIM, Message::Request(Nonce::at(net.now), request.clone()).encode());
         in_memory.push(served.take());
         net.run(5000);
     }
     // The slot is live for 4.4 s, and an unfinished one is kept for 10 s more.
-    assert_eq!(in_memory, [1, 2, 3, 0, 0, 0]);
+    assert_eq!(in_memory, [1, 2, 3, 0, 0, 0], "{route:?}");
     assert_eq!(net.nodes[VICTIM].count(Counter::PacketShredLate), 3);
 }
 
