@@ -19,6 +19,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [tail](tail.md) | Why are the slowest nodes slow, and what did routing by distance gain? |
 | [repair](repair.md) | How does one mechanism fetch gaps, missing parents and hours of history? |
 | [epochs](epochs.md) | When may a node accept a validator set whose first slot has passed? |
+| [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |
 | [readiness](readiness.md) | When is a node caught up, and when may it say that a block does not exist? |
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
 | [layout](layout.md) | How is the protocol crate divided, and how was it shown that dividing it changed nothing? |

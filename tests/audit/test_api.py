@@ -44,6 +44,9 @@ def test_changes_over_tcp_need_the_token(make_cluster):
         (api.SetRoot, pb.SetRootRequest(block=block)),
         (api.Fetch, pb.FetchRequest(block=block)),
         (api.AddEpoch, pb.Epoch(first_slot=1000)),
+        (api.AwaitBlock, pb.AwaitBlockRequest(id=block.id)),
+        (api.OpenSlot, pb.OpenSlotRequest(slot=1)),
+        (api.AllowSigningFrom, pb.AllowSigningFromRequest(slot=1)),
     ]
     for metadata in [], [("authorization", "Bearer " + node.token[:-1])]:
         for call, request in changes:

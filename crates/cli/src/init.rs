@@ -31,6 +31,9 @@ pub struct Args {
     /// The length of a slot, in milliseconds.
     #[arg(long, default_value_t = 400)]
     slot_ms: u32,
+    /// Let each node's consensus engine open the slots, in place of the clock.
+    #[arg(long)]
+    consensus_slots: bool,
     /// The size of the largest block that the cluster allows, in bytes.
     #[arg(long, default_value_t = 8_000_000)]
     max_block_bytes: usize,
@@ -53,6 +56,12 @@ pub fn run(args: Args) -> Outcome {
     for node in 0..=last {
         let log = args.folder(node).join("log");
         println!("    kestrel node {} 2>{} &", config(node), log.display());
+    }
+    if args.consensus_slots {
+        println!(
+            "\nThen have your engine call OpenSlot at each node, as docs/integration.md shows."
+        );
+        return Ok(ExitCode::SUCCESS);
     }
     println!("\nThen publish a file at one, and see it arrive at another:\n");
     println!("    kestrel status {} --wait 60", config(0));
@@ -85,6 +94,9 @@ impl Args {
         let mut file =
             ValidatorFile::new(ClusterId(generate_key().seed()), genesis, validators.collect());
         file.slot_ms = self.slot_ms;
+        if self.consensus_slots {
+            file.schedule = kestrel_node::ScheduleKind::Consensus;
+        }
         file.max_block_bytes = self.max_block_bytes;
         Cluster::new(file.clone())?;
         Ok(file)

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use kestrel_protocol::{BadCluster, PublishError, RootError};
+use kestrel_protocol::{BadCluster, OpenError, PublishError, RootError};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 /// Why a node did not start.
@@ -39,6 +39,10 @@ pub enum Error {
     Publish(#[from] PublishError),
     #[error(transparent)]
     Root(#[from] RootError),
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error("the node holds no block with the id {0}")]
+    UnknownId(BlockId),
     #[error("block {0} does not descend from the root")]
     RootRefused(BlockRef),
     #[error(transparent)]

@@ -90,8 +90,8 @@ pub use files::{
 };
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
-    self as protocol, BlockInfo, Cluster, EpochSpec, Event, NotReady, Time, Validator,
-    ValidatorFile,
+    self as protocol, BlockInfo, Cluster, EpochSpec, Event, NotReady, ScheduleKind, Time,
+    Validator, ValidatorFile,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,

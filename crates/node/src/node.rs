@@ -11,6 +11,7 @@ use kestrel_store::{OsDisk, Store};
 use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
+use crate::client::by_id::{self, Goal};
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::Command;
 use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
@@ -78,8 +79,11 @@ impl Node {
         let cluster = Arc::new(config.cluster.with_wall_offset(clock.wall_offset()));
         // Opening the store gives only the chain's latest page. The protocol needs every rooted
         // slot whose deadline is still to come, so that it does not report one of them missing.
+        // Under consensus no slot at or below the root is ever reported.
         let undue = cluster.clock().first_undue(clock.now());
-        if let Ok(rooted) = store.reader().chain(undue.., usize::MAX) {
+        if cluster.schedule().kind().is_clock()
+            && let Ok(rooted) = store.reader().chain(undue.., usize::MAX)
+        {
             recovered.recently_rooted.extend(rooted.iter().map(|info| info.block.slot));
         }
         let identity = Identity { key: config.key, seed: u64::from_le_bytes(files::random()) };
@@ -154,6 +158,24 @@ impl Node {
         self.mailer().call(Command::AwaitReady).await
     }
 
+    /// Starts `slot` at this node and names its leader, in a cluster whose slots follow consensus.
+    ///
+    /// Call it at every node as its engine enters each view. Slots may be skipped, and may be any
+    /// time apart. The shreds that came before the call are handled now. If a later slot is already
+    /// open, the call only names the leader. A restart forgets what was opened.
+    pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
+        self.mailer().call(|reply| Command::OpenSlot(slot, leader, reply)).await
+    }
+
+    /// Promises that this validator has never signed `lowest` or any later slot.
+    ///
+    /// If slots follow consensus, a node whose disk records no signed slot does not lead until it
+    /// has been told this. Give 0 at the cluster's launch. After a disk has been lost or restored
+    /// from a backup, give a slot above every view that the validator may have reached before.
+    pub async fn allow_signing_from(&self, lowest: Slot) -> Result<(), Error> {
+        self.mailer().call(|reply| Command::AllowSigningFrom(lowest, reply)).await
+    }
+
     /// Publishes a whole block, as [`Self::begin_block`] and a [`Publisher`] would.
     pub async fn publish(
         &self,
@@ -218,6 +240,31 @@ impl Node {
         // This is asked first: a block that was absent before the root moved may be rooted after.
         let can_deny = self.mailer().call(|reply| Command::CanDeny(slot, id, reply)).await?;
         BlockReader::open(&self.reads, slot, id, can_deny).await
+    }
+
+    /// Opens the completed block with this id for reading, or fails with [`Error::UnknownId`].
+    ///
+    /// If the id is not that of a recent block, this searches the whole rooted chain. Use
+    /// [`Self::block`] to read old blocks quickly, and [`Self::await_block`] to wait for new ones.
+    pub async fn block_by_id(&self, id: BlockId) -> Result<BlockReader, Error> {
+        let block = by_id::find_locally(self.mailer(), &self.reads, id).await?;
+        self.block(block.ok_or(Error::UnknownId(id))?.slot, Some(id)).await
+    }
+
+    /// Waits until the block with this id is complete, and opens it for reading. If the trees do
+    /// not bring the block, the node fetches it from its peers.
+    ///
+    /// Nothing shows that an id was made up, so this waits until it is dropped. It fails with
+    /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block has lost to the root. The block may
+    /// be of any slot, so check [`BlockReader::info`] before voting for it.
+    pub async fn await_block(&self, id: BlockId) -> Result<BlockReader, Error> {
+        let block = by_id::search(self.mailer(), &self.reads, id, Goal::Complete).await?;
+        self.block(block.slot, Some(id)).await
+    }
+
+    /// Like [`Self::set_root`], after waiting to learn the block's slot, from peers if need be.
+    pub async fn set_root_by_id(&self, id: BlockId) -> Result<RootOutcome, Error> {
+        self.set_root(by_id::search(self.mailer(), &self.reads, id, Goal::SlotKnown).await?).await
     }
 
     /// Makes `block` final. Once that is durable, the forks that lost are dropped.

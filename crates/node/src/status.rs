@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{BlockInfo, Cluster, NotReady, Protocol, SlotClock, Time, WallOffset};
+use kestrel_protocol::{
+    BlockInfo, Cluster, NotReady, Protocol, ScheduleKind, SlotClock, Time, WallOffset,
+};
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
 /// How many slots ahead a status searches for those that the node leads.
@@ -22,9 +24,11 @@ pub struct Status {
     pub cluster: ClusterId,
     /// The time by its wall clock.
     pub now: Time,
-    /// When each slot starts and ends, in wall time.
+    /// What opens the cluster's slots.
+    pub schedule: ScheduleKind,
+    /// When each slot starts and ends, in wall time, unless slots follow consensus.
     pub clock: SlotClock,
-    /// The slot that is running; `None` before genesis.
+    /// The slot that is running; `None` before genesis, or before the client has opened one.
     pub slot: Option<Slot>,
     /// Whether it is in touch with its peers and has caught up with them, or else why not.
     pub readiness: Result<(), NotReady>,
@@ -61,7 +65,8 @@ impl Status {
             cluster: cluster.id(),
             now: wall_time,
             clock: SlotClock { wall: WallOffset(0), ..*cluster.clock() },
-            slot: cluster.clock().slot_at(now),
+            schedule: cluster.schedule().kind(),
+            slot: cluster.schedule().running(now),
             readiness: protocol.readiness(now),
             disk_fault: protocol.has_disk_fault(),
             root: protocol.root(),
@@ -74,7 +79,9 @@ impl Status {
     }
 
     pub(crate) fn with_leader_slots(self, cluster: &Cluster) -> Self {
-        let coming = (self.clock.next_after(self.now).0..).take(LEADER_SLOT_HORIZON).map(Slot);
+        let coming = (self.slot.map_or(0, |slot| slot.next().0)..=u64::MAX)
+            .take(LEADER_SLOT_HORIZON)
+            .map(Slot);
         let led = coming.filter(|&slot| cluster.signer(slot) == Some(&self.key));
         Self { next_leader_slots: led.take(MAX_LISTED_LEADER_SLOTS).collect(), ..self }
     }

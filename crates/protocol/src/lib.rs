@@ -8,6 +8,7 @@
 //! | module | what it holds |
 //! | --- | --- |
 //! | `time`, `rate_limiter` | monotonic time, the slot clock, and the one rate limiter |
+//! | `schedule` | when each slot is: by the wall clock, or as consensus opens it |
 //! | `wire` | the formats of packets, messages and relay maps |
 //! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
 //! | `tree` | who relays which shred to whom |
@@ -37,6 +38,7 @@ mod rate_limiter;
 mod readiness;
 mod relay;
 mod repair;
+mod schedule;
 mod time;
 mod tree;
 mod wire;
@@ -52,13 +54,14 @@ pub use feedback::landmarks::LANDMARK_CHALLENGE;
 pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};
-pub use io::errors::{NotReady, PublishError, RootError, RootStatus, StartError};
+pub use io::errors::{NotReady, OpenError, PublishError, RootError, RootStatus, StartError};
 pub use io::led_slots::LedSlots;
 pub use io::query::{Answer, Query};
 pub use io::storage::{BlockInfo, Recovered, StoreReader, Write, WriteFailed};
 pub use leader::forecast;
 pub use protocol::{Identity, Protocol};
 pub use relay::forward::packets_owed;
+pub use schedule::{Schedule, ScheduleKind};
 pub use time::{SlotClock, Time, WallOffset};
 pub use tree::duty;
 pub use tree::summary::FirstWaveSummary;

@@ -103,7 +103,7 @@ const MISSING_AFTER_END: Duration = ms(800);
 /// A slot is *live* from this long before it starts, which allows for a leader whose clock is
 /// ahead, until `LIVE_AFTER_END` after it ends, which leaves time for repair.
 const LIVE_BEFORE_START: Duration = ms(1500);
-const LIVE_AFTER_END: Duration = ms(4000);
+pub(crate) const LIVE_AFTER_END: Duration = ms(4000);
 
 /// Says when each slot is. Its methods take and give monotonic time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,7 +147,7 @@ impl SlotClock {
         self.start(slot) + self.missing_after()
     }
 
-    fn missing_after(&self) -> Duration {
+    pub(crate) fn missing_after(&self) -> Duration {
         MISSING_AFTER_START.max(self.slot_len + MISSING_AFTER_END)
     }
 

@@ -200,6 +200,12 @@ impl SignedHeader {
         leader.verify(&signed_message(cluster, self.id), &self.signature)?;
         Ok(VerifiedHeader(*self))
     }
+
+    /// Accepts the header without checking its signature, if it hashes to the `trusted` id. That id
+    /// must come from consensus, or from a header whose id did.
+    pub fn verify_by_id(&self, trusted: SetId) -> Option<VerifiedHeader> {
+        (self.id == trusted).then_some(VerifiedHeader(*self))
+    }
 }
 
 impl Deref for SignedHeader {

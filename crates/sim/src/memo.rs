@@ -58,8 +58,8 @@ pub(crate) struct Memo {
     verified: Table<(SetId, Signature, PublicKey), VerifiedHeader>,
     rebuilt: Table<(SetId, Signature), Coded>,
     encoded: Table<(SetId, Address), (Bytes, Coded)>,
-    /// By the first slot of the epoch too, since a node may not have been given the latest.
-    trees: Table<(Slot, Slot, usize, RelayMap), Arc<WaveTrees>>,
+    /// By the first slot of the epoch and the leader too, since a node may not have been given them.
+    trees: Table<(Slot, Slot, PublicKey, usize, RelayMap), Arc<WaveTrees>>,
     pair_keys: Table<usize, Arc<[PairKey]>>,
     digests: Table<Vec<Address>, (Arc<[Bytes]>, Digest)>,
 }
@@ -170,7 +170,8 @@ impl Compute for Meter {
         map: &RelayMap,
     ) -> Arc<WaveTrees> {
         self.charge(rates::TREES, cluster.keys().len());
-        let key = (slot, cluster.epoch(slot).spec().first_slot, id.get(), map.clone());
+        let leader = *cluster.key(cluster.leader(slot));
+        let key = (slot, cluster.epoch(slot).spec().first_slot, leader, id.get(), map.clone());
         self.memo.trees.get(key, || Uncached.trees(cluster, slot, id, map))
     }
 

@@ -23,7 +23,7 @@ mod answers;
 mod streams;
 
 use bytes::Bytes;
-use kestrel_protocol::EpochSpec;
+use kestrel_protocol::{BlockInfo, EpochSpec};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio_stream::StreamExt;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
@@ -133,13 +133,14 @@ impl Client {
     /// else its only completed version.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Status> {
         let id = id.map(|id| name_bytes(id.0)).unwrap_or_default();
-        let request = self.request(proto::GetBlockRequest { slot: slot.0, id });
+        let request = self.request(proto::GetBlockRequest { slot: slot.0, id, any_slot: false });
         BlockReader::open(self.stub().get_block(request).await?.into_inner()).await
     }
 
     /// Finalizes a block. True if it is durably rooted; false if it must be fetched first.
     pub async fn set_root(&self, block: BlockRef) -> Result<bool, Status> {
-        let request = self.request(proto::SetRootRequest { block: Some(block.into()) });
+        let request =
+            self.request(proto::SetRootRequest { block: Some(block.into()), id: Bytes::new() });
         Ok(self.stub().set_root(request).await?.into_inner().rooted)
     }
 
@@ -147,6 +148,36 @@ impl Client {
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Status> {
         let request = self.request(proto::FetchRequest { block: Some(block.into()) });
         self.stub().fetch(request).await.map(drop)
+    }
+
+    /// Waits until the block with this id is complete. The node fetches it if need be.
+    pub async fn await_block(&self, id: BlockId) -> Result<BlockInfo, Status> {
+        let request = self.request(proto::AwaitBlockRequest { id: name_bytes(id.0) });
+        self.stub().await_block(request).await?.into_inner().try_into()
+    }
+
+    /// Opens the completed block with this id for reading.
+    pub async fn block_by_id(&self, id: BlockId) -> Result<BlockReader, Status> {
+        let message = proto::GetBlockRequest { slot: 0, id: name_bytes(id.0), any_slot: true };
+        BlockReader::open(self.stub().get_block(self.request(message)).await?.into_inner()).await
+    }
+
+    /// Like [`Self::set_root`], once the node has learnt the block's slot.
+    pub async fn set_root_by_id(&self, id: BlockId) -> Result<bool, Status> {
+        let request = self.request(proto::SetRootRequest { block: None, id: name_bytes(id.0) });
+        Ok(self.stub().set_root(request).await?.into_inner().rooted)
+    }
+
+    /// Starts `slot` at the node and names its leader, in a cluster whose slots follow consensus.
+    pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Status> {
+        let message = proto::OpenSlotRequest { slot: slot.0, leader: name_bytes(leader.0) };
+        self.stub().open_slot(self.request(message)).await.map(drop)
+    }
+
+    /// Promises that the validator has never signed `lowest` or any later slot.
+    pub async fn allow_signing_from(&self, lowest: Slot) -> Result<(), Status> {
+        let request = self.request(proto::AllowSigningFromRequest { slot: lowest.0 });
+        self.stub().allow_signing_from(request).await.map(drop)
     }
 
     /// The completed blocks above the root.

@@ -20,6 +20,8 @@ fn code(error: &Error) -> Code {
         }
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) => Code::InvalidArgument,
+        Error::Open(_) => Code::FailedPrecondition,
+        Error::UnknownId(_) => Code::Unavailable,
         Error::NotFound(_) => Code::NotFound,
         Error::Damaged(_) => Code::DataLoss,
         Error::Lagged | Error::TooManySubscribers => Code::ResourceExhausted,
@@ -36,8 +38,12 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::Deposed(_)
         | PublishError::TooEarly(_)
         | PublishError::TooLate(_)
+        | PublishError::Unopened(_)
+        | PublishError::NoSigningFloor
         | PublishError::BeforeStart(_) => Code::FailedPrecondition,
-        PublishError::AlreadySigned(_) => Code::AlreadyExists,
+        PublishError::AlreadySigned(_) | PublishError::BelowSigningFloor { .. } => {
+            Code::AlreadyExists
+        }
         PublishError::BadParent | PublishError::TooLarge(_) => Code::InvalidArgument,
         PublishError::NotReady | PublishError::DiskFault => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,

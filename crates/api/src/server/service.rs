@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kestrel_node::{Node, RootOutcome};
-use kestrel_shred::{BlockId, Slot};
+use kestrel_shred::{BlockId, PublicKey, Slot};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::options::Access;
@@ -92,9 +92,14 @@ impl Turbine for Service {
         &self,
         request: Request<proto::GetBlockRequest>,
     ) -> Answer<Self::GetBlockStream> {
-        let proto::GetBlockRequest { slot, id } = request.into_inner();
+        let proto::GetBlockRequest { slot, id, any_slot } = request.into_inner();
         let id = (!id.is_empty()).then(|| name("id", &id).map(BlockId)).transpose()?;
-        let reader = self.node.block(Slot(slot), id).await.map_err(refusal)?;
+        let reader = match (any_slot, id) {
+            (false, _) => self.node.block(Slot(slot), id).await,
+            (true, Some(id)) => self.node.block_by_id(id).await,
+            (true, None) => return Err(Status::invalid_argument("`any_slot` needs an id")),
+        };
+        let reader = reader.map_err(refusal)?;
         let (info, rooted) = (Some(reader.info().into()), reader.is_rooted());
         let first = proto::GetBlockResponse { info, rooted, data: Bytes::new() };
         let rest = stream::try_unfold(reader, async |mut reader| {
@@ -108,8 +113,13 @@ impl Turbine for Service {
         &self,
         request: Request<proto::SetRootRequest>,
     ) -> Answer<proto::SetRootResponse> {
-        let block = required("block", self.change(request)?.block)?;
-        let outcome = self.node.set_root(block).await.map_err(refusal)?;
+        let proto::SetRootRequest { block, id } = self.change(request)?;
+        let outcome = match block {
+            _ if id.is_empty() => self.node.set_root(required("block", block)?).await,
+            None => self.node.set_root_by_id(BlockId(name("id", &id)?)).await,
+            Some(_) => return Err(Status::invalid_argument("give `block` or `id`, not both")),
+        };
+        let outcome = outcome.map_err(refusal)?;
         Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
     }
 
@@ -117,6 +127,29 @@ impl Turbine for Service {
         let block = required("block", self.change(request)?.block)?;
         self.node.fetch(block).await.map_err(refusal)?;
         Ok(Response::new(proto::FetchResponse {}))
+    }
+
+    async fn await_block(
+        &self,
+        request: Request<proto::AwaitBlockRequest>,
+    ) -> Answer<proto::BlockInfo> {
+        let id = BlockId(name("id", &self.change(request)?.id)?);
+        Ok(Response::new(self.node.await_block(id).await.map_err(refusal)?.info().into()))
+    }
+
+    async fn open_slot(&self, request: Request<proto::OpenSlotRequest>) -> Answer<proto::Nothing> {
+        let proto::OpenSlotRequest { slot, leader } = self.change(request)?;
+        let leader = PublicKey(name("leader", &leader)?);
+        self.node.open_slot(Slot(slot), leader).await.map_err(refusal)?;
+        Ok(Response::new(proto::Nothing {}))
+    }
+
+    async fn allow_signing_from(
+        &self,
+        request: Request<proto::AllowSigningFromRequest>,
+    ) -> Answer<proto::Nothing> {
+        self.node.allow_signing_from(Slot(self.change(request)?.slot)).await.map_err(refusal)?;
+        Ok(Response::new(proto::Nothing {}))
     }
 
     async fn list_forks(
@@ -159,6 +192,7 @@ impl Turbine for Service {
             key: name_bytes(status.key.0),
             cluster: name_bytes(status.cluster.0),
             unix_nanos: status.now.0,
+            slots_follow_consensus: !status.schedule.is_clock(),
             genesis_unix_ms: status.clock.genesis.0 / 1_000_000,
             slot_ms: status.clock.slot_len.as_millis() as u32,
             max_block_bytes: status.max_block_bytes as u32,

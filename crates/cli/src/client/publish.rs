@@ -95,6 +95,10 @@ impl Args {
             sleep(POLL).await;
             status = client.status().await?;
         }
+        if status.slots_follow_consensus {
+            let open = self.slot.map(Slot).or(status.slot);
+            return open.ok_or_else(|| Status::failed_precondition("no slot has been opened"));
+        }
         let slot = self.slot.map(Slot).or(status.next_leader_slots.first().copied());
         let slot = slot.ok_or_else(|| {
             let why = format!("this node leads no slot soon: its stake is {}", status.stake);

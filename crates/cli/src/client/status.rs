@@ -65,6 +65,7 @@ fn as_text(status: &NodeStatus) -> String {
         let (whole, own) = (first_wave::as_text(wave), first_wave::own_part(wave));
         format!("in slot {}, {whole}; {own}", wave.slot)
     });
+    let no_slot = if status.slots_follow_consensus { "none opened" } else { "before genesis" };
     let rows = [
         ("state", state),
         ("key", status.key.to_string()),
@@ -72,7 +73,7 @@ fn as_text(status: &NodeStatus) -> String {
         ("cluster", status.cluster.to_string()),
         ("members", status.validators.to_string()),
         ("stake", status.stake.to_string()),
-        ("slot", status.slot.map_or("before genesis".into(), |slot| slot.to_string())),
+        ("slot", status.slot.map_or(no_slot.into(), |slot| slot.to_string())),
         ("tip", or_genesis(status.tip)),
         ("root", or_genesis(status.root)),
         ("leads", list(&status.next_leader_slots)),

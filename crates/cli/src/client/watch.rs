@@ -33,7 +33,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Outcome {
     let client = args.node.open().await?;
     let mut events = client.subscribe(args.from.map(Slot)).await?;
-    let clock = client.status().await?.clock;
+    let status = client.status().await?;
+    let clock = (!status.slots_follow_consensus).then_some(status.clock);
     let mut completed = 0;
     while Some(completed) != args.blocks {
         let timed = events.next().await?;
@@ -42,7 +43,7 @@ pub async fn run(args: Args) -> Outcome {
             Event::Complete { .. } => completed += 1,
             _ => {}
         }
-        let line = if args.json { as_json(&timed).to_string() } else { as_text(&timed, &clock) };
+        let line = if args.json { as_json(&timed).to_string() } else { as_text(&timed, clock) };
         writeln!(io::stdout(), "{line}")?;
     }
     Ok(ExitCode::SUCCESS)
@@ -75,13 +76,13 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
     }
 }
 
-fn as_text(timed: &TimedEvent, clock: &SlotClock) -> String {
+fn as_text(timed: &TimedEvent, clock: Option<SlotClock>) -> String {
     let (name, slot, block) = subject(&timed.event);
     let about = block.map(|block| block.to_string()).or(slot.map(|slot| slot.to_string()));
     let detail = match &timed.event {
         Event::Complete { info, repaired, later_wave } => {
             let mut detail = format!(" on {}, {} bytes", or_genesis(info.parent), info.len);
-            if timed.at != Time(0) {
+            if let Some(clock) = clock.filter(|_| timed.at != Time(0)) {
                 let delay = timed.at - clock.start(info.block.slot);
                 detail += &format!(", {} ms after the slot began", delay.as_millis());
             }

@@ -70,7 +70,11 @@ pub async fn run(args: Args) -> Outcome {
     let well = [
         machine::buffers(&config).tell("buffers"),
         machine::mtu(&config.cluster, now()).tell("mtu"),
-        machine::clock(clock_offsets_ms).tell("clock"),
+        match config.cluster.schedule().kind().is_clock() {
+            true => machine::clock(clock_offsets_ms).tell("clock"),
+            false => Finding::Good("slots follow consensus, so clocks need not agree".into())
+                .tell("clock"),
+        },
         machine::disk(&config).tell("disk"),
         peers.tell("peers"),
     ];

@@ -3,6 +3,7 @@
 mod abuse;
 mod access;
 mod blocks;
+mod consensus_slots;
 mod devnet;
 mod epochs;
 mod guides;

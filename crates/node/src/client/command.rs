@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kestrel_protocol::{Cluster, EpochSpec, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
+use crate::client::by_id::Search;
 use crate::client::byte_stream::ByteStream;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::Attempt;
@@ -41,6 +42,12 @@ pub(crate) enum Command {
         written: Replier<()>,
     },
     Fetch(BlockRef, Replier<()>),
+    OpenSlot(Slot, PublicKey, Replier<()>),
+    AllowSigningFrom(Slot, Replier<()>),
+    /// Looks a block up by its id, among those that the protocol remembers.
+    FindBlock(BlockId, Replier<Option<BlockRef>>),
+    /// Answered when the search has reached its goal, or has run out of time.
+    SearchForBlock(Search, Replier<Option<BlockRef>>),
     /// Answered when the epoch is on disk.
     AddEpoch(EpochSpec, Replier<()>),
     GetCluster(Replier<Arc<Cluster>>),

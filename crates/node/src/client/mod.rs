@@ -5,6 +5,7 @@
 //! a later event, it waits among the [`waiters`]. Events go out through the [`subscribers`]' queues.
 
 pub(crate) mod block;
+pub(crate) mod by_id;
 pub(crate) mod byte_stream;
 pub(crate) mod command;
 pub(crate) mod mailbox;

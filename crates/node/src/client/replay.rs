@@ -172,14 +172,14 @@ impl Replay {
     ) -> Self {
         let wanted = |timed: &&TimedEvent| slot_of(&timed.event).is_none_or(|slot| slot >= from);
         let recent: VecDeque<_> = recent.iter().filter(wanted).cloned().collect();
-        let clock = protocol.reporting_clock();
+        let schedule = protocol.reporting_schedule();
         let forks = Forks::of(protocol);
         // A wrong clock can put years between the running slot and the root, or the latest block.
         // So the slots are walked only as far as the root, or as the node takes shreds.
         let after_root = forks.root.map_or(Slot(0), |root| root.slot.next());
-        let end = clock.latest_live(now).map_or(Slot(0), Slot::next).max(after_root);
+        let end = schedule.latest_live(now).map_or(Slot(0), Slot::next).max(after_root);
         // An overdue slot counts as decided, even if its report is still on its way.
-        let undue = (clock.first_undue(now).max(after_root).0..end.0).map(Slot);
+        let undue = (schedule.first_undue(now).max(after_root).0..end.0).map(Slot);
         let snapshot = Snapshot {
             from,
             forks,
@@ -193,8 +193,7 @@ impl Replay {
         Self {
             reads,
             snapshot: Arc::new(snapshot),
-            // The earliest slot that may still have been running when `from` became the root.
-            first: clock.slot_at(clock.live(from).start).unwrap_or_default().min(from),
+            first: schedule.earliest_overlapping(from),
             end,
             unread: Slot(0)..Slot(u64::MAX),
             reading: None,

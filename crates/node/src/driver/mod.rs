@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::{Action, Event, Protocol, Time, ValidatorIndex};
 use kestrel_shred::Slot;
 
+use crate::client::by_id::BlockSearches;
 use crate::client::mailbox::Mailbox;
 use crate::client::subscribers::{Subscribers, TimedEvent};
 use crate::client::waiters::Waiters;
@@ -40,6 +41,7 @@ pub(crate) struct Driver {
     now: Time,
     subscribers: Subscribers,
     waiters: Waiters,
+    block_searches: BlockSearches,
     /// The statistics that the packet thread counts itself. [`Self::snapshot_stats`] adds the rest.
     stats: Stats,
     listener: Listener,
@@ -69,6 +71,7 @@ impl Driver {
             now: clock.now(),
             subscribers: Subscribers::default(),
             waiters: Waiters::default(),
+            block_searches: BlockSearches::default(),
             stats: Stats::default(),
             outbox,
             flood_filter,
@@ -220,6 +223,7 @@ impl Driver {
                 None => break,
             }
         }
+        self.block_searches.poll(&mut self.protocol, self.now);
         if self.protocol.has_disk_fault() {
             self.waiters.fail_for_disk();
         }
@@ -227,7 +231,7 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) {
         if let Event::Complete { info, .. } = event {
-            let slot_end = self.protocol.cluster().clock().end(info.block.slot);
+            let slot_end = self.protocol.cluster().schedule().end(info.block.slot);
             self.stats.completion_delay.record(self.now - slot_end);
         }
         log::event(&event);

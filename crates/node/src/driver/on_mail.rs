@@ -65,6 +65,15 @@ impl Driver {
                 self.protocol.fetch(now, block);
                 answer(reply, Ok(()));
             }
+            Command::OpenSlot(slot, leader, reply) => {
+                answer(reply, self.protocol.open_slot(now, slot, leader).map_err(Error::from));
+            }
+            Command::AllowSigningFrom(lowest, reply) => {
+                self.protocol.allow_signing_from(lowest);
+                answer(reply, Ok(()));
+            }
+            Command::FindBlock(id, reply) => answer(reply, Ok(self.protocol.find_block(id))),
+            Command::SearchForBlock(search, reply) => self.block_searches.add(now, search, reply),
             Command::AddEpoch(spec, reply) => {
                 let added = Awaited::EpochAdded(spec.first_slot);
                 match self.protocol.add_epoch(now, spec) {

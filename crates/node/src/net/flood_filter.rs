@@ -107,8 +107,10 @@ impl FloodFilter {
             self.needed_until = now + LINGER;
         }
         let needed = now < self.needed_until;
+        // The cluster also changes with each slot that the client opens, which the threads need not know.
+        let version = |cluster: &Cluster| (cluster.epochs().len(), cluster.clock().wall);
         self.threads
-            .take_if(|threads| !needed || !Arc::ptr_eq(&threads.cluster, protocol.cluster()));
+            .take_if(|threads| !needed || version(&threads.cluster) != version(protocol.cluster()));
         if needed && self.threads.is_none() {
             self.threads = self.start(now, protocol);
         }

@@ -1,5 +1,5 @@
 //! Reports a slot as missing if it is not *settled* (complete or invalid) by its deadline (T1).
-//! Reports go by the slot clock alone, so they also cover skipped slots, and a node that hears
+//! Reports go by the schedule alone, so they also cover skipped slots, and a node that hears
 //! nothing.
 //!
 //! A report cannot be taken back, so a step of the wall clock is not believed at once. A clock is
@@ -19,6 +19,7 @@ use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::io::storage::Recovered;
+use crate::schedule::Schedule;
 use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
 
 /// After a long pause, the overdue slots are reported this many at a time.
@@ -61,10 +62,10 @@ impl Deadlines {
     pub(crate) fn new(env: &Env, recovered: &Recovered) -> Self {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
-        let clock = env.clock();
+        let (clock, schedule) = (*env.cluster.clock(), env.schedule());
         // A root from the future shows that the clock is slow, and that its slots have been judged.
-        let future_root = recovered.root.filter(|root| env.now < clock.live(root.slot).start);
-        let next = future_root.map_or(clock.first_undue(env.now), |root| root.slot.next());
+        let future_root = recovered.root.filter(|root| schedule.is_premature(root.slot, env.now));
+        let next = future_root.map_or(schedule.first_undue(env.now), |root| root.slot.next());
         Self {
             clock,
             confirmed_until: Time(0),
@@ -90,14 +91,16 @@ impl Deadlines {
     pub(crate) fn pass_root(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, root: Slot) {
         // A step back cannot wait to be confirmed any longer, or the root would pass the slots
         // since the step while the reports are still far ahead of them.
-        if self.is_in_doubt() && env.clock().wall < self.clock.wall {
+        if self.is_in_doubt() && env.cluster.clock().wall < self.clock.wall {
             self.adopt_wall_clock(env, forks, UNCONFIRMED_LOOKBACK);
         }
-        let end = env.clock().slot_at(env.now).unwrap_or_default().min(root);
+        let end = env.schedule().running(env.now).unwrap_or_default().min(root);
         self.report_jumped(out, root);
         // Only a wrong clock leaves the reports further behind a root than this.
         let first = self.next.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
-        let skipped = (first..end.0).map(Slot).filter(|&slot| !self.is_settled(slot));
+        let skipped = (first..end.0)
+            .map(Slot)
+            .filter(|&slot| !self.is_settled(slot) && env.schedule().first_judged(slot) == slot);
         skipped.for_each(|slot| out.emit(Event::Missing(slot)));
         self.next = self.next.max(end);
     }
@@ -120,15 +123,15 @@ impl Deadlines {
         self.settled.contains(&slot)
     }
 
-    pub(crate) fn clock(&self) -> SlotClock {
-        self.clock
+    pub(crate) fn schedule(&self, env: &Env) -> Schedule {
+        env.schedule().with_clock(self.clock)
     }
 
     /// Notes a step of the wall clock. A small step, or one that undoes the last, is adopted at
     /// once.
     pub(crate) fn follow_clock(&mut self, env: &Env) {
-        if env.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
-            (self.clock, self.stepped_at) = (env.clock(), None);
+        if env.cluster.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
+            (self.clock, self.stepped_at) = (*env.cluster.clock(), None);
         } else {
             self.stepped_at = Some(env.now);
         }
@@ -138,7 +141,7 @@ impl Deadlines {
     /// may confirm the wall clock.
     pub(crate) fn note_broadcast(&mut self, env: &Env, forks: &Forks, slot: Slot) {
         let expected =
-            env.clock().start(slot) - CLOCK_TOLERANCE..env.clock().end(slot) + BLOCK_DELAY;
+            env.schedule().start(slot) - CLOCK_TOLERANCE..env.schedule().end(slot) + BLOCK_DELAY;
         if expected.contains(&env.now) {
             self.adopt_wall_clock(env, forks, CONFIRMED_LOOKBACK);
             self.confirmed_until = env.now + CONFIRMATION_LIFETIME;
@@ -148,7 +151,7 @@ impl Deadlines {
     /// Goes by the wall clock from now on, if that has stepped.
     fn adopt_wall_clock(&mut self, env: &Env, forks: &Forks, lookback: Duration) {
         let Some(stepped_at) = self.stepped_at.take() else { return };
-        let before = std::mem::replace(&mut self.clock, env.clock());
+        let before = std::mem::replace(&mut self.clock, *env.cluster.clock());
         if self.clock.wall < before.wall {
             // The slots that ended after the step are reported again, even if the fast clock had
             // them reported early.
@@ -176,12 +179,12 @@ impl Deadlines {
     }
 
     /// When the next slot is to be reported.
-    fn report_at(&self) -> Time {
-        if self.is_in_doubt() { Time::NEVER } else { self.clock.missing_at(self.next) }
+    fn report_at(&self, schedule: &Schedule) -> Time {
+        if self.is_in_doubt() { Time::NEVER } else { schedule.missing_at(self.next) }
     }
 
-    pub(crate) fn wake_at(&self) -> Time {
-        self.report_at().min(self.adopt_at())
+    pub(crate) fn wake_at(&self, env: &Env) -> Time {
+        self.report_at(&self.schedule(env)).min(self.adopt_at())
     }
 
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
@@ -189,8 +192,10 @@ impl Deadlines {
         if now >= self.adopt_at() {
             self.adopt_wall_clock(env, forks, UNCONFIRMED_LOOKBACK);
         }
+        let schedule = self.schedule(env);
         for _ in 0..REPORTS_PER_TICK {
-            if now < self.report_at() {
+            self.next = schedule.first_judged(self.next);
+            if now < self.report_at(&schedule) {
                 break;
             }
             if !self.is_settled(self.next) {
@@ -199,7 +204,7 @@ impl Deadlines {
             self.next = self.next.next();
         }
         self.settled.retain(|&slot| {
-            slot >= self.next || self.jumped.contains(&slot) || now < self.clock.live(slot).end
+            slot >= self.next || self.jumped.contains(&slot) || now < schedule.live(slot).end
         });
     }
 }

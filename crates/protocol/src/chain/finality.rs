@@ -42,7 +42,7 @@ impl Finality {
     /// is never overdue.
     pub(crate) fn lacks_root(&self, env: &Env, forks: &Forks) -> bool {
         let earliest = self.waiting.iter().find(|&&root| !forks.is_connected(Some(root)));
-        earliest.is_some_and(|root| env.now >= env.clock().missing_at(root.slot))
+        earliest.is_some_and(|root| env.now >= env.schedule().missing_at(root.slot))
             || self.premature.is_some_and(|slot| Some(slot) > forks.tip().map(|tip| tip.slot))
     }
 
@@ -70,7 +70,7 @@ impl Finality {
                 return Err(RootError::Backwards { root, asked });
             }
             Some(root) if root.slot == asked.slot => return Err(RootError::OffChain(asked)),
-            _ if env.now < env.clock().live(asked.slot).start => {
+            _ if env.schedule().is_premature(asked.slot, env.now) => {
                 self.premature = Some(asked.slot);
                 return Err(RootError::Future(asked.slot));
             }

@@ -3,7 +3,7 @@
 //! A block is *connected* if all its ancestors back to the root are held. It is a *loser* if the
 //! root has moved to a chain that does not include it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
@@ -12,6 +12,9 @@ use crate::io::storage::BlockInfo;
 /// How many losers are remembered after the root has passed their slots. A read or write that was
 /// under way may still name one, and it must not be mistaken for a rooted block.
 const REMEMBERED_LOSERS: usize = 1024;
+
+/// How many of the latest rooted blocks can be found by their ids.
+const REMEMBERED_ROOTS: usize = 4096;
 
 /// Where following a block's parents leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,12 +39,15 @@ pub(crate) struct Forks {
     blocks: BTreeMap<BlockRef, Entry>,
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
+    /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
+    rooted: VecDeque<BlockRef>,
 }
 
 impl Forks {
     pub(crate) fn new(root: Option<BlockRef>, blocks: &[BlockInfo]) -> Self {
         let entries = blocks.iter().map(|&info| (info.block, Entry { info, connected: false }));
-        let mut forks = Self { root, blocks: entries.collect(), losers: BTreeSet::new() };
+        let (losers, rooted) = (BTreeSet::new(), VecDeque::from_iter(root));
+        let mut forks = Self { root, blocks: entries.collect(), losers, rooted };
         forks.connect_from(Slot(0));
         forks
     }
@@ -92,6 +98,11 @@ impl Forks {
     /// Every block, and whether it is connected.
     pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (BlockInfo, bool)> {
         self.blocks.values().map(|entry| (entry.info, entry.connected))
+    }
+
+    /// The block with this id, if it is above the root or was lately rooted.
+    pub(crate) fn find(&self, id: BlockId) -> Option<BlockRef> {
+        self.rooted.iter().chain(self.blocks.keys()).copied().rfind(|block| block.id == id)
     }
 
     pub(crate) fn holds(&self, block: BlockRef) -> bool {
@@ -197,6 +208,8 @@ impl Forks {
             );
             self.root = Some(*block);
         }
+        self.rooted.extend(path);
+        self.rooted.drain(..self.rooted.len().saturating_sub(REMEMBERED_ROOTS));
         let Some(root) = self.root else { return Vec::new() };
         let mut pruned = Vec::new();
         self.blocks.retain(|&block, entry| {

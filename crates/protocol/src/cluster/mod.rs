@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
 use crate::cluster::settings::{BadSettings, Settings};
+use crate::schedule::{Schedule, ScheduleKind};
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::packet::KeyPrefix;
 
@@ -40,9 +41,14 @@ const REMOVED_VALIDATOR_GRACE: std::time::Duration = ms(60_000);
 pub struct ValidatorFile {
     /// Distinguishes this cluster from all others. Every signature covers it.
     pub cluster: ClusterId,
-    /// When slot 0 starts, in milliseconds since the Unix epoch.
+    /// What opens the slots: the wall clock, or each node's consensus engine.
+    #[serde(default, skip_serializing_if = "ScheduleKind::is_clock")]
+    pub schedule: ScheduleKind,
+    /// When slot 0 starts, in milliseconds since the Unix epoch. It is not used if slots follow
+    /// consensus.
     pub genesis_unix_ms: u64,
-    /// The length of a slot, in milliseconds.
+    /// The length of a slot, in milliseconds. If slots follow consensus, it is the time that the
+    /// largest block may take to send, and slots may be far shorter or longer.
     #[serde(default = "ValidatorFile::default_slot_ms")]
     pub slot_ms: u32,
     /// The largest block, up to [`MAX_BLOCK_BYTES`].
@@ -52,7 +58,7 @@ pub struct ValidatorFile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_slot: Option<Slot>,
     /// The leaders of the slots from 0 on, as a list that repeats. If it is empty, leaders are
-    /// drawn by stake.
+    /// drawn by stake; or, if slots follow consensus, they are not known until the client names them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leaders: Vec<PublicKey>,
     /// The protocol's settings, such as the fanout and the coding rule.
@@ -68,6 +74,7 @@ impl ValidatorFile {
     pub fn new(cluster: ClusterId, genesis_unix_ms: u64, validators: Vec<Validator>) -> Self {
         Self {
             cluster,
+            schedule: ScheduleKind::Clock,
             genesis_unix_ms,
             slot_ms: Self::default_slot_ms(),
             max_block_bytes: Self::default_max_block_bytes(),
@@ -119,11 +126,11 @@ pub enum BadCluster {
     TooManyWaiting,
 }
 
-/// A checked validator file with its epochs. It never changes, so it can be shared.
+/// A checked validator file with its epochs and its schedule. A shared copy never changes.
 #[derive(Clone, Debug)]
 pub struct Cluster {
     id: ClusterId,
-    clock: SlotClock,
+    schedule: Schedule,
     max_block_bytes: usize,
     settings: Settings,
     /// The epochs, in order. The first starts at slot 0.
@@ -133,8 +140,8 @@ pub struct Cluster {
     /// The key of everyone who is a member of any epoch, by validator index.
     keys: Vec<PublicKey>,
     indices: BTreeMap<PublicKey, ValidatorIndex>,
-    /// The wall time until which each validator's packets are accepted, by validator index.
-    heard_until: Vec<Time>,
+    /// By validator index: the first slot from which it is in no epoch, if it has left.
+    left_at: Vec<Option<Slot>>,
     /// The usable keys that start with each prefix, in order of joining. There is one, unless
     /// somebody has listed a key that is made to look like another.
     senders: FxHashMap<KeyPrefix, Vec<ValidatorIndex>>,
@@ -154,16 +161,17 @@ impl Cluster {
         if genesis.0 > Time::NEVER.0 / 2 {
             return Err(BadCluster::Genesis(file.genesis_unix_ms));
         }
+        let clock = SlotClock { genesis, slot_len: ms(file.slot_ms.into()), wall: WallOffset(0) };
         let empty = Self {
             id: file.cluster,
-            clock: SlotClock { genesis, slot_len: ms(file.slot_ms.into()), wall: WallOffset(0) },
+            schedule: Schedule::new(file.schedule, clock),
             max_block_bytes: file.max_block_bytes,
             settings: file.protocol,
             epochs: Vec::new(),
             lost: Vec::new(),
             keys: Vec::new(),
             indices: BTreeMap::new(),
-            heard_until: Vec::new(),
+            left_at: Vec::new(),
             senders: FxHashMap::default(),
         };
         let ValidatorFile { last_slot, validators, leaders, .. } = file;
@@ -191,9 +199,8 @@ impl Cluster {
             return Err(BadCluster::EpochTaken(spec.first_slot));
         }
         for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
-            let in_wall_time = SlotClock { wall: WallOffset(0), ..self.clock };
-            let grace_ends = in_wall_time.start(spec.first_slot) + REMOVED_VALIDATOR_GRACE;
-            next.heard_until.iter_mut().for_each(|until| *until = grace_ends.min(*until));
+            let first = spec.first_slot;
+            next.left_at.iter_mut().for_each(|at| *at = Some(at.map_or(first, |at| at.min(first))));
             spec.validators.iter().for_each(|validator| next.enrol(validator.key));
         }
         let epoch = Epoch::new(spec, |key| next.indices[key]);
@@ -216,18 +223,22 @@ impl Cluster {
 
     /// The same cluster, with its slots placed by a wall clock whose offset is `wall`.
     pub fn with_wall_offset(self, wall: WallOffset) -> Self {
-        Self { clock: SlotClock { wall, ..self.clock }, ..self }
+        Self { schedule: self.schedule.with_clock(SlotClock { wall, ..*self.clock() }), ..self }
+    }
+
+    pub(crate) fn schedule_mut(&mut self) -> &mut Schedule {
+        &mut self.schedule
     }
 
     fn enrol(&mut self, key: PublicKey) {
         let newcomer = ValidatorIndex(self.keys.len() as u32);
         let index = *self.indices.entry(key).or_insert(newcomer);
         if index != newcomer {
-            self.heard_until[index.get()] = Time::NEVER;
+            self.left_at[index.get()] = None;
             return;
         }
         self.keys.push(key);
-        self.heard_until.push(Time::NEVER);
+        self.left_at.push(None);
         if key.is_usable() {
             self.senders.entry((&key).into()).or_default().push(index);
         }
@@ -238,9 +249,14 @@ impl Cluster {
         self.id
     }
 
-    /// The slot clock.
+    /// The slot clock. It says when the slots are only if they do not follow consensus.
     pub fn clock(&self) -> &SlotClock {
-        &self.clock
+        self.schedule.clock()
+    }
+
+    /// When each slot is at the node that this copy came from.
+    pub fn schedule(&self) -> &Schedule {
+        &self.schedule
     }
 
     /// The size of the largest block that the cluster allows, in bytes.
@@ -267,20 +283,50 @@ impl Cluster {
 
     /// The epoch that governs the slot running at `now`.
     pub fn epoch_at(&self, now: Time) -> &Arc<Epoch> {
-        self.epoch(self.clock.slot_at(now).unwrap_or_default())
+        self.epoch(self.schedule.running(now).unwrap_or_default())
     }
 
-    /// The key that must have signed anything of `slot`; `None` if no known epoch governs the slot.
-    pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
+    /// Whether a known epoch governs `slot`.
+    pub(crate) fn governs(&self, slot: Slot) -> bool {
         let EpochSpec { first_slot, last_slot, .. } = *self.epoch(slot).spec();
-        let is_governed = last_slot.is_none_or(|last| slot <= last)
-            && !self.lost_epochs().any(|lost| (first_slot..=slot).contains(&lost));
-        is_governed.then(|| self.key(self.leader(slot)))
+        last_slot.is_none_or(|last| slot <= last)
+            && !self.lost_epochs().any(|lost| (first_slot..=slot).contains(&lost))
+    }
+
+    /// The key that must have signed anything of `slot`; `None` if no known epoch governs the slot,
+    /// or if the client has yet to name its leader.
+    pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
+        (self.governs(slot) && self.knows_leader(slot)).then(|| self.key(self.leader(slot)))
+    }
+
+    /// Whether the leader of `slot` follows from its epoch, or has been named by the client.
+    pub(crate) fn knows_leader(&self, slot: Slot) -> bool {
+        self.schedule.follows_wall_clock()
+            || self.listed_leader(slot).is_some()
+            || self.named_leader(slot).is_some()
+    }
+
+    /// The leader of `slot`, if its epoch has a list of leaders.
+    pub(crate) fn listed_leader(&self, slot: Slot) -> Option<&PublicKey> {
+        let epoch = self.epoch(slot);
+        (!epoch.spec().leaders.is_empty()).then(|| self.key(epoch.leader(self.id, slot)))
+    }
+
+    /// The leader that the client named, unless an epoch that came later contradicts that.
+    fn named_leader(&self, slot: Slot) -> Option<ValidatorIndex> {
+        let named = self.schedule.named_leader(slot)?;
+        self.staked_index(slot, named).filter(|_| self.listed_leader(slot).is_none())
+    }
+
+    /// The index of the validator with `key`, if it has stake in the epoch of `slot`.
+    pub(crate) fn staked_index(&self, slot: Slot, key: &PublicKey) -> Option<ValidatorIndex> {
+        let member = self.epoch(slot).member(self.index_of(key)?)?;
+        (member.stake > 0).then_some(member.index)
     }
 
     /// The leader of `slot`, if the slot has a [`signer`](Self::signer).
     pub fn leader(&self, slot: Slot) -> ValidatorIndex {
-        self.epoch(slot).leader(self.id, slot)
+        self.named_leader(slot).unwrap_or_else(|| self.epoch(slot).leader(self.id, slot))
     }
 
     /// The keys of everyone who is or was a member, or will be, by validator index.
@@ -312,7 +358,8 @@ impl Cluster {
     /// Whether packets from `validator` are accepted: it is a member, will be one, or has only just
     /// left.
     pub(crate) fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
-        self.clock.wall.to_wall(now) < self.heard_until[validator.get()]
+        let left_at = self.left_at[validator.get()];
+        left_at.is_none_or(|slot| now < self.schedule.start(slot) + REMOVED_VALIDATOR_GRACE)
     }
 }
 

@@ -123,7 +123,7 @@ impl Equivocations {
         half: Shred,
     ) -> Result<(), DropReason> {
         let slot = half.signed_header().slot;
-        if env.now < env.clock().live(slot).start {
+        if env.now < env.schedule().live(slot).start {
             return Err(DropReason::Early);
         }
         if self.has(slot) {
@@ -155,7 +155,7 @@ impl Equivocations {
         if self.has(proof.slot()) {
             return Ok(());
         }
-        let is_old = env.now >= env.clock().live(proof.slot()).end + OLD_AFTER;
+        let is_old = env.now >= env.schedule().live(proof.slot()).end + OLD_AFTER;
         let leader = env.cluster.leader(proof.slot());
         if is_old && !self.has_room_for_old_proof(env.now, leader) {
             return Err(DropReason::OverBudget);

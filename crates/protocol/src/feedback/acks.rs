@@ -49,8 +49,12 @@ impl Acknowledger {
     pub(crate) fn set_rebuilt(&mut self, env: &Env, assembly: &Assembly, slot: Slot) {
         // A leader rebuilds a set of its own if it has lost that set, and has nobody to tell.
         let is_own = env.me == Some(env.cluster.leader(slot));
-        let is_late = env.now >= env.clock().end(slot) + LONGEST_DELAY;
-        if !env.cluster.settings().acknowledge || is_own || is_late {
+        let is_late = env.now >= env.schedule().end(slot) + LONGEST_DELAY;
+        if !env.cluster.settings().acknowledge
+            || is_own
+            || is_late
+            || !env.cluster.knows_leader(slot)
+        {
             return;
         }
         let due = env.now + partial_ack_period(env);
@@ -101,5 +105,5 @@ fn lacking_ancestor(assembly: &Assembly, forks: &Forks, slot: Slot) -> Option<u8
 
 /// The time between two acknowledgements of a block that is still arriving.
 pub(crate) fn partial_ack_period(env: &Env) -> Duration {
-    env.clock().slot_len / PARTIAL_ACKS_PER_SLOT
+    env.cluster.clock().slot_len / PARTIAL_ACKS_PER_SLOT
 }

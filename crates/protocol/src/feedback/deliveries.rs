@@ -115,13 +115,13 @@ pub(crate) struct Deliveries {
 impl Deliveries {
     /// Notes that a set of `slot` has been seen.
     pub(crate) fn set_seen(&mut self, env: &Env, slot: Slot) {
-        if env.now < env.clock().end(slot) + SCORING_DELAY {
+        if env.now < env.schedule().end(slot) + SCORING_DELAY {
             self.unscored.insert(slot);
         }
     }
 
     pub(crate) fn wake_at(&self, env: &Env) -> Time {
-        self.unscored.first().map_or(Time::NEVER, |&slot| env.clock().end(slot) + SCORING_DELAY)
+        self.unscored.first().map_or(Time::NEVER, |&slot| env.schedule().end(slot) + SCORING_DELAY)
     }
 
     pub(crate) fn tick(

@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 
 use kestrel_shred::{
-    BlockRef, CodedSet, Header, Place, SetId, Shred, SignedHeader, Slot, Unhashed, VerifiedHeader,
-    VerifiedShred,
+    BlockId, BlockRef, CodedSet, Header, Place, SetId, Shred, SignedHeader, Slot, Unhashed,
+    VerifiedHeader, VerifiedShred,
 };
 
 use crate::ingest::partial_set::{InsertOutcome, PartialSet};
@@ -154,7 +154,7 @@ impl SlotState {
         } else {
             // Shreds that nobody asked for keep a slot in memory only while it is live. Otherwise a
             // trickle of them would keep it here for hours.
-            self.touched = env.now.min(env.clock().live(place.slot).end).max(self.touched);
+            self.touched = env.now.min(env.schedule().live(place.slot).end).max(self.touched);
             self.fed_by_tree = env.now;
         }
     }
@@ -267,6 +267,12 @@ impl Assembly {
             Some(number) => self.slots.get(&slot)?.get(number, id),
             None => self.sets(slot).rfind(|set| set.header.id() == id),
         }
+    }
+
+    /// The block with this id, if its last set is the latest known of its slot.
+    pub(crate) fn find_block(&self, id: BlockId) -> Option<BlockRef> {
+        let ends = self.slots.values().rev().filter_map(|state| state.places.last()).flatten();
+        ends.filter_map(|set| set.header.block()).find(|block| block.id == id)
     }
 
     /// The checked shreds of a set that is known and not yet rebuilt.
@@ -463,14 +469,14 @@ impl Assembly {
         refetching: impl Fn(Slot) -> bool,
         lacks: impl Fn(BlockRef) -> bool,
     ) {
-        let (now, clock) = (env.now, env.clock());
+        let (now, schedule) = (env.now, env.schedule());
         let over = |&slot: &Slot, state: &mut SlotState| {
             let finished = || {
                 state.sets().all(|set| set.claimed) && now > state.touched + FINISHED_SLOT_TIMEOUT
             };
             let is_writing = |set: &SetState| set.claimed && set.header.block().is_some_and(&lacks);
             let is_over =
-                now > clock.live(slot).end && !refetching(slot) && !state.sets().any(is_writing);
+                now > schedule.live(slot).end && !refetching(slot) && !state.sets().any(is_writing);
             is_over && (now > state.touched + UNFINISHED_BLOCK_TIMEOUT || finished())
         };
         for (slot, state) in self.slots.extract_if(.., over) {

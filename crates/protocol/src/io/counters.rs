@@ -15,6 +15,8 @@ pub enum Counter {
     PacketShredNew,
     /// A bare shred came before its set's header or its relay map, and waits for it.
     PacketShredParked,
+    /// A shred or a relay map came before the client opened its slot, and waits for that.
+    PacketUnopened,
     /// A shred came in answer to a request, and was needed.
     PacketShredRepaired,
     /// A shred was already held, or its set already rebuilt.
@@ -69,6 +71,8 @@ pub enum Counter {
     RelaysSuspected,
     /// Shreds that had to wait for their relay map before they could be relayed.
     UnknownMapShreds,
+    /// Packets that waited for the client to open their slots, and were dropped to make room.
+    UnopenedPacketsDropped,
     /// Leaders' signatures checked.
     SignatureChecks,
     /// Sets rebuilt.

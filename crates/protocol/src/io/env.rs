@@ -13,7 +13,9 @@ use crate::io::compute::Compute;
 use crate::io::outcome::DropReason;
 use crate::io::succession::Succession;
 use crate::rate_limiter::Rate;
-use crate::time::{SlotClock, Time, WallOffset, ms};
+use crate::schedule::Schedule;
+use crate::schedule::openings::Openings;
+use crate::time::{Time, WallOffset, ms};
 
 /// The speed assumed of a link that is declared unlimited.
 const UNLIMITED_LINK_RATE: Rate = Rate::mbit(10_000);
@@ -54,7 +56,7 @@ impl Env {
         let mut env = Self {
             now,
             started: now,
-            idle_at: now.max(cluster.clock().start(Slot(0))) + FIRST_BLOCK_TIMEOUT,
+            idle_at: now.max(cluster.schedule().genesis()) + FIRST_BLOCK_TIMEOUT,
             me: cluster.index_of(&public_key),
             cluster,
             succession: Succession::default(),
@@ -66,13 +68,33 @@ impl Env {
         env
     }
 
-    pub(crate) fn clock(&self) -> SlotClock {
-        *self.cluster.clock()
+    pub(crate) fn schedule(&self) -> &Schedule {
+        self.cluster.schedule()
+    }
+
+    /// Changes the table of openings; `None` if the wall clock opens the slots.
+    pub(crate) fn change_openings<T>(
+        &mut self,
+        edit: impl FnOnce(&mut Openings) -> T,
+    ) -> Option<T> {
+        if self.schedule().follows_wall_clock() {
+            return None;
+        }
+        Arc::make_mut(&mut self.cluster).schedule_mut().openings_mut().map(edit)
+    }
+
+    /// Whether the packets of `slot` cannot be used now, but may be once the client opens it.
+    pub(crate) fn awaits_opening(&self, slot: Slot) -> bool {
+        if self.schedule().follows_wall_clock() {
+            return false;
+        }
+        let live = self.schedule().live(slot);
+        self.now < live.end && (self.now < live.start || self.signer(slot).is_err())
     }
 
     /// What the wall clock shows.
     pub(crate) fn wall_time(&self) -> Time {
-        self.clock().wall.to_wall(self.now)
+        self.cluster.clock().wall.to_wall(self.now)
     }
 
     /// The key that must have signed anything of `slot`. Nothing is accepted for a slot that no
@@ -96,15 +118,15 @@ impl Env {
     /// Switches to the same cluster with more epochs.
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.me = cluster.index_of(&self.public_key);
-        // The wall clock may have stepped since `cluster` was made.
-        let wall = self.clock().wall;
+        // The wall clock may have stepped since `cluster` was made, or slots may have been opened.
+        let schedule = self.schedule().clone();
         self.cluster = cluster;
-        self.set_wall_offset(wall);
+        *Arc::make_mut(&mut self.cluster).schedule_mut() = schedule;
     }
 
     /// Places the slots by a wall clock that stands at `wall`.
     pub(crate) fn set_wall_offset(&mut self, wall: WallOffset) {
-        if wall != self.clock().wall {
+        if wall != self.cluster.clock().wall {
             self.cluster = Arc::new(Cluster::clone(&self.cluster).with_wall_offset(wall));
         }
     }

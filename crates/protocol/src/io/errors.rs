@@ -34,6 +34,16 @@ pub enum PublishError {
     AlreadySigned(Slot),
     #[error("slot {0} began before this process did, so an earlier one may have signed it")]
     BeforeStart(Slot),
+    #[error("slot {0} has not been opened, so its leader is not known")]
+    Unopened(Slot),
+    #[error(
+        "the disk has no record of what this validator signed; give the lowest slot that it may sign"
+    )]
+    NoSigningFloor,
+    #[error(
+        "slot {slot} may have been signed already; the lowest that is safe to sign is {lowest}"
+    )]
+    BelowSigningFloor { slot: Slot, lowest: Slot },
     #[error("the parent must be of an earlier slot, and not below the root")]
     BadParent,
     #[error("the block is larger than the cluster's limit of {0} bytes")]
@@ -42,6 +52,23 @@ pub enum PublishError {
     NotOpen(Slot),
     #[error("the slot could not be recorded on disk, so it is not safe to sign")]
     DiskFault,
+}
+
+/// Why a slot is not opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
+pub enum OpenError {
+    #[error(
+        "this cluster's slots follow the clock; its validator file does not say `schedule = \"consensus\"`"
+    )]
+    FixedClock,
+    #[error("no epoch that this node has been given governs slot {0}")]
+    NoEpoch(Slot),
+    #[error("{leader} has no stake in the epoch of slot {slot}")]
+    NotValidator { slot: Slot, leader: PublicKey },
+    #[error("slot {slot} already has another leader, {leader}")]
+    OtherLeader { slot: Slot, leader: PublicKey },
 }
 
 /// How far a new root has got.

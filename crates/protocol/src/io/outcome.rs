@@ -8,6 +8,7 @@ use crate::io::counters::Counter;
 pub(crate) enum Accepted {
     ShredNew,
     ShredParked,
+    Unopened,
     ShredRepaired,
     Evidence,
     Message,
@@ -19,6 +20,7 @@ impl From<Accepted> for Counter {
             Accepted::ShredNew => Self::PacketShredNew,
             Accepted::ShredParked => Self::PacketShredParked,
             Accepted::ShredRepaired => Self::PacketShredRepaired,
+            Accepted::Unopened => Self::PacketUnopened,
             Accepted::Evidence => Self::PacketEvidence,
             Accepted::Message => Self::PacketMessage,
         }

@@ -142,7 +142,7 @@ impl Outputs {
     pub(crate) fn note_first_wave(&mut self, env: &Env, trees: &WaveTrees) {
         // A slot that is not live may be from the future of a wrong clock.
         let stays = |latest: &FirstWaveSummary| {
-            latest.slot >= trees.slot() && env.clock().live(latest.slot).contains(&env.now)
+            latest.slot >= trees.slot() && env.schedule().live(latest.slot).contains(&env.now)
         };
         if !self.latest_first_wave.as_ref().is_some_and(stays) {
             self.latest_first_wave = Some(FirstWaveSummary::new(&env.cluster, trees, env.me));

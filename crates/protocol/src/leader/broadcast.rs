@@ -54,26 +54,40 @@ pub(super) struct Broadcast {
 
 impl Broadcast {
     /// Plans the first wave of `slot`, and queues the announcement of its relay map.
-    pub(super) fn new(env: &Env, out: &mut Outputs, slot: Slot, shared: &mut Shared) -> Self {
+    /// `block_bytes` is the length that the block is expected to have, if it has been begun.
+    pub(super) fn new(
+        env: &Env,
+        out: &mut Outputs,
+        slot: Slot,
+        block_bytes: Option<usize>,
+        shared: &mut Shared,
+    ) -> Self {
         // Validators keep the first map that they get under an id. A process that started this late
         // may have had a predecessor that announced one, so it uses the default map.
         let is_too_young =
-            env.started + Announcement::lead_time(env, slot) >= env.clock().start(slot);
-        let (plan, id, announcement) = if is_too_young || !env.cluster.settings().relay_maps {
-            (FirstWavePlan::without_measurements(env, slot), RelayMapId::DEFAULT, None)
-        } else {
-            let plan =
-                routing::plan_first_wave(env, slot, shared.probes, shared.recent_block_bytes);
-            plan.count(out);
-            let parts = plan.map.sign(env.cluster.id(), shared.key, slot, RelayMapId::FIRST_WAVE);
-            shared.maps.insert_own(&parts);
-            let members = env.cluster.epoch(slot).members().iter().zip(&plan.map.members);
-            let recipients =
-                members.filter(|(it, role)| role.zone().is_some() && Some(it.index) != env.me);
-            let announcement =
-                Announcement::new(out, parts, recipients.map(|(it, _)| it.index).collect());
-            (plan, RelayMapId::FIRST_WAVE, Some(announcement))
-        };
+            env.started + Announcement::lead_time(env, slot) >= env.schedule().start(slot);
+        // Without notice of the slot, the announcement holds up the block. It must then cost the link
+        // less than the block does, and rest on fresh measurements (S6).
+        let is_worthwhile = env.schedule().follows_wall_clock()
+            || (shared.probes.loss(env.now).is_some()
+                && block_bytes >= Some(Announcement::expected_bytes(env, slot)));
+        let (plan, id, announcement) =
+            if is_too_young || !is_worthwhile || !env.cluster.settings().relay_maps {
+                (FirstWavePlan::without_measurements(env, slot), RelayMapId::DEFAULT, None)
+            } else {
+                let plan =
+                    routing::plan_first_wave(env, slot, shared.probes, shared.recent_block_bytes);
+                plan.count(out);
+                let parts =
+                    plan.map.sign(env.cluster.id(), shared.key, slot, RelayMapId::FIRST_WAVE);
+                shared.maps.insert_own(&parts);
+                let members = env.cluster.epoch(slot).members().iter().zip(&plan.map.members);
+                let recipients =
+                    members.filter(|(it, role)| role.zone().is_some() && Some(it.index) != env.me);
+                let announcement =
+                    Announcement::new(out, parts, recipients.map(|(it, _)| it.index).collect());
+                (plan, RelayMapId::FIRST_WAVE, Some(announcement))
+            };
         let stage = Stage::FirstWave(FirstWave::new(env, slot, id, &plan, announcement));
         Self { slot, stage, demoted: plan.demoted, acks: Acks::default() }
     }

@@ -3,6 +3,7 @@
 //! An honest leader must never sign a slot twice (L1). So a slot is recorded on disk before anything
 //! is signed, is never signed before it starts, and is never signed if it began before this process
 //! did. The last two hold even on an empty disk, unless the clock is stepped back across a restart.
+//! If slots follow consensus, the client's word takes their place (S3).
 //!
 //! | module | its part |
 //! | --- | --- |
@@ -95,14 +96,14 @@ impl Leader {
         slot: Slot,
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
-        let clock = env.clock();
+        let schedule = env.schedule();
         if self.publications.contains_key(&slot) {
             return Err(PublishError::AlreadySigned(slot));
-        } else if env.now < clock.live(slot).start {
+        } else if env.now < schedule.live(slot).start {
             return Err(PublishError::TooEarly(slot));
-        } else if env.now > clock.end(slot) + BEGIN_BY {
+        } else if env.now > schedule.end(slot) + BEGIN_BY {
             return Err(PublishError::TooLate(slot));
-        } else if clock.start(slot) <= env.started {
+        } else if schedule.follows_wall_clock() && schedule.start(slot) <= env.started {
             return Err(PublishError::BeforeStart(slot));
         }
         self.liveness.watch(env, slot);
@@ -219,10 +220,16 @@ impl Leader {
     /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
     /// clock, and must not be signed when that slot really comes.
     pub(crate) fn follow_clock(&mut self, env: &Env, out: &mut Outputs) {
-        let is_premature = |slot| env.now < env.clock().live(slot).start;
+        let is_premature = |slot| env.now < env.schedule().live(slot).start;
         self.drop_slots(out, is_premature, PublishError::TooEarly);
         self.send_at = env.now;
         self.liveness.follow_clock(env);
+    }
+
+    /// The client has opened `slot`, which may be one that this node has begun or is to lead.
+    pub(crate) fn follow_opening(&mut self, env: &Env, slot: Slot) {
+        self.send_at = env.now;
+        self.liveness.follow_opening(env, slot);
     }
 
     fn drop_slots(
@@ -247,13 +254,13 @@ impl Leader {
         maps: &mut RelayMaps,
         forks: &Forks,
     ) -> Vec<Arc<CodedSet>> {
-        let (now, clock) = (env.now, env.clock());
+        let (now, schedule) = (env.now, env.schedule());
         if now >= self.liveness.wake_at() {
             self.liveness.tick(env, out);
         }
-        self.drop_slots(out, |slot| now >= clock.end(slot) + SEND_BY, PublishError::TooLate);
+        self.drop_slots(out, |slot| now >= schedule.end(slot) + SEND_BY, PublishError::TooLate);
         let open = self.publications.iter().filter(|(_, it)| it.feed != Feed::Over);
-        let coming = self.liveness.watched().filter(|&slot| now < clock.start(slot));
+        let coming = self.liveness.watched().filter(|&slot| now < schedule.start(slot));
         let mut slots = Vec::from_iter(
             open.map(|(&slot, _)| slot).chain(coming).chain(self.broadcasts.keys().copied()),
         );
@@ -277,19 +284,28 @@ impl Leader {
         let mut signed = Vec::new();
         self.send_at = Time::NEVER;
         for slot in slots {
-            let start = clock.start(slot);
+            let start = schedule.start(slot);
             let plan_at = start - Announcement::lead_time(env, slot);
-            let go_on = if now < plan_at && !self.broadcasts.contains_key(&slot) {
+            // A slot that consensus opens cannot be planned ahead, so its plan waits for the block's
+            // first bytes, which show how much a relay map may cost.
+            let begun = self.publications.get(&slot).filter(|it| it.is_ready_to_sign(env));
+            let (is_planned, block_bytes) = (
+                self.broadcasts.contains_key(&slot),
+                begun.map(|it| it.expected_len(recent_block_bytes)),
+            );
+            let go_on = if now < plan_at && !is_planned {
                 Some(plan_at)
+            } else if !is_planned && block_bytes.is_none() && !schedule.follows_wall_clock() {
+                None
             } else {
                 let broadcast = self.broadcasts.entry(slot);
-                let broadcast =
-                    broadcast.or_insert_with(|| Broadcast::new(env, out, slot, &mut shared));
+                let broadcast = broadcast
+                    .or_insert_with(|| Broadcast::new(env, out, slot, block_bytes, &mut shared));
                 let publication =
                     self.publications.get_mut(&slot).filter(|it| it.is_recorded && now >= start);
                 broadcast.tick(env, out, &mut shared, publication, &mut signed)
             };
-            let otherwise = if now < start { start } else { clock.end(slot) + SEND_BY };
+            let otherwise = if now < start { start } else { schedule.end(slot) + SEND_BY };
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }
         signed

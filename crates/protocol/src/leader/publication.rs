@@ -49,6 +49,16 @@ impl Publication {
         self.len > self.unsigned.len() || matches!(self.feed, Feed::Signed(_) | Feed::Over)
     }
 
+    /// Whether the slot is recorded on disk, and there are the bytes for a set.
+    pub(super) fn is_ready_to_sign(&self, env: &Env) -> bool {
+        self.is_recorded && (self.feed == Feed::Closed || self.waiting_sets(env) > 0)
+    }
+
+    /// The block's length, or a guess from that of the `recent` blocks while it is still growing.
+    pub(super) fn expected_len(&self, recent: usize) -> usize {
+        if self.feed == Feed::Open { self.len.max(recent) } else { self.len }
+    }
+
     /// Signs nothing more. Returns whether the client is still waiting to hear of the block.
     pub(super) fn give_up(&mut self) -> bool {
         self.unsigned = BytesMut::new();

@@ -3,11 +3,14 @@
 //!
 //! This file has the client's calls. [`on_packet`] follows a packet, [`on_write`] the result of a
 //! write, [`on_epoch`] a new validator set, and [`on_clock`] a step of the wall clock. [`timers`]
-//! lists what happens as time passes.
+//! lists what happens as time passes. [`on_opening`] has the calls by which consensus opens slots,
+//! and [`on_block_id`] those that name a block by its id alone.
 
+mod on_block_id;
 mod on_clock;
 mod on_epoch;
 mod on_message;
+mod on_opening;
 mod on_packet;
 mod on_write;
 mod timers;
@@ -31,6 +34,7 @@ use crate::feedback::deliveries::Deliveries;
 use crate::feedback::landmarks::Landmarks;
 use crate::ingest::assembly::Assembly;
 use crate::ingest::parked::Parked;
+use crate::ingest::unopened::Unopened;
 use crate::ingest::vetting::Vetting;
 use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
@@ -76,11 +80,14 @@ pub struct Protocol {
     leader: Leader,
     /// The slots that this process has signed, and those that an earlier one may have.
     led: LedSlots,
+    /// The lowest slot that the client has said this node may sign.
+    signing_floor: Option<Slot>,
     /// The slot clock as it stood when this process started.
     clock_at_start: SlotClock,
     relay_maps: RelayMaps,
     relay: Relay,
     parked: Parked,
+    unopened: Unopened,
     vetting: Vetting,
     assembly: Assembly,
     acks: Acknowledger,
@@ -121,15 +128,19 @@ impl Protocol {
         let mut env = Env::new(now, cluster, key.public(), compute);
         let root = recovered.root.map(|root| root.slot);
         env.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
+        let latest_stored = recovered.blocks.iter().map(|info| info.block.slot).max();
+        env.change_openings(|openings| openings.resume(root, latest_stored));
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
             server: Server::new(&key),
             leader: Leader::new(&env, &mut out, key),
             led: recovered.led.clone(),
-            clock_at_start: env.clock(),
+            signing_floor: None,
+            clock_at_start: *env.cluster.clock(),
             relay_maps: RelayMaps::default(),
             relay: Relay::default(),
             parked: Parked::default(),
+            unopened: Unopened::default(),
             vetting: Vetting::default(),
             acks: Acknowledger::default(),
             landmarks: Landmarks::default(),
@@ -160,7 +171,7 @@ impl Protocol {
     }
 
     fn update_readiness(&mut self) {
-        let tip = self.forks.tip_up_to(self.env.clock().latest_live(self.env.now));
+        let tip = self.forks.tip_up_to(self.env.schedule().latest_live(self.env.now));
         let tip = tip.map(|block| block.slot);
         let lacks_root = self.finality.lacks_root(&self.env, &self.forks);
         let silences = self.status_poller.silences(self.env.now);
@@ -187,6 +198,9 @@ impl Protocol {
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
         self.env.now = now;
+        if !self.env.cluster.knows_leader(slot) {
+            return Err(PublishError::Unopened(slot));
+        }
         let leader = self.env.signer(slot).or(Err(PublishError::NoEpoch(slot)))?;
         let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
         if leader != self.env.public_key {
@@ -203,6 +217,8 @@ impl Protocol {
         } else if self.may_precede_start(slot) {
             Err(PublishError::BeforeStart(slot))
         } else {
+            self.check_signing_floor(slot)?;
+            self.note_block_begun(slot, true);
             self.leader
                 .begin(&self.env, &mut self.out, slot, parent)
                 .map(|()| self.env.expect_blocks())
@@ -235,6 +251,10 @@ impl Protocol {
     pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
         self.env.now = now;
         let status = self.finality.set_root(&self.env, &mut self.out, &self.forks, block);
+        if status.is_ok() {
+            // Consensus has evidently reached the root's slot, whether or not it has opened it.
+            self.advance_to(block.slot);
+        }
         if status == Ok(RootStatus::Fetching) {
             self.fetch(now, block);
         }

@@ -9,7 +9,8 @@ use std::time::Duration;
 use kestrel_shred::Slot;
 
 use crate::protocol::Protocol;
-use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, WallOffset, ms};
+use crate::schedule::Schedule;
+use crate::time::{CLOCK_TOLERANCE, Time, WallOffset, ms};
 
 /// After the clock is set back by up to this much, a node waits out the slots that come round again
 /// from before its start. A longer wait would idle a node that had merely booted on a fast clock.
@@ -17,10 +18,10 @@ const LONGEST_WAIT: Duration = ms(4000);
 
 impl Protocol {
     /// Tells the protocol how far the wall clock is ahead of monotonic time. Repeating the last
-    /// value is cheap.
+    /// value is cheap. It is ignored if slots follow consensus.
     pub fn set_wall_offset(&mut self, now: Time, wall: WallOffset) {
-        let before = self.env.clock().wall;
-        if wall == before {
+        let before = self.env.cluster.clock().wall;
+        if wall == before || !self.env.schedule().follows_wall_clock() {
             return;
         }
         self.env.now = now;
@@ -41,16 +42,16 @@ impl Protocol {
     /// The clock may instead have been fast at the start. So after a large step the slot is barred
     /// only if the chain shows that the cluster has really reached it.
     pub(super) fn may_precede_start(&self, slot: Slot) -> bool {
-        let (started, clock) = (self.env.started, self.env.clock());
+        let (started, clock) = (self.env.started, self.env.cluster.clock());
         let has_come_round =
             (self.clock_at_start.start(slot)..clock.start(slot)).contains(&started);
         let is_step_small = clock.wall.distance(self.clock_at_start.wall) <= LONGEST_WAIT;
         has_come_round && (is_step_small || self.forks.tip().is_some_and(|tip| tip.slot >= slot))
     }
 
-    /// The slot clock by which slots are reported missing. After a step it differs from the
+    /// The schedule by which slots are reported missing. After a step it differs from the
     /// cluster's for a while, until the node has reason to believe the new wall clock.
-    pub fn reporting_clock(&self) -> SlotClock {
-        self.deadlines.clock()
+    pub fn reporting_schedule(&self) -> Schedule {
+        self.deadlines.schedule(&self.env)
     }
 }

@@ -49,7 +49,7 @@ impl Protocol {
     }
 
     fn end_readiness_if_late(&mut self, first: Slot) {
-        if self.env.now >= self.env.clock().start(first) {
+        if self.env.now >= self.env.schedule().start(first) {
             self.readiness.note_late_epoch(&mut self.out);
         }
     }
@@ -115,6 +115,7 @@ impl Protocol {
             self.repair.schedule_round(self.env.now);
             // A survey that was made while the epoch waited for the disk asked the old validators.
             self.end_readiness_if_late(first);
+            self.handle_unopened();
         }
         self.out.emit(Event::EpochAdded(first));
         self.write_next_epoch();

@@ -29,7 +29,7 @@ impl Protocol {
     ) -> Result<(), DropReason> {
         let (env, out) = (&self.env, &mut self.out);
         let message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
-        match freshness::from_wire(message, env.clock().wall) {
+        match freshness::from_wire(message, env.cluster.clock().wall) {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from, nonce)?;
                 let answer = Message::Alive(nonce, challenge, report_for.map(|it| self.report(it)));
@@ -85,8 +85,8 @@ impl Protocol {
         tip: Option<BlockRef>,
         is_ready: bool,
     ) -> Result<(), DropReason> {
-        let (now, clock) = (self.env.now, self.env.clock());
-        let own = self.forks.tip_up_to(clock.latest_live(now));
+        let (now, schedule) = (self.env.now, self.env.schedule().clone());
+        let own = self.forks.tip_up_to(schedule.latest_live(now));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
         let has_lost = tip.is_some_and(|tip| self.forks.trace(tip) == Trace::Lost);
@@ -111,7 +111,9 @@ impl Protocol {
             self.server.show_rival(&mut self.out, from, tip);
         }
         let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
-        if let Some(tip) = tip.filter(|tip| ahead(tip) && now >= clock.live(tip.slot).start) {
+        let can_check =
+            |slot| now >= schedule.live(slot).start && self.env.cluster.knows_leader(slot);
+        if let Some(tip) = tip.filter(|tip| ahead(tip) && can_check(tip.slot)) {
             self.repair.want_chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
             self.repair.schedule_round(now);
         }

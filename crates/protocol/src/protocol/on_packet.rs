@@ -19,6 +19,7 @@ use crate::protocol::Protocol;
 use crate::relay::UnknownMap;
 use crate::repair::wants::Reason;
 use crate::time::Time;
+use crate::wire::message::Message;
 use crate::wire::packet::{Batch, Body, Packet, Route, UnhashedBarePacket, UnhashedPacket};
 
 type Outcome = Result<Accepted, DropReason>;
@@ -62,6 +63,10 @@ impl Protocol {
     /// has come, its relay map has come, or its set has failed and it must be vetted.
     fn finish_packet(&mut self, outcome: Outcome) {
         self.out.count(outcome.map_or_else(Counter::from, Counter::from));
+        self.handle_packets_again();
+    }
+
+    pub(super) fn handle_packets_again(&mut self) {
         while let Some(packet) = self.to_handle_again.pop_front() {
             _ = self.handle_packet(packet);
         }
@@ -73,6 +78,9 @@ impl Protocol {
         }
         let from = self.out.authenticator().open(&self.env.cluster, self.env.now, &packet);
         let from = from.ok_or(DropReason::Unauthenticated)?;
+        if broadcast_slot(&packet.body).is_some_and(|it| self.keep_if_unopened(from, it, &packet)) {
+            return Ok(Accepted::Unopened);
+        }
         match &packet.body {
             Body::Message(bytes) => self.handle_message(from, bytes).map(|()| Accepted::Message),
             Body::Shred(Route::Evidence, half) => {
@@ -126,7 +134,7 @@ impl Protocol {
         packet: &Packet,
     ) -> Outcome {
         let (env, place) = (&self.env, bare.shred.place);
-        let live = env.clock().live(place.slot);
+        let live = env.schedule().live(place.slot);
         let awaited = if env.now < live.start {
             return Err(DropReason::Early);
         } else if env.now >= live.end {
@@ -203,6 +211,9 @@ impl Protocol {
         let Body::Shred(_, shred) = &packet.body else { return };
         let header = shred.signed_header();
         let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
+        if !self.env.cluster.knows_leader(slot) {
+            return;
+        }
         match self.relay.owes(
             &self.env,
             &mut self.relay_maps,
@@ -278,7 +289,7 @@ impl Protocol {
     ) -> Result<VerifiedShred, DropReason> {
         let header = *shred.signed_header();
         let (slot, cluster) = (header.slot, &self.env.cluster);
-        let live = cluster.clock().live(slot);
+        let live = cluster.schedule().live(slot);
         if self.env.now < live.start {
             return Err(DropReason::Early);
         }
@@ -297,7 +308,14 @@ impl Protocol {
         } else if self.env.now >= live.end || !under_way {
             return Err(DropReason::ShredLate);
         }
-        let verified = self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
+        let verified = match self.repair.named_by_consensus(&header) {
+            // Nobody has told this node who led the slot, so the id stands in for the signature (S4).
+            Some(verified) if !self.env.cluster.knows_leader(slot) => verified,
+            _ => self.signatures.verify_header(&self.env, &mut self.out, from, &header)?,
+        };
+        if !route.is_repair() {
+            self.note_block_begun(slot, false);
+        }
         self.env.expect_blocks();
         self.deliveries.set_seen(&self.env, slot);
         self.to_handle_again.extend(self.parked.release(Awaited::Header(header.id())));
@@ -353,5 +371,15 @@ impl Protocol {
             return Ok(());
         }
         self.equivocations.handle_half(&self.env, &mut self.out, &mut self.signatures, from, shred)
+    }
+}
+
+/// The slot of a shred or a relay map that came without being asked for.
+fn broadcast_slot(body: &Body) -> Option<Slot> {
+    match body {
+        Body::Shred(Route::Repair, _) => None,
+        Body::Shred(_, shred) => Some(shred.signed_header().slot),
+        Body::Bare(_, shred) => Some(shred.place().slot),
+        Body::Message(bytes) => Message::relay_map_slot(bytes),
     }
 }

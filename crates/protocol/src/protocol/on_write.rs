@@ -118,7 +118,7 @@ impl Protocol {
         self.leader.note_block(info.len as usize);
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
 
-        let inherited = reason.map_or(Reason::Ancestor, |reason| reason.max(Reason::Ancestor));
+        let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
         match self.repair.want_chain(&self.forks, block, inherited) {
             Trace::Connected => {
                 self.finality.write_next(out, &self.forks);

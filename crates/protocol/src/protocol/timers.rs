@@ -53,7 +53,7 @@ impl Protocol {
             Timer::Parked => self.parked.wake_at(),
             Timer::Landmarks => self.landmarks.wake_at(),
             Timer::Deliveries => self.deliveries.wake_at(&self.env),
-            Timer::Deadlines => self.deadlines.wake_at(),
+            Timer::Deadlines => self.deadlines.wake_at(&self.env),
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
             Timer::Repair => self.repair.wake_at(),
@@ -102,6 +102,9 @@ impl Protocol {
                 &mut self.out,
                 Holdings { assembly, forks, deadlines, equivocations },
             );
+            if self.repair.has_named_sets() {
+                self.handle_named_sets();
+            }
         } else {
             self.repair.skip_round(self.env.now, &self.forks);
         }
@@ -116,10 +119,12 @@ impl Protocol {
 
     /// Drops the state that has expired, and retries the writes that failed.
     fn sweep(&mut self) {
-        let (now, clock) = (self.env.now, self.env.clock());
+        let now = self.env.now;
         self.sweep_at = now + SWEEP_PERIOD;
         self.env.update_link_rate();
-        self.forget_waves(|slot| !clock.live(slot).contains(&now));
+        let schedule = self.env.schedule().clone();
+        self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
+        self.handle_unopened();
         self.parked.sweep(now);
         self.write_queue.end_fault_if_over(&self.env, &mut self.out);
         self.vetting.sweep(now);

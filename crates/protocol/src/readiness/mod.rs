@@ -99,7 +99,7 @@ impl Readiness {
     pub(crate) fn new(env: &Env, holds_blocks: bool) -> Self {
         // Before genesis there is nothing to catch up with. But a stored block shows that genesis
         // has passed, whatever the clock says.
-        let genesis = env.clock().start(Slot(0));
+        let genesis = env.schedule().genesis();
         let is_early = (genesis - LAUNCH_WINDOW..genesis).contains(&env.now) && !holds_blocks;
         let has_peers =
             env.cluster.epoch_at(env.now).staked().iter().any(|it| Some(it.index) != env.me);
@@ -195,11 +195,11 @@ impl Readiness {
             self.start_over(out, self.state(now));
         }
         self.updated_at = now;
-        let is_early = now < env.clock().start(Slot(0));
+        let is_early = now < env.schedule().genesis();
         self.awaits_first_poll &= is_early && self.resting_since.is_some() && !own.lacks_root;
         self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
 
-        if env.clock().slot_at(now).is_some_and(|slot| env.cluster.signer(slot).is_none()) {
+        if env.schedule().running(now).is_some_and(|slot| !env.cluster.governs(slot)) {
             // The node refuses every new block, so no answer from a peer could make it ready.
             self.resting_since = Some(now);
             return self.enter(out, Err(NotReady::NoEpoch));

@@ -49,7 +49,7 @@ impl RelayMaps {
         from: ValidatorIndex,
         part: RelayMapPart,
     ) -> Result<bool, DropReason> {
-        let (live, name) = (env.clock().live(part.slot), (part.slot, part.id));
+        let (live, name) = (env.schedule().live(part.slot), (part.slot, part.id));
         if env.now < live.start {
             return Err(DropReason::Early);
         }
@@ -89,7 +89,7 @@ impl RelayMaps {
         id: RelayMapId,
     ) -> Option<&Arc<WaveTrees>> {
         let is_default = id == RelayMapId::DEFAULT;
-        let known = match is_default && env.clock().live(slot).contains(&env.now) {
+        let known = match is_default && env.schedule().live(slot).contains(&env.now) {
             true => self.maps.entry((slot, id)).or_default(),
             false => self.maps.get_mut(&(slot, id)).filter(|map| map.is_whole())?,
         };

@@ -20,6 +20,7 @@ use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::rate_limiter::RateLimiter;
 use crate::time::Time;
+use crate::tree::WaveTrees;
 use crate::wire::relay_map::RelayMapId;
 use crate::wire::shred_bitmap::ShredBitmap;
 
@@ -55,8 +56,23 @@ struct SlotRelay {
     waves: [WaveRelay; RelayMapId::COUNT],
     /// Whether a parent has sent this node a shred under the default map.
     uses_default_map: bool,
-    /// The one budget of the slot, across all its waves and versions.
-    inflow: RateLimiter,
+}
+
+/// What has one budget of bytes a second, across all its waves and versions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Slot(Slot),
+    /// Consensus may open slots at any rate, so a leader's slots must share a budget (S6).
+    Leader(ValidatorIndex),
+}
+
+impl Account {
+    fn of(env: &Env, trees: &WaveTrees) -> Self {
+        match env.schedule().follows_wall_clock() {
+            true => Self::Slot(trees.slot()),
+            false => Self::Leader(trees.leader()),
+        }
+    }
 }
 
 impl SlotRelay {
@@ -68,12 +84,14 @@ impl SlotRelay {
 /// What has been relayed in the live slots, and what is waiting to be.
 pub(crate) struct Relay {
     slots: BTreeMap<Slot, SlotRelay>,
+    /// At most one entry for each live slot, or for each validator.
+    inflows: BTreeMap<Account, RateLimiter>,
     wake_at: Time,
 }
 
 impl Default for Relay {
     fn default() -> Self {
-        Self { slots: BTreeMap::new(), wake_at: Time::NEVER }
+        Self { slots: BTreeMap::new(), inflows: BTreeMap::new(), wake_at: Time::NEVER }
     }
 }
 
@@ -88,7 +106,7 @@ impl Relay {
         wave @ (slot, id): (Slot, RelayMapId),
         place @ (number, index): (u16, u8),
     ) -> Result<bool, UnknownMap> {
-        let Some(me) = env.me.filter(|_| env.clock().live(slot).contains(&env.now)) else {
+        let Some(me) = env.me.filter(|_| env.schedule().live(slot).contains(&env.now)) else {
             return Ok(false);
         };
         let trees = maps.trees(env, slot, id).ok_or(UnknownMap)?;
@@ -122,8 +140,8 @@ impl Relay {
         shred: &VerifiedShred,
     ) {
         let (Some(me), Some(trees)) = (env.me, maps.trees(env, slot, id)) else { return };
-        let SlotRelay { waves, inflow, .. } = self.slots.entry(slot).or_default();
-        let wave = &mut waves[id.get()];
+        let wave = &mut self.slots.entry(slot).or_default().waves[id.get()];
+        let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
         let is_first = wave.claim(shred.signed_header().number, shred.index());
         assert!(is_first, "R2: a shred is relayed once in each wave");
         out.count(Counter::RelayedShreds);
@@ -162,7 +180,8 @@ impl Relay {
                 wave.queue.push(env, coded.shred(index), true);
             }
         }
-        let due = wave.queue.send_due(env, out, Wave { slot, id, trees, me }, &mut state.inflow);
+        let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
+        let due = wave.queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
         self.resume_at(out, due);
     }
 
@@ -190,11 +209,12 @@ impl Relay {
         self.wake_at = Time::NEVER;
         let Some(me) = env.me else { return };
         for id in (0..).map_while(RelayMapId::new) {
-            for (&slot, SlotRelay { waves, inflow, .. }) in &mut self.slots {
+            for (&slot, SlotRelay { waves, .. }) in &mut self.slots {
                 let queue = &mut waves[id.get()].queue;
                 if !queue.is_empty()
                     && let Some(trees) = maps.trees(env, slot, id)
                 {
+                    let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
                     let due = queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
                     self.wake_at = self.wake_at.min(due);
                 }
@@ -205,5 +225,6 @@ impl Relay {
     /// Forgets the slots that `doomed` picks.
     pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.slots.retain(|&slot, _| !doomed(slot));
+        self.inflows.retain(|account, _| !matches!(*account, Account::Slot(slot) if doomed(slot)));
     }
 }

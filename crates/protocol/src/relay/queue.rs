@@ -124,7 +124,7 @@ impl RelayQueue {
 
 impl Wave<'_> {
     fn allowed_backlog(&self, env: &Env) -> Duration {
-        let end = env.clock().end(self.slot);
+        let end = env.schedule().end(self.slot);
         if self.id.is_later_wave() || env.now >= end + FIRST_WAVE_TRAVEL_TIME {
             SPARE_CAPACITY_BACKLOG
         } else if env.now >= end {
@@ -146,7 +146,7 @@ impl Wave<'_> {
             true => (duty.head_chance[rank], duty.share_served_by_heads() * copies),
             false => (duty.relay_chance[rank], 1.0),
         };
-        let end = env.clock().end(self.slot);
+        let end = env.schedule().end(self.slot);
         let rate = match env.now < end {
             true => pace::common_link(cluster, self.slot),
             false => pace::spare_rate(cluster, self.slot),

@@ -15,9 +15,10 @@ pub(crate) mod walk;
 pub(crate) mod wants;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, SetId, SignedHeader};
+use kestrel_shred::{BlockId, BlockRef, Header, SetId, SignedHeader, VerifiedHeader};
 
 use crate::chain::forks::{Forks, Trace};
 use crate::cluster::epoch::ValidatorIndex;
@@ -40,6 +41,13 @@ const ROUND_DELAY: Duration = ms(3);
 /// How long after a skipped round the next is tried.
 const SKIPPED_ROUND_DELAY: Duration = ms(100);
 
+/// A block's slot is asked for only after this long, since its shreds are usually on their way.
+const SEARCH_DELAY: Duration = ms(50);
+
+/// A search for a block's slot ends this long after the client last showed interest.
+const SEARCH_LIFETIME: Duration = ms(2000);
+const MAX_SEARCHES: usize = 256;
+
 #[derive(Default)]
 pub(crate) struct Repair {
     wake_at: Time,
@@ -53,6 +61,8 @@ pub(crate) struct Repair {
     /// The unseen sets that the last round wanted for consensus or the store, which are exempt from
     /// `MAX_VERSIONS`. `STEPS_PER_ROUND` bounds it.
     exempt: BTreeSet<SetId>,
+    /// The blocks that are known only by their ids, and when peers are to be asked for their slots.
+    searches: BTreeMap<BlockId, Range<Time>>,
 }
 
 impl Repair {
@@ -77,6 +87,41 @@ impl Repair {
     /// Stops wanting `block`, and returns why it was wanted.
     pub(crate) fn cancel_want(&mut self, block: BlockRef) -> Option<Reason> {
         self.wants.remove(block)
+    }
+
+    /// Has peers asked for the last header of the block with this id, which gives its slot.
+    pub(crate) fn search(&mut self, now: Time, id: BlockId) {
+        if let Some(search) = self.searches.get_mut(&id) {
+            search.end = now + SEARCH_LIFETIME;
+        } else if self.searches.len() < MAX_SEARCHES {
+            self.searches.insert(id, now + SEARCH_DELAY..now + SEARCH_LIFETIME);
+            self.wake_at = self.wake_at.min(now + SEARCH_DELAY);
+        }
+    }
+
+    pub(crate) fn end_search(&mut self, id: BlockId) {
+        self.searches.remove(&id);
+    }
+
+    /// The block with this id, if a peer has lately sent its last header.
+    pub(crate) fn find_block(&self, id: BlockId) -> Option<BlockRef> {
+        let header = self.catalogue.get(&id.into()).filter(|header| header.last)?;
+        Some(BlockRef { slot: header.slot, id })
+    }
+
+    /// Whether this unseen set's id follows from an id that consensus gave.
+    pub(crate) fn is_named(&self, set: SetId) -> bool {
+        self.exempt.contains(&set)
+    }
+
+    /// Whether there is any such set.
+    pub(crate) fn has_named_sets(&self) -> bool {
+        !self.exempt.is_empty()
+    }
+
+    /// Accepts `header` by its hash, if that follows from an id that consensus gave.
+    pub(crate) fn named_by_consensus(&self, header: &SignedHeader) -> Option<VerifiedHeader> {
+        header.verify_by_id(*self.exempt.get(&header.id())?)
     }
 
     /// Schedules a round for the near future, because something has changed.
@@ -193,7 +238,10 @@ impl Repair {
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings) {
         self.wants.sweep(env.now, held.forks);
         self.requests.sweep(env.now);
-        let round = Round::new(env, out, held, &self.wants, &self.catalogue, &mut self.requests);
+        self.searches.retain(|_, search| env.now < search.end);
+        let mut round =
+            Round::new(env, out, held, &self.wants, &self.catalogue, &mut self.requests);
+        self.searches.iter().for_each(|(&id, search)| round.search(id, search.start));
         let (wake_at, exempt) = round.run();
         (self.wake_at, self.exempt) = (wake_at.max(env.now + ROUND_DELAY), exempt);
     }

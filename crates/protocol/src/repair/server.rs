@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, SecretKey, Shred};
+use kestrel_shred::{BlockId, BlockRef, Header, SecretKey, Shred, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
@@ -23,7 +23,7 @@ use crate::relay::maps::RelayMaps;
 use crate::repair::addresses::Addresses;
 use crate::repair::wants::Wants;
 use crate::time::{Time, ms};
-use crate::wire::freshness::{FRESHNESS, SeenNonces};
+use crate::wire::freshness::{FRESHNESS, PeerClock, SeenNonces};
 use crate::wire::message::{Message, Request};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
@@ -93,6 +93,7 @@ const RELAY_MAP_BURST: Duration = ms(200);
 struct Asker {
     /// When the peer last sent a new nonce.
     heard_at: Time,
+    clock: PeerClock,
     probe_nonces: SeenNonces<0>,
     probes: RateLimiter,
     relay_maps: RateLimiter,
@@ -107,6 +108,17 @@ struct Asker {
     /// The sets from this peer that were last compared with the store, by the first bytes of their
     /// ids. Further shreds of those sets are not compared again.
     compared: [u64; REMEMBERED_COMPARISONS],
+}
+
+impl Asker {
+    /// The wall time by which the peer's `nonce` is judged. Only a cluster that follows the wall
+    /// clock can expect the peer's clock to agree with this node's.
+    fn wall_time(&mut self, env: &Env, nonce: Nonce) -> Time {
+        match env.schedule().follows_wall_clock() {
+            true => env.wall_time(),
+            false => self.clock.read(env.now, nonce),
+        }
+    }
 }
 
 /// What the server looks at to answer a request without the store.
@@ -149,7 +161,8 @@ impl Server {
         nonce: Nonce,
     ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
-        if !asker.probe_nonces.admit(env.wall_time(), nonce) {
+        let wall = asker.wall_time(env, nonce);
+        if !asker.probe_nonces.admit(wall, nonce) {
             return Err(DropReason::Replayed);
         }
         asker.heard_at = env.now;
@@ -170,8 +183,8 @@ impl Server {
     ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
         // An earlier process may have answered a request that was made before this one started.
-        let started = env.clock().wall.to_wall(env.started);
-        if nonce.time() < started || !asker.nonces.admit(env.wall_time(), nonce) {
+        let wall = asker.wall_time(env, nonce);
+        if nonce.time() < wall - (env.now - env.started) || !asker.nonces.admit(wall, nonce) {
             return Err(DropReason::Replayed);
         }
         asker.heard_at = env.now;
@@ -190,7 +203,14 @@ impl Server {
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
             }
-            Request::Headers { slot, set, oldest } => {
+            Request::Headers { mut slot, set, oldest } => {
+                if slot == Slot::UNKNOWN {
+                    let Some(block) = forks.find(BlockId(set.0)) else {
+                        out.send_message(env, peer, &Message::Nothing(nonce));
+                        return Ok(());
+                    };
+                    slot = block.slot;
+                }
                 let allowed = (MAX_EXTRA_READS - self.extra_reads).min(SLOTS_PER_ANSWER - 1);
                 let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
@@ -219,7 +239,7 @@ impl Server {
             Request::Status { from, proofs } => {
                 // A starting peer waits until it has this tip, so do not name a block that cannot
                 // be served.
-                let tip = forks.undamaged_tip(env.clock().latest_live(env.now), wants.damaged());
+                let tip = forks.undamaged_tip(env.schedule().latest_live(env.now), wants.damaged());
                 out.send_message(env, peer, &Message::Tip(nonce, tip, is_ready));
                 let mut absent = equivocations.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
                 return absent

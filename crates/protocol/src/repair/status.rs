@@ -32,7 +32,7 @@ pub(crate) struct StatusPoller {
 impl StatusPoller {
     pub(crate) fn new(env: &Env, out: &mut Outputs) -> Self {
         // Nodes that all start before genesis would otherwise poll in step.
-        let delay = if env.now < env.clock().start(Slot(0)) {
+        let delay = if env.now < env.schedule().genesis() {
             PERIOD.mul_f64(out.rng.f64())
         } else {
             Duration::ZERO

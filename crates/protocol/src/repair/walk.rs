@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, SetId, Slot};
+use kestrel_shred::{BlockId, BlockRef, Header, SetId, Slot};
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
@@ -134,10 +134,10 @@ impl<'a> Round<'a> {
     /// Sends the requests that are due. Returns when the next round is needed, and the unseen sets
     /// that are exempt from [`MAX_VERSIONS`].
     pub(super) fn run(mut self) -> (Time, BTreeSet<SetId>) {
-        let clock = self.env.clock();
-        let running = clock.slot_at(self.env.now - self.delay).unwrap_or_default();
-        self.wake_at = clock.end(running) + self.delay;
-        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason >= Reason::Asked) {
+        let schedule = self.env.schedule();
+        let running = schedule.first_unended(self.env.now - self.delay);
+        self.wake_at = self.wake_at.min(schedule.end(running) + self.delay);
+        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason >= Reason::Awaited) {
             self.block(block, reason);
         }
         self.unasked(Priority::Normal, running);
@@ -148,16 +148,29 @@ impl<'a> Round<'a> {
         (self.wake_at, self.exempt)
     }
 
+    /// Asks for the last header of a block whose slot is unknown, from the time `from` on.
+    pub(super) fn search(&mut self, id: BlockId, from: Time) {
+        let (slot, set) = (Slot::UNKNOWN, id.into());
+        if self.env.now < from {
+            self.wake_at = self.wake_at.min(from);
+        } else if !self.catalogue.contains_key(&set) {
+            self.pursue(
+                RequestKey::Headers(slot, set),
+                Request::Headers { slot, set, oldest: slot },
+            );
+        }
+    }
+
     /// Repairs the live slots before `running`, and then the blocks that are wanted only because a
     /// peer or a held block named them.
     fn unasked(&mut self, priority: Priority, running: Slot) {
         self.priority = priority;
-        let (now, clock) = (self.env.now, self.env.clock());
+        let (now, schedule) = (self.env.now, self.env.schedule());
         let ended = (0..running.0).rev().map(Slot);
-        ended.take_while(|&slot| now < clock.live(slot).end).for_each(|slot| self.slot(slot));
+        ended.take_while(|&slot| now < schedule.live(slot).end).for_each(|slot| self.slot(slot));
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use
         // the limited request rate.
-        let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
+        let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Awaited));
         self.out.rng.shuffle(&mut wants);
         for (block, reason) in wants {
             self.block(block, reason);
@@ -167,10 +180,15 @@ impl<'a> Round<'a> {
     /// Whether the trees of `slot` are unlikely to bring more shreds (T2). If they still may, this
     /// schedules a round for when they will be done.
     fn trees_are_done(&mut self, slot: Slot) -> bool {
-        let due = self.env.clock().end(slot) + self.delay;
+        if !self.env.cluster.knows_leader(slot) {
+            // The trees bring nothing that can be checked. The client may yet name the leader of a
+            // slot that consensus has not reached, and until then not even an id is believed (S4).
+            return Some(slot) <= self.env.schedule().running(self.env.now);
+        }
+        let due = self.env.schedule().end(slot) + self.delay;
         let quiet = (self.held.assembly.fed_by_tree(slot) + TREE_SILENCE)
             .clamp(due, due + LONGEST_TREE_EXTENSION);
-        let before_start = self.env.clock().start(slot) < self.env.started;
+        let before_start = self.env.schedule().start(slot) < self.env.started;
         let done = self.env.now >= quiet || before_start || self.held.equivocations.has(slot);
         if !done {
             self.wake_at = self.wake_at.min(quiet);
@@ -185,7 +203,7 @@ impl<'a> Round<'a> {
         let Holdings { assembly, forks, deadlines, equivocations } = self.held;
         let pointless =
             deadlines.is_settled(slot) || forks.is_final(slot) || equivocations.has(slot);
-        if pointless || !self.trees_are_done(slot) {
+        if pointless || !self.env.cluster.knows_leader(slot) || !self.trees_are_done(slot) {
             return;
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);
@@ -206,7 +224,7 @@ impl<'a> Round<'a> {
     /// they do not cost a round trip each.
     fn block(&mut self, block: BlockRef, reason: Reason) {
         let forks = self.held.forks;
-        let room = |slot| reason >= Reason::Asked || forks.versions(slot) < MAX_VERSIONS;
+        let room = |slot| reason >= Reason::Awaited || forks.versions(slot) < MAX_VERSIONS;
         let start = Step::last_set_of(block);
         if reason == Reason::Damaged {
             self.walk(start, block.slot, |_, _| false);
@@ -214,7 +232,10 @@ impl<'a> Round<'a> {
             let oldest = forks.root().map_or(Slot(0), |root| root.slot.next());
             self.walk(start, oldest, |round, parent| {
                 let is_new = forks.lacks(parent) && round.wants.reason(parent) < Some(reason);
-                is_new && room(parent.slot) && round.trees_are_done(parent.slot)
+                is_new
+                    && reason != Reason::Awaited
+                    && room(parent.slot)
+                    && round.trees_are_done(parent.slot)
             });
         }
     }
@@ -254,6 +275,9 @@ impl<'a> Round<'a> {
     /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not
     /// go on.
     fn visit(&mut self, Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
+        if self.priority != Priority::Asked && !self.env.cluster.knows_leader(slot) {
+            return None;
+        }
         let known = self.held.assembly.find(slot, number, set);
         let Some(header) = known.map(|known| **known.header).or(self.catalogue.get(&set).copied())
         else {

@@ -21,6 +21,8 @@ pub(crate) enum Reason {
     Hint(Time),
     /// A held block descends from the block. There is at most one such want for each held block.
     Ancestor,
+    /// Consensus is waiting to vote on the block, which says nothing for its ancestors.
+    Awaited,
     /// Consensus asked for the block, or for a descendant.
     Asked,
     /// The block is held, but the store has found it damaged (D3).
@@ -45,6 +47,7 @@ impl Wants {
         let (alike, most): (fn(&Reason) -> bool, _) = match reason {
             Reason::Hint(_) => (|reason| matches!(reason, Reason::Hint(_)), MAX_HINTS),
             Reason::Asked => (|reason| *reason == Reason::Asked, MAX_ASKED),
+            Reason::Awaited => (|reason| *reason == Reason::Awaited, MAX_ASKED),
             Reason::Ancestor | Reason::Damaged => (|_| false, usize::MAX),
         };
         if self.0.get(&block).is_some_and(|known| *known >= reason) {

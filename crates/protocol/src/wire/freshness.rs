@@ -58,6 +58,28 @@ fn dithered(wall: WallOffset) -> WallOffset {
     WallOffset(wall.0.saturating_add(wall.0.rem_euclid(PRIME_NANOS)))
 }
 
+/// One peer's wall clock, as its own nonces show it, for clusters whose clocks need not agree (S5).
+#[derive(Default)]
+pub(crate) struct PeerClock {
+    /// The peer's highest nonce, and when it came.
+    highest: Time,
+    came: Time,
+}
+
+impl PeerClock {
+    /// A lower nonce is believed after this long without a higher one, since the peer may have
+    /// restarted with its clock set back.
+    const LONGEST_SILENCE: Duration = ms(5000);
+
+    /// What the peer's clock shows `now`, given that it has just sent `nonce`.
+    pub(crate) fn read(&mut self, now: Time, nonce: Nonce) -> Time {
+        if nonce.time() > self.highest || now >= self.came + Self::LONGEST_SILENCE {
+            (self.highest, self.came) = (nonce.time(), now);
+        }
+        self.highest + (now - self.came)
+    }
+}
+
 /// The nonces that one peer has used. They may arrive out of order by up to `WINDOW` places.
 ///
 /// Recent and future nonces are remembered one by one, and do not push others out of the window.

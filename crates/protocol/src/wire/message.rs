@@ -63,7 +63,7 @@ pub enum Request {
     },
     /// A set's header and those before it, on into earlier blocks.
     Headers {
-        /// The set's slot.
+        /// The set's slot; or [`Slot::UNKNOWN`], if the set ends a block of which only the id is known.
         slot: Slot,
         /// The set.
         set: SetId,
@@ -144,6 +144,11 @@ impl Message {
             }
         };
         Body::Message(bytes.into())
+    }
+
+    /// The slot of an encoded message that is a part of a relay map.
+    pub(crate) fn relay_map_slot(bytes: &[u8]) -> Option<Slot> {
+        slot(&mut bytes.strip_prefix(&[RELAY_MAP])?)
     }
 
     /// Reads a message, which must take up all of `bytes`.

@@ -3,6 +3,7 @@
 mod ancestor_wave;
 mod bare_shreds;
 mod clocks;
+mod consensus_slots;
 mod disk;
 mod entries;
 mod epochs;

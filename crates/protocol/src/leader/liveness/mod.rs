@@ -61,32 +61,42 @@ impl LivenessMonitor {
 
     /// Goes on from the slot that is running, since the wall clock has stepped.
     pub(super) fn follow_clock(&mut self, env: &Env) {
-        self.reschedule(env.now, env.clock().next_after(env.now));
+        self.reschedule(env.now, env.cluster.clock().next_after(env.now));
+    }
+
+    /// Looks further ahead, since the client has opened `slot`.
+    pub(super) fn follow_opening(&mut self, env: &Env, slot: Slot) {
+        self.wake_at = self.wake_at.min(env.now);
+        if env.signer(slot) == Ok(env.public_key) {
+            self.watch(env, slot);
+        }
     }
 
     pub(super) fn tick(&mut self, env: &Env, out: &mut Outputs) {
-        let (now, clock) = (env.now, env.clock());
-        self.watched.retain(|&slot| now < clock.end(slot) + WATCH_AFTER_SLOT);
+        let (now, schedule) = (env.now, env.schedule());
+        self.watched.retain(|&slot| now < schedule.end(slot) + WATCH_AFTER_SLOT);
         if env.is_idle() {
-            self.watched.retain(|&slot| now + CLOSE_WATCH_BEFORE_SLOT >= clock.start(slot));
+            self.watched.retain(|&slot| now + CLOSE_WATCH_BEFORE_SLOT >= schedule.start(slot));
         }
-        self.next = self.next.max(clock.slot_at(now).unwrap_or_default());
-        while now + WATCH_BEFORE_SLOT >= clock.start(self.next) {
+        self.next = self.next.max(schedule.running(now).unwrap_or_default());
+        while schedule.is_near(self.next, now, WATCH_BEFORE_SLOT) {
             if !env.is_idle() && env.signer(self.next) == Ok(env.public_key) {
                 self.watch(env, self.next);
             }
             self.next = self.next.next();
         }
         self.wake_at = match self.watched.is_empty() {
-            true => clock.start(self.next) - WATCH_BEFORE_SLOT,
+            true => schedule.start(self.next) - WATCH_BEFORE_SLOT,
             false => now + PERIOD,
         };
         let watched = Vec::from_iter(self.watched());
         let same_epoch =
             |a: &Slot, b: &Slot| std::ptr::eq(env.cluster.epoch(*a), env.cluster.epoch(*b));
         for slots in watched.chunk_by(same_epoch) {
-            let is_close = |&slot: &Slot| now + CLOSE_WATCH_BEFORE_SLOT >= clock.start(slot);
-            let wants_reports = slots.iter().any(|&slot| now < clock.start(slot));
+            let is_close = |&slot: &Slot| schedule.is_near(slot, now, CLOSE_WATCH_BEFORE_SLOT);
+            // Under consensus this node may lead again at any moment, without notice.
+            let wants_reports = !schedule.follows_wall_clock()
+                || slots.iter().any(|&slot| now < schedule.start(slot));
             let watch = Watch { slot: slots[0], is_close: is_close(&slots[0]), wants_reports };
             self.probes.send_due(env, out, watch);
         }

@@ -60,7 +60,7 @@ pub(super) fn shreds_per_set(
     // recent size do not fit at any rate, this block is presumably smaller.
     let link = pace::common_link(&env.cluster, slot).times(USABLE_SHARE);
     let per_index = link.time_for(settings.coding.sets(recent_block_bytes) * MEAN_PACKET_BYTES);
-    let carried = env.clock().slot_len.div_duration_f64(per_index) * 0.85;
+    let carried = env.cluster.clock().slot_len.div_duration_f64(per_index) * 0.85;
     let most = if carried >= 1.1 * shape.data() as f64 { carried } else { f64::INFINITY };
     (wanted.min(most).ceil() as usize).min(shape.total())
 }

@@ -50,10 +50,15 @@ impl Announcement {
 
     /// How long before `slot` its first wave's map is made. The later that is, the fresher the map.
     pub(in crate::leader) fn lead_time(env: &Env, slot: Slot) -> Duration {
+        (SLACK + env.link_rate.time_for(Self::expected_bytes(env, slot))).min(LONGEST_LEAD)
+    }
+
+    /// About how many bytes it takes to announce the first wave's map of `slot`.
+    pub(in crate::leader) fn expected_bytes(env: &Env, slot: Slot) -> usize {
         // A map compresses to about half a byte for each member.
         let members = env.cluster.epoch(slot).members().len();
         let round_bytes = members * (members / 2 + 150);
-        (SLACK + env.link_rate.time_for(rounds(round_bytes) * round_bytes)).min(LONGEST_LEAD)
+        rounds(round_bytes) * round_bytes
     }
 
     /// Sends as much as the link allows. Returns when to go on, unless it has all been sent.

@@ -213,7 +213,7 @@ pub(in crate::leader) fn goes_by_stake(wave: usize) -> bool {
 
 /// How many shreds all the later waves of `slot` may send to any one node.
 pub(in crate::leader) fn budget(env: &Env, slot: Slot) -> usize {
-    env.clock().slot_len.max(ms(400)).div_duration_f64(time_per_shred(env, slot)) as usize
+    env.cluster.clock().slot_len.max(ms(400)).div_duration_f64(time_per_shred(env, slot)) as usize
 }
 
 /// Whether a wave of this many shreds is sent twice to its heads.

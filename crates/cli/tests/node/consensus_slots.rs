@@ -1,0 +1,37 @@
+//! A cluster whose slots follow consensus, driven through gRPC.
+
+use kestrel_api::Code;
+use kestrel_node::Slot;
+
+use crate::devnet::*;
+
+#[tokio::test]
+async fn a_client_opens_slots_and_awaits_reads_and_roots_blocks_by_their_ids() {
+    let mut net = Devnet::init(3, 0);
+    net.write(
+        "validators.toml",
+        format!("schedule = \"consensus\"\n{}", net.text("validators.toml")),
+    );
+    (0..3).for_each(|node| net.start(node));
+    let (leader, voter, laggard) = (net.ready(0).await, net.ready(1).await, net.ready(2).await);
+    let (slot, key, contents) = (Slot(41), leader.status().await.unwrap().key, vec![7; 300_000]);
+    let publish = || leader.publish(slot, None, contents.clone());
+
+    assert_eq!(publish().await.unwrap_err().code(), Code::FailedPrecondition, "it is not open");
+    leader.open_slot(slot, key).await.unwrap();
+    assert!(publish().await.unwrap_err().message().contains("lowest slot"));
+    leader.allow_signing_from(Slot(0)).await.unwrap();
+    let block = publish().await.unwrap();
+
+    assert_eq!(voter.block_by_id(block.id).await.err().unwrap().code(), Code::Unavailable);
+    voter.open_slot(slot, key).await.unwrap();
+    assert_eq!(voter.await_block(block.id).await.unwrap().block, block);
+    let status = voter.status().await.unwrap();
+    assert!(status.slots_follow_consensus && status.slot == Some(slot));
+
+    // This node is never told who led the slot.
+    laggard.set_root_by_id(block.id).await.unwrap();
+    laggard.await_block(block.id).await.unwrap();
+    let read = laggard.block_by_id(block.id).await.unwrap().read_to_end().await.unwrap();
+    assert_eq!(read, contents);
+}

@@ -1,0 +1,176 @@
+//! The schedule: when each slot starts and ends at this node, and whether it is live.
+//!
+//! There are two policies. By default the wall clock opens a slot every `slot_ms`
+//! ([`SlotClock`]). With `schedule = "consensus"` the client opens each slot and names its leader
+//! ([`openings`]). The rest of the protocol asks a [`Schedule`], and gets answers in monotonic time
+//! under either policy. What has not happened yet happens at [`Time::NEVER`], and what happened too
+//! long ago to matter happened at time zero.
+
+pub(crate) mod openings;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{PublicKey, Slot};
+use serde::{Deserialize, Serialize};
+
+use self::openings::Openings;
+use crate::time::{LIVE_AFTER_END, SlotClock, Time};
+
+/// What opens the slots of a cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ScheduleKind {
+    /// The wall clock opens a slot every `slot_ms`, and the epoch says who leads it.
+    #[default]
+    Clock,
+    /// Each node's client opens the slots and names their leaders, at its engine's own pace.
+    Consensus,
+}
+
+impl ScheduleKind {
+    /// Whether this is [`Self::Clock`].
+    pub fn is_clock(&self) -> bool {
+        *self == Self::Clock
+    }
+}
+
+/// Says when each slot is at this node. It is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// Under consensus only its `slot_len` matters, as the time that a block may take to send.
+    clock: SlotClock,
+    /// `None` if the wall clock opens the slots.
+    openings: Option<Arc<Openings>>,
+}
+
+impl Schedule {
+    pub(crate) fn new(kind: ScheduleKind, clock: SlotClock) -> Self {
+        Self { clock, openings: (kind == ScheduleKind::Consensus).then(Arc::default) }
+    }
+
+    /// What opens the slots.
+    pub fn kind(&self) -> ScheduleKind {
+        if self.openings.is_some() { ScheduleKind::Consensus } else { ScheduleKind::Clock }
+    }
+
+    pub(crate) fn clock(&self) -> &SlotClock {
+        &self.clock
+    }
+
+    /// The same schedule, under another reading of the wall clock.
+    pub(crate) fn with_clock(&self, clock: SlotClock) -> Self {
+        Self { clock, openings: self.openings.clone() }
+    }
+
+    /// The table of openings, to change; `None` if the wall clock opens the slots.
+    pub(crate) fn openings_mut(&mut self) -> Option<&mut Openings> {
+        self.openings.as_mut().map(Arc::make_mut)
+    }
+
+    /// The leader that the client has named for `slot`.
+    pub(crate) fn named_leader(&self, slot: Slot) -> Option<&PublicKey> {
+        self.openings.as_ref()?.leader(slot)
+    }
+
+    /// The time before which the cluster cannot have any block.
+    pub(crate) fn genesis(&self) -> Time {
+        if self.openings.is_some() { Time(0) } else { self.clock.start(Slot(0)) }
+    }
+
+    /// When `slot` starts.
+    pub fn start(&self, slot: Slot) -> Time {
+        match &self.openings {
+            None => self.clock.start(slot),
+            Some(openings) => openings.times(slot).start,
+        }
+    }
+
+    /// When `slot` ends. Its first wave should have left the leader by then.
+    pub fn end(&self, slot: Slot) -> Time {
+        match &self.openings {
+            None => self.clock.end(slot),
+            Some(openings) => openings.times(slot).end(self.clock.slot_len),
+        }
+    }
+
+    /// When a node takes and relays the shreds of `slot` without having asked for them, provided
+    /// that it knows the slot's leader.
+    pub fn live(&self, slot: Slot) -> Range<Time> {
+        match &self.openings {
+            None => self.clock.live(slot),
+            Some(openings) if slot > openings.horizon() => Time::NEVER..Time::NEVER,
+            Some(openings) => Time(0)..openings.times(slot).passed + LIVE_AFTER_END,
+        }
+    }
+
+    /// When a node that has not completed `slot` reports it missing (T1).
+    pub fn missing_at(&self, slot: Slot) -> Time {
+        self.start(slot) + self.clock.missing_after()
+    }
+
+    /// The slot that is running `now`; `None` before the first has started.
+    pub fn running(&self, now: Time) -> Option<Slot> {
+        match &self.openings {
+            None => self.clock.slot_at(now),
+            Some(openings) => openings.latest(),
+        }
+    }
+
+    /// The latest slot that has become [live](Self::live) by `now`.
+    pub fn latest_live(&self, now: Time) -> Option<Slot> {
+        match &self.openings {
+            None => self.clock.latest_live(now),
+            Some(openings) => Some(openings.horizon()),
+        }
+    }
+
+    /// The first slot that has not ended at `time`.
+    pub(crate) fn first_unended(&self, time: Time) -> Slot {
+        match &self.openings {
+            None => self.clock.slot_at(time).unwrap_or_default(),
+            Some(openings) => openings.after_last(|it| it.end(self.clock.slot_len) <= time),
+        }
+    }
+
+    /// The first slot that is not yet due to be reported missing at `time`.
+    pub fn first_undue(&self, time: Time) -> Slot {
+        match &self.openings {
+            None => self.clock.first_undue(time),
+            Some(it) => it.after_last(|it| it.start + self.clock.missing_after() <= time),
+        }
+    }
+
+    /// The first slot from `slot` on that this node owes its client a verdict on. It owes none for
+    /// the slots that consensus went through while the node was away.
+    pub(crate) fn first_judged(&self, slot: Slot) -> Slot {
+        self.openings.as_ref().map_or(slot, |openings| openings.first_timed(slot))
+    }
+
+    /// The earliest slot that may still be running when a block of `slot` is rooted.
+    pub fn earliest_overlapping(&self, slot: Slot) -> Slot {
+        match &self.openings {
+            None => self.clock.slot_at(self.clock.live(slot).start).unwrap_or_default().min(slot),
+            Some(_) => slot,
+        }
+    }
+
+    /// Whether `slot` has started, or may start within `notice`.
+    pub(crate) fn is_near(&self, slot: Slot, now: Time, notice: Duration) -> bool {
+        match &self.openings {
+            None => now + notice >= self.clock.start(slot),
+            Some(openings) => slot <= openings.horizon(),
+        }
+    }
+
+    /// Whether no honest node can have a block of `slot` yet. Only a clock can rule that out.
+    pub(crate) fn is_premature(&self, slot: Slot, now: Time) -> bool {
+        self.openings.is_none() && now < self.clock.live(slot).start
+    }
+
+    /// Whether every node knows ahead when each slot will start, and all wall clocks agree.
+    pub(crate) fn follows_wall_clock(&self) -> bool {
+        self.openings.is_none()
+    }
+}

@@ -1,0 +1,35 @@
+# Slots that follow consensus
+
+## The problem
+
+One wall-clock slot was a block's name, the right to sign it, and its timer. Under Commonware's simplex with view = slot,
+four nodes finalized 2.5 blocks a second, and nothing at all after a 15 s halt, because every view's slot was over.
+
+## What replaces each job of the clock
+
+The parts of the protocol ask one `Schedule` when a slot starts, ends and is live. It answers from the clock, or from a
+table of the slots that the client has opened. Most of the options below were weighed on paper, and were not built.
+
+| the clock's job | chosen | rejected, and why |
+| --- | --- | --- |
+| Timing a slot | From its opening, and again from its first shred while it is the latest slot. | From the opening alone: a node that has waited an hour in a view would drop the block as late. |
+| Refusing early shreds | They wait unchecked, and the sender with most packets loses its oldest. | Trying every validator's key on them: 2,000 signature checks for one packet. A fixed share for each sender: a large relay's honest packets exceed it. |
+| Naming the leader of an old slot | An id from the client stands in for the signature. | Asking the client: an engine that skips views on a certificate may never learn their leaders. Putting the leader in the header: a new format, and the signer would only be vouching for itself. |
+| Never signing twice | Only rising slots, above the disk's record and the client's word. | Storing the client's word: not needed, since the first signed slot records a higher floor. |
+| Judging a request's freshness | By the asker's own highest nonce. | A window of an hour: replays would be good for an hour after each restart. A handshake: a round trip before each first repair request. |
+| Budgeting relays | One budget for each leader. | One for each slot: at 100 slots a second, a leader's live slots would add up to many links. |
+| Giving time to probe and announce a map | The default map, unless probes are fresh and the map costs less than the block. | A map for every slot: at 2,000 validators its announcement is about 7 MB, seventy times a 100 kB block. |
+
+An awaited id covers only its own block, and only in a slot that has started. Otherwise a hostile proposer could name an
+unsigned block of a coming slot, and that slot's honest leader would find it stored and refuse to sign.
+
+Exploring found that a node whose engine rooted a block before opening its slot repaired the block, although all its
+shreds were waiting. Those shreds are now checked by their sets' ids.
+
+The clock's behaviour did not change: three scenarios (`promise`, `forks-and-restarts` and `rough-links`, at 30 to 150
+nodes) gave the same 47,854 recorded events, byte for byte, before and after.
+
+## What it costs
+
+If leaders are not known ahead, a leader usually has no fresh probes. Its first wave then sends every shred down trees
+drawn by stake alone, with no zones, and dead relays are left to the later waves. Listing the leaders restores the probes.
