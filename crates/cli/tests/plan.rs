@@ -33,18 +33,25 @@ fn it_exits_with_1_for_slow_links_or_late_blocks_and_with_2_for_bad_input() {
     }
 }
 
+/// The row of the documents' table of withholding, for this many validators.
+fn withholding_row(nodes: &str) -> String {
+    let count = nodes.replace(',', "");
+    let args = format!("plan --nodes {count} --link-mbit 1000 --top-link-mbit 10000 --json");
+    let plan: serde_json::Value = serde_json::from_str(&kestrel(Path::new("."), &args).1).unwrap();
+    let stake = &plan["withholding"]["random_stake_percent"];
+    let mut row = format!("| {nodes} | {}% / {}% |", stake["safe"], stake["fatal"]);
+    for attacker in plan["withholding"]["attackers"].as_array().unwrap() {
+        row += &format!(" {} / {} |", attacker["keys"]["safe"], attacker["keys"]["fatal"]);
+    }
+    row
+}
+
 #[test]
-fn the_readme_gives_the_withholding_that_the_planner_works_out() {
-    for nodes in ["20", "100", "2,000"] {
-        let count = nodes.replace(',', "");
-        let args = format!("plan --nodes {count} --link-mbit 1000 --top-link-mbit 10000 --json");
-        let plan: serde_json::Value =
-            serde_json::from_str(&kestrel(Path::new("."), &args).1).unwrap();
-        let withholding = &plan["withholding"];
-        let mut row = format!("| {nodes} | {}% |", withholding["random_stake_percent"]["safe"]);
-        for attacker in withholding["attackers"].as_array().unwrap() {
-            row += &format!(" {} |", attacker["keys"]["safe"]);
-        }
-        assert!(include_str!("../../../README.md").contains(&row), "the README lacks: {row}");
+fn the_readme_and_the_threat_model_give_the_withholding_that_the_planner_works_out() {
+    let rows = ["20", "100", "2,000"].map(withholding_row);
+    for text in [include_str!("../../../README.md"), include_str!("../../../docs/threat-model.md")]
+    {
+        let is_current = rows.iter().all(|row| text.contains(row));
+        assert!(is_current, "both documents must have these rows:\n{}", rows.join("\n"));
     }
 }

@@ -12,7 +12,7 @@ use kestrel_protocol::forecast::{RELAY_MAP_COPIES, Wave};
 use kestrel_protocol::{Cluster, duty::ONE};
 
 use crate::odds::{any_of, either, falls_short, more_than, normal_values};
-use crate::sample::{Role, Sample};
+use crate::sample::{Role, Sample, epoch};
 use crate::traffic;
 
 /// How many times rebuilt shreds can help others to rebuild, before the second is over.
@@ -26,8 +26,16 @@ const NODES_FOR_ONE_LATE: usize = 100;
 pub(crate) enum Waves {
     First,
     All,
-    /// An attacker has all the relaying duty in the nodes' zone.
     LaterOnly,
+}
+
+impl Waves {
+    /// The waves that every node can rely on. Withholders can claim a place in one zone and become
+    /// nearly all of its relays, and then the first wave brings that zone nothing.
+    pub(crate) fn reliable(cluster: &Cluster, has_withholders: bool) -> Self {
+        let has_zones = cluster.settings().uses_zones(epoch(cluster).members().len());
+        if has_zones && has_withholders { Self::LaterOnly } else { Self::All }
+    }
 }
 
 /// What becomes of one block.
@@ -185,8 +193,13 @@ fn sets<'a>(
     first_wave: &'a Path,
 ) -> [(Set<'a>, usize); 2] {
     let forecast = &sample.forecast;
+    // A leader whose link has no room for second copies makes up for them with more shreds.
+    let lacks_room =
+        forecast.first_wave.twice_to_head != traffic::sends_twice_to_heads(cluster, forecast);
+    let make_up = if lacks_room { 1.0 + loss } else { 1.0 };
     [0, 1].map(|kind| {
-        let (shape, mut next_index) = (forecast.sets[kind].shape, forecast.first_wave.shreds[kind]);
+        let (shape, planned) = (forecast.sets[kind].shape, forecast.first_wave.shreds[kind]);
+        let mut next_index = ((planned as f64 * make_up) as usize).min(shape.total());
         let first_wave_shreds = if waves == Waves::LaterOnly { 0 } else { next_index };
         let mut later_waves = vec![Lack { one: 1.0, two: 1.0 }; shape.total()];
         for wave in forecast.later_waves.iter().filter(|_| waves != Waves::First) {

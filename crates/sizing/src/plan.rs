@@ -55,8 +55,8 @@ impl Plan {
             conditions,
             slot_ms: file.slot_ms,
             feasible: false,
-            steady: Risk::new(&cluster, &usual, conditions.loss),
-            sudden_outage: Risk::new(&cluster, &sudden, conditions.loss),
+            steady: Risk::new(&cluster, &usual, &conditions),
+            sudden_outage: Risk::new(&cluster, &sudden, &conditions),
             withholding: Withholding::new(&file, &cluster, &conditions),
             traffic: Traffic::new(&cluster, &usual),
             protocol: file.protocol,
@@ -75,14 +75,16 @@ impl Plan {
 }
 
 impl Risk {
-    fn new(cluster: &Cluster, samples: &[Sample], loss: f64) -> Self {
+    fn new(cluster: &Cluster, samples: &[Sample], conditions: &Conditions) -> Self {
+        let (loss, reliable) =
+            (conditions.loss, Waves::reliable(cluster, conditions.withholding > 0.0));
         let figure = |waves, of: fn(Outcome) -> f64| {
             mean(samples, |sample| of(outcome(cluster, sample, loss, waves)))
         };
         Self {
             later_wave_chance: figure(Waves::First, |it| it.any_short),
             later_wave_share: figure(Waves::First, |it| it.short_share),
-            late_chance: figure(Waves::All, |it| it.late),
+            late_chance: figure(reliable, |it| it.late),
         }
     }
 }

@@ -89,7 +89,8 @@ impl Sample {
             roles[rank] = if is_known { Role::Down } else { Role::Fails };
         }
         let mut stake_left = conditions.withholding * epoch.total_stake() as f64;
-        for &rank in &honest[down..] {
+        // One member stays honest, since a block can be late only if someone waits for it.
+        for &rank in honest.iter().skip(down + 1) {
             let stake = members[rank].stake as f64;
             if 0.0 < stake && stake <= stake_left {
                 stake_left -= stake;

@@ -8,6 +8,9 @@
 //! declare the fastest links, and choose where its keys stand. Next to the leader they become the
 //! first wave's heads. In a cluster with zones they can instead become all the relays of one zone,
 //! whose honest members then have only the later waves.
+//!
+//! The model has no queues. A leader on an ordinary link that has two slots in a row sends the second
+//! one's later waves slowly, and then less withholding than this makes that block late.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -23,15 +26,21 @@ use crate::sample::{Sample, Trouble, epoch, mean};
 /// The shares of all stake, in percent, for which an attacker's keys are counted.
 const ATTACKER_STAKE_PERCENTS: [u32; 4] = [1, 5, 20, 33];
 
+/// The largest share of the stake, in percent, that is tried for random validators.
+const MOST_STAKE_PERCENT: usize = 90;
+
 /// The attacker's keys are counted in steps of one part in this many of the validators.
 const KEY_STEPS: usize = 200;
+
+/// The chance of a late block that counts as nearly certain.
+const FATAL_CHANCE: f64 = 0.99;
 
 /// Where withholding begins to make blocks late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Threshold {
     /// Up to this much, the chance of a late block stays within the target.
     pub safe: usize,
-    /// From this much on, blocks are late more often than not; `None` if no amount does that.
+    /// From this much on, nearly every block is late; `None` if no amount does that.
     pub fatal: Option<usize>,
 }
 
@@ -47,7 +56,8 @@ pub struct Attacker {
 /// The withholding that a cluster survives, on top of the loss and of the nodes that are down.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Withholding {
-    /// If random validators withhold: their share of all stake, in percent.
+    /// If random validators withhold: their share of all stake, in percent. This covers only the
+    /// sampled draws, so an unlucky one can do more harm.
     pub random_stake_percent: Threshold,
     /// If one attacker does, for several shares of the stake.
     pub attackers: Vec<Attacker>,
@@ -60,11 +70,18 @@ impl Withholding {
         conditions: &Conditions,
     ) -> Self {
         let conditions = &Conditions { withholding: 0.0, ..*conditions };
-        let random_stake_percent = Threshold::find(90, conditions.target, |percent| {
+        let late_chance = |percent: usize, waves| {
             let conditions = Conditions { withholding: percent as f64 / 100.0, ..*conditions };
             let samples = Sample::draw_all(cluster, &conditions, Trouble::None);
-            mean(&samples, |sample| outcome(cluster, sample, conditions.loss, Waves::All).late)
-        });
+            mean(&samples, |sample| outcome(cluster, sample, conditions.loss, waves).late)
+        };
+        // Random validators may or may not take over a zone, and each figure must hold either way.
+        let random_stake_percent = Threshold::find(
+            MOST_STAKE_PERCENT,
+            conditions.target,
+            |percent| late_chance(percent, Waves::reliable(cluster, percent > 0)),
+            |percent| late_chance(percent, Waves::All),
+        );
         let attackers = ATTACKER_STAKE_PERCENTS
             .par_iter()
             .map(|&percent| Attacker::new(file, conditions, percent));
@@ -78,13 +95,14 @@ impl Attacker {
         let count = file.validators.len();
         let most = count.saturating_sub(2 + (conditions.down * count as f64).round() as usize);
         let step = count.div_ceil(KEY_STEPS);
-        let Threshold { safe, fatal } = Threshold::find(most / step, conditions.target, |steps| {
+        let late_chance = |steps: usize| {
             let (cluster, is_attacker) = infiltrate(file, steps * step, stake_percent);
-            let has_zones = cluster.settings().uses_zones(count) && steps > 0;
-            let waves = if has_zones { Waves::LaterOnly } else { Waves::All };
+            let waves = Waves::reliable(&cluster, steps > 0);
             let samples = Sample::draw_all(&cluster, conditions, Trouble::Attack(&is_attacker));
             mean(&samples, |sample| outcome(&cluster, sample, conditions.loss, waves).late)
-        });
+        };
+        let Threshold { safe, fatal } =
+            Threshold::find(most / step, conditions.target, late_chance, late_chance);
         Self {
             stake_percent,
             keys: Threshold { safe: safe * step, fatal: fatal.map(|it| it * step) },
@@ -93,12 +111,19 @@ impl Attacker {
 }
 
 impl Threshold {
-    /// Searches the amounts up to `most`, for which `late_chance` rises.
-    fn find(most: usize, target: f64, late_chance: impl Fn(usize) -> f64 + Sync) -> Self {
+    /// Searches the amounts up to `most`. The chance of a late block rises with the amount, and lies
+    /// between `at_worst` and `at_best`.
+    fn find(
+        most: usize,
+        target: f64,
+        at_worst: impl Fn(usize) -> f64 + Sync,
+        at_best: impl Fn(usize) -> f64 + Sync,
+    ) -> Self {
         let amounts = Vec::from_iter(0..=most);
-        let first_above =
-            |limit: f64| amounts.partition_point(|&amount| late_chance(amount) <= limit);
-        let (risky, fatal) = rayon::join(|| first_above(target), || first_above(0.5));
+        let (risky, fatal) = rayon::join(
+            || amounts.partition_point(|&amount| at_worst(amount) <= target),
+            || amounts.partition_point(|&amount| at_best(amount) <= FATAL_CHANCE),
+        );
         Self { safe: risky.saturating_sub(1), fatal: (fatal <= most).then_some(fatal) }
     }
 }

@@ -152,6 +152,51 @@ fn it_finds_the_withholding_stake_that_is_too_much() {
     }
 }
 
+/// Whether the block of slot 6 is late, when an attacker with `keys` keys and a fifth of the stake
+/// has withheld and lied since slot 5. Its keys stand in one city with the leader, and everyone
+/// else is across an ocean. Where there are zones, four more honest nodes share the attacker's.
+/// It is `None` if no live, honest node led the slot.
+fn is_late_under_attack(case: &Case, keys: usize, seed: u64) -> Option<bool> {
+    let count = case.scenario.validators.count;
+    let mut case = case.set(&format!("seed={seed}")).set("slots=8");
+    (case.scenario.validators.sybils, case.scenario.validators.sybil_stake) = (keys, 0.2);
+    case.scenario.faults.iter_mut().for_each(|fault| fault.amount = None);
+    let mut case = case.set(&format!("fault.0.pick=nodes:0-{}", count / 10 - 1));
+    case = case.set("fault.1.pick=sybils").set("fault.1.lie=true");
+    let attacked = |report: Report| report.per_block.into_iter().find(|block| block.slot.0 == 6);
+
+    // Who leads depends only on the seed and the stakes, so a cheap run shows it.
+    let leader = attacked(case.set("blocks.size=1kB").simulate())?.leader;
+    let neighbours = if case.scenario.settings().unwrap().uses_zones(count) { 4 } else { 0 };
+    let is_near = |node| node == leader || node + neighbours + keys >= count;
+    let sites = (0..count).map(|node| if is_near(node) { "Secaucus" } else { "Frankfurt" }.into());
+    (case.scenario.network.sites, case.scenario.network.hosts) = (sites.collect(), count);
+    attacked(case.simulate()).map(|block| is_late(&block))
+}
+
+#[test]
+fn it_finds_how_many_keys_an_attacker_needs() {
+    for count in [20, 150] {
+        let case = Case::new("validators.stake = 'equal'", PROMISE);
+        let case = case.set(&format!("validators.count={count}"));
+        let attackers = case.plan().withholding.attackers;
+        let keys = attackers.iter().find(|attacker| attacker.stake_percent == 20).unwrap().keys;
+        let late_blocks = |keys| {
+            let outcomes = (0..).filter_map(|seed| is_late_under_attack(&case, keys, seed));
+            outcomes.take(4).filter(|&is_late| is_late).count()
+        };
+        let (safe, fatal) = (keys.safe, keys.fatal.unwrap());
+        assert!(fatal - safe <= count / 3, "{keys:?} of {count}");
+        // The planner draws heads at random, but real trees spread them evenly, which among few
+        // nodes is worth about one key.
+        let late = [safe, fatal + 1].map(late_blocks);
+        assert!(
+            late[0] == 0 && late[1] >= 3,
+            "{late:?} of 4 blocks late, with {keys:?} of {count}"
+        );
+    }
+}
+
 #[test]
 fn it_predicts_the_first_waves_traffic_to_each_node() {
     for (shape, conditions) in TREE_SHAPES.into_iter().flat_map(|it| [(it, CALM), (it, PROMISE)]) {
