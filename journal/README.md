@@ -31,7 +31,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [packet-io](packet-io.md) | Which threads read and send packets, in what batches, and what happens in a flood? |
 | [hot-path](hot-path.md) | Where does a typical node's CPU time go, and why is verification deferred? |
 | [store](store.md) | Why is there one file for each slot, and no database? |
-| [archive](archive.md) | How does the history fit a disk, when the root's ancestors may never be pruned? |
+| [archive](archive.md) | How does the history fit a disk, when the root's ancestors may never be pruned, and how does a node join late? |
 | [api-cost](api-cost.md) | What do the allocator and the gRPC API cost? |
 | [api-limits](api-limits.md) | What can a stranger take from a node through its API, its metrics port or its log? |
 | [dependencies](dependencies.md) | Why are the fastest coder and hasher optional, and why is no version pinned? |

@@ -35,6 +35,23 @@ The size of the local blocks is a running total, since looking at every file fou
 block's file and mended it showed the total drifting: the file was counted as empty, and later subtracted at its full size, so the node
 would have settled above its limit. The total is now counted afresh after a block is mended.
 
+## Joining late
+
+A new node fetched the whole chain before it was ready, and needed every epoch to check it. Now consensus can name its first root.
+
+**The block is fetched before it becomes the root.** Recording the bare id as the root would have been less code. But the root would then
+not be on the disk, and a mistyped id would have been durable.
+
+**Filling in checks signatures, and so needs the earlier epochs.** The start's id already commits to every ancestor's bytes, so the check
+could have been skipped. But the id does not cover the signatures, and a node that stored a liar's bad signature would serve shreds that
+its peers count as forgeries. Without the right epoch, honest peers' signatures look forged too. They are therefore charged to a budget of
+their own, so that those peers' new blocks are still accepted.
+
+**Proofs from before the start are refused,** because the node may take a former leader for the leader of those slots.
+
+**One block at a time** reuses the path that mends a damaged block, and costs at least two round trips for each block. Across the world
+that is little faster than the chain grows. A window of blocks would be the next step.
+
 ## Measured
 
 `just history-s3` runs four node processes for 20 s against the S3 server of `moto`, with 1 MB blocks, an 8 MB limit and five kills.

@@ -42,6 +42,8 @@ def test_changes_over_tcp_need_the_token(make_cluster):
     changes = [
         (api.Publish, iter([pb.PublishRequest(begin=pb.PublishRequest.Begin(slot=1))])),
         (api.SetRoot, pb.SetRootRequest(block=block)),
+        (api.StartFrom, pb.StartFromRequest(block=block)),
+        (api.FillFrom, pb.FillFromRequest()),
         (api.Fetch, pb.FetchRequest(block=block)),
         (api.AddEpoch, pb.Epoch(first_slot=1000)),
         (api.AwaitBlock, pb.AwaitBlockRequest(id=block.id)),

@@ -1,13 +1,15 @@
 """Runs a ledger on four nodes that share one archive, and kills them at random.
 
-Node 0 is never killed, so that its memory shows any leak. At the end every rooted block is read
-back from every node, and each data folder is verified together with the archive.
+Node 0 is never killed, so that its memory shows any leak. Near the end, the last node loses its
+disk, joins late, and fills in the chain. Then every rooted block is read back from every node, and
+each data folder is verified together with the archive.
 """
 
 import argparse
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import statistics
@@ -88,7 +90,7 @@ class Node:
     def disk_mb(self):
         """The size of its block files, as the file system gives it."""
         du = subprocess.run(["du", "-sb", self.folder / "data/blocks"], capture_output=True)
-        return int(du.stdout.split()[0]) / 1e6
+        return int(du.stdout.split()[0]) / 1e6 if du.stdout else 0
 
     def set_root(self, block):
         request = pb.SetRootRequest(block=pb.BlockRef(slot=block[0], id=block[1]))
@@ -147,15 +149,40 @@ class Ledger:
                     calls.submit(node.set_root, self.root)
 
 
-def kill_at_random(nodes, chance, mean_gap, done):
-    kills = 0
-    while not done.wait(chance.uniform(0.5, 1.5) * mean_gap):
+def disturb(nodes, ledger, options, done):
+    """Kills nodes at random for most of the run, and then has one join late."""
+    chance, kills = random.Random(options.seed), 0
+    end = time.monotonic() + 0.85 * options.seconds
+    while (gap := chance.uniform(0.5, 1.5) * options.kill_gap) < end - time.monotonic():
+        if done.wait(gap):
+            break
         node = chance.choice(nodes)
         node.kill()
         kills += 1
         time.sleep(chance.uniform(0, 1))
         node.start()
+    join_late(nodes[-1], ledger)
     return kills
+
+
+def join_late(node, ledger):
+    """Restarts a node on an empty folder, from the root, and times how soon it is ready."""
+    node.kill()
+    shutil.rmtree(node.folder / "data")
+    (slot, block_id), began = (root := ledger.root), time.monotonic()
+    with open(node.folder / "node.toml", "a") as config:
+        config.write(f'[start]\nblock = "{slot}/{block_id.hex()}"\n')
+    node.start()
+    status = wait_for(lambda: (it := node.status()) and it.ready and it, "the joiner to be ready")
+    took, chain = time.monotonic() - began, list(ledger.chain(root))
+    print(f"a node joined after {len(chain)} blocks, and was ready in {took:.2f} s")
+    assert status.start.id == block_id
+    try:
+        node.read(chain[-1])
+        raise AssertionError("the joiner has a block from before its start")
+    except grpc.RpcError as refusal:
+        assert refusal.code() == grpc.StatusCode.OUT_OF_RANGE, refusal
+    node.api.FillFrom(pb.FillFromRequest(slot=0), PATIENCE)
 
 
 def sample(nodes, done):
@@ -206,6 +233,7 @@ def freeze_for_a_while(server, node, done, after):
 
 def check_node(node, ledger):
     wait_for(lambda: node.set_root(ledger.root), "a node to reach the root")
+    wait_for(lambda: not node.status().HasField("start"), "the joiner to fill in the chain")
 
     def within_limit():
         history = node.status().archive
@@ -242,8 +270,7 @@ def main(options, stack):
 
     ledger, done = Ledger(nodes, options.block_bytes), threading.Event()
     with ThreadPoolExecutor(NODES) as pool:
-        chance = random.Random(options.seed)
-        kills = pool.submit(kill_at_random, nodes[1:], chance, options.kill_gap, done)
+        kills = pool.submit(disturb, nodes[1:], ledger, options, done)
         samples = pool.submit(sample, nodes, done)
         if server:
             frozen = pool.submit(freeze_for_a_while, server, nodes[0], done, options.seconds / 3)

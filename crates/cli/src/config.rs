@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use kestrel_api::server::{Options, Tls};
 use kestrel_api::{Address, Token};
-use kestrel_node::{Cluster, Config, EpochSpec, History, read_key_file, read_validator_file};
+use kestrel_node::{
+    BlockRef, Cluster, Config, EpochSpec, History, Slot, Start, read_key_file, read_validator_file,
+};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -30,12 +32,35 @@ pub struct NodeFile {
     flood_filter_threads: Option<usize>,
     scrub_bytes_per_second: Option<u64>,
     cache_bytes: Option<usize>,
+    start: Option<StartTable>,
     history: Option<HistoryTable>,
     #[serde(default)]
     pub api: Api,
     metrics: Option<Metrics>,
     #[serde(default)]
     pub log: Log,
+}
+
+/// The `[start]` table.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StartTable {
+    /// `SLOT/ID`, with the whole id.
+    block: String,
+    epoch_file: Option<PathBuf>,
+    fill_from_slot: Option<Slot>,
+}
+
+impl StartTable {
+    fn read(&self) -> Result<Start> {
+        let parse = |(slot, id): (&str, &str)| {
+            Some(BlockRef { slot: Slot(slot.parse().ok()?), id: id.parse().ok()? })
+        };
+        let block = self.block.split_once('/').and_then(parse);
+        let block = block.context("block must be SLOT/ID, with all 64 digits of the id")?;
+        let epoch = self.epoch_file.as_deref().map(read_toml).transpose()?;
+        Ok(Start { block, epoch, fill_from: self.fill_from_slot })
+    }
 }
 
 /// The `[history]` table.
@@ -82,7 +107,8 @@ impl NodeFile {
         });
         let required = [&mut file.key_file, &mut file.validator_file, &mut file.data_dir];
         let optional = [token_file, tls_certificate_file, tls_key_file].into_iter().flatten();
-        for relative in sockets.chain(required).chain(optional) {
+        let epoch_file = file.start.as_mut().and_then(|start| start.epoch_file.as_mut());
+        for relative in sockets.chain(required).chain(optional).chain(epoch_file) {
             *relative = path.parent().unwrap_or(path).join(&*relative);
         }
         if let Some(history) = file.history.as_mut().filter(|it| !it.archive.contains("://")) {
@@ -107,6 +133,7 @@ impl NodeFile {
         config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =
             self.scrub_bytes_per_second.unwrap_or(config.scrub_bytes_per_second);
+        config.start = self.start.as_ref().map(StartTable::read).transpose().context("[start]")?;
         if let Some(HistoryTable { archive, local_limit_bytes }) = &self.history {
             let archive = kestrel_archive::open(archive).context("[history] archive")?;
             config.history = Some(History { archive, local_limit_bytes: *local_limit_bytes });

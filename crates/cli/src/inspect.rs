@@ -61,6 +61,9 @@ fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
 fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Result<bool> {
     writeln!(out, "cluster {}", reader.cluster())?;
     writeln!(out, "root    {}", reader.root().map_or("genesis".into(), |root| root.to_string()))?;
+    if let Some(start) = reader.start() {
+        writeln!(out, "start   {}; the node joined late, and lacks earlier blocks", start.block)?;
+    }
     if reader.archived_before() > Slot(0) {
         writeln!(out, "the blocks before slot {} are in an archive", reader.archived_before())?;
     }

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::Cluster;
-use kestrel_shred::SecretKey;
+use kestrel_protocol::{Cluster, EpochSpec};
+use kestrel_shred::{BlockRef, SecretKey, Slot};
 use kestrel_store::{Archive, Disk};
 
 use crate::clock::ClockOffset;
@@ -25,6 +25,19 @@ pub struct History {
     pub archive: Arc<dyn Archive>,
     /// The most bytes of block files to keep locally. The root and the blocks above it always stay.
     pub local_limit_bytes: u64,
+}
+
+/// Where a node that joins late begins its rooted chain. These are the calls
+/// [`add_epoch`](crate::Node::add_epoch), [`start_from`](crate::Node::start_from) and
+/// [`fill_from`](crate::Node::fill_from), made before the node has heard any peer.
+#[derive(Clone, Debug)]
+pub struct Start {
+    /// A recent block that consensus has finalized. It is ignored once the node has a root.
+    pub block: BlockRef,
+    /// The validator set that governs that block's slot, unless it is the validator file's.
+    pub epoch: Option<EpochSpec>,
+    /// If this is set, the earlier blocks from this slot on are filled in.
+    pub fill_from: Option<Slot>,
 }
 
 /// How to run a node. Make one with [`Config::new`], then change the fields that you need to.
@@ -60,6 +73,8 @@ pub struct Config {
     /// The size of the cache of sets that were stored in the last second. It lets a client read a
     /// new block without a disk read. Make it about one and a half times the usual block size.
     pub cache_bytes: usize,
+    /// Where a new node begins. By default it fetches the whole chain, from genesis.
+    pub start: Option<Start>,
     /// Where old rooted blocks move. By default the node keeps every one on its local disk.
     pub history: Option<History>,
     /// For test rigs: intercepts the packets between the node and the network.
@@ -86,6 +101,7 @@ impl Config {
             flood_filter_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,
+            start: None,
             history: None,
             hook: None,
             clock_offset: None,

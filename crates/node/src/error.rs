@@ -22,6 +22,8 @@ pub enum StartError {
     Unlisted(PublicKey),
     #[error("the blocks before slot {0} have moved to an archive, and the node was given none")]
     NoArchive(Slot),
+    #[error("cannot start from the given block and epoch: {0}")]
+    Start(Error),
     #[error("cannot listen on UDP {0}: {1}")]
     Bind(SocketAddr, io::Error),
     #[error("cannot start the node's threads: {0}")]
@@ -53,6 +55,8 @@ pub enum Error {
     NotFound(Slot),
     #[error("the node holds no such block of slot {0}, and does not know yet whether one exists")]
     NotYetKnown(Slot),
+    #[error("slot {slot} is before this node's start: its chain begins at block {start}")]
+    BeforeStart { slot: Slot, start: BlockRef },
     #[error("slot {0} has {count} versions and none is rooted; name one by its id", count = .1.len())]
     Ambiguous(Slot, Vec<BlockId>),
     #[error("the stored copy of block {0} is damaged, and is being fetched again")]

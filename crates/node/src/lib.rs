@@ -83,7 +83,7 @@ pub use client::publisher::Publisher;
 pub use client::subscribers::TimedEvent;
 pub use client::subscription::Subscription;
 pub use clock::ClockOffset;
-pub use config::{Config, History};
+pub use config::{Config, History, Start};
 pub use error::{Error, StartError};
 pub use files::{
     FileError, FileProblem, generate_key, read_key_file, read_validator_file, write_key_file,

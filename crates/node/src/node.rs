@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, EpochSpec, Identity, Protocol, RootStatus, Uncached};
+use kestrel_protocol::{Cluster, EpochSpec, Identity, Protocol, RootStatus, Time, Uncached};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use kestrel_store::{OsDisk, Store};
 use tokio::sync::watch;
@@ -18,7 +18,7 @@ use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
 use crate::client::publisher::Publisher;
 use crate::client::subscription::Subscription;
 use crate::clock::Clock;
-use crate::config::Config;
+use crate::config::{Config, Start};
 use crate::disk::reads::Reads;
 use crate::disk::threads::{DiskOptions, DiskThreads};
 use crate::driver::Driver;
@@ -88,9 +88,17 @@ impl Node {
         }
         let identity = Identity { key: config.key, seed: u64::from_le_bytes(files::random()) };
         let compute = Arc::new(Uncached);
-        let protocol = Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
+        let mut protocol =
+            Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
 
-        let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
+        let listed = match config.start {
+            Some(start) => {
+                join_late(&mut protocol, clock.now(), start).map_err(StartError::Start)?
+            }
+            None => protocol.cluster().clone(),
+        };
+
+        let bind = config.bind.or_else(|| default_bind(&listed, &key, clock.now()));
         let bind = bind.ok_or(StartError::Unlisted(key))?;
         let options = SocketOptions {
             buffer_bytes: config.socket_buffer_bytes,
@@ -235,7 +243,8 @@ impl Node {
     /// If the block is not held, [`Error::NotFound`] means that it is not on the rooted chain and
     /// never will be. [`Error::NotYetKnown`] means that the node is not ready, or that its root has
     /// not reached the slot. [`Error::ArchiveDown`] means that the block has moved to the archive,
-    /// and may be readable later.
+    /// and may be readable later. [`Error::BeforeStart`] means that the node joined late, and has not
+    /// filled in that slot.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
         // This is asked first: a block that was absent before the root moved may be rooted after.
         let can_deny = self.mailer().call(|reply| Command::CanDeny(slot, id, reply)).await?;
@@ -269,8 +278,35 @@ impl Node {
 
     /// Makes `block` final. Once that is durable, the forks that lost are dropped.
     pub async fn set_root(&self, block: BlockRef) -> Result<RootOutcome, Error> {
+        self.root(block, false).await
+    }
+
+    /// Joins late: makes `block` this node's first root, without fetching the blocks before it.
+    /// [Add the epoch](Self::add_epoch) of the block's slot first. No earlier epoch is needed.
+    ///
+    /// The node trusts the caller that `block` is final. It is not ready until it has fetched that
+    /// block and the later ones, so name a recent block. On a node that already has a root, this is
+    /// the same as [`Self::set_root`].
+    pub async fn start_from(&self, block: BlockRef) -> Result<RootOutcome, Error> {
+        self.root(block, true).await
+    }
+
+    /// Makes a node that joined late fetch the rooted blocks from `slot` on that are before its
+    /// start. Add the epochs of those slots first, since their leaders' signatures are checked.
+    ///
+    /// This returns at once. The blocks come newest first and cause no events; [`Status::start`]
+    /// moves back with each. A restart forgets the request, and keeps what has been filled in.
+    pub async fn fill_from(&self, slot: Slot) -> Result<(), Error> {
+        self.mailer().call(|reply| Command::FillFrom(slot, reply)).await
+    }
+
+    async fn root(&self, block: BlockRef, is_start: bool) -> Result<RootOutcome, Error> {
         let (written, durable) = Reply::new();
-        match self.mailer().call(|status| Command::SetRoot { block, status, written }).await? {
+        match self
+            .mailer()
+            .call(|status| Command::SetRoot { block, is_start, status, written })
+            .await?
+        {
             RootStatus::Rooted => Ok(RootOutcome::Rooted),
             RootStatus::Fetching => Ok(RootOutcome::Fetching),
             RootStatus::Writing => durable.await.map(|()| RootOutcome::Rooted),
@@ -328,6 +364,23 @@ impl Node {
     fn mailer(&self) -> &Mailer {
         &self.stop_on_drop.0
     }
+}
+
+/// Gives the protocol its start, and returns the cluster as it will be with the start's epoch.
+fn join_late(protocol: &mut Protocol, now: Time, start: Start) -> Result<Arc<Cluster>, Error> {
+    let mut cluster = protocol.cluster().clone();
+    if let Some(epoch) = start.epoch {
+        warn_of_bad_entries(&epoch);
+        cluster = Arc::new(cluster.with_epoch(epoch.clone())?);
+        protocol.add_epoch(now, epoch)?;
+    }
+    if protocol.root().is_none() {
+        protocol.start_from(now, start.block)?;
+    }
+    if let Some(slot) = start.fill_from {
+        protocol.fill_from(now, slot);
+    }
+    Ok(cluster)
 }
 
 fn warn_of_bad_entries(spec: &EpochSpec) {

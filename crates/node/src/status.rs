@@ -36,6 +36,8 @@ pub struct Status {
     pub disk_fault: bool,
     /// The end of its rooted chain.
     pub root: Option<BlockRef>,
+    /// The first block of its rooted chain, if it joined late and lacks the blocks before that.
+    pub start: Option<BlockRef>,
     /// Its latest connected block.
     pub tip: Option<BlockRef>,
     /// Its stake in the current epoch.
@@ -70,6 +72,7 @@ impl Status {
             readiness: protocol.readiness(now),
             disk_fault: protocol.has_disk_fault(),
             root: protocol.root(),
+            start: protocol.start().map(|start| start.block),
             tip: protocol.tip(),
             stake: protocol.me().and_then(|me| epoch.member(me)).map_or(0, |me| me.stake),
             validators: epoch.members().len(),

@@ -92,6 +92,7 @@ impl Store {
                 }
             }
             Write::Root(blocks) => self.extend_root(blocks)?,
+            Write::Start(_) => unreachable!("no scenario has a node join late"),
             Write::Prune(blocks) => blocks.iter().for_each(|&block| self.prune(block)),
             Write::Discard(slot) => self.slot(*slot).discard(),
             Write::Proof(proof) => _ = self.slot(proof.slot()).proof.get_or_insert(proof.clone()),
@@ -138,6 +139,7 @@ impl Store {
         let rooted = self.all_blocks().filter(|held| held.rooted);
         Recovered {
             root: self.root,
+            start: None,
             recently_rooted: rooted.map(|held| held.info.block.slot).collect(),
             blocks: self.all_blocks().filter(|held| !held.rooted).map(|held| held.info).collect(),
             proofs: proven.map(|(&slot, _)| slot).collect(),

@@ -144,6 +144,17 @@ impl Client {
         Ok(self.stub().set_root(request).await?.into_inner().rooted)
     }
 
+    /// Makes a block the first root of a node that joins late. The result is as for `set_root`.
+    pub async fn start_from(&self, block: BlockRef) -> Result<bool, Status> {
+        let request = self.request(proto::StartFromRequest { block: Some(block.into()) });
+        Ok(self.stub().start_from(request).await?.into_inner().rooted)
+    }
+
+    /// Asks a node that joined late to fetch the blocks from `slot` on that are before its start.
+    pub async fn fill_from(&self, slot: Slot) -> Result<(), Status> {
+        self.stub().fill_from(self.request(proto::FillFromRequest { slot: slot.0 })).await.map(drop)
+    }
+
     /// Asks the node to get one version from its peers, without rooting it.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Status> {
         let request = self.request(proto::FetchRequest { block: Some(block.into()) });

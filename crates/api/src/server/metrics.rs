@@ -132,6 +132,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ("slot", "The running slot; -1 before genesis.", slot),
         ("tip_slot", "The latest connected block's slot; -1 for genesis.", slot_of(status.tip)),
         ("root_slot", "The root's slot; -1 for genesis.", slot_of(status.root)),
+        (
+            "start_slot",
+            "The slot at which a late joiner's chain begins; else -1.",
+            slot_of(status.start),
+        ),
         ("stake", "This node's stake in the current epoch.", status.stake as f64),
         ("validators", "The number of members of the current epoch.", status.validators as f64),
         (

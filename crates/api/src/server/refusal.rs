@@ -23,6 +23,7 @@ fn code(error: &Error) -> Code {
         Error::Open(_) => Code::FailedPrecondition,
         Error::UnknownId(_) => Code::Unavailable,
         Error::NotFound(_) => Code::NotFound,
+        Error::BeforeStart { .. } => Code::OutOfRange,
         Error::Damaged(_) => Code::DataLoss,
         Error::Lagged | Error::TooManySubscribers => Code::ResourceExhausted,
         // That is `Error::Store`, and any error that the node gains later.

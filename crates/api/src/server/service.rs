@@ -123,6 +123,23 @@ impl Turbine for Service {
         Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
     }
 
+    async fn start_from(
+        &self,
+        request: Request<proto::StartFromRequest>,
+    ) -> Answer<proto::SetRootResponse> {
+        let block = required("block", self.change(request)?.block)?;
+        let outcome = self.node.start_from(block).await.map_err(refusal)?;
+        Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
+    }
+
+    async fn fill_from(
+        &self,
+        request: Request<proto::FillFromRequest>,
+    ) -> Answer<proto::FillFromResponse> {
+        self.node.fill_from(Slot(self.change(request)?.slot)).await.map_err(refusal)?;
+        Ok(Response::new(proto::FillFromResponse {}))
+    }
+
     async fn fetch(&self, request: Request<proto::FetchRequest>) -> Answer<proto::FetchResponse> {
         let block = required("block", self.change(request)?.block)?;
         self.node.fetch(block).await.map_err(refusal)?;
@@ -209,6 +226,7 @@ impl Turbine for Service {
                 fault: stats.history.archive_fault,
             }),
             root: status.root.map(Into::into),
+            start: status.start.map(Into::into),
             tip: status.tip.map(Into::into),
             stake: status.stake,
             validators: status.validators as u32,

@@ -2,6 +2,7 @@
 //! naming a block.
 
 mod add_epoch;
+mod fill;
 mod first_wave;
 mod forks;
 mod get;
@@ -30,6 +31,7 @@ pub enum Command {
     Get(get::Args),
     Forks(forks::Args),
     SetRoot(set_root::Args),
+    Fill(fill::Args),
     AddEpoch(add_epoch::Args),
     Proofs(proofs::Args),
 }
@@ -42,6 +44,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Get(args) => get::run(args).await,
         Command::Forks(args) => forks::run(args).await,
         Command::SetRoot(args) => set_root::run(args).await,
+        Command::Fill(args) => fill::run(args).await,
         Command::AddEpoch(args) => add_epoch::run(args).await,
         Command::Proofs(args) => proofs::run(args).await,
     }

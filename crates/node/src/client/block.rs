@@ -121,6 +121,12 @@ fn find(
     slot: Slot,
     id: Option<BlockId>,
 ) -> Result<(BlockInfo, Option<BlockSets>, bool), Error> {
+    // This is asked first, since a block that is absent below may be filled in just afterwards.
+    if let Some(BlockInfo { block: start, parent: Some(lacking), .. }) = reader.start()
+        && slot <= lacking.slot
+    {
+        return Err(Error::BeforeStart { slot, start });
+    }
     let rooted = reader.rooted(slot)?.map(|info| info.block);
     let mut held = reader.blocks_at(slot)?;
     if let Some(id) = id.or(rooted.map(|block| block.id)) {

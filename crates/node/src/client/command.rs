@@ -38,6 +38,8 @@ pub(crate) enum Command {
     /// the root is durable.
     SetRoot {
         block: BlockRef,
+        /// Whether a node without a root is to leave out the block's ancestors.
+        is_start: bool,
         status: Replier<RootStatus>,
         written: Replier<()>,
     },
@@ -48,6 +50,7 @@ pub(crate) enum Command {
     FindBlock(BlockId, Replier<Option<BlockRef>>),
     /// Answered when the search has reached its goal, or has run out of time.
     SearchForBlock(Search, Replier<Option<BlockRef>>),
+    FillFrom(Slot, Replier<()>),
     /// Answered when the epoch is on disk.
     AddEpoch(EpochSpec, Replier<()>),
     GetCluster(Replier<Arc<Cluster>>),

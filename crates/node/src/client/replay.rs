@@ -170,6 +170,10 @@ impl Replay {
         reads: Reads,
         from: Slot,
     ) -> Self {
+        // A node that joined late knows nothing of the slots before its start.
+        let lacking = protocol.start().and_then(|start| start.parent);
+        let known = lacking.map_or(Slot(0), |block| block.slot.next());
+        let from = from.max(known);
         let wanted = |timed: &&TimedEvent| slot_of(&timed.event).is_none_or(|slot| slot >= from);
         let recent: VecDeque<_> = recent.iter().filter(wanted).cloned().collect();
         let schedule = protocol.reporting_schedule();
@@ -193,7 +197,7 @@ impl Replay {
         Self {
             reads,
             snapshot: Arc::new(snapshot),
-            first: schedule.earliest_overlapping(from),
+            first: schedule.earliest_overlapping(from).max(known),
             end,
             unread: Slot(0)..Slot(u64::MAX),
             reading: None,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{PublishError, RootStatus, Write, WriteFailed};
+use kestrel_protocol::{Protocol, PublishError, RootStatus, Write, WriteFailed};
 use kestrel_shred::{BlockRef, Slot};
 
 use super::Driver;
@@ -54,8 +54,9 @@ impl Driver {
             Command::CanDeny(slot, id, reply) => {
                 answer(reply, Ok(self.protocol.can_deny(now, slot, id)));
             }
-            Command::SetRoot { block, status, written } => {
-                let result = self.protocol.set_root(now, block);
+            Command::SetRoot { block, is_start, status, written } => {
+                let call = if is_start { Protocol::start_from } else { Protocol::set_root };
+                let result = call(&mut self.protocol, now, block);
                 if result == Ok(RootStatus::Writing) {
                     self.waiters.add(Awaited::Rooted(block), written);
                 }
@@ -74,6 +75,10 @@ impl Driver {
             }
             Command::FindBlock(id, reply) => answer(reply, Ok(self.protocol.find_block(id))),
             Command::SearchForBlock(search, reply) => self.block_searches.add(now, search, reply),
+            Command::FillFrom(slot, reply) => {
+                self.protocol.fill_from(now, slot);
+                answer(reply, Ok(()));
+            }
             Command::AddEpoch(spec, reply) => {
                 let added = Awaited::EpochAdded(spec.first_slot);
                 match self.protocol.add_epoch(now, spec) {

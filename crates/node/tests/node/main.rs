@@ -5,6 +5,7 @@ mod epochs;
 mod faults;
 mod files;
 mod history;
+mod joining;
 mod rig;
 mod socket;
 mod streams;

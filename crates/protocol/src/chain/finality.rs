@@ -43,13 +43,14 @@ impl Finality {
     pub(crate) fn lacks_root(&self, env: &Env, forks: &Forks) -> bool {
         let earliest = self.waiting.iter().find(|&&root| !forks.is_connected(Some(root)));
         earliest.is_some_and(|root| env.now >= env.schedule().missing_at(root.slot))
+            || forks.awaited_start().is_some()
             || self.premature.is_some_and(|slot| Some(slot) > forks.tip().map(|tip| tip.slot))
     }
 
     /// The latest pending root whose blocks are all held, and which is therefore certain to be
     /// written.
     pub(crate) fn promised(&self, forks: &Forks) -> Option<BlockRef> {
-        self.waiting.iter().copied().rfind(|&root| forks.is_connected(Some(root)))
+        self.waiting.iter().copied().rfind(|&root| forks.is_connected(Some(root))).or(self.writing)
     }
 
     /// Accepts `asked` as the next root, unless it conflicts with the root or with a pending one.
@@ -97,6 +98,13 @@ impl Finality {
         if self.writing.is_some() {
             return;
         }
+        if let Some(start) = forks.awaited_start() {
+            if forks.holds(start) {
+                self.writing = Some(start);
+                out.write(Write::Start(forks.path_to(start)));
+            }
+            return;
+        }
         // The earliest pending root decides which fork wins. Write the latest that descends from
         // it.
         let ready = self.waiting.iter().filter(|&&root| forks.is_connected(Some(root)));
@@ -137,6 +145,11 @@ impl Finality {
     /// Notes that the store failed to write the root. The next sweep tries again.
     pub(crate) fn root_failed(&mut self) {
         self.writing = None;
+    }
+
+    /// Whether any loser is still to be dropped from the store.
+    pub(crate) fn is_pruning(&self) -> bool {
+        self.pruning.is_pending()
     }
 
     /// When the next batch of losers is due to be pruned.

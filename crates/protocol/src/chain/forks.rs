@@ -41,19 +41,45 @@ pub(crate) struct Forks {
     losers: BTreeSet<BlockRef>,
     /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
     rooted: VecDeque<BlockRef>,
+    /// The block that consensus has named as this node's first root, until it is durably rooted.
+    /// Nothing before that block is wanted.
+    awaited_start: Option<BlockRef>,
 }
 
 impl Forks {
     pub(crate) fn new(root: Option<BlockRef>, blocks: &[BlockInfo]) -> Self {
         let entries = blocks.iter().map(|&info| (info.block, Entry { info, connected: false }));
         let (losers, rooted) = (BTreeSet::new(), VecDeque::from_iter(root));
-        let mut forks = Self { root, blocks: entries.collect(), losers, rooted };
+        let mut forks =
+            Self { root, blocks: entries.collect(), losers, rooted, awaited_start: None };
         forks.connect_from(Slot(0));
         forks
     }
 
     pub(crate) fn root(&self) -> Option<BlockRef> {
         self.root
+    }
+
+    pub(crate) fn awaited_start(&self) -> Option<BlockRef> {
+        self.awaited_start
+    }
+
+    /// Sets the block at which the rooted chain is to start, and returns the one that was set before.
+    pub(crate) fn await_start(&mut self, start: Option<BlockRef>) -> Option<BlockRef> {
+        std::mem::replace(&mut self.awaited_start, start)
+    }
+
+    /// Treats the parent of the held block `first` as the root, so that the root can advance from
+    /// there. Returns `first`, and the blocks that have become connected.
+    pub(crate) fn start_at(&mut self, first: BlockRef) -> (BlockInfo, Vec<BlockRef>) {
+        let first = self.blocks[&first].info;
+        (self.root, self.awaited_start) = (first.parent, None);
+        (first, self.connect_from(first.block.slot))
+    }
+
+    /// Notes that a block before the start, which may have been taken for a loser, is rooted.
+    pub(crate) fn reinstate(&mut self, block: BlockRef) {
+        self.losers.remove(&block);
     }
 
     /// Whether the root has reached `slot`, so that no further block of it can matter.
@@ -111,7 +137,9 @@ impl Forks {
 
     /// Whether `block` is not held, and might yet be rooted.
     pub(crate) fn lacks(&self, block: BlockRef) -> bool {
-        !(self.holds(block) || self.is_final(block.slot) || self.losers.contains(&block))
+        let is_before = |start: BlockRef| block.slot <= start.slot && block != start;
+        let is_passed = self.is_final(block.slot) || self.awaited_start.is_some_and(is_before);
+        !(self.holds(block) || is_passed || self.losers.contains(&block))
     }
 
     /// Whether the store should go on holding `block`, which it is known to have held lately. Such
@@ -136,6 +164,7 @@ impl Forks {
         while !self.is_connected(reached) {
             let Some(block) = reached else { return Trace::Lost };
             match self.blocks.get(&block) {
+                _ if self.awaited_start == Some(block) => return Trace::Lacks(block),
                 Some(entry) => reached = entry.info.parent,
                 None if self.lacks(block) => return Trace::Lacks(block),
                 None => return Trace::Lost,
@@ -155,13 +184,15 @@ impl Forks {
         parent.map_or(self.root.is_some(), |parent| self.trace(parent) == Trace::Lost)
     }
 
-    /// The blocks from just above the root up to a connected `block`.
+    /// The blocks from just above the root up to a connected `block`. For the awaited start, the
+    /// path begins with its earliest ancestor that is held.
     pub(crate) fn path_to(&self, block: BlockRef) -> Vec<BlockRef> {
         let parent = |entry: &&Entry| self.blocks.get(&entry.info.parent?);
         let entries = std::iter::successors(self.blocks.get(&block), parent);
         let mut path = Vec::from_iter(entries.map(|entry| entry.info.block));
         path.reverse();
-        debug_assert!(path.first().is_none_or(|first| self.blocks[first].info.parent == self.root));
+        let follows_root = |first: &BlockRef| self.blocks[first].info.parent == self.root;
+        debug_assert!(self.awaited_start == Some(block) || path.first().is_none_or(follows_root));
         path
     }
 

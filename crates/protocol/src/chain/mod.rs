@@ -1,6 +1,7 @@
 //! The completed blocks: the tree of forks, the root, pruning, the reports of missing slots, and
 //! the state of the store that holds them.
 
+pub(crate) mod backfill;
 pub(crate) mod deadlines;
 pub(crate) mod finality;
 pub(crate) mod forks;

@@ -155,6 +155,9 @@ impl Equivocations {
         if self.has(proof.slot()) {
             return Ok(());
         }
+        if proof.slot() < env.first_known_slot {
+            return Err(DropReason::NoEpoch);
+        }
         let is_old = env.now >= env.schedule().live(proof.slot()).end + OLD_AFTER;
         let leader = env.cluster.leader(proof.slot());
         if is_old && !self.has_room_for_old_proof(env.now, leader) {

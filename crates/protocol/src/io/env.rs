@@ -35,6 +35,9 @@ pub(crate) struct Env {
     pub(crate) cluster: Arc<Cluster>,
     /// The epochs that will be added to `cluster` once they are on disk.
     pub(crate) succession: Succession,
+    /// A node that joined late may lack the epochs of the slots before this one, so it takes no
+    /// proofs of those slots, and only the shreds that it has asked for in order to fill them in.
+    pub(crate) first_known_slot: Slot,
     /// This node's key.
     pub(crate) public_key: PublicKey,
     /// This node's index; `None` until an epoch lists the node.
@@ -60,6 +63,7 @@ impl Env {
             me: cluster.index_of(&public_key),
             cluster,
             succession: Succession::default(),
+            first_known_slot: Slot(0),
             public_key,
             compute,
             link_rate: UNLIMITED_LINK_RATE,

@@ -28,10 +28,13 @@ pub enum Write {
     Set(Set),
     /// Make a block of these sets, given in order. The write fails if any of the sets is not held.
     /// If the block is already held, this replaces its damaged sets, and a rooted block stays
-    /// rooted.
+    /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
     Block(BlockInfo, Vec<SetId>),
     /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
     Root(Vec<BlockRef>),
+    /// The same for a node that joins late: the chain is empty, and the first of these blocks may
+    /// have any parent.
+    Start(Vec<BlockRef>),
     /// Drop these blocks, none of which is on the rooted chain.
     Prune(Vec<BlockRef>),
     /// Drop the slot's sets that no block has claimed.
@@ -56,6 +59,8 @@ pub struct WriteFailed;
 pub struct Recovered {
     /// The end of the rooted chain.
     pub root: Option<BlockRef>,
+    /// The first block of the rooted chain, unless its parent is genesis.
+    pub start: Option<BlockInfo>,
     /// The latest rooted slots, which must not be reported missing. It must have all those from
     /// [`SlotClock::first_undue`](crate::SlotClock::first_undue) on.
     pub recently_rooted: Vec<Slot>,

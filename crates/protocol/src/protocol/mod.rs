@@ -4,7 +4,8 @@
 //! This file has the client's calls. [`on_packet`] follows a packet, [`on_write`] the result of a
 //! write, [`on_epoch`] a new validator set, and [`on_clock`] a step of the wall clock. [`timers`]
 //! lists what happens as time passes. [`on_opening`] has the calls by which consensus opens slots,
-//! and [`on_block_id`] those that name a block by its id alone.
+//! and [`on_block_id`] those that name a block by its id alone. [`on_start`] has the calls of a node that
+//! joins late.
 
 mod on_block_id;
 mod on_clock;
@@ -12,6 +13,7 @@ mod on_epoch;
 mod on_message;
 mod on_opening;
 mod on_packet;
+mod on_start;
 mod on_write;
 mod timers;
 
@@ -21,6 +23,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_shred::{BlockId, BlockRef, SecretKey, Slot};
 
+use crate::chain::backfill::Backfill;
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
 use crate::chain::forks::{Forks, Trace};
@@ -97,6 +100,7 @@ pub struct Protocol {
     deadlines: Deadlines,
     forks: Forks,
     finality: Finality,
+    backfill: Backfill,
     equivocations: Equivocations,
     repair: Repair,
     server: Server,
@@ -150,6 +154,7 @@ impl Protocol {
             deadlines: Deadlines::new(&env, &recovered),
             forks: Forks::new(recovered.root, &recovered.blocks),
             finality: Finality::default(),
+            backfill: Backfill::new(recovered.start),
             equivocations: Equivocations::new(recovered.proofs),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
@@ -160,6 +165,7 @@ impl Protocol {
             env,
             out,
         };
+        this.update_first_known_slot();
         // A crash may have come between moving the root and dropping the losers.
         this.finality.rooted(&this.env, &mut this.out, &mut this.forks, &[]);
         for (info, _) in this.forks.iter() {
@@ -300,7 +306,8 @@ impl Protocol {
     ///
     /// Only the root settles the question. The node holds the whole rooted chain, so it knows about
     /// the slots up to the root, and about the later blocks that lost to the root. Call this before
-    /// looking in the store, since the root may move in between.
+    /// looking in the store, since the root may move in between. It does not cover the slots before
+    /// the node's [`start`](Self::start), which the caller must tell apart.
     pub fn can_deny(&self, now: Time, slot: Slot, id: Option<BlockId>) -> bool {
         let has_lost = |id| self.forks.trace(BlockRef { slot, id }) == Trace::Lost;
         self.readiness(now).is_ok() && (self.forks.is_final(slot) || id.is_some_and(has_lost))

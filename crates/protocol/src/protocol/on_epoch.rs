@@ -59,6 +59,7 @@ impl Protocol {
     /// it.
     fn final_slots(&self, first: Slot) -> impl Iterator<Item = Slot> {
         let root = self.forks.root().map(|root| root.slot);
+        let first = self.start().map_or(first, |start| start.block.slot.max(first));
         let passed = (first.0..=u64::MAX).map(Slot).take_while(move |&slot| Some(slot) <= root);
         let rooted = passed.take(COMPARED_SLOTS).filter(|&s| self.env.succession.may_be_rooted(s));
         let promised = self.finality.promised(&self.forks).map(|root| self.forks.path_to(root));

@@ -305,13 +305,15 @@ impl Protocol {
             // Its id was known beforehand.
         } else if has_rival {
             return Err(DropReason::ShredOtherVersion);
-        } else if self.env.now >= live.end || !under_way {
+        } else if self.env.now >= live.end || !under_way || slot < self.env.first_known_slot {
             return Err(DropReason::ShredLate);
         }
+        let is_filling = self.backfill.lacking().is_some_and(|block| block.slot == slot);
+        let budget = if is_filling { &mut self.backfill.signatures } else { &mut self.signatures };
         let verified = match self.repair.named_by_consensus(&header) {
             // Nobody has told this node who led the slot, so the id stands in for the signature (S4).
             Some(verified) if !self.env.cluster.knows_leader(slot) => verified,
-            _ => self.signatures.verify_header(&self.env, &mut self.out, from, &header)?,
+            _ => budget.verify_header(&self.env, &mut self.out, from, &header)?,
         };
         if !route.is_repair() {
             self.note_block_begun(slot, false);

@@ -61,14 +61,13 @@ impl Protocol {
                 (0..).zip(sets).for_each(|(n, id)| self.assembly.reset_set(info.block.slot, n, id));
                 self.repair.want_chain(&self.forks, info.block, Reason::Ancestor);
             }
-            (Write::Root(path), Ok(())) => {
-                self.env.succession.extend_chain(path.iter().map(|block| block.slot));
-                if let Some(root) = path.last() {
-                    self.deadlines.pass_root(&self.env, out, &self.forks, root.slot);
-                }
-                self.finality.rooted(&self.env, out, &mut self.forks, &path);
+            (Write::Root(path), Ok(())) => self.rooted(&path),
+            (Write::Start(path), Ok(())) => {
+                self.started(&path);
+                self.rooted(&path);
+                self.update_readiness();
             }
-            (Write::Root(_), Err(_)) => self.finality.root_failed(),
+            (Write::Root(_) | Write::Start(_), Err(_)) => self.finality.root_failed(),
             (Write::Prune(losers), _) => {
                 self.finality.handle_prune_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
@@ -89,10 +88,22 @@ impl Protocol {
         }
     }
 
+    /// Moves the root along a path that the store has made durable.
+    fn rooted(&mut self, path: &[BlockRef]) {
+        self.env.succession.extend_chain(path.iter().map(|block| block.slot));
+        if let Some(root) = path.last() {
+            self.deadlines.pass_root(&self.env, &mut self.out, &self.forks, root.slot);
+        }
+        self.finality.rooted(&self.env, &mut self.out, &mut self.forks, path);
+    }
+
     /// Adds a block that the store has made durable to the forks, and tells the client.
     fn completed(&mut self, info: BlockInfo) {
+        let reason = self.repair.cancel_want(info.block);
+        if self.filled(info) {
+            return;
+        }
         let (block, env, out) = (info.block, &self.env, &mut self.out);
-        let reason = self.repair.cancel_want(block);
         // A block can be written more than once, and may have been rooted between the writes (D2,
         // I6).
         if reason == Some(Reason::Damaged) || self.forks.keeps(block) {
@@ -123,6 +134,9 @@ impl Protocol {
             Trace::Connected => {
                 self.finality.write_next(out, &self.forks);
                 self.update_readiness();
+            }
+            Trace::Lacks(_) if self.forks.awaited_start() == Some(block) => {
+                self.finality.write_next(out, &self.forks);
             }
             Trace::Lacks(_) => self.repair.schedule_round(env.now),
             Trace::Lost => self.finality.refuse_lost(out, &self.forks),

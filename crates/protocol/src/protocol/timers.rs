@@ -136,6 +136,7 @@ impl Protocol {
         );
         self.equivocations.sweep(&self.env, &mut self.out);
         self.server.sweep(&self.env);
+        self.fill_next();
         // The last write of a root or of an epoch may have failed.
         self.finality.write_next(&mut self.out, &self.forks);
         self.write_next_epoch();

@@ -52,7 +52,8 @@ impl StatusPoller {
 
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, equivocations: &Equivocations) {
         self.wake_at = env.now + PERIOD;
-        let (from, proofs) = (self.page_from, equivocations.page(self.page_from));
+        let from = self.page_from.max(env.first_known_slot);
+        let proofs = equivocations.page(from);
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         // Half the polls go to a peer drawn by stake, so that a crowd of silent small validators
         // cannot cut this node off.

@@ -203,7 +203,8 @@ impl<'a> Round<'a> {
         let Holdings { assembly, forks, deadlines, equivocations } = self.held;
         let pointless =
             deadlines.is_settled(slot) || forks.is_final(slot) || equivocations.has(slot);
-        if pointless || !self.env.cluster.knows_leader(slot) || !self.trees_are_done(slot) {
+        let is_known = self.env.cluster.knows_leader(slot) && slot >= self.env.first_known_slot;
+        if pointless || !is_known || !self.trees_are_done(slot) {
             return;
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);

@@ -323,3 +323,31 @@ fn a_cluster_on_the_clock_refuses_to_have_its_slots_opened() {
     let refusal = Net::of(2).with(0, |it, _| it.open_slot(Time(0), Slot(0), key(0).public()));
     assert_eq!(refusal, Err(OpenError::FixedClock));
 }
+
+#[test]
+fn a_node_joins_late_and_fills_in_slots_whose_leaders_it_was_never_told() {
+    let (mut net, mut chain) = (launch(consensus_file(4)), Vec::new());
+    for slot in 1..=30 {
+        let leader = slot as usize % 3;
+        open(&mut net, slot, leader);
+        chain.push(publish(&mut net, leader, slot, chain.last().copied(), 20_000));
+        net.run(100);
+    }
+    (0..4).for_each(|node| net.set_root(node, chain[27]));
+    net.restart(3, Disk::default());
+    net.with(3, |protocol, now| protocol.start_from(now, chain[27])).unwrap();
+    open(&mut net, 31, 0);
+    let next = publish(&mut net, 0, 31, Some(chain[29]), 20_000);
+    net.run(3000);
+    assert_eq!(net.nodes[3].disk.chain(), [chain[27]]);
+    // The node was not told who led slots 29 and 30, so it takes those blocks once a root names them.
+    net.set_root(3, next);
+    chain.push(next);
+    net.run(1000);
+    assert_eq!(net.nodes[3].protocol.readiness(net.now), Ok(()));
+    assert_eq!(net.nodes[3].disk.chain(), chain[27..]);
+
+    net.with(3, |protocol, now| protocol.fill_from(now, Slot(0)));
+    net.run(10_000);
+    assert_eq!(net.nodes[3].disk.chain(), chain);
+}

@@ -11,6 +11,7 @@ mod equivocation;
 mod forks;
 mod formats;
 mod hostile;
+mod joining;
 mod later_waves;
 mod leading;
 mod link_budgets;

@@ -83,12 +83,17 @@ impl Disk {
             _ if self.full => return Err(WriteFailed),
             Write::Set(set) => drop(self.sets.insert(set.header().id(), set)),
             Write::Block(info, sets) if sets.iter().all(|id| self.sets.contains_key(id)) => {
+                if self.start().is_some_and(|start| start.parent == Some(info.block)) {
+                    self.rooted.insert(info.block);
+                }
                 self.blocks.insert(info.block, (info, sets));
             }
-            Write::Root(path) if path.iter().all(|block| self.blocks.contains_key(block)) => {
+            Write::Root(path) | Write::Start(path)
+                if path.iter().all(|block| self.blocks.contains_key(block)) =>
+            {
                 self.rooted.extend(path)
             }
-            Write::Block(..) | Write::Root(_) => return Err(WriteFailed),
+            Write::Block(..) | Write::Root(_) | Write::Start(_) => return Err(WriteFailed),
             Write::Proof(proof) => drop(self.proofs.insert(proof.slot(), proof)),
             Write::Lead(slot) => self.rest.led.insert(slot, self.rooted.last().map(|it| it.slot)),
             Write::Epoch(spec) if self.rest.epochs.contains(&spec) => {}
@@ -111,10 +116,19 @@ impl Disk {
         }
     }
 
+    pub fn chain(&self) -> Vec<BlockRef> {
+        self.rooted.iter().copied().collect()
+    }
+
+    fn start(&self) -> Option<BlockInfo> {
+        Some(self.blocks.get(self.rooted.first()?)?.0).filter(|first| first.parent.is_some())
+    }
+
     pub fn recovered(&self) -> Recovered {
         let loose = self.blocks.values().filter(|(info, _)| !self.rooted.contains(&info.block));
         Recovered {
             root: self.rooted.last().copied(),
+            start: self.start(),
             recently_rooted: self.rooted.iter().map(|block| block.slot).collect(),
             blocks: loose.map(|(info, _)| *info).collect(),
             proofs: self.proofs.keys().copied().collect(),

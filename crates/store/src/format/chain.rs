@@ -3,13 +3,19 @@
 //! The chain's newest blocks are saved with the state. They move to the chain file a full page at a
 //! time, so most new roots do not touch that file. The chain file is only an index: a damaged or
 //! missing page can be rebuilt by following parents back from the blocks after it.
+//!
+//! On a node that joined late the chain also grows backwards, as earlier blocks are filled in. Those
+//! are saved with the state in the same way, and move to pages with negative numbers, which have a
+//! file of their own.
+
+use std::path::PathBuf;
 
 use bytes::{Buf, BufMut};
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::error::{At, Result};
-use crate::format::folder::{CHAIN, Folder};
+use crate::format::folder::{CHAIN, EARLIER_CHAIN, Folder};
 use crate::io::files::Files;
 use crate::io::page::{self, PAGE, Pages};
 
@@ -18,7 +24,7 @@ use crate::io::page::{self, PAGE, Pages};
 pub const PAGE_BLOCKS: usize = 32;
 
 /// The encoded size of a block's name, its parent's name and its length.
-const BLOCK_BYTES: usize = 40 + 40 + 4;
+pub const BLOCK_BYTES: usize = 40 + 40 + 4;
 
 /// Stands for `None` where a slot is written.
 const NO_SLOT: u64 = u64::MAX;
@@ -30,9 +36,25 @@ pub struct Chain {
     pub pages: u64,
     /// The blocks after those pages: at most `PAGE_BLOCKS`, and always including the root.
     pub recent: Vec<BlockInfo>,
+    /// The first block of the chain, unless its parent is genesis.
+    pub start: Option<BlockInfo>,
+    /// How many pages of filled-in blocks come before page 0.
+    pub earlier_pages: u64,
+    /// The filled-in blocks before those pages, oldest first: fewer than `PAGE_BLOCKS`.
+    pub earliest: Vec<BlockInfo>,
 }
 
 impl Chain {
+    /// The numbers of the chain's pages. `earliest` counts as the first, and `recent` as the last.
+    pub fn page_numbers(&self) -> std::ops::RangeInclusive<i64> {
+        -1 - self.earlier_pages as i64..=self.pages as i64
+    }
+
+    /// Notes that the chain begins with `first`.
+    pub fn begin_at(&mut self, first: BlockInfo) {
+        self.start = first.parent.map(|_| first);
+    }
+
     pub fn root(&self) -> Option<BlockRef> {
         self.recent.last().map(|info| info.block)
     }
@@ -43,8 +65,10 @@ impl Chain {
         let path = folder.path.join(CHAIN);
         let size = folder.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path)?;
         for pages in (0..size / PAGE as u64).rev() {
-            if let Some(recent) = read_page(folder, pages)? {
-                return Ok(Self { pages, recent });
+            if let Some(recent) = read_page(folder, pages as i64)? {
+                let mut chain = Self { pages, recent, ..Self::default() };
+                read_page(folder, 0)?.into_iter().for_each(|page| chain.begin_at(page[0]));
+                return Ok(chain);
             }
         }
         Ok(Self::default())
@@ -63,14 +87,34 @@ impl Chain {
             self.recent.drain(..full * PAGE_BLOCKS);
             self.pages += full as u64;
         }
+        if self.earliest.len() == PAGE_BLOCKS {
+            let number = *self.page_numbers().start();
+            let (path, offset) = page_place(folder, number);
+            files.overwrite(&path, &encode_page(folder, number, &self.earliest), offset)?;
+            self.earliest.clear();
+            self.earlier_pages += 1;
+        }
         Ok(())
     }
 }
 
-pub fn read_page(folder: &Folder, number: u64) -> Result<Option<Vec<BlockInfo>>> {
-    let Some(file) = folder.file(&folder.path.join(CHAIN))? else { return Ok(None) };
-    let start = number * PAGE as u64;
-    let record = page::last_record(&*file, folder.salt.at(number), start..start + PAGE as u64);
+/// The file that holds a page, and the page's offset in it.
+pub fn page_place(folder: &Folder, number: i64) -> (PathBuf, u64) {
+    let (name, place) = if number < 0 { (EARLIER_CHAIN, -1 - number) } else { (CHAIN, number) };
+    (folder.path.join(name), place as u64 * PAGE as u64)
+}
+
+pub fn encode_page(folder: &Folder, number: i64, blocks: &[BlockInfo]) -> Pages {
+    let mut page = Pages::default();
+    page.push_record(folder.salt.at(number as u64), &encode(blocks));
+    page
+}
+
+pub fn read_page(folder: &Folder, number: i64) -> Result<Option<Vec<BlockInfo>>> {
+    let (path, start) = page_place(folder, number);
+    let Some(file) = folder.file(&path)? else { return Ok(None) };
+    let record =
+        page::last_record(&*file, folder.salt.at(number as u64), start..start + PAGE as u64);
     let blocks = record.ok().flatten().map(|record| decode(&record.payload));
     Ok(blocks.filter(|blocks| blocks.len() == PAGE_BLOCKS))
 }

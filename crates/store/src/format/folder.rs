@@ -17,6 +17,7 @@ use crate::version::FORMAT;
 
 pub const IDENTITY: &str = "identity";
 pub const CHAIN: &str = "chain";
+pub const EARLIER_CHAIN: &str = "earlier-chain";
 pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
 pub const EPOCHS: &str = "epochs";

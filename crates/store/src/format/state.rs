@@ -75,6 +75,14 @@ impl State {
         bytes.put_u32_le(self.unsettled.len() as u32);
         self.unsettled.iter().for_each(|slot| bytes.put_u64_le(slot.0));
         bytes.extend(chain::encode(&self.chain.recent));
+        let Chain { start, earlier_pages, earliest, .. } = &self.chain;
+        if start.is_some() || *earlier_pages > 0 || !earliest.is_empty() {
+            bytes.extend(chain::encode(earliest));
+            bytes.extend(chain::encode(start.as_slice()));
+            bytes.put_u64_le(*earlier_pages);
+            bytes.put_u16_le(earliest.len() as u16);
+            bytes.put_u16_le(start.is_some().into());
+        }
         bytes
     }
 
@@ -88,7 +96,16 @@ impl State {
         let unsettled = (0..bytes.try_get_u32_le().ok()?)
             .map(|_| bytes.try_get_u64_le().ok().map(Slot))
             .collect::<Option<_>>()?;
-        let chain = Chain { pages, recent: chain::decode(bytes) };
+        let mut chain = Chain { pages, recent: chain::decode(bytes), ..Chain::default() };
+        // Only a node that joined late has anything after the links.
+        if let mut counts @ [_, ..] = bytes.as_chunks::<{ chain::BLOCK_BYTES }>().1 {
+            chain.earlier_pages = counts.try_get_u64_le().ok()?;
+            let (earliest, has_start) =
+                (counts.try_get_u16_le().ok()?, counts.try_get_u16_le().ok()?);
+            chain.start = chain.recent.pop_if(|_| has_start == 1);
+            let recent = chain.recent.len().checked_sub(earliest.into())?;
+            chain.earliest = chain.recent.split_off(recent);
+        }
         (pages == 0 || chain.root().is_some()).then_some(())?;
         Some(Self { commit, led, chain, unsettled, turn })
     }

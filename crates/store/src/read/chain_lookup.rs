@@ -6,10 +6,8 @@ use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::error::{Error, Result};
-use crate::format::chain::{Chain, PAGE_BLOCKS, encode, read_page};
-use crate::format::folder::CHAIN;
+use crate::format::chain::{Chain, PAGE_BLOCKS, encode_page, page_place, read_page};
 use crate::io::disk::Access;
-use crate::io::page::{PAGE, Pages};
 use crate::read::index::Index;
 
 impl Index {
@@ -37,14 +35,14 @@ impl Chain {
     ) -> Result<Vec<BlockInfo>> {
         let first = match slots.start_bound() {
             Bound::Included(&slot) | Bound::Excluded(&slot) => self.page_of(index, slot)?,
-            Bound::Unbounded => 0,
+            Bound::Unbounded => *self.page_numbers().start(),
         };
         let reaches_end = |info: &BlockInfo| match slots.end_bound() {
             Bound::Included(&end) | Bound::Excluded(&end) => info.block.slot >= end,
             Bound::Unbounded => false,
         };
         let mut found = Vec::new();
-        for number in first..=self.pages {
+        for number in first..=self.pages as i64 {
             let page = self.page(index, number)?;
             found.extend(page.iter().filter(|info| slots.contains(&info.block.slot)));
             if found.len() >= limit || page.last().is_some_and(reaches_end) {
@@ -56,13 +54,13 @@ impl Chain {
     }
 
     /// The number of the page that holds `slot`, or would if it were rooted.
-    fn page_of(&self, index: &Index, slot: Slot) -> Result<u64> {
+    fn page_of(&self, index: &Index, slot: Slot) -> Result<i64> {
         if self.recent.first().is_none_or(|first| first.block.slot <= slot) {
-            return Ok(self.pages);
+            return Ok(self.pages as i64);
         }
-        let (mut low, mut high) = (0, self.pages);
+        let (mut low, mut high) = self.page_numbers().into_inner();
         while low < high {
-            let middle = low.midpoint(high);
+            let middle = low + (high - low) / 2;
             if self.page(index, middle)?.iter().all(|info| info.block.slot < slot) {
                 low = middle + 1;
             } else {
@@ -72,13 +70,15 @@ impl Chain {
         Ok(low)
     }
 
-    /// The blocks of one page, which is rebuilt if it is damaged. `recent` counts as the page after
-    /// the file's last.
-    pub fn page(&self, index: &Index, number: u64) -> Result<Vec<BlockInfo>> {
+    /// The blocks of one page, which is rebuilt if it is damaged. See [`Self::page_numbers`].
+    pub fn page(&self, index: &Index, number: i64) -> Result<Vec<BlockInfo>> {
+        if number == *self.page_numbers().start() {
+            return Ok(self.earliest.clone());
+        }
         let (mut at, mut page) = (number, index.lock().rebuilt_pages.get(&number).cloned());
-        while page.is_none() && at < self.pages {
+        while page.is_none() && at < self.pages as i64 {
             page = read_page(&index.folder, at)?;
-            at += u64::from(page.is_none());
+            at += i64::from(page.is_none());
         }
         let page = page.unwrap_or_else(|| self.recent.clone());
         (number..at).rev().try_fold(page, |later, damaged| rebuild_page(index, damaged, later[0]))
@@ -86,8 +86,8 @@ impl Chain {
 }
 
 /// Rebuilds a page by following parents back from `child`, the first block after the page.
-fn rebuild_page(index: &Index, number: u64, mut child: BlockInfo) -> Result<Vec<BlockInfo>> {
-    let path = index.folder.path.join(CHAIN);
+fn rebuild_page(index: &Index, number: i64, mut child: BlockInfo) -> Result<Vec<BlockInfo>> {
+    let (path, offset) = page_place(&index.folder, number);
     let mut blocks = Vec::new();
     for _ in 0..PAGE_BLOCKS {
         let parent = child.parent.ok_or_else(|| Error::DamagedFile(path.clone()))?;
@@ -100,10 +100,9 @@ fn rebuild_page(index: &Index, number: u64, mut child: BlockInfo) -> Result<Vec<
     } else {
         // Any reader may write the page back, because all would write the same bytes. If the write
         // is lost, the page is simply rebuilt again.
-        let mut pages = Pages::default();
-        pages.push_record(index.folder.salt.at(number), &encode(&blocks));
+        let page = encode_page(&index.folder, number, &blocks);
         let file = index.folder.disk.open(&path, Access::Write);
-        let _ = file.and_then(|file| file.write_at(&pages, number * PAGE as u64));
+        let _ = file.and_then(|file| file.write_at(&page, offset));
     }
     Ok(blocks)
 }

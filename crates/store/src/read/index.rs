@@ -67,11 +67,11 @@ pub struct Tables {
     pub open: BTreeMap<Slot, OpenSlot>,
     /// Damaged pages of the chain file that a read-only process has rebuilt, and may not write
     /// back.
-    pub rebuilt_pages: BTreeMap<u64, Vec<BlockInfo>>,
+    pub rebuilt_pages: BTreeMap<i64, Vec<BlockInfo>>,
     /// Every rooted block before this slot has been verified in the archive, and need not be local.
     pub archived_before: Slot,
-    /// Whether a local rooted block has been mended, which changes its file's size, since the
-    /// archiver last looked.
+    /// Whether a local rooted block has been mended or filled in since the archiver last counted
+    /// the files' sizes.
     pub was_mended: bool,
     /// The manifests of closed slots, the most recently used first.
     cache: VecDeque<(Slot, Arc<Manifest>)>,

@@ -51,6 +51,11 @@ impl Reader {
         self.index.chain().root()
     }
 
+    /// The first block of the rooted chain, if the node joined late and lacks that block's parent.
+    pub fn start(&self) -> Option<BlockInfo> {
+        self.index.chain().start
+    }
+
     /// The completed blocks that are not on the rooted chain, by slot.
     pub fn forks(&self) -> Vec<BlockInfo> {
         self.index.lock().forks.values().copied().collect()

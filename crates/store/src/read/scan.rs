@@ -48,6 +48,7 @@ impl FolderScan {
         let epochs = epochs::read(folder)?;
         Ok(Recovered {
             root: self.state.chain.root(),
+            start: self.state.chain.start,
             recently_rooted: self.state.chain.recent.iter().map(|info| info.block.slot).collect(),
             blocks,
             proofs: folder.numbers(PROOFS)?,

@@ -1,5 +1,7 @@
 //! Reading everything back in the background, so that damage is found before a block is needed.
 
+use std::ops::Range;
+
 use kestrel_protocol::BlockInfo;
 
 use crate::io::page::PAGE;
@@ -17,13 +19,13 @@ pub struct Scrubber {
     /// the chain.
     queue: Vec<BlockInfo>,
     /// The pages of the chain that this round has yet to queue.
-    pages_left: u64,
+    pages_left: Range<i64>,
 }
 
 impl Scrubber {
     /// Starts with the newest blocks, which are the likeliest to be asked for.
     pub fn new(reader: Reader) -> Self {
-        Self { reader, queue: Vec::new(), pages_left: 0 }
+        Self { reader, queue: Vec::new(), pages_left: 0..0 }
     }
 
     /// Checks one block. Returns about how many bytes that read, and never 0, so that the caller
@@ -43,17 +45,17 @@ impl Scrubber {
 
     fn refill(&mut self) {
         let chain = self.reader.index.chain();
-        if self.pages_left == 0 {
-            self.pages_left = chain.pages;
-            self.queue = [chain.recent.clone(), self.reader.forks()].concat();
+        if let Some(number) = self.pages_left.next_back() {
+            self.queue = chain.page(&self.reader.index, number).unwrap_or_default();
         } else {
-            self.pages_left -= 1;
-            self.queue = chain.page(&self.reader.index, self.pages_left).unwrap_or_default();
+            let (first, recent) = chain.page_numbers().into_inner();
+            self.pages_left = first + i64::from(chain.earliest.is_empty())..recent;
+            self.queue = [chain.recent.clone(), self.reader.forks()].concat();
         }
         let (archived_before, queued) = (self.reader.archived_before(), self.queue.len());
         self.queue.retain(|info| info.block.slot >= archived_before);
         if self.queue.len() < queued {
-            self.pages_left = 0;
+            self.pages_left = 0..0;
         }
     }
 }

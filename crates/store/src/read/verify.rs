@@ -53,7 +53,7 @@ type Leaders<'a> = &'a dyn Fn(Slot) -> Option<PublicKey>;
 
 impl Reader {
     /// Reads every block, codes each set again to check it against its Merkle root, follows the
-    /// rooted chain from genesis, and checks the proofs and the validator sets.
+    /// rooted chain from its start, and checks the proofs and the validator sets.
     ///
     /// Signatures are checked for the slots whose leader `leaders` knows.
     pub fn verify(&self, leaders: Leaders<'_>) -> VerifyReport {
@@ -71,7 +71,7 @@ impl Reader {
     }
 
     fn verify_chain(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {
-        let mut parent = None;
+        let mut parent = self.start().and_then(|start| start.parent);
         for info in self.walk_chain(Slot(0)) {
             let info = info?;
             self.verify_block(BlockInfo { parent, ..info }, leaders, report);

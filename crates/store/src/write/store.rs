@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kestrel_protocol::{EpochSpec, Handover, Recovered, Write};
+use kestrel_protocol::{BlockInfo, EpochSpec, Handover, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, Set, Slot};
 
 use crate::error::{At, Error, Result};
@@ -117,7 +117,7 @@ impl Store {
             self.commit += 1;
             let group = match first {
                 Write::Set(_) | Write::Block(..) => self.commit_blocks(writes),
-                Write::Root(_) | Write::Lead(_) => self.commit_state(writes),
+                Write::Root(_) | Write::Start(_) | Write::Lead(_) => self.commit_state(writes),
                 Write::Prune(blocks) => vec![self.prune(blocks)],
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::Proof(proof) => {
@@ -154,7 +154,27 @@ impl Store {
             });
         }
         let sync = |block: Result<Option<_>>| block?.map_or(Ok(()), |block| self.slots.sync(block));
-        written.into_iter().map(sync).collect()
+        let synced = Vec::from_iter(written.into_iter().map(sync));
+        let linked = synced.into_iter().zip(writes).map(|(result, write)| match write {
+            Write::Block(info, _) => result.and_then(|()| self.extend_chain_backwards(*info)),
+            _ => result,
+        });
+        linked.collect()
+    }
+
+    /// Puts a block that is durable at the front of the rooted chain, if it is the parent of the
+    /// chain's first block.
+    fn extend_chain_backwards(&mut self, info: BlockInfo) -> Result<()> {
+        if self.state.chain.start.is_none_or(|start| start.parent != Some(info.block)) {
+            return Ok(());
+        }
+        let mut state = self.state.clone();
+        state.chain.earliest.insert(0, info);
+        state.chain.begin_at(info);
+        self.save(state)?;
+        let mut tables = self.index.lock();
+        tables.was_mended |= info.block.slot >= tables.archived_before;
+        Ok(())
     }
 
     fn put(&mut self, set: &Set) -> Result<()> {
@@ -179,11 +199,12 @@ impl Store {
         if self.is_scanned_on_open(slot) { Ok(()) } else { self.save(self.state.clone()) }
     }
 
-    /// Applies the `Root` and `Lead` writes that `writes` starts with, in one save of the state.
+    /// Applies the `Root`, `Start` and `Lead` writes that `writes` starts with, in one save of the state.
     fn commit_state(&mut self, writes: &[Write]) -> Vec<Result<()>> {
         let mut state = self.state.clone();
         let checked = Vec::from_iter(writes.iter().map_while(|write| match write {
-            Write::Root(blocks) => Some(self.extend_chain(&mut state, blocks)),
+            Write::Root(blocks) => Some(self.extend_chain(&mut state, blocks, false)),
+            Write::Start(blocks) => Some(self.extend_chain(&mut state, blocks, true)),
             Write::Lead(slot) => {
                 state.led.insert(*slot, state.chain.root().map(|root| root.slot));
                 Some(Ok(()))
@@ -198,8 +219,8 @@ impl Store {
     }
 
     /// Appends all the blocks to the chain of `state`, or on an error none of them. Blocks that are
-    /// already on the chain are skipped.
-    fn extend_chain(&self, state: &mut State, blocks: &[BlockRef]) -> Result<()> {
+    /// already on the chain are skipped. If `may_start`, an empty chain can begin at any block.
+    fn extend_chain(&self, state: &mut State, blocks: &[BlockRef], may_start: bool) -> Result<()> {
         let mut chain = state.chain.clone();
         for &block in blocks {
             if chain.root().is_some_and(|root| block.slot <= root.slot) {
@@ -208,7 +229,9 @@ impl Store {
                 continue;
             }
             let info = *self.index.lock().forks.get(&block).ok_or(Error::NotHeld(block))?;
-            if info.parent != chain.root() {
+            if may_start && chain.root().is_none() {
+                chain.begin_at(info);
+            } else if info.parent != chain.root() {
                 return Err(Error::OffChain(block));
             }
             chain.recent.push(info);
@@ -220,7 +243,8 @@ impl Store {
     /// Makes `state` durable, and then shows its chain to readers.
     fn save(&mut self, mut state: State) -> Result<()> {
         let root = state.chain.root().map(|root| root.slot);
-        let rooted = BTreeSet::from_iter(state.chain.recent.iter().map(|info| info.block));
+        let rooted = state.chain.earliest.iter().chain(&state.chain.recent);
+        let rooted = BTreeSet::from_iter(rooted.map(|info| info.block));
         let tables = self.index.lock();
         let forks = tables.forks.keys().filter(|block| !rooted.contains(block));
         let slots = forks.map(|block| block.slot).chain(tables.open.keys().copied());

@@ -13,6 +13,7 @@ use kestrel_store::{Access, Archive, Archiver, Disk, DiskFile, Error, Reader, Sc
 
 use crate::blocks::{Block, CLUSTER, SET, apply, chain, leader, open, prune, root, store_rooted};
 use crate::frail_disk::{FrailDisk, Image};
+use crate::joining::start;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -373,6 +374,20 @@ fn a_lost_chain_file_is_rebuilt_from_the_archive() {
     store_rooted(&mut store, &blocks);
     settle(&archive.serve(&mut store, 0));
     std::fs::remove_file(folder.path().join("chain")).unwrap();
+    assert_readable(&store, &blocks);
+}
+
+#[test]
+fn blocks_that_are_filled_in_before_the_start_move_to_the_archive_too() {
+    let ((_, mut store), archive) = (open_frail(Image::default()), FrailArchive::default());
+    let blocks = chain(0..8, None, 5000);
+    let archiver = archive.serve(&mut store, 0);
+    apply(&mut store, &start(&blocks[7]));
+    for block in blocks[..7].iter().rev() {
+        apply(&mut store, &block.writes());
+        settle(&archiver);
+        assert!(!is_local(&store.reader(), block));
+    }
     assert_readable(&store, &blocks);
 }
 

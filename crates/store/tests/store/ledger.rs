@@ -64,7 +64,7 @@ impl Effects {
         match write {
             Write::Set(_) | Write::Discard(_) | Write::Void(_) => {}
             Write::Block(info, _) => self.blocks.extend([info.block]),
-            Write::Root(blocks) => self.rooted.extend(blocks),
+            Write::Root(blocks) | Write::Start(blocks) => self.rooted.extend(blocks),
             Write::Prune(blocks) => self.pruned.extend(blocks),
             Write::Proof(proof) => self.proofs.extend([proof.slot()]),
             Write::Lead(slot) => self.led.extend([slot]),

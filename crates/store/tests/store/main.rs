@@ -6,6 +6,7 @@ mod contract;
 mod damage;
 mod faults;
 mod frail_disk;
+mod joining;
 mod ledger;
 mod reading;
 mod verify;

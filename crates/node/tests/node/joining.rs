@@ -1,0 +1,53 @@
+//! A node that joins late.
+
+use kestrel_node::{EpochSpec, Error, Event, Node, Slot, Start, Validator, generate_key};
+
+use crate::rig::{Rig, contents, free_address, pause, publish, read, run, told, until};
+
+#[test]
+fn a_newcomer_starts_from_a_block_and_an_epoch_and_says_what_is_before_its_start() {
+    run(async {
+        let mut rig = Rig::new(1);
+        let leader = rig.start(0);
+        let mut chain = Vec::new();
+        for seed in 0..3 {
+            chain.push(publish(&leader, chain.last().copied(), &contents(200_000, seed)).await?);
+        }
+        rig.keys.push(generate_key());
+        let mut validators = rig.file.validators.clone();
+        let address = free_address(validators[0].address.ip());
+        validators.push(Validator { key: rig.keys[1].public(), stake: 0, address, link_mbit: 0 });
+        let (first_slot, leaders) = (chain[2].slot, rig.file.leaders.clone());
+        let epoch = EpochSpec { first_slot, last_slot: None, validators, leaders };
+        leader.add_epoch(epoch.clone()).await?;
+
+        let start = |fill_from| {
+            let mut config = rig.config(1);
+            config.start = Some(Start { block: chain[2], epoch: Some(epoch.clone()), fill_from });
+            Node::start(config).unwrap()
+        };
+        let node = start(None);
+        node.ready().await?;
+        assert_eq!(node.status().await?.start, Some(chain[2]));
+        assert!(read(&node, chain[2]).await? == contents(200_000, 2));
+        let before = Error::BeforeStart { slot: chain[1].slot, start: chain[2] };
+        assert_eq!(read(&node, chain[1]).await, Err(before));
+        let mut events = node.subscribe(Some(Slot(0))).await?;
+        let replayed = until(&mut events, &Event::Rooted(chain[2])).await?;
+        assert!(chain.iter().all(|block| !replayed.contains(&Event::Missing(block.slot))));
+
+        let next = publish(&leader, Some(chain[2]), b"a later block").await?;
+        node.set_root(next).await?;
+        told(&node, Event::Rooted(next)).await?;
+        node.shutdown().await;
+        let node = start(Some(Slot(0)));
+        while node.status().await?.start.is_some() {
+            pause().await;
+        }
+        assert_eq!(node.status().await?.root, Some(next));
+        for (&block, seed) in chain.iter().zip(0..) {
+            assert!(read(&node, block).await? == contents(200_000, seed));
+        }
+        Ok(())
+    });
+}

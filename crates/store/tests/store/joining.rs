@@ -1,0 +1,87 @@
+//! A chain that starts at a named block, and grows backwards.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use kestrel_protocol::{Recovered, Write};
+use kestrel_shred::Slot;
+use kestrel_store::{Error, Scrubber, Store};
+
+use crate::blocks::{Block, CLUSTER, apply, chain, leader, open, prune, root, store_rooted};
+use crate::frail_disk::{FrailDisk, Image};
+
+pub fn start(block: &Block) -> Vec<Write> {
+    [block.writes(), vec![Write::Start(vec![block.info.block])]].concat()
+}
+
+/// Checks that the rooted chain is exactly `blocks`, however it is searched.
+#[track_caller]
+fn assert_chain(store: &Store, blocks: &[Block]) {
+    let reader = store.reader();
+    let infos = Vec::from_iter(blocks.iter().map(|block| block.info));
+    assert_eq!(reader.chain(.., usize::MAX).unwrap(), infos);
+    assert_eq!(reader.start(), infos[0].parent.map(|_| infos[0]));
+    for Block { info, bytes, .. } in blocks {
+        assert_eq!(reader.rooted(info.block.slot).unwrap(), Some(*info));
+        assert_eq!(reader.rooted(info.block.slot.next()).unwrap(), None);
+        assert!(reader.read_block(info.block).unwrap() == *bytes);
+    }
+}
+
+#[test]
+fn a_chain_starts_at_any_block_and_is_filled_in_back_to_genesis() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    let blocks = chain((0..240).step_by(2), None, 10);
+    apply(&mut store, &blocks[70].writes());
+    assert!(matches!(store.apply(&[root([&blocks[70]])])[..], [Err(Error::OffChain(_))]));
+    apply(&mut store, &start(&blocks[70]));
+    assert!(matches!(store.apply(&start(&blocks[72])).pop(), Some(Err(Error::OffChain(_)))));
+    store_rooted(&mut store, &blocks[71..]);
+
+    for first in (0..70).rev() {
+        apply(&mut store, &blocks[first].writes());
+        drop(store);
+        let recovered;
+        (store, recovered) = open(folder.path());
+        assert_eq!((recovered.start, recovered.blocks), (store.reader().start(), Vec::new()));
+        assert_chain(&store, &blocks[first..]);
+    }
+    assert!(matches!(store.apply(&[prune([&blocks[3]])])[..], [Err(Error::Rooted(_))]));
+    let report = store.reader().verify(&|_| Some(leader().public()));
+    assert_eq!((report.blocks, report.flaws.len()), (120, 0));
+
+    std::fs::remove_file(folder.path().join("earlier-chain")).unwrap();
+    assert_chain(&store, &blocks);
+    [0, 20].iter().for_each(|slot| {
+        std::fs::remove_file(folder.path().join(format!("blocks/0/{slot}"))).unwrap();
+    });
+    let mut scrubber = Scrubber::new(store.reader());
+    (0..120).for_each(|_| _ = scrubber.step());
+    let damaged = store.reader().take_damaged();
+    assert_eq!(Vec::from_iter(damaged.iter().map(|block| block.slot)), [Slot(0), Slot(20)]);
+}
+
+fn open_frail(image: Image) -> (FrailDisk, Store, Recovered) {
+    let disk = FrailDisk::new(image);
+    let (store, recovered) =
+        Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap();
+    (disk, store, recovered)
+}
+
+#[test]
+fn a_power_cut_while_filling_in_loses_no_block_that_was_acknowledged() {
+    let (disk, mut store, _) = open_frail(Image::default());
+    let blocks = chain((0..72).step_by(2), None, 10);
+    apply(&mut store, &start(&blocks[35]));
+    for next in (0..35).rev() {
+        disk.machine().history = Some(Vec::new());
+        apply(&mut store, &blocks[next].writes());
+        let images = disk.machine().history.take().unwrap();
+        for (image, seed) in images.iter().flat_map(|it| (0..4).map(move |seed| (it, seed))) {
+            let (_, store, recovered) = open_frail(image.after_power_cut(seed * next as u64));
+            let is_unfilled = recovered.start == Some(blocks[next + 1].info);
+            assert_chain(&store, &blocks[next + usize::from(is_unfilled)..]);
+        }
+    }
+}
