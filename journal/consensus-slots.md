@@ -23,8 +23,17 @@ table of the slots that the client has opened. Most of the options below were we
 An awaited id covers only its own block, and only in a slot that has started. Otherwise a hostile proposer could name an
 unsigned block of a coming slot, and that slot's honest leader would find it stored and refuse to sign.
 
-Exploring found that a node whose engine rooted a block before opening its slot repaired the block, although all its
-shreds were waiting. Those shreds are now checked by their sets' ids.
+Exploring found three faults, all mended:
+
+- A node whose engine rooted a block before opening its slot repaired the block, although its shreds were waiting or on
+  their way. It now traces the sets' ids at once, checks those shreds by them, and asks for shreds only at the usual time.
+- The report of a missing slot counted from the slot's first shred, so one slow shred put it past 3 s.
+- A process gave no verdict on the slots before the first one that it opened or rooted.
+
+It also found a limit that stays. With openings spread over 1.5 s and leaders not known ahead, the nodes that opened
+early needed repair, because their relays had not opened yet. A relay that passed shreds on unchecked would let any
+validator flood the cluster. The checker therefore does not hold a block to the 1 s promise if over a tenth of the nodes
+opened its slot more than 500 ms after its last shred.
 
 The clock's behaviour did not change: three scenarios (`promise`, `forks-and-restarts` and `rough-links`, at 30 to 150
 nodes) gave the same 47,854 recorded events, byte for byte, before and after.
@@ -33,3 +42,6 @@ nodes) gave the same 47,854 recorded events, byte for byte, before and after.
 
 If leaders are not known ahead, a leader usually has no fresh probes. Its first wave then sends every shred down trees
 drawn by stake alone, with no zones, and dead relays are left to the later waves. Listing the leaders restores the probes.
+
+In `scenarios/consensus-slots.toml` (50 nodes, 100 kB every 10 ms, 15% loss, a tenth down for a time, a minute's halt), the
+p99 wait was 161 ms after the last byte, against 129 ms for one direct packet, with no repair and 2.57 bytes sent for each byte.

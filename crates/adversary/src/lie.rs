@@ -98,7 +98,7 @@ impl Liar {
     /// The plan for the running epoch and the rank of `node` in it, if the node is a member.
     fn plan(&mut self, now: Micros, node: usize) -> Option<(&Plan, usize)> {
         let Self { script, cluster, plans, .. } = self;
-        let epoch = cluster.epoch(Slot((now.max(0) / script.time_of(1.0)) as u64));
+        let epoch = cluster.epoch(script.slot_at(now));
         let lies = |node| script.faults_of(node).any(|(_, fault)| fault.kind.lies());
         let plan = plans.entry(epoch.spec().first_slot);
         let plan = plan.or_insert_with(|| Plan::new(script, cluster, epoch, lies));

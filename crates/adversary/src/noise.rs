@@ -130,7 +130,7 @@ struct Flood {
 
 impl Flood {
     fn send(&mut self, script: &Script, now: Micros, to: usize, rng: &mut Rng, out: &mut Outbox) {
-        let slot = Slot((now / script.time_of(1.0)) as u64);
+        let slot = script.slot_at(now);
         let body = match rng.u8(..3) {
             0 => return out.sends.push_back((to, junk(rng))),
             // Each forgery names a different set, so no cache can spare the receiver a signature

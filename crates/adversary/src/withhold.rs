@@ -16,7 +16,7 @@ pub(crate) struct Withholder {
 impl Withholder {
     pub fn new(script: &Script, fault: &ScriptedFault) -> Option<Self> {
         let FaultKind::Withhold { every, .. } = fault.kind else { return None };
-        let first_slot = Slot((fault.span.from / script.time_of(1.0)) as u64);
+        let first_slot = script.slot_at(fault.span.from);
         Some(Self { span: fault.span, first_slot, every })
     }
 

@@ -114,6 +114,8 @@ fn unreported(
     let has_witness = has_witness(run, slot, waiting, proved);
     let mut count = 0;
     for (node, history) in run.histories() {
+        let deadline = history.timed_from(slot.slot, waiting.until - ANSWER_TIME) + ANSWER_TIME;
+        let waiting = Span::new(waiting.from, deadline);
         if node == slot.leader || history.touched_by(waiting, FaultKind::is_dishonest) {
             continue;
         }

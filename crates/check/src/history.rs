@@ -40,6 +40,8 @@ pub(crate) struct SlotEvents {
     pub completions: Vec<Completion>,
     /// Each version that the node reported connected, and when.
     pub connections: Vec<(Micros, BlockRef)>,
+    /// When the node's client opened the slot, if slots follow consensus.
+    pub opened: Option<Micros>,
     pub missing: Option<Micros>,
     pub invalid: Option<Micros>,
     pub sent: Option<Micros>,
@@ -93,6 +95,12 @@ impl<'a> Run<'a> {
 }
 
 impl History<'_> {
+    /// When the promises' times start to count at this node, for something of `slot` that was
+    /// `sent` then. If slots follow consensus, that is no earlier than the node's own opening.
+    pub fn timed_from(&self, slot: Slot, sent: Micros) -> Micros {
+        self.in_slot(slot).opened.map_or(sent, |opened| opened.max(sent))
+    }
+
     fn index(&mut self, script: &Script) {
         for &(at, event) in &self.entries {
             let first = match *event {
@@ -104,6 +112,7 @@ impl History<'_> {
                     continue;
                 }
                 RecordEvent::Missing { slot } => &mut self.slots.entry(slot).or_default().missing,
+                RecordEvent::OpenSlot { slot } => &mut self.slots.entry(slot).or_default().opened,
                 RecordEvent::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
                 RecordEvent::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
                 RecordEvent::Cheated { slot } => &mut self.slots.entry(slot).or_default().cheated,
@@ -181,6 +190,7 @@ impl History<'_> {
         static NOTHING: SlotEvents = SlotEvents {
             completions: Vec::new(),
             connections: Vec::new(),
+            opened: None,
             missing: None,
             invalid: None,
             sent: None,

@@ -125,8 +125,7 @@ fn curve(mut waits: Vec<Micros>) -> Vec<(f64, f64)> {
 fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
     let (script, world) = (run.script, &run.script.world);
     let total_stake = world.total_stake() as f64;
-    let slot_of =
-        |at: Micros| (at / script.time_of(1.0)).clamp(0, script.slots.len() as i64) as usize;
+    let slot_of = |at: Micros| (script.slot_at(at).0 as usize).min(script.slots.len());
     let slots = |span: Span| (slot_of(span.from), slot_of(span.until - 1));
     let mut nodes: Vec<Node> = (world.nodes.iter().zip(&run.nodes))
         .map(|(node, history)| Node {

@@ -86,6 +86,7 @@ impl Actor<'_> {
 
     fn follow(&mut self, at: Micros, cue: Cue) {
         match cue {
+            Cue::OpenSlots(slot) => self.note(at, RecordEvent::OpenSlot { slot }),
             Cue::BeginFault(fault) => self.note(at, RecordEvent::FaultBegan { fault }),
             Cue::EndFault(fault) => {
                 self.note(at, RecordEvent::FaultEnded { fault });

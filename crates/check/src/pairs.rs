@@ -16,6 +16,9 @@ const MOST_FAULTY: f64 = 0.1;
 /// How long a node may take to become ready once its clock is right again.
 const CLOCK_RECOVERY: Micros = 5 * time::SECOND;
 
+/// A node that opens a slot later than this after its last shred is too late to relay it.
+const LATEST_OPENING: Micros = 500 * time::MILLI;
+
 /// A block with at least one pair.
 pub(crate) struct Measured<'a> {
     pub slot: &'a ScriptedSlot,
@@ -62,9 +65,13 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
     if !leader.untouched(until(ON_TIME)) || !is_caught_up(run, leader, slot) {
         return None;
     }
-    let live = run
-        .histories()
-        .filter(|(node, history)| *node != slot.leader && history.untouched(until(ANSWER_TIME)));
+    let live = run.histories().filter(|(node, history)| {
+        let deadline = history.timed_from(slot.slot, until(0).until) + ANSWER_TIME;
+        // A node that opens the slot only after its block has lost to the root has no use for it.
+        let root = history.in_slot(slot.slot).opened.and_then(|at| script.root_at(at));
+        let has_lost = root.is_some_and(|it| it.slot > slot.slot) && !script.on_chain(slot.block());
+        *node != slot.leader && !has_lost && history.untouched(Span::new(span.from, deadline))
+    });
     let pairs: Vec<_> = live
         .map(|(node, history)| {
             let done = history.completion(slot.block());
@@ -72,7 +79,9 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
             Pair {
                 node,
                 after_last_byte: done.map(|done| done.at - script.last_byte_at(slot)),
-                after_last_shred: done.zip(last_shred).map(|(done, sent)| done.at - sent),
+                after_last_shred: done
+                    .zip(last_shred)
+                    .map(|(done, sent)| done.at - history.timed_from(slot.slot, sent)),
                 connected: connected_at.map(|at| at - script.last_byte_at(slot)),
                 direct: script.world.one_way(slot.leader, node),
                 repaired: done.is_some_and(|done| done.repaired),
@@ -87,7 +96,8 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
             }
         })
         .collect();
-    let within_bounds = is_within_bounds(run, until(ON_TIME));
+    let within_bounds = is_within_bounds(run, until(ON_TIME))
+        && were_relays_open(run, slot, until(LATEST_OPENING).until);
     (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs })
 }
 
@@ -113,6 +123,18 @@ fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
         }
         kind => !kind.disables_node() || holds_root,
     })
+}
+
+/// Whether enough nodes could check and relay the slot's shreds by `deadline`. Until a node knows a
+/// slot's leader it relays nothing, and so counts as cut off.
+fn were_relays_open(run: &Run, slot: &ScriptedSlot, deadline: Micros) -> bool {
+    if run.script.scenario.consensus.as_ref().is_none_or(|it| it.leaders_known) {
+        return true;
+    }
+    let members = Vec::from_iter(run.script.epoch_at(run.script.span_of(slot.slot).from).members());
+    let is_late =
+        |&&node: &&usize| run.nodes[node].in_slot(slot.slot).opened.is_some_and(|at| at > deadline);
+    members.iter().filter(is_late).count() as f64 <= MOST_FAULTY * members.len() as f64
 }
 
 /// Whether, at every instant of `span`, loss and faults were no worse than the promise allows.

@@ -91,9 +91,10 @@ fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usiz
     // Under these cheats no whole block is sent to the network.
     let is_kept_back = matches!(slot.cheat, Some(Cheat::Truncate | Cheat::Hoard { .. }));
     let last_shred = leader.sent.or(leader.cheated).filter(|_| !is_kept_back);
-    let deadline = last_shred.unwrap_or(span.until) + ANSWER_TIME;
     let mut silent = 0;
     for (node, history) in run.histories() {
+        let deadline =
+            history.timed_from(slot.slot, last_shred.unwrap_or(span.until)) + ANSWER_TIME;
         let in_slot = history.in_slot(slot.slot);
         let completed = in_slot.completions.first().map(|done| done.at);
         let answered = [completed, in_slot.missing, in_slot.invalid].into_iter().flatten().min();
@@ -101,6 +102,11 @@ fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usiz
         let excused = history.touched_by(waiting, |kind| kind.stops_node() || kind.is_dishonest())
             || history.touched_by(waiting, FaultKind::steps_clock)
             || (node == slot.leader && slot.cheat.is_some());
+        // A fault, such as a full disk that cannot take an epoch, may keep a client from opening a slot.
+        let is_unopened = run.script.scenario.consensus.is_some() && in_slot.opened.is_none();
+        if is_unopened && !history.untouched(waiting) {
+            continue;
+        }
         let in_time = answered.is_some_and(|at| at <= deadline);
         if in_time
             || (excused && (answered.is_some() || !owes_late_answer(run, node, slot.slot, waiting)))

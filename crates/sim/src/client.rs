@@ -2,6 +2,7 @@
 //! and records all of that for the checker.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,6 +30,9 @@ pub(crate) enum RecordItem {
 enum Call {
     /// Gives the node this one of the script's epochs, unless it has it by then.
     AddEpoch(usize),
+    /// Opens the slots that are due, as far as the node has their epochs.
+    OpenSlots,
+    AllowSigningFrom(Slot),
     SetRoot(BlockRef),
     Begin(Slot, Option<BlockRef>),
     Append(Slot, Bytes),
@@ -43,6 +47,8 @@ pub(crate) struct Client {
     /// The numbers of the latest epoch that this process has, and of the latest that it is to have.
     epoch_held: usize,
     epoch_due: usize,
+    /// The slots that are due to be opened, and that this process has not opened.
+    unopened: Range<u64>,
     /// A root that is kept back until the node has the root's epoch.
     waiting_root: Option<BlockRef>,
     /// The usurped slots whose blocks or proofs this client has already found in the store.
@@ -58,6 +64,7 @@ impl Client {
             completed: BTreeSet::new(),
             epoch_held: 0,
             epoch_due: 0,
+            unopened: 0..0,
             waiting_root: None,
             found_usurped: BTreeSet::new(),
             notes: Vec::new(),
@@ -72,6 +79,13 @@ impl Client {
     pub fn connect(&mut self, now: Micros, epoch_held: usize) {
         self.note(now, RecordEvent::Up);
         (self.epoch_held, self.epoch_due) = (epoch_held, epoch_held);
+        self.unopened = 0..0;
+        let script = &self.shared.script;
+        if script.scenario.consensus.is_some() {
+            // An earlier process can have signed only the slots that have begun.
+            let lowest = if now < 0 { Slot(0) } else { script.slot_at(now).next() };
+            self.schedule(now, Call::AllowSigningFrom(lowest));
+        }
         for epoch in 1..=epoch_held {
             self.note(
                 now,
@@ -101,9 +115,30 @@ impl Client {
             self.note(at, RecordEvent::EpochAdded { first_slot });
             self.epoch_held = epoch;
             self.add_next_epoch(at);
+            if !self.unopened.is_empty() {
+                self.schedule(at, Call::OpenSlots);
+            }
             if let Some(root) = self.waiting_root.take() {
                 self.set_root(at, root);
             }
+        }
+    }
+
+    /// Opens every slot up to `last`. A new process is told the leaders of all the earlier slots.
+    pub fn open_slots(&mut self, now: Micros, last: Slot) {
+        self.unopened.end = self.unopened.end.max(last.next().0);
+        self.schedule(now, Call::OpenSlots);
+    }
+
+    fn open_due_slots(&mut self, now: Micros, clock: Time, protocol: &mut Protocol) {
+        let script = self.shared.script.clone();
+        while script.epoch_number(Slot(self.unopened.start)) <= self.epoch_held
+            && let Some(slot) = self.unopened.next().map(Slot)
+        {
+            let leader = self.shared.cluster.leader(slot);
+            let opened = protocol.open_slot(clock, slot, *self.shared.cluster.key(leader));
+            opened.expect("the slot's epoch is held, and has this leader");
+            self.note(now, RecordEvent::OpenSlot { slot });
         }
     }
 
@@ -154,6 +189,14 @@ impl Client {
                     if epoch > self.epoch_held {
                         self.give_epoch(now, clock, protocol, epoch);
                     }
+                    continue;
+                }
+                Call::OpenSlots => {
+                    self.open_due_slots(now, clock, protocol);
+                    continue;
+                }
+                Call::AllowSigningFrom(lowest) => {
+                    protocol.allow_signing_from(lowest);
                     continue;
                 }
                 Call::SetRoot(root) => {

@@ -36,13 +36,15 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(script: Script) -> Result<Self, ScenarioError> {
         let script = Arc::new(script);
+        let is_on_clock = script.scenario.consensus.is_none();
+        let skew_ms = if is_on_clock { script.scenario.network.clock_skew_ms } else { 0.0 };
         Ok(Self {
             first_cluster: Arc::new(script.offline_cluster_with_epochs(GENESIS_UNIX_MS, 1)?),
             must_end_ready: script.must_end_ready(),
             cluster: Arc::new(script.offline_cluster(GENESIS_UNIX_MS)?),
             network: Network::new(script.clone()),
             memo: Arc::default(),
-            start: -step_at(WARM_UP + time::from_ms(script.scenario.network.clock_skew_ms)),
+            start: -step_at(WARM_UP + time::from_ms(skew_ms)),
             earliest_end: script.earliest_end(),
             script,
         })

@@ -147,6 +147,7 @@ impl Machine {
         let script = self.shared.script.clone();
         match cue {
             Cue::AddEpochs(last) => self.peripherals.client.add_epochs(now, last),
+            Cue::OpenSlots(last) => self.peripherals.client.open_slots(now, last),
             Cue::SetRoot(root) => self.peripherals.client.set_root(now, root),
             Cue::Publish(slot) => {
                 if let Some(scripted) = script.slot(slot).filter(|scripted| scripted.is_published())

@@ -203,3 +203,21 @@ fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
         assert!(needed_repair || i64::abs(step_ms) < 20_000);
     }
 }
+
+#[test]
+fn the_promises_hold_when_consensus_opens_a_hundred_slots_a_second_and_halts() {
+    let text = include_str!("../../../scenarios/consensus-slots.toml");
+    let report = report(&text.replace("count = 50", "count = 20"));
+    assert!(report.passed(), "{:#?}", report.findings);
+    assert!(report.per_block.len() > 150);
+}
+
+#[test]
+fn a_node_that_opens_a_slot_late_is_timed_from_its_opening_and_still_held_to_the_promise() {
+    let mut record =
+        simulate("slots = 3\nconsensus.open_spread_ms = 2500\nvalidators.count = 4", 1);
+    assert!(check(&record).passed());
+    let entries = record.parts.iter_mut().map(|part| &mut part.entries);
+    entries.for_each(|it| it.retain(|entry| !matches!(entry.event, RecordEvent::OpenSlot { .. })));
+    assert!(!check(&record).passed(), "without its openings, the record shows late nodes");
+}

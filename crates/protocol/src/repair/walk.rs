@@ -181,10 +181,14 @@ impl<'a> Round<'a> {
     /// schedules a round for when they will be done.
     fn trees_are_done(&mut self, slot: Slot) -> bool {
         if !self.env.cluster.knows_leader(slot) {
-            // The trees bring nothing that can be checked. The client may yet name the leader of a
-            // slot that consensus has not reached, and until then not even an id is believed (S4).
+            // What the trees bring cannot be checked until a walk has traced the sets' ids. In a slot
+            // that consensus has not reached, not even an id is believed (S4).
             return Some(slot) <= self.env.schedule().running(self.env.now);
         }
+        self.trees_are_quiet(slot)
+    }
+
+    fn trees_are_quiet(&mut self, slot: Slot) -> bool {
         let due = self.env.schedule().end(slot) + self.delay;
         let quiet = (self.held.assembly.fed_by_tree(slot) + TREE_SILENCE)
             .clamp(due, due + LONGEST_TREE_EXTENSION);
@@ -307,7 +311,9 @@ impl<'a> Round<'a> {
     }
 
     fn fetch(&mut self, header: &Header, set: SetId, held: ShredBitmap) {
-        if self.window == 0 {
+        let is_only_tracing =
+            !self.env.cluster.knows_leader(header.slot) && !self.trees_are_quiet(header.slot);
+        if self.window == 0 || is_only_tracing {
             return;
         }
         let (slot, have) = (header.slot, held.count());

@@ -107,7 +107,11 @@ impl Schedule {
 
     /// When a node that has not completed `slot` reports it missing (T1).
     pub fn missing_at(&self, slot: Slot) -> Time {
-        self.start(slot) + self.clock.missing_after()
+        // A shred may be late by any amount, so the report does not count from the first one.
+        match &self.openings {
+            None => self.clock.missing_at(slot),
+            Some(openings) => openings.times(slot).opened + self.clock.missing_after(),
+        }
     }
 
     /// The slot that is running `now`; `None` before the first has started.
@@ -138,7 +142,7 @@ impl Schedule {
     pub fn first_undue(&self, time: Time) -> Slot {
         match &self.openings {
             None => self.clock.first_undue(time),
-            Some(it) => it.after_last(|it| it.start + self.clock.missing_after() <= time),
+            Some(it) => it.after_last(|it| it.opened + self.clock.missing_after() <= time),
         }
     }
 

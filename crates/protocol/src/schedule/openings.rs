@@ -23,6 +23,7 @@ const REMEMBERED_SLOTS: usize = 16_384;
 /// When one slot was at this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct SlotTimes {
+    pub(super) opened: Time,
     /// When the slot was opened, or when its block began to arrive if that was later.
     pub(super) start: Time,
     /// When a later slot was opened.
@@ -30,8 +31,8 @@ pub(super) struct SlotTimes {
 }
 
 impl SlotTimes {
-    const LONG_PAST: Self = Self { start: Time(0), passed: Time(0) };
-    const UNOPENED: Self = Self { start: Time::NEVER, passed: Time::NEVER };
+    const LONG_PAST: Self = Self { opened: Time(0), start: Time(0), passed: Time(0) };
+    const UNOPENED: Self = Self { opened: Time::NEVER, start: Time::NEVER, passed: Time::NEVER };
 
     pub(super) fn end(self, slot_len: Duration) -> Time {
         self.passed.min(self.start + slot_len)
@@ -69,15 +70,14 @@ impl Openings {
         if self.latest() >= Some(slot) {
             return false;
         }
-        let previous = self.slots.iter_mut().next_back();
-        if let Some((&previous, entry)) = previous.filter(|(_, it)| it.times.passed == Time::NEVER)
-        {
-            entry.times.passed = now;
-            let skipped = Entry { times: SlotTimes { start: now, passed: now }, leader: None };
-            let first = previous.next().0.max(slot.0.saturating_sub(MOST_SKIPPED_SLOTS));
-            self.slots.extend((first..slot.0).map(|slot| (Slot(slot), skipped.clone())));
+        let after_latest = self.latest().map_or(Slot(0), Slot::next);
+        if let Some(latest) = self.slots.values_mut().next_back() {
+            latest.times.passed = latest.times.passed.min(now);
         }
-        let times = SlotTimes { start: now, passed: Time::NEVER };
+        let times = SlotTimes { opened: now, start: now, passed: now };
+        let skipped = after_latest.0.max(slot.0.saturating_sub(MOST_SKIPPED_SLOTS))..slot.0;
+        self.slots.extend(skipped.map(|slot| (Slot(slot), Entry { times, leader: None })));
+        let times = SlotTimes { opened: now, start: now, passed: Time::NEVER };
         self.slots.insert(slot, Entry { times, leader: None });
         self.has_block_begun = false;
         self.forget_oldest();

@@ -69,7 +69,7 @@ fn slots_10_ms_apart_with_unforeseeable_leaders_complete_without_repair_at_15_pe
     let mut net = launch(consensus_file(10));
     (net.loss, net.nodes[9].linked) = (0.15, false);
     let (mut rng, mut chain) = (fastrand::Rng::with_seed(3), Vec::new());
-    for slot in 1..=100 {
+    for slot in 0..100 {
         let leader = rng.usize(..9);
         open(&mut net, slot, leader);
         chain.push(publish(&mut net, leader, slot, chain.last().copied(), 100_000));
@@ -151,14 +151,14 @@ fn where_leaders_are_known_ahead_nodes_relay_before_they_open_the_slot() {
 #[test]
 fn opened_and_skipped_slots_are_missing_within_3_s_of_the_nodes_own_opening() {
     let mut net = launch(consensus_file(4));
-    open(&mut net, 1000, 0);
-    open(&mut net, 1003, 0);
+    open(&mut net, 1, 0);
+    open(&mut net, 4, 0);
     net.run(2999);
     let missing = net.nodes[1].events.iter().filter_map(|(_, event)| match event {
         Event::Missing(slot) => Some(slot.0),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(missing), [1000, 1001, 1002, 1003]);
+    assert_eq!(Vec::from_iter(missing), [0, 1, 2, 3, 4]);
 }
 
 #[test]
@@ -206,7 +206,7 @@ fn an_id_is_enough_to_fetch_and_root_a_chain_whose_leaders_were_never_named() {
     net.run(300);
     assert_eq!(net.with(3, |it, now| it.locate_block(now, id)), Some(chain[18]));
     net.set_root(3, chain[18]);
-    net.run(1000);
+    net.run(2000);
     assert_eq!(net.nodes[3].protocol.root(), Some(chain[18]));
     assert_eq!(net.nodes[3].disk.read(chain[0]), Some(bytes(200_000, 1)));
     assert_eq!(net.nodes[3].completed(chain[19]), None, "nobody has vouched for the peers' tip");

@@ -82,6 +82,8 @@ pub enum RecordEvent {
     /// Call: the node is told the root. This is recorded when the call is made, not when it
     /// returns.
     SetRoot { root: BlockRef },
+    /// Call: the node's client opened the slot, and named its leader.
+    OpenSlot { slot: Slot },
     /// Call: the node is given the epoch that starts at this slot.
     AddEpoch { first_slot: Slot },
     /// The node refused that epoch.

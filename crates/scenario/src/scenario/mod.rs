@@ -4,6 +4,7 @@
 //! [`Scenario`] from [`Scenario::load`] or [`Scenario::parse`] is within its range.
 //! [`Scenario::to_toml`] gives a file that reads back as an equal scenario.
 
+mod consensus_slots;
 mod epoch;
 mod fault;
 mod set;
@@ -18,6 +19,7 @@ use std::path::{Path, PathBuf};
 use kestrel_protocol::{MAX_BLOCK_BYTES, Settings};
 use serde::{Deserialize, Serialize};
 
+pub use self::consensus_slots::ConsensusSlots;
 pub use self::epoch::EpochChange;
 pub use self::fault::{Amount, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Finalize};
 pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
@@ -61,6 +63,9 @@ pub struct Scenario {
     pub slot_ms: u32,
     /// The longest wait, after the last slot, for nodes to catch up.
     pub settle_s: f64,
+    /// If this is given, the nodes' clients open the slots, and the wall clock does not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub consensus: Option<ConsensusSlots>,
     /// The nodes that take part.
     pub validators: Validators,
     /// What the leaders send.
@@ -85,6 +90,7 @@ impl Default for Scenario {
             slots: 25,
             slot_ms: 400,
             settle_s: 20.0,
+            consensus: None,
             validators: Validators::default(),
             blocks: Blocks::default(),
             network: Network::default(),
@@ -303,7 +309,9 @@ impl Scenario {
         within("network.loss_burst", network.loss_burst, 1.0..=1e6)?;
         within("network.duplicate", network.duplicate, 0.0..=1.0)?;
         within("network.corrupt", network.corrupt, 0.0..=1.0)?;
-        within("network.clock_skew_ms", network.clock_skew_ms, 0.0..=60_000.0)?;
+        let most_skew_ms = if self.consensus.is_some() { 3_600_000.0 } else { 60_000.0 };
+        within("network.clock_skew_ms", network.clock_skew_ms, 0.0..=most_skew_ms)?;
+        self.consensus.iter().try_for_each(|consensus| consensus.check_ranges(self.slots))?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.check_ranges().map_err(|cause| format!("fault {}: {cause}", index + 1))?;
         }

@@ -16,6 +16,8 @@ pub enum Cue {
     /// Give the node, in order, whichever of [`Script::epochs`] it lacks, up to and including this
     /// one.
     AddEpochs(usize),
+    /// Open, in order, whichever slots the node has not opened, up to and including this one.
+    OpenSlots(Slot),
     /// Tell the node the root. If the node cannot be reached, tell it [`Script::root_at`] once it
     /// can be.
     SetRoot(BlockRef),
@@ -34,6 +36,9 @@ impl Script {
         calls.extend(led.map(|slot| (self.publish_at(slot), Cue::Publish(slot.slot))));
         let give_epochs = |at| self.epoch_to_give(node, at).map(|last| (at, Cue::AddEpochs(last)));
         calls.extend(self.announcements().filter_map(give_epochs));
+        let opening = |slot| Some((self.opens_at(node, slot)?, Cue::OpenSlots(slot.slot)));
+        let openings = Vec::from_iter(self.slots.iter().filter_map(opening));
+        calls.extend(&openings);
         let mut stops = Vec::new();
         for (index, fault) in self.faults_of(node) {
             let ends = fault.span.until < NEVER;
@@ -47,6 +52,7 @@ impl Script {
                 let back = fault.span.until + fault.external_margin.unwrap_or(0);
                 calls.extend(self.root_at(back).map(|root| (back, Cue::SetRoot(root))));
                 calls.extend(give_epochs(back));
+                calls.extend(openings.iter().rfind(|(at, _)| *at <= back).map(|it| (back, it.1)));
             }
         }
         cues.extend(

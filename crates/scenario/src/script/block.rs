@@ -130,7 +130,11 @@ impl Script {
     /// leader's own clock. If it were asked any sooner, a fault that ends with the previous slot
     /// could spoil a block that is measured.
     pub fn publish_at(&self, slot: &ScriptedSlot) -> Micros {
-        self.span_of(slot.slot).from - self.world.nodes[slot.leader].clock_skew.min(0)
+        let lateness = match self.scenario.consensus {
+            None => -self.world.nodes[slot.leader].clock_skew.min(0),
+            Some(_) => 0,
+        };
+        self.span_of(slot.slot).from + lateness
     }
 
     /// When the block's last byte is due to the leader.

@@ -121,7 +121,7 @@ impl Script {
 
     /// The epoch that governs the slot which is running at `at`.
     pub fn epoch_at(&self, at: Micros) -> &ScriptedEpoch {
-        &self.epochs[self.epoch_number(Slot((at.max(0) / self.time_of(1.0)) as u64))]
+        &self.epochs[self.epoch_number(self.slot_at(at))]
     }
 
     /// When consensus announces each epoch after the first.

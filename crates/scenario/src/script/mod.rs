@@ -124,13 +124,36 @@ impl Script {
 
     /// The time of a scenario's `from_slot` or `until_slot`.
     pub fn time_of(&self, slot: f64) -> Micros {
-        time::from_ms(slot * f64::from(self.scenario.slot_ms))
+        let halt = self.scenario.consensus.as_ref().filter(|it| slot >= it.halt_before_slot as f64);
+        time::from_ms(
+            slot * f64::from(self.scenario.slot_ms) + halt.map_or(0.0, |it| it.halt_s * 1000.0),
+        )
+    }
+
+    /// The slot that is running at `at`, or slot 0 before that has started.
+    pub fn slot_at(&self, at: Micros) -> Slot {
+        let unhalted = |at: Micros| (at.max(0) / self.time_of(1.0)) as u64;
+        Slot(match self.scenario.consensus.as_ref().filter(|it| it.halt_s > 0.0) {
+            Some(it) if unhalted(at) >= it.halt_before_slot => {
+                unhalted(at - time::from_ms(it.halt_s * 1000.0)).max(it.halt_before_slot - 1)
+            }
+            _ => unhalted(at),
+        })
+    }
+
+    /// When the client of `node` opens `slot`; `None` if the clock opens the slots.
+    pub fn opens_at(&self, node: usize, slot: &ScriptedSlot) -> Option<Micros> {
+        let spread = time::from_ms(self.scenario.consensus.as_ref()?.open_spread_ms);
+        let pair = slot.slot.0 * self.world.nodes.len() as u64 + node as u64;
+        let lag = rng::stream(self.scenario.seed, "opening", pair).i64(0..=spread);
+        Some(self.span_of(slot.slot).from + if node == slot.leader { 0 } else { lag })
     }
 
     /// When `slot` starts and ends.
     pub fn span_of(&self, slot: Slot) -> Span {
         let length = Micros::from(self.scenario.slot_ms) * MILLI;
-        Span::new(slot.0 as Micros * length, slot.next().0 as Micros * length)
+        let start = self.time_of(slot.0 as f64);
+        Span::new(start, start + length)
     }
 
     /// The root of the stand-in consensus at time `at`.
@@ -158,7 +181,9 @@ impl Script {
     }
 
     fn script_end(&self) -> Micros {
-        let answered = self.slots.iter().map(|slot| self.sent_by(slot) + ANSWER_TIME);
+        let spread =
+            self.scenario.consensus.as_ref().map_or(0, |it| time::from_ms(it.open_spread_ms));
+        let answered = self.slots.iter().map(|slot| self.sent_by(slot) + spread + ANSWER_TIME);
         answered.chain(self.roots.last().map(|&(at, _)| at + ON_TIME)).max().unwrap_or(0)
     }
 

@@ -2,11 +2,14 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use kestrel_protocol::{Cluster, EpochSpec, Validator, ValidatorFile};
-use kestrel_shred::Slot;
+use kestrel_protocol::{Cluster, EpochSpec, ScheduleKind, Validator, ValidatorFile};
+use kestrel_shred::{PublicKey, Slot};
 
 use super::Script;
 use crate::scenario::ScenarioError;
+
+/// Under consensus, the validator file allows this long for sending the largest block, at least.
+const LEAST_SENDING_TIME_MS: u32 = 400;
 
 impl Script {
     /// The file that every node is given. A node's number is its validator index.
@@ -16,13 +19,26 @@ impl Script {
         address_of: impl Fn(usize) -> SocketAddr,
     ) -> ValidatorFile {
         let validators = self.validators(0, address_of);
+        let (schedule, slot_ms) = match self.scenario.consensus {
+            None => (ScheduleKind::Clock, self.scenario.slot_ms),
+            Some(_) => (ScheduleKind::Consensus, self.scenario.slot_ms.max(LEAST_SENDING_TIME_MS)),
+        };
         ValidatorFile {
+            schedule,
+            leaders: self.listed_leaders(0),
             last_slot: self.epochs[0].last_slot,
-            slot_ms: self.scenario.slot_ms,
+            slot_ms,
             max_block_bytes: self.scenario.max_block_len() as usize,
             protocol: self.settings.clone(),
             ..ValidatorFile::new(self.cluster, genesis_unix_ms, validators)
         }
+    }
+
+    /// The leaders that an epoch lists, if consensus opens the slots and knows their leaders ahead.
+    fn listed_leaders(&self, epoch: usize) -> Vec<PublicKey> {
+        let is_listed = self.scenario.consensus.as_ref().is_some_and(|it| it.leaders_known);
+        let slots = self.slots.iter().filter(|it| is_listed && self.epoch_number(it.slot) == epoch);
+        slots.map(|slot| self.test_key(slot.leader).public()).collect()
     }
 
     fn validators(&self, epoch: usize, address_of: impl Fn(usize) -> SocketAddr) -> Vec<Validator> {
@@ -42,7 +58,7 @@ impl Script {
             first_slot: self.epochs[epoch].first_slot,
             last_slot: self.epochs[epoch].last_slot,
             validators: self.validators(epoch, offline_address),
-            leaders: Vec::new(),
+            leaders: self.listed_leaders(epoch),
         }
     }
 

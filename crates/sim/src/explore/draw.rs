@@ -12,8 +12,8 @@
 
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::{
-    Amount, Blocks, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Feed, Finalize,
-    Latency, Network, Pick, Region, Scenario, Size, Sizes, Stake, Validators,
+    Amount, Blocks, ConsensusSlots, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Feed,
+    Finalize, Latency, Network, Pick, Region, Scenario, Size, Sizes, Stake, Validators,
 };
 use kestrel_scenario::time::MILLI;
 
@@ -33,6 +33,7 @@ pub fn draw(seed: u64) -> Scenario {
         slots,
         slot_ms: one_of(rng, &[400, 400, 400, 200, 1000]),
         settle_s: 60.0,
+        consensus: None,
         validators: Validators {
             count,
             stake: one_of(rng, &[Stake::Mainnet, Stake::Equal, Stake::Zipf(1.0), Stake::Zipf(2.0)]),
@@ -46,6 +47,28 @@ pub fn draw(seed: u64) -> Scenario {
     };
     upheavals::add(&mut scenario);
     scenario
+}
+
+/// The scenario for `seed` again, but with slots that follow consensus; `None` for most seeds.
+pub fn draw_under_consensus(seed: u64) -> Option<Scenario> {
+    const LARGEST_FAST_BLOCK: u64 = 140_000;
+    let rng = &mut rng::stream(seed, "explore consensus", 0);
+    let mut scenario = (rng.u8(..3) == 0).then(|| draw(seed))?;
+    let consensus = ConsensusSlots {
+        open_spread_ms: one_of(rng, &[0.0, 30.0, 300.0, 1500.0]),
+        leaders_known: rng.u8(..3) == 0,
+        halt_before_slot: rng.u64(2..scenario.slots),
+        halt_s: one_of(rng, &[0.0, 0.0, 15.0, 70.0]),
+    };
+    if scenario.blocks.size.0.iter().all(|size| size.0 <= LARGEST_FAST_BLOCK) {
+        scenario.slot_ms = one_of(rng, &[10, 50, scenario.slot_ms]);
+    }
+    scenario.network.clock_skew_ms = one_of(rng, &[0.0, 600_000.0]);
+    Some(Scenario {
+        name: format!("explore-{seed}-consensus"),
+        consensus: Some(consensus),
+        ..scenario
+    })
 }
 
 fn blocks(rng: &mut Rng) -> Blocks {

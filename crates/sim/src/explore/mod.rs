@@ -15,7 +15,7 @@ use kestrel_check::check;
 use kestrel_check::report::{Concern, Finding};
 use kestrel_scenario::scenario::{Network, Scenario};
 
-pub use self::draw::draw;
+pub use self::draw::{draw, draw_under_consensus};
 use crate::Options;
 
 /// A scenario in which a promise is broken.
@@ -28,7 +28,8 @@ pub struct Failure {
 }
 
 /// Runs the scenario of each seed, on `threads` threads, and returns the failures in order of seed.
-/// `progress` is called as each scenario ends.
+/// Some seeds are run a second time, with slots that follow consensus. `progress` is called as each
+/// seed ends.
 pub fn explore(
     seeds: Range<u64>,
     threads: NonZeroUsize,
@@ -37,7 +38,9 @@ pub fn explore(
     let seeds = Mutex::new(seeds);
     let work = || {
         let taken = std::iter::from_fn(|| seeds.lock().expect("taking a seed cannot panic").next());
-        let tried = taken.map(|seed| failure(draw(seed)).map(shrink));
+        let tried = taken.map(|seed| {
+            failure(draw(seed)).or_else(|| failure(draw_under_consensus(seed)?)).map(shrink)
+        });
         Vec::from_iter(tried.inspect(|failure| progress(failure.as_ref())).flatten())
     };
     let mut failures: Vec<Failure> = std::thread::scope(|scope| {

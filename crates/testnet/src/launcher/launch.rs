@@ -57,6 +57,9 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     if script.epochs.len() > 1 {
         return Err(ClusterError::Epochs);
     }
+    if script.scenario.consensus.is_some() {
+        return Err(ClusterError::ConsensusSlots);
+    }
     let Some(share) = &options.share else { return launch_alone(&script, options) };
     let addresses = Addresses::resolve(&share.hosts)?;
     let mut cluster = Cluster::prepare(&script, options, &addresses, share.genesis_unix_ms)?;

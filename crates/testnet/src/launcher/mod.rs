@@ -76,6 +76,9 @@ pub enum ClusterError {
     /// The launcher cannot give its nodes epochs.
     #[error("the scenario has an `[[epoch]]`, which only `kestrel sim` can run")]
     Epochs,
+    /// The scenario has the clients open the slots.
+    #[error("the scenario has a `[consensus]` table, which only `kestrel sim` can run")]
+    ConsensusSlots,
     /// The record could not be written.
     #[error(transparent)]
     Record(#[from] RecordError),

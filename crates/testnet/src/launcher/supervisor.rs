@@ -141,7 +141,9 @@ impl NodeSupervisor {
             Cue::BeginFault(fault) | Cue::EndFault(fault) => {
                 script.faults[fault].span.until > joined
             }
-            Cue::AddEpochs(_) | Cue::SetRoot(_) | Cue::Publish(_) => at >= joined,
+            Cue::AddEpochs(_) | Cue::OpenSlots(_) | Cue::SetRoot(_) | Cue::Publish(_) => {
+                at >= joined
+            }
         };
         let cues = script.agenda(self.node).into_iter().filter(matters);
         let mut steps = Vec::from_iter(cues.map(|(at, cue)| (at, Step::Cue(cue))));
@@ -171,6 +173,7 @@ impl NodeSupervisor {
             Step::Cue(Cue::BeginFault(fault)) => self.begin(fault).await?,
             Step::Cue(Cue::EndFault(fault)) => self.end(fault)?,
             Step::Cue(Cue::AddEpochs(_)) => unreachable!("`launch` refuses a plan with epochs"),
+            Step::Cue(Cue::OpenSlots(_)) => unreachable!("`launch` refuses a `[consensus]` table"),
             Step::Cue(Cue::SetRoot(root)) => self.call(|consensus| consensus.set_root(root)),
             Step::Cue(Cue::Publish(slot)) => {
                 // The node's adversary sends a broken block by itself.
