@@ -21,7 +21,7 @@ def budgets(rules):
 
     def budget(member):
         link = rules.credible_link(member)
-        by_link = whole if link == NOT_LIMITED else link * per_mbit
+        by_link = (10_000 if link == NOT_LIMITED else link) * per_mbit
         return min(by_link, 256 * whole * member.stake // rules.total_stake, whole)
 
     return [budget(member) for member in rules.members]

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::feedback::LANDMARKS;
 
+/// What a validator that declares no link is taken to be able to send, in Mbit/s. It paces itself to
+/// this rate, so its relay duty must fit this rate too.
+pub(crate) const UNDECLARED_LINK_MBIT: u32 = 10_000;
+
 /// A validator's position in the validator file. Validators that join later are numbered on, in
 /// order of joining.
 ///
@@ -33,7 +37,8 @@ pub struct Validator {
     pub stake: u64,
     /// Where the validator receives UDP.
     pub address: SocketAddr,
-    /// The capacity of the validator's link in each direction, in Mbit/s; 0 for no limit.
+    /// The capacity of the validator's link in each direction, in Mbit/s; 0 for no limit. Relay duty
+    /// is then capped as for 10 Gbit/s.
     #[serde(default)]
     pub link_mbit: u32,
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_shred::{PublicKey, Slot};
 
 use crate::cluster::Cluster;
-use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
 use crate::io::compute::Compute;
 use crate::io::outcome::DropReason;
 use crate::io::succession::Succession;
@@ -18,7 +18,7 @@ use crate::schedule::openings::Openings;
 use crate::time::{Time, WallOffset, ms};
 
 /// The speed assumed of a link that is declared unlimited.
-const UNLIMITED_LINK_RATE: Rate = Rate::mbit(10_000);
+const UNLIMITED_LINK_RATE: Rate = Rate::mbit(UNDECLARED_LINK_MBIT as u64);
 
 /// The cluster counts as idle if no block is seen for this long after the node starts.
 const FIRST_BLOCK_TIMEOUT: Duration = ms(5000);

@@ -8,7 +8,7 @@
 use kestrel_shred::Slot;
 
 use crate::cluster::Cluster;
-use crate::cluster::epoch::Epoch;
+use crate::cluster::epoch::{Epoch, UNDECLARED_LINK_MBIT};
 use crate::wire::relay_map::{Assignment, RelayMap};
 
 /// Certainty, as a chance; or one copy of every shred, as a load.
@@ -55,7 +55,7 @@ pub struct Duty {
 impl Duty {
     /// Shares out the duty of a wave of `slot`. `map` has an entry for each member of the epoch.
     pub fn new(cluster: &Cluster, slot: Slot, map: &RelayMap) -> Self {
-        let room = Capacity::new(cluster, slot, map);
+        let room = Capacity::with_undeclared_links(cluster, slot, map, UNDECLARED_LINK_MBIT);
         let (members, zones) = (map.members.len(), room.zones);
         let (mut relay_chance, mut head_chance) = (vec![0; members], vec![0; members]);
 
@@ -110,11 +110,22 @@ pub(crate) struct Capacity<'a> {
 }
 
 impl<'a> Capacity<'a> {
+    /// The room that the links really have, in which one that is not limited cannot be filled.
     pub(crate) fn new(cluster: &'a Cluster, slot: Slot, map: &'a RelayMap) -> Self {
+        Self::with_undeclared_links(cluster, slot, map, u32::MAX)
+    }
+
+    /// The room if each link that is not limited counts as `mbit`.
+    fn with_undeclared_links(
+        cluster: &'a Cluster,
+        slot: Slot,
+        map: &'a RelayMap,
+        mbit: u32,
+    ) -> Self {
         let epoch = cluster.epoch(slot);
         assert_eq!(map.members.len(), epoch.members().len(), "the map is for this epoch");
         let leader = epoch.rank(cluster.leader(slot)).expect("a leader is a member of its epoch");
-        let budgets = link_budgets(cluster, epoch);
+        let budgets = budgets(cluster, epoch, mbit);
         let mut room = Self {
             epoch,
             map,
@@ -240,12 +251,17 @@ pub fn stream_bits_per_slot(cluster: &Cluster) -> u64 {
 /// By rank: how many copies of a stream of full blocks the member may be asked to send, out of
 /// [`ONE`]. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`].
 pub fn link_budgets(cluster: &Cluster, epoch: &Epoch) -> Vec<u64> {
+    budgets(cluster, epoch, UNDECLARED_LINK_MBIT)
+}
+
+/// The same, if each link that is not limited counts as `undeclared_mbit`.
+fn budgets(cluster: &Cluster, epoch: &Epoch, undeclared_mbit: u32) -> Vec<u64> {
     let whole_job = epoch.members().len() as u128 * u128::from(ONE);
     let slot_ms = cluster.clock().slot_len.as_millis();
     let bits_per_mbit = slot_ms * 10 * u128::from(cluster.settings().link_cap_percent);
     let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(cluster));
     let budgets = epoch.members().iter().map(|member| {
-        let by_link = epoch.credible_link(member).map_or(whole_job, |mbit| per_mbit * mbit as u128);
+        let by_link = per_mbit * u128::from(epoch.credible_link(member).unwrap_or(undeclared_mbit));
         let by_stake = MOST_DUTY_FOR_STAKE * whole_job * member.stake as u128 / epoch.total_stake();
         by_link.min(by_stake).min(whole_job) as u64
     });

@@ -260,6 +260,16 @@ fn no_node_owes_more_than_its_link_allows_while_the_map_leaves_others_room() {
 }
 
 #[test]
+fn a_whale_that_declares_no_link_owes_no_more_than_one_that_declares_ten_gigabits() {
+    let load = |link_mbit: u32| {
+        let cluster = cluster(&zipf(2000), 45, |_| link_mbit);
+        Duty::new(&cluster, Slot(0), &default_map(&cluster, Slot(0))).load[1]
+    };
+    assert_eq!(load(0), load(10_000));
+    assert!(load(0) < load(100_000));
+}
+
+#[test]
 fn those_that_the_map_spares_get_no_duty() {
     let cluster = cluster(&zipf(300), 30, |_| 0);
     let map = map_without(&cluster, |rank| (1..31).contains(&rank));
