@@ -1,10 +1,17 @@
 //! A validator's Ed25519 key pair. It signs headers, and derives a shared secret with each peer.
 
+use std::cell::Cell;
 use std::fmt;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 
 use crate::ids::PublicKey;
+
+thread_local! {
+    /// The key of the latest check, decompressed. One leader signs all the sets of a block, and
+    /// decompressing its key would take a tenth of each check.
+    static LATEST_SIGNER: Cell<Option<VerifyingKey>> = const { Cell::new(None) };
+}
 
 /// An Ed25519 signature.
 pub type Signature = [u8; 64];
@@ -62,7 +69,9 @@ impl PublicKey {
     /// signatures.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), BadSignature> {
         let signature = ed25519_dalek::Signature::from_bytes(signature);
-        let key = self.point().ok_or(BadSignature)?;
+        let known = LATEST_SIGNER.get().filter(|latest| *latest.as_bytes() == self.0);
+        let key = known.or_else(|| self.point()).ok_or(BadSignature)?;
+        LATEST_SIGNER.set(Some(key));
         key.verify_strict(message, &signature).map_err(|_| BadSignature)
     }
 

@@ -12,9 +12,9 @@
 
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use kestrel_shred::{
-    BareShred, CodedSet, PAYLOAD_BYTES, Payload, Place, SignedHeader, VerifiedHeader, VerifiedShred,
+    BareShred, CodedSet, Payload, Place, SignedHeader, VerifiedHeader, VerifiedShred,
 };
 
 use crate::io::counters::Counter;
@@ -47,16 +47,31 @@ struct HeldBare {
     map: RelayMapId,
     index: u8,
     is_vetted: bool,
-    payload: Bytes,
+    payload: HeldPayload,
+}
+
+/// Where the payload of a bare shred is kept.
+enum HeldPayload {
+    /// In memory that it shares with its packet.
+    Shared(Bytes),
+    /// At this position in [`PartialSet::copies`].
+    Copied(usize),
 }
 
 impl HeldBare {
-    fn indexed_payload(&self) -> (u8, &Payload) {
-        (self.index, self.payload.first_chunk().expect("a bare shred has a whole payload"))
+    fn payload<'a>(&'a self, copies: &'a [Payload]) -> &'a Payload {
+        match &self.payload {
+            HeldPayload::Shared(bytes) => bytes.first_chunk().expect("it is a whole payload"),
+            HeldPayload::Copied(position) => &copies[*position],
+        }
     }
 
-    fn into_packet(self, header: &VerifiedHeader) -> Packet {
+    fn into_packet(self, header: &VerifiedHeader, copies: &[Payload]) -> Packet {
         let Self { sender, tag, map, index, payload, .. } = self;
+        let payload = match payload {
+            HeldPayload::Shared(bytes) => bytes,
+            HeldPayload::Copied(position) => Bytes::copy_from_slice(&copies[position]),
+        };
         let place = Place { slot: header.slot, number: header.number, set: header.id(), index };
         Packet { sender, tag, body: Body::Bare(map, BareShred::new(place, payload)) }
     }
@@ -98,8 +113,9 @@ pub(crate) struct PartialSet {
     verified_indices: ShredBitmap,
     verified: Vec<VerifiedShred>,
     bare: Vec<HeldBare>,
-    /// Room for payloads from the socket, so that each does not need an allocation of its own.
-    buffer: BytesMut,
+    /// The payloads of unvetted shreds that came straight from the socket, at most one for each index.
+    /// Here they need neither an allocation nor a reference count of their own.
+    copies: Vec<Payload>,
     /// It is present once the set has failed its check although every bare shred was vetted.
     search: Option<Search>,
 }
@@ -155,7 +171,7 @@ impl PartialSet {
         let (index, payload) = (packet.shred.place.index, packet.shred.payload);
         let is_copy = |bare: &HeldBare| {
             (bare.sender, bare.tag, bare.map) == (packet.sender, packet.tag, packet.map)
-                && bare.payload == payload[..]
+                && bare.payload(&self.copies) == payload
         };
         let contradicts =
             |bare: &HeldBare| bare.index == index && !bare.is_vetted && !is_copy(bare);
@@ -184,14 +200,16 @@ impl PartialSet {
         if self.bare.is_empty() {
             self.bare.reserve_exact(header.shape.data());
         }
-        let payload = packet.shared_payload.cloned().unwrap_or_else(|| {
-            if self.buffer.capacity() == 0 {
-                let lacking = header.shape.data().saturating_sub(self.held.count()) + 1;
-                self.buffer = BytesMut::with_capacity(lacking * PAYLOAD_BYTES);
+        let payload = match packet.shared_payload {
+            Some(shared) => HeldPayload::Shared(shared.clone()),
+            None if is_vetted => HeldPayload::Shared(Bytes::copy_from_slice(packet.shred.payload)),
+            None => {
+                self.copies
+                    .reserve_exact(header.shape.data().saturating_sub(self.held.count()) + 1);
+                self.copies.extend_from_slice(std::slice::from_ref(packet.shred.payload));
+                HeldPayload::Copied(self.copies.len() - 1)
             }
-            self.buffer.extend_from_slice(packet.shred.payload);
-            self.buffer.split().freeze()
-        });
+        };
         let UnhashedBarePacket { sender, tag, map, .. } = *packet;
         self.bare.push(HeldBare { sender, tag, map, index, is_vetted, payload });
         self.rebuild_if_enough(env, out, header)
@@ -218,8 +236,8 @@ impl PartialSet {
         }
         out.count_many(Counter::GarbledShredSearches, self.search.is_some().into());
         let verified = self.verified.iter().map(|shred| (shred.index(), shred.payload()));
-        let payloads =
-            Vec::from_iter(verified.chain(self.bare.iter().map(HeldBare::indexed_payload)));
+        let bare = self.bare.iter().map(|bare| (bare.index, bare.payload(&self.copies)));
+        let payloads = Vec::from_iter(verified.chain(bare));
         match env.compute.rebuild_unverified(header, &payloads, out.rng.u64(..)) {
             Ok(coded) => self.rebuilt(coded),
             Err(_) => self.failed(out, header),
@@ -227,7 +245,7 @@ impl PartialSet {
     }
 
     fn rebuilt(&self, coded: Arc<CodedSet>) -> InsertOutcome {
-        let is_garbled = |bare: &&HeldBare| bare.payload != coded.payload(bare.index)[..];
+        let is_garbled = |bare: &&HeldBare| bare.payload(&self.copies) != coded.payload(bare.index);
         let examined = self.bare.iter().filter(|bare| self.search.is_some() && bare.is_vetted);
         let garblers = examined.filter(is_garbled).map(|bare| bare.sender).collect();
         InsertOutcome::Rebuilt(coded, garblers)
@@ -246,6 +264,9 @@ impl PartialSet {
         out.count(Counter::SetsRechecked);
         self.held = self.verified_indices;
         self.bare.iter().for_each(|bare| _ = self.held.insert(bare.index));
-        InsertOutcome::Recheck(unvetted.into_iter().map(|bare| bare.into_packet(header)).collect())
+        let copies = std::mem::take(&mut self.copies);
+        InsertOutcome::Recheck(
+            unvetted.into_iter().map(|bare| bare.into_packet(header, &copies)).collect(),
+        )
     }
 }

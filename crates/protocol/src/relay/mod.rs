@@ -103,18 +103,21 @@ impl Relay {
         env: &Env,
         maps: &mut RelayMaps,
         from: ValidatorIndex,
-        wave @ (slot, id): (Slot, RelayMapId),
-        place @ (number, index): (u16, u8),
+        (slot, id): (Slot, RelayMapId),
+        (number, index): (u16, u8),
     ) -> Result<bool, UnknownMap> {
         let Some(me) = env.me.filter(|_| env.schedule().live(slot).contains(&env.now)) else {
             return Ok(false);
         };
         let trees = maps.trees(env, slot, id).ok_or(UnknownMap)?;
-        if trees.tree(number, index).parent(me) != Some(from) {
-            return Ok(false);
-        }
-        self.slots.entry(slot).or_default().uses_default_map |= id == RelayMapId::DEFAULT;
-        Ok(!self.needs_no_relay(env, maps, wave, place))
+        // Finding the parent takes a search, so it is left out for a shred that this node only keeps.
+        let tree = trees.tree(number, index);
+        let is_from_parent = || tree.parent(me) == Some(from);
+        let state = self.slots.entry(slot).or_default();
+        state.uses_default_map |= id == RelayMapId::DEFAULT && is_from_parent();
+        Ok(tree.has_duty(me)
+            && !state.waves[id.get()].has_relayed(number, index)
+            && is_from_parent())
     }
 
     /// Whether it is certain that this node need not send on the shred at this place in this wave.
