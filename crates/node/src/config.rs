@@ -60,7 +60,7 @@ pub struct Config {
     /// them.
     pub offloads: bool,
     /// How long a busy node lets packets collect before it handles them. Each hop of a relay tree
-    /// adds up to this much delay. A longer turn saves wake-ups, which matters only where many
+    /// adds up to this much delay. A longer turn saves wake-ups, which matters most where many
     /// nodes share a core.
     pub turn: Duration,
     /// The most threads that may be started to help the packet thread with sending.
@@ -96,7 +96,7 @@ impl Config {
             bind: None,
             socket_buffer_bytes: 32 << 20,
             offloads: true,
-            turn: Duration::from_millis(1),
+            turn: Duration::from_micros(1500),
             max_send_threads: cores.min(8),
             flood_filter_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,

@@ -1,7 +1,7 @@
 //! The packet thread. It owns the protocol, feeds it packets and time, and carries out its actions.
 //!
 //! The thread works in *turns*: it handles its mail, reads the socket, runs the timers, and sends.
-//! While many packets are arriving, it sleeps for about a millisecond between turns and lets them
+//! While many packets are arriving, it sleeps for a millisecond or two between turns and lets them
 //! collect, because waking for each packet costs more than handling it. When the node is quiet, the
 //! thread sleeps until a packet, mail or a timer wakes it.
 
@@ -87,13 +87,13 @@ impl Driver {
     /// Runs turns until the node is stopped. A busy node runs one turn in each `period`.
     pub(crate) fn run(mut self, mailbox: Mailbox, period: Duration) {
         let (mut inbox, mut began) = (Inbox::default(), Instant::now());
-        let max_datagrams = DATAGRAMS_PER_MS * (period.as_millis() as usize).max(1);
+        let max_datagrams = DATAGRAMS_PER_MS * (period.as_micros() as usize).max(1000) / 1000;
         while self.running {
             let previous = std::mem::replace(&mut began, Instant::now());
             let datagrams = self.turn(&mailbox, &mut inbox, max_datagrams);
             // When the send threads are needed, an extra wake-up costs little beside the sending
-            // itself. So the period is halved, which shortens the delay at this hop.
-            let period = if self.outbox.flush() { period / 2 } else { period };
+            // itself. So the period is cut to a third, which shortens the delay at this hop.
+            let period = if self.outbox.flush() { period / 3 } else { period };
             let took = began.elapsed();
             self.stats.turn_time.record(took);
             if datagrams >= max_datagrams || !self.running {

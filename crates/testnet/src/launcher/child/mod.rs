@@ -10,6 +10,7 @@ mod link_hook;
 use std::io::Write;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use kestrel_api::server::{Options, Server};
 use kestrel_node::{Config, Node};
@@ -28,10 +29,10 @@ use crate::process;
 use crate::process::cores;
 use crate::scratch::Layout;
 
-/// With fewer cores than this for each node, a node's turns are made longer, by a factor of at most
-/// `MOST_CROWDING`.
+/// With fewer cores than this for each node, a node's turns are made longer, up to
+/// `LONGEST_TURN_MS`.
 const CORES_PER_NODE: usize = 4;
-const MOST_CROWDING: usize = 16;
+const LONGEST_TURN_MS: usize = 16;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
@@ -71,7 +72,7 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     config.disk = Some(Arc::new(FillingDisk::new(&script, node, clock)));
     let steps = script.clone();
     config.clock_offset = Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
-    config.turn *= crowding(&script, node);
+    config.turn = config.turn.max(crowded_turn(&script, node));
     if script.world.nodes[node].link_mbit > 0 {
         // Junk must use up its share of the link's capacity, so it may not be filtered out before
         // the link hook sees it.
@@ -90,12 +91,12 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     })
 }
 
-/// The factor by which to lengthen the turns of `node` on a crowded host. Waking a process costs
-/// more than handling a few packets, and one core cannot wake dozens of processes every
+/// The shortest turn that the host of `node` can afford for each of its nodes. Waking a process
+/// costs more than handling a few packets, and one core cannot wake dozens of processes every
 /// millisecond.
-fn crowding(script: &Script, node: usize) -> u32 {
+fn crowded_turn(script: &Script, node: usize) -> Duration {
     let neighbours = script.world.nodes_on(script.world.host_of(node)).count();
-    (neighbours * CORES_PER_NODE / cores()).clamp(1, MOST_CROWDING) as u32
+    Duration::from_millis((neighbours * CORES_PER_NODE / cores()).min(LONGEST_TURN_MS) as u64)
 }
 
 /// Prints messages for the launcher. `notes` receives at most one message for each slot of the
