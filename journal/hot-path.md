@@ -42,6 +42,8 @@ and 114. The misses are per packet.
 
 ## Deferred verification
 
+This section and the next describe wire version 1. In version 2 only bare shreds are deferred.
+
 Making each step faster gained little, so the next idea was to skip steps. Rebuilding a set already checks every payload
 against the signed Merkle root, so a leaf's own check of each shred only finds out sooner. Now the datagram of a shred
 that this node need not relay is appended to its set's buffer as it came. That takes no allocation, no hash, no MAC
@@ -61,9 +63,58 @@ With 50 nodes it did nothing at first: there everyone is a relay, though with no
 
 ## What is left
 
-[The benchmarks](../docs/benchmarks.md#one-node-among-2000) have the figures from a steadier machine. The rest of the gap is
+On a steadier machine the node took 1.3 to 1.7 times its floor. The rest of the gap is
 mostly the same work that the floor does, but with cold caches. The floor sends in full batches in a tight loop, and a
 node sends nine packets after each nap: 41 ms against about 25. A node takes 14 ms for the decoding that the floor does
 in 6. A floor that napped too would be fairer, but we did not want to meet a target by moving it.
 
 Not tried: a socket filter that drops spare shreds in the kernel. On loopback it would mostly move the cost to the sender.
+
+## After the two waves
+
+**The aim** was that, against `0feb51d` at 15% loss, the median node and the node of most stake should cost 0.85 as much at 15%
+loss, and 0.65 as much at 1%.
+
+**The benchmark first had to follow the protocol.** Copying the leader's formulas into it would have gone stale with the next
+change of policy. So it runs a real leader in virtual time, answers that leader's probes, and records what it sends. It then
+follows each shred down its tree, with each hop's distance, jitter and loss.
+
+**That showed the node of most stake sending more than before:** 242,000 packets a block, up from 198,000. The old trees
+limited it by accident, since a relay had only nine leaves. The new ones let it serve 2% of its zone, and the benchmark's validators
+declare no links that would cap that. Such a node paces itself to 10 Gbit/s, so its duty is now capped as for that link. It then sent
+146,000, which is the same number for each shred as before. Splitting large zones would have done this too, but would have divided
+the voters who judge each relay. Declaring links in the benchmark would have hidden the problem.
+
+With only that change, three alternating runs on an idle machine gave these CPU ms a block. The floor and the repair trials were
+cut short in both commits.
+
+| | median stake | most stake |
+| --- | --- | --- |
+| `0feb51d` | 104, 91, 100 | 1,456, 1,358, 1,373 |
+| 15% loss | **106, 93, 108** | 994, 1,093, 943 |
+| 1% loss | **74, 86, 79** | 852, 873, 814 |
+| 1% loss, turns of 2 ms | 69, 73, 71 | 719, 768, 765 |
+| 1% loss, `sets_per_tree = 2` | 75, 66, 71 | 626, 574, 613 |
+
+So the median node missed both targets. The next figures are from one set of profiles, taken side by side on a busy machine, at 1%
+loss. They are good to about 3 ms.
+
+| | CPU ms a block | |
+| --- | --- | --- |
+| `0feb51d` | 82 | |
+| the two waves | 69 | |
+| no search for the parent of a shred that is not owed; no reference count for each payload; the leader's key decompressed once | 65 | **Kept.** The rows below each add one change to this. |
+| turns of 1.5 ms, not 1 | 59 | **Kept.** It adds 0.4 ms to the median wait at a small relay. |
+| turns of 2 ms | 62 | In the runs above, the p99 of relaying was 2.8 to 3.0 ms, which is at its target of 3. |
+| a leaf's whole shreds left unverified, like bare ones | 61 | A rough trial, with no way back after a failed set. It would bring back a mechanism that version 2 retired, and still miss the target. |
+| `sets_per_tree = 2` | 56 | It remains a setting. A leader would hold each set back until it had the next, which [cost 3 ms](packet-io.md#gso-and-gro) with version 1. |
+
+[The final runs](../docs/benchmarks.md#one-node-among-2000) gave the median node 0.84 at 15% loss, and **0.80 at 1%, which misses
+0.65**. The target assumed that a leaf's cost follows its packets, but only the kernel's part does: that fell from 32 ms to 18. Decoding
+(8), storing (5), copying (4), signatures (4), hashing (4) and waking up (3) are the same for every block, however few shreds brought
+it. Together with the kernel's part they are already 0.56 of the old cost. Even at 1% loss nearly every set has to be decoded, since all
+128 data shreds seldom survive three hops.
+
+The simulator's rates were left as they are. The floor gave 1.7 µs to receive a packet, 0.7 for each shred of a rebuild and 47 for a
+signature, against its 1.5, 0.55 and 40. Sending took 4.1 against 1.7, as it did with version 1, but on loopback that includes delivery. A real
+median node takes about twice what those rates add up to, which is still under a fifth of one core.

@@ -19,7 +19,8 @@ The median node of `kestrel bench`, on the busy machine, three runs each:
 | 1.5 | 88 to 93 | 1.2 to 1.3 |
 | 2 | 87 to 89 | 1.5 |
 
-Beyond 1 ms nothing more is gained at this rate, so that is the default.
+Beyond 1 ms nothing more is gained at this rate, so that was the default. With the fewer packets of wire version 2,
+[1.5 ms saves about a tenth](hot-path.md#after-the-two-waves), and is the default now.
 
 **I wrongly took that to hold everywhere.** With 1,000 processes each has about one packet a millisecond, so nearly
 every packet cost a wake-up. `thousand.toml` filled all the cores, repair set in, and most blocks never completed. The
