@@ -58,6 +58,7 @@ pub use io::errors::{NotReady, OpenError, PublishError, RootError, RootStatus, S
 pub use io::led_slots::LedSlots;
 pub use io::query::{Answer, Query};
 pub use io::storage::{BlockInfo, Recovered, StoreReader, Write, WriteFailed};
+pub use leader::WATCH_BEFORE_SLOT;
 pub use leader::forecast;
 pub use protocol::{Identity, Protocol};
 pub use relay::forward::packets_owed;

@@ -29,6 +29,7 @@ use kestrel_shred::{BlockRef, CodedSet, SecretKey, Shredder, Slot};
 
 use self::broadcast::{Broadcast, Shared};
 use self::liveness::LivenessMonitor;
+pub use self::liveness::WATCH_BEFORE_SLOT;
 use self::liveness::probes::Probes;
 use self::publication::{Feed, Publication};
 use self::send::announcement::Announcement;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use kestrel_protocol::{
     Ack, Action, Authenticator, Bitmap, Body, Cluster, Compute, Event, Identity, Message, Packet,
     PairKey, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report,
-    Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, default_map,
+    Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
 };
 use kestrel_scenario::rng;
 use kestrel_shred::{ClusterId, PublicKey, SecretKey, Slot};
@@ -22,7 +22,8 @@ use super::BLOCK_BYTES;
 use super::stage::Cast;
 
 /// A rehearsal begins this long before its slot, which is before a leader's first probe.
-pub(super) const BEFORE_SLOT: Duration = Duration::from_millis(4500);
+pub(super) const BEFORE_SLOT: Duration =
+    WATCH_BEFORE_SLOT.saturating_add(Duration::from_millis(500));
 
 /// It goes on for this long after its slot, which is until after the leader's last probe.
 const AFTER_SLOT: Duration = Duration::from_secs(1);
@@ -83,12 +84,14 @@ pub(super) fn rehearse(
     // The leader has a single slot within reach, and the one that really follows it has all others.
     let (own, next) = (file.leaders[turn], file.leaders[(turn + 1) % file.leaders.len()]);
     let next = if next == own { cast.validators[node.get()].key } else { next };
-    let slot = 3 * BEFORE_SLOT.as_millis() as usize / file.slot_ms as usize;
+    let others = 3 * BEFORE_SLOT.as_millis() as usize / file.slot_ms as usize;
     let mut file = file.clone();
-    file.leaders = [vec![next; slot], vec![own]].concat();
+    file.leaders = [vec![own], vec![next; others]].concat();
+    // Its slot is the first, since later it would take the cluster for idle and stop probing.
+    file.genesis_unix_ms = 2 * BEFORE_SLOT.as_millis() as u64;
 
     let cluster = Arc::new(Cluster::new(file).map_err(io::Error::other)?);
-    let slot = Slot(slot as u64);
+    let slot = Slot(0);
     let (key, now) =
         (&cast.keys[cluster.leader(slot).get()], cluster.clock().start(slot) - BEFORE_SLOT);
     let identity = Identity { key: key.clone(), seed: turn as u64 };

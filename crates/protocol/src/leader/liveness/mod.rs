@@ -18,7 +18,8 @@ use crate::time::{Time, ms};
 /// How often probes are sent while any slot is being watched.
 const PERIOD: Duration = ms(20);
 
-const WATCH_BEFORE_SLOT: Duration = ms(8000);
+/// How long before its slot a leader begins to probe the validators.
+pub const WATCH_BEFORE_SLOT: Duration = ms(8000);
 const CLOSE_WATCH_BEFORE_SLOT: Duration = ms(1000);
 const WATCH_AFTER_SLOT: Duration = ms(600);
 
