@@ -15,6 +15,7 @@ pub mod html;
 #[cfg(test)]
 mod ideal;
 mod integrity;
+mod overload;
 mod pairs;
 pub mod report;
 #[cfg(test)]
@@ -86,6 +87,8 @@ pub fn check(record: &Record) -> Report {
         data_lost: lost_rooted_blocks + unsafe_prunes + catch_up.nodes_that_lost_blocks > 0,
         equivocations,
         costs: costs::measure(&run),
+        slowed_nodes: overload::slowed_nodes(&run),
+        capacity_bytes_per_second: overload::capacity(&run),
         per_block,
         promises: findings.promises(),
         verdicts: verdicts(&findings, judged_blocks, &catch_up),

@@ -162,6 +162,7 @@ impl Machine {
                     FaultKind::Pause {} => self.pauses += 1,
                     FaultKind::DiskFull {} => self.peripherals.disk.full += 1,
                     FaultKind::Clock { .. } => self.step_clock(now),
+                    FaultKind::Slow { .. } => self.set_cpu_share(now),
                     // The link and the adversary read the other faults from the script themselves.
                     _ => {}
                 }
@@ -176,6 +177,7 @@ impl Machine {
                     FaultKind::Pause {} => (self.pauses, self.probe_at) = (self.pauses - 1, now),
                     FaultKind::DiskFull {} => self.peripherals.disk.full -= 1,
                     FaultKind::Clock { .. } => self.step_clock(now),
+                    FaultKind::Slow { .. } => self.set_cpu_share(now),
                     _ => {}
                 }
             }
@@ -186,6 +188,12 @@ impl Machine {
         if let Some(process) = &mut self.process {
             process.wall =
                 WallOffset::from_ms(self.shared.script.clock_step_ms(self.peripherals.node, now));
+        }
+    }
+
+    fn set_cpu_share(&mut self, now: Micros) {
+        if let Some(process) = &mut self.process {
+            process.cpu_share = self.shared.script.cpu_share(self.peripherals.node, now);
         }
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Process {
     epoch: Nanos,
     /// Where its wall clock stands. The protocol learns of a step in its next turn.
     pub wall: WallOffset,
+    /// The share of its usual speed at which the packet thread runs.
+    pub cpu_share: f64,
     /// Datagrams that are passing the link's queue, and before them those in the socket.
     inbox: VecDeque<(Micros, Datagram)>,
     /// When the packet thread is free.
@@ -78,6 +80,7 @@ impl Process {
             adversary,
             epoch,
             wall,
+            cpu_share: script.cpu_share(node, now),
             inbox,
             thread,
             senders: thread,
@@ -88,6 +91,11 @@ impl Process {
     /// The true time at which the packet thread is next free.
     pub fn now(&self) -> Micros {
         self.thread.div_euclid(MICRO)
+    }
+
+    /// Keeps the packet thread busy with work that takes `cost` at its usual speed.
+    fn work(&mut self, cost: Nanos) {
+        self.thread += (cost as f64 / self.cpu_share) as Nanos;
     }
 
     fn clock(&self) -> Time {
@@ -165,7 +173,7 @@ impl Process {
     fn drain_socket(&mut self, step: Micros, clock: Time) {
         self.warm_cache(step);
         while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
-            self.thread += rates::RECEIVE;
+            self.work(rates::RECEIVE);
             match datagram {
                 Datagram::Packet(packet) => self.protocol.receive(clock, packet),
                 Datagram::Raw(bytes) => self.protocol.receive_datagrams(clock, &[&bytes]),
@@ -195,13 +203,12 @@ impl Process {
     fn charge_for_shredding(&mut self, bytes: usize) {
         if bytes > 0 {
             let full = self.protocol.cluster().settings().coding.full();
-            self.thread +=
-                rates::ENCODE * (bytes / PAYLOAD_BYTES * full.total() / full.data()) as Nanos;
+            self.work(rates::ENCODE * (bytes / PAYLOAD_BYTES * full.total() / full.data()) as Nanos);
         }
     }
 
     fn transmit(&mut self, with: &mut Peripherals, out: &mut Outbox) {
-        self.thread += self.meter.take();
+        self.work(self.meter.take());
         let now = self.now();
         let mut adversary = self.adversary.take();
         while let Some(transmit) = self.protocol.poll_transmit() {
@@ -220,13 +227,13 @@ impl Process {
             }
         }
         self.adversary = adversary;
-        self.thread += self.meter.take();
+        self.work(self.meter.take());
     }
 
     fn send(&mut self, to: usize, datagram: Datagram, with: &mut Peripherals, out: &mut Outbox) {
         self.sent_this_turn += 1;
         let left = if self.sent_this_turn <= rates::INLINE_SENDS {
-            self.thread += rates::SEND;
+            self.work(rates::SEND);
             self.thread
         } else if self.senders < self.thread + rates::SEND_BACKLOG {
             self.senders = self.senders.max(self.thread) + rates::SEND / rates::SEND_THREADS;

@@ -78,6 +78,10 @@ pub struct Report {
     /// What the run cost.
     #[serde(flatten)]
     pub costs: Costs,
+    /// How each node fared under each of its `slow` faults.
+    pub slowed_nodes: Vec<SlowedNode>,
+    /// How many bytes of blocks a second the leaders' clients were told that the network carries.
+    pub capacity_bytes_per_second: Option<CapacityRange>,
     /// Each measured block.
     pub per_block: Vec<BlockReport>,
     /// Which promises were shown to hold. All are `false` unless `whole` is `true`.
@@ -135,6 +139,30 @@ pub struct Costs {
     pub max_rss_mb: Option<f64>,
     /// Real processes only: packets dropped by overflowing sockets and queues.
     pub uninjected_drops: Option<u64>,
+}
+
+/// One node during one `slow` fault.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct SlowedNode {
+    /// The node's number.
+    pub node: usize,
+    /// How many blocks other honest leaders sent in the slots that started during the fault.
+    pub blocks: usize,
+    /// How many of those blocks the node completed before the fault ended.
+    pub completed: usize,
+    /// How long after the fault's end the node had completed all of those blocks that were rooted.
+    pub catch_up_ms: Option<f64>,
+    /// Real processes only: the most memory that the node had resident in the whole run.
+    pub max_rss_mb: Option<f64>,
+}
+
+/// The spread of the capacities that leaders' clients were told, in bytes a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub struct CapacityRange {
+    pub min: u64,
+    pub p50: u64,
+    pub max: u64,
 }
 
 /// One measured block.

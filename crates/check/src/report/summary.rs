@@ -4,7 +4,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use kestrel_scenario::record::Mode;
 
-use super::{Concern, Costs, Equivocations, Finding, Percentiles, Report, Verdict};
+use super::{Concern, Costs, Equivocations, Finding, Percentiles, Report, SlowedNode, Verdict};
 
 /// How many findings of each concern the summary lists. The JSON report has more.
 const LISTED: usize = 5;
@@ -26,6 +26,7 @@ impl Display for Report {
             self.write_waits(f)?;
         }
         self.write_figures(f)?;
+        self.write_overload(f)?;
         self.write_findings(f)?;
         let any_broken = self.verdicts.values().any(|&verdict| verdict == Verdict::Broken);
         match (self.passed(), self.whole, pairs) {
@@ -129,6 +130,25 @@ impl Report {
             if !parts.is_empty() {
                 writeln!(f, "{label:<14}{}", parts.join(", "))?;
             }
+        }
+        Ok(())
+    }
+
+    fn write_overload(&self, f: &mut Formatter<'_>) -> Result {
+        let share = |it: &SlowedNode| it.completed as f64 / it.blocks as f64;
+        if let Some(worst) = self.slowed_nodes.iter().min_by(|a, b| share(a).total_cmp(&share(b))) {
+            let SlowedNode { completed, blocks, .. } = worst;
+            write!(f, "slowed nodes  the worst completed {completed} of {blocks} blocks meanwhile")?;
+            let mut catch_ups = self.slowed_nodes.iter().map(|it| it.catch_up_ms);
+            match catch_ups.try_fold(0.0, |longest, ms| Some(ms?.max(longest))) {
+                Some(ms) => writeln!(f, "; all caught up within {ms:.0} ms")?,
+                None => writeln!(f)?,
+            }
+        }
+        // While nothing is overloaded, all leaders are told the same.
+        if let Some(told) = self.capacity_bytes_per_second.filter(|it| it.min < it.max) {
+            let [min, p50, max] = [told.min, told.p50, told.max].map(|bytes| bytes as f64 / 1e6);
+            writeln!(f, "capacity      leaders were told {min:.1} to {max:.1} MB/s, {p50:.1} in the median")?;
         }
         Ok(())
     }

@@ -77,6 +77,8 @@ pub struct Entry {
 pub enum RecordEvent {
     /// Call: the node is asked to publish, as [`Script::feed`] says.
     Publish { slot: Slot, parent: Option<BlockRef>, len: u64 },
+    /// Call: as it was asked to publish, the node was also asked how much the network carries.
+    Capacity { bytes_per_second: u64 },
     /// The publish call failed.
     PublishFailed { slot: Slot, error: String },
     /// Call: the node is told the root. This is recorded when the call is made, not when it

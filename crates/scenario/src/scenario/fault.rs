@@ -61,7 +61,7 @@ pub enum FaultKind {
         #[serde(default)]
         one_way: bool,
     },
-    /// The nodes' links get worse.
+    /// The nodes' links get worse, or their processors get slower.
     Slow {
         /// The delay that is added to the one-way time.
         #[serde(default)]
@@ -72,6 +72,8 @@ pub enum FaultKind {
         /// The capacity that replaces the node's own. With 0, the node keeps its own.
         #[serde(default)]
         link_mbit: u32,
+        /// The share of its usual speed at which the node's packet thread runs, if it is slowed.
+        cpu_share: Option<f64>,
     },
     /// Every link loses packets differently from the rest of the run. No node is picked.
     Weather {
@@ -335,7 +337,8 @@ impl Fault {
         }
         within("margin_ms", self.external_margin_ms.unwrap_or(0.0), 0.0..=3_600_000.0)?;
         match self.kind {
-            FaultKind::Slow { delay_ms, loss, .. } => {
+            FaultKind::Slow { delay_ms, loss, cpu_share, .. } => {
+                within("cpu_share", cpu_share.unwrap_or(1.0), 0.001..=1.0)?;
                 within("delay_ms", delay_ms, 0.0..=60_000.0)?;
                 within("loss", loss, 0.0..=1.0)
             }

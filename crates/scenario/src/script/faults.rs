@@ -53,6 +53,20 @@ impl Script {
         });
         steps.sum()
     }
+
+    /// The share of its usual speed at which the injected `slow` faults let the packet thread of
+    /// `node` run at time `at`.
+    pub fn cpu_share(&self, node: usize, at: Micros) -> f64 {
+        let shares = self.faults_of(node).filter_map(|(_, fault)| match fault.kind {
+            FaultKind::Slow { cpu_share, .. }
+                if fault.external_margin.is_none() && fault.span.contains(at) =>
+            {
+                cpu_share
+            }
+            _ => None,
+        });
+        shares.fold(1.0, f64::min)
+    }
 }
 
 /// Works out the times and the nodes of every fault that does not act on leaders, earliest first.

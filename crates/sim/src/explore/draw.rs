@@ -162,6 +162,7 @@ fn kind(rng: &mut Rng) -> FaultKind {
             delay_ms: one_of(rng, &[0.0, 100.0, 800.0]),
             loss: one_of(rng, &[0.0, 0.2, 0.5]),
             link_mbit: one_of(rng, &[0, 5, 100]),
+            cpu_share: None,
         },
         8 => FaultKind::DiskFull {},
         9 => FaultKind::Withhold { every: 1, lie: false },

@@ -17,6 +17,7 @@ use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, Micros, NEVER};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::throttle::Throttle;
 use super::{ChildMessage, Tally};
 
 /// Packets that are all delayed until the same time.
@@ -29,6 +30,7 @@ struct Held {
 pub(super) struct LinkHook {
     link: Link,
     adversary: Option<Adversary>,
+    throttle: Throttle,
     /// The delayed packets, by the time of their release. This is bounded by what the node sends
     /// during the longest delay.
     held: BTreeMap<Micros, Held>,
@@ -61,6 +63,7 @@ impl LinkHook {
             link: Link::new(Network::new(script.clone()), node).beside_jitter(grain),
             grain,
             adversary: Adversary::new(script, &Arc::new(cluster.clone()), node, &Uncached, now),
+            throttle: Throttle::new(script.clone(), node),
             held: BTreeMap::new(),
             emptied: Vec::new(),
             genesis: (cluster.clock().genesis.0 / 1_000) as Micros,
@@ -145,6 +148,7 @@ impl Hook for LinkHook {
             }
         }
         wire.deliver(&due);
+        self.throttle.hold_back(now);
     }
 
     fn tick(&mut self, wire: &mut Wire) {

@@ -6,6 +6,7 @@
 
 mod disk;
 mod link_hook;
+mod throttle;
 
 use std::io::Write;
 use std::path::Path;
