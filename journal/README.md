@@ -17,6 +17,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [dead-relays](dead-relays.md) | How does a block get through when the validators with the most stake die? |
 | [first-hop](first-hop.md) | What protects the hop from the leader when packets are lost in long runs? |
 | [tail](tail.md) | Why are the slowest nodes slow, and what did routing by distance gain? |
+| [overload](overload.md) | How does a node that can take half of the stream still complete blocks, and what are leaders told? |
 | [repair](repair.md) | How does one mechanism fetch gaps, missing parents and hours of history? |
 | [epochs](epochs.md) | When may a node accept a validator set whose first slot has passed? |
 | [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |

@@ -91,7 +91,11 @@ pub(crate) fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
 /// So if no fault could have kept the versions from meeting, every honest node counts as a witness.
 fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -> bool {
     let may_hide = |kind| {
-        !matches!(kind, FaultKind::DiskFull {} | FaultKind::Slow { link_mbit: 0, loss: 0.0, cpu_share: None, .. })
+        !matches!(
+            kind,
+            FaultKind::DiskFull {}
+                | FaultKind::Slow { link_mbit: 0, loss: 0.0, cpu_share: None, .. }
+        )
     };
     let in_plain_view = run.nodes.iter().all(|history| !history.touched_by(waiting, may_hide));
     run.histories().filter(|&(node, _)| run.script.must_catch_up(node)).any(|(node, history)| {

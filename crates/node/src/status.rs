@@ -46,6 +46,11 @@ pub struct Status {
     pub validators: usize,
     /// The largest block that the cluster allows.
     pub max_block_bytes: usize,
+    /// How many bytes of blocks a second the network is thought to carry. A leader's client should
+    /// keep each block within one slot's worth of this, or the block may be late everywhere.
+    pub capacity_bytes_per_second: u64,
+    /// Whether the node cannot keep up with the broadcast, and fetches blocks by repair instead.
+    pub overloaded: bool,
     /// The slots that it leads and that have not started: up to 16, among the next 4,096.
     pub next_leader_slots: Vec<Slot>,
 }
@@ -77,6 +82,8 @@ impl Status {
             stake: protocol.me().and_then(|me| epoch.member(me)).map_or(0, |me| me.stake),
             validators: epoch.members().len(),
             max_block_bytes: cluster.max_block_bytes(),
+            capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
+            overloaded: protocol.declines_waves(),
             next_leader_slots: Vec::new(),
         }
     }

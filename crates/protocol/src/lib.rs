@@ -19,6 +19,7 @@
 //! | `ingest` | collecting shreds into sets, and sets into blocks |
 //! | `feedback` | what a node tells the leaders: acknowledgements, its position, and failed relays |
 //! | `repair` | asking peers for what the trees did not bring, and answering their requests |
+//! | `overload` | noticing that the node or the network cannot keep up, and declining the waves |
 //! | `readiness` | deciding whether the node has caught up with its peers |
 //! | `leader` | signing and sending this node's own blocks |
 //! | `protocol` | [`Protocol`], which hands each packet, write result and timer to those parts |
@@ -33,6 +34,7 @@ mod feedback;
 mod ingest;
 mod io;
 mod leader;
+mod overload;
 mod protocol;
 mod rate_limiter;
 mod readiness;

@@ -205,7 +205,11 @@ impl Client {
                     }
                     continue;
                 }
-                Call::Begin(slot, parent) => (slot, protocol.begin_block(clock, slot, parent)),
+                Call::Begin(slot, parent) => {
+                    let bytes_per_second = protocol.capacity_bytes_per_second(clock);
+                    self.note(now, RecordEvent::Capacity { bytes_per_second });
+                    (slot, protocol.begin_block(clock, slot, parent))
+                }
                 Call::Append(slot, bytes) => {
                     handed += bytes.len();
                     (slot, protocol.append_block(clock, slot, bytes))

@@ -172,7 +172,10 @@ impl Process {
 
     fn drain_socket(&mut self, step: Micros, clock: Time) {
         self.warm_cache(step);
-        while let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step) {
+        let read_until = self.thread + rates::LONGEST_READ;
+        while self.thread < read_until
+            && let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step)
+        {
             self.work(rates::RECEIVE);
             match datagram {
                 Datagram::Packet(packet) => self.protocol.receive(clock, packet),
@@ -203,7 +206,9 @@ impl Process {
     fn charge_for_shredding(&mut self, bytes: usize) {
         if bytes > 0 {
             let full = self.protocol.cluster().settings().coding.full();
-            self.work(rates::ENCODE * (bytes / PAYLOAD_BYTES * full.total() / full.data()) as Nanos);
+            self.work(
+                rates::ENCODE * (bytes / PAYLOAD_BYTES * full.total() / full.data()) as Nanos,
+            );
         }
     }
 

@@ -37,6 +37,9 @@ pub(crate) const QUERY: Nanos = 50 * MICRO;
 
 /// The packets that a socket holds for a node that is not reading.
 pub(crate) const SOCKET_PACKETS: usize = 3_640;
+/// A turn stops reading the socket after this long, as a real one does after so many packets. Only
+/// a slowed node takes so long over a full socket.
+pub(crate) const LONGEST_READ: Nanos = 10_000 * MICRO;
 /// The packets of one turn that the packet thread sends itself.
 pub(crate) const INLINE_SENDS: usize = 256;
 /// The threads that send the rest.

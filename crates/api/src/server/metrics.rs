@@ -129,6 +129,12 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             status.readiness.is_ok().into(),
         ),
         ("disk_fault", "1 while writes are failing.", status.disk_fault.into()),
+        ("overloaded", "1 while the node cannot keep up with the waves.", status.overloaded.into()),
+        (
+            "capacity_bytes_per_second",
+            "How many bytes of blocks a second the network is thought to carry.",
+            status.capacity_bytes_per_second as f64,
+        ),
         ("slot", "The running slot; -1 before genesis.", slot),
         ("tip_slot", "The latest connected block's slot; -1 for genesis.", slot_of(status.tip)),
         ("root_slot", "The root's slot; -1 for genesis.", slot_of(status.root)),

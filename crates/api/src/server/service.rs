@@ -213,6 +213,8 @@ impl Turbine for Service {
             genesis_unix_ms: status.clock.genesis.0 / 1_000_000,
             slot_ms: status.clock.slot_len.as_millis() as u32,
             max_block_bytes: status.max_block_bytes as u32,
+            capacity_bytes_per_second: status.capacity_bytes_per_second,
+            overloaded: status.overloaded,
             slot: status.slot.map(|slot| slot.0),
             ready: status.readiness.is_ok(),
             not_ready: status.readiness.err().map(|why| proto::NotReady::from(why).into()),

@@ -138,7 +138,10 @@ impl Report {
         let share = |it: &SlowedNode| it.completed as f64 / it.blocks as f64;
         if let Some(worst) = self.slowed_nodes.iter().min_by(|a, b| share(a).total_cmp(&share(b))) {
             let SlowedNode { completed, blocks, .. } = worst;
-            write!(f, "slowed nodes  the worst completed {completed} of {blocks} blocks meanwhile")?;
+            write!(
+                f,
+                "slowed nodes  the worst completed {completed} of {blocks} blocks meanwhile"
+            )?;
             let mut catch_ups = self.slowed_nodes.iter().map(|it| it.catch_up_ms);
             match catch_ups.try_fold(0.0, |longest, ms| Some(ms?.max(longest))) {
                 Some(ms) => writeln!(f, "; all caught up within {ms:.0} ms")?,
@@ -148,7 +151,10 @@ impl Report {
         // While nothing is overloaded, all leaders are told the same.
         if let Some(told) = self.capacity_bytes_per_second.filter(|it| it.min < it.max) {
             let [min, p50, max] = [told.min, told.p50, told.max].map(|bytes| bytes as f64 / 1e6);
-            writeln!(f, "capacity      leaders were told {min:.1} to {max:.1} MB/s, {p50:.1} in the median")?;
+            writeln!(
+                f,
+                "capacity      leaders were told {min:.1} to {max:.1} MB/s, {p50:.1} in the median"
+            )?;
         }
         Ok(())
     }

@@ -54,6 +54,10 @@ fn as_text(status: &NodeStatus) -> String {
     };
     let state = match status {
         NodeStatus { disk_fault: true, .. } => "writes to the disk are failing".into(),
+        NodeStatus { overloaded: true, ready: true, .. } => "ready, but overloaded".into(),
+        NodeStatus { overloaded: true, not_ready: Some(why), .. } => {
+            format!("not ready: {why}; overloaded")
+        }
         NodeStatus { not_ready: Some(why), .. } => format!("not ready: {why}"),
         _ => "ready".into(),
     };
@@ -79,6 +83,7 @@ fn as_text(status: &NodeStatus) -> String {
         ("start", or_genesis(status.start)),
         ("leads", list(&status.next_leader_slots)),
         ("wave", wave),
+        ("capacity", format!("{:.1} MB/s", status.capacity_bytes_per_second as f64 / 1e6)),
         ("epochs", epochs),
         ("disk", disk_as_text(status)),
         ("version", status.version.clone()),
@@ -111,6 +116,8 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
             "archived_before": archive.archived_before,
             "fault": archive.fault,
         })),
+        "overloaded": status.overloaded,
+        "capacity_bytes_per_second": status.capacity_bytes_per_second,
         "key": status.key,
         "address": status.address,
         "cluster": status.cluster,

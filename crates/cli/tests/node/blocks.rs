@@ -34,7 +34,9 @@ async fn a_published_file_reaches_every_validator_and_a_follower_with_no_stake()
     net.at(3, "watch --from 0 --blocks 3 --json").says(0, r#""length":3000000"#);
     net.at(1, "publish block --slot 0").says(1, "slot 0 is past");
     net.at(3, "publish block").says(1, "its stake is 0");
-    let counters = clients[3].status().await.unwrap().counters;
+    let status = clients[3].status().await.unwrap();
+    assert!(!status.overloaded && status.capacity_bytes_per_second >= 20_000_000);
+    let counters = status.counters;
     assert_eq!(counters["relayed_shreds"] + counters["relayed_rebuilt_shreds"], 0);
 }
 

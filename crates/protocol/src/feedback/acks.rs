@@ -74,10 +74,13 @@ impl Acknowledger {
         out: &mut Outputs,
         assembly: &Assembly,
         forks: &Forks,
+        is_behind: bool,
     ) {
         for (&slot, schedule) in self.slots.iter_mut().filter(|(_, it)| it.due <= env.now) {
             let mut ack = Ack::new(assembly.whole_sets(slot));
-            ack.lacking_ancestor = lacking_ancestor(assembly, forks, slot);
+            // A node that is behind through overload lacks ancestors that others have, and a wave of
+            // them would crowd out the new blocks.
+            ack.lacking_ancestor = lacking_ancestor(assembly, forks, slot).filter(|_| !is_behind);
             out.send_message(env, env.cluster.leader(slot), &Message::Ack(slot, ack));
             out.count(Counter::AcksSent);
             schedule.sent += 1;

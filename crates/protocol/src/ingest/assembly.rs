@@ -6,6 +6,7 @@
 //! which sets may enter, and so bounds the memory.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, Header, Place, SetId, Shred, SignedHeader, Slot, Unhashed,
@@ -302,6 +303,24 @@ impl Assembly {
     /// When a tree last brought a useful shred of `slot`.
     pub(crate) fn fed_by_tree(&self, slot: Slot) -> Time {
         self.slots.get(&slot).map_or(Time(0), |state| state.fed_by_tree)
+    }
+
+    /// The slots of which any set is known, the oldest first.
+    pub(crate) fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.slots.keys().copied()
+    }
+
+    /// Of the slots in which a first wave began sets during `began`: how many have such a set that
+    /// the waves have not made whole, and how many there are in all.
+    pub(crate) fn stalled_slots(&self, began: Range<Time>) -> (usize, usize) {
+        // The waves of a leader that signs two versions fail on any network.
+        let of_one_version =
+            self.slots.values().filter(|it| it.places.iter().all(|v| v.len() <= 1));
+        let stalls = of_one_version.filter_map(|state| {
+            let sets = state.sets().filter(|it| it.first_wave && began.contains(&it.first_seen));
+            sets.map(|set| set.repaired || matches!(set.stage, Stage::PartialSet(_))).max()
+        });
+        stalls.fold((0, 0), |(stalled, all), stall| (stalled + usize::from(stall), all + 1))
     }
 
     /// The numbers of the sets of `slot` that have been rebuilt, in any version, rising.

@@ -69,6 +69,8 @@ pub enum Counter {
     AcksSent,
     /// Times that a relay delivered so little that this node began to report it to leaders.
     RelaysSuspected,
+    /// Times that this node could not keep up with the waves, and asked leaders to leave it out.
+    WavesDeclined,
     /// Shreds that had to wait for their relay map before they could be relayed.
     UnknownMapShreds,
     /// Packets that waited for the client to open their slots, and were dropped to make room.

@@ -49,6 +49,7 @@ use crate::io::outputs::Outputs;
 use crate::io::signature_budget::SignatureBudget;
 use crate::io::storage::{BlockInfo, Recovered};
 use crate::leader::Leader;
+use crate::overload::Overload;
 use crate::readiness::{Observed, Readiness};
 use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
@@ -102,6 +103,7 @@ pub struct Protocol {
     finality: Finality,
     backfill: Backfill,
     equivocations: Equivocations,
+    overload: Overload,
     repair: Repair,
     server: Server,
     status_poller: StatusPoller,
@@ -156,6 +158,7 @@ impl Protocol {
             finality: Finality::default(),
             backfill: Backfill::new(recovered.start),
             equivocations: Equivocations::new(recovered.proofs),
+            overload: Overload::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, holds_blocks),
@@ -317,6 +320,17 @@ impl Protocol {
     /// root itself is the verdict on the slots up to it.
     pub fn owes_verdict(&self, slot: Slot) -> bool {
         self.deadlines.is_pending(slot) && !self.forks.is_final(slot)
+    }
+
+    /// How many bytes of blocks a second the network is thought to carry (O3). A leader's client
+    /// should keep each block within one slot's worth of this, or the block may be late everywhere.
+    pub fn capacity_bytes_per_second(&self, now: Time) -> u64 {
+        self.overload.capacity.bytes_per_second(&self.env, now)
+    }
+
+    /// Whether the node cannot keep up with the waves, and fetches blocks by repair instead (O2).
+    pub fn declines_waves(&self) -> bool {
+        self.overload.declines_waves()
     }
 
     /// Whether writes are failing.

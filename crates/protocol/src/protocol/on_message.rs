@@ -8,6 +8,7 @@ use crate::feedback::landmarks::LANDMARK_CHALLENGE;
 use crate::ingest::parked::Awaited;
 use crate::io::outcome::DropReason;
 use crate::io::query::{Answer, Found};
+use crate::overload::queue_gauge::PING_CHALLENGE;
 use crate::protocol::Protocol;
 use crate::readiness::survey;
 use crate::repair::server::Servable;
@@ -38,7 +39,11 @@ impl Protocol {
             Message::Alive(nonce, LANDMARK_CHALLENGE, _) => {
                 self.landmarks.answered(env.now, from, nonce)
             }
-            Message::Alive(nonce, challenge, report) => {
+            Message::Alive(nonce, PING_CHALLENGE, _) => {
+                self.overload.gauge.answered(env.now, from, nonce)
+            }
+            Message::Alive(nonce, challenge, mut report) => {
+                report.iter_mut().for_each(|it| it.declines_waves &= !self.overload.is_shared());
                 let is_new =
                     self.leader.probes().answered(env.now, from, (nonce, challenge), report);
                 let is_expected = is_new || self.server.addresses.confirm(env, from, challenge);
@@ -73,7 +78,7 @@ impl Protocol {
         Report {
             position: self.landmarks.position(&self.env, epoch),
             delivery_percent: self.deliveries.percent(now),
-            declines_waves: false,
+            declines_waves: self.overload.declines_waves(),
             suspects: self.deliveries.suspects(now, epoch),
         }
     }
@@ -107,6 +112,7 @@ impl Protocol {
             }
             self.update_readiness();
         }
+        self.overload.timed(from, now - nonce.time());
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
             self.server.show_rival(&mut self.out, from, tip);
         }

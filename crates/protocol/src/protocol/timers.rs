@@ -24,6 +24,7 @@ enum Timer {
     Deadlines,
     StatusPoll,
     Readiness,
+    Overload,
     Repair,
     Pruning,
     Sweep,
@@ -56,6 +57,7 @@ impl Protocol {
             Timer::Deadlines => self.deadlines.wake_at(&self.env),
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
+            Timer::Overload => self.overload.wake_at(),
             Timer::Repair => self.repair.wake_at(),
             Timer::Pruning => self.finality.wake_at(),
             Timer::Sweep => self.sweep_at,
@@ -67,7 +69,9 @@ impl Protocol {
         match timer {
             Timer::Leader => self.lead(),
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
-            Timer::Acks => self.acks.tick(env, out, &self.assembly, &self.forks),
+            Timer::Acks => {
+                self.acks.tick(env, out, &self.assembly, &self.forks, self.overload.is_behind())
+            }
             Timer::Parked => self.parked.tick(env, out),
             Timer::Landmarks => self.landmarks.tick(env, out),
             Timer::Deliveries => {
@@ -79,6 +83,11 @@ impl Protocol {
                 self.update_readiness();
             }
             Timer::Readiness => self.update_readiness(),
+            Timer::Overload => {
+                self.overload.tick(env, out, &self.assembly, &self.repair);
+                self.repair.set_window(env.now, self.overload.repair_window(env.now));
+                self.env.update_link_rate(self.overload.measured_link());
+            }
             Timer::Repair => self.repair_round(),
             Timer::Pruning => self.finality.tick(env, out),
             Timer::Sweep => self.sweep(),
@@ -121,7 +130,7 @@ impl Protocol {
     fn sweep(&mut self) {
         let now = self.env.now;
         self.sweep_at = now + SWEEP_PERIOD;
-        self.env.update_link_rate();
+        self.env.update_link_rate(self.overload.measured_link());
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         self.handle_unopened();

@@ -63,6 +63,8 @@ pub(crate) struct Repair {
     exempt: BTreeSet<SetId>,
     /// The blocks that are known only by their ids, and when peers are to be asked for their slots.
     searches: BTreeMap<BlockId, Range<Time>>,
+    /// The most shreds that may be awaited at once, while the node is overloaded.
+    shred_window: Option<usize>,
 }
 
 impl Repair {
@@ -127,6 +129,19 @@ impl Repair {
     /// Schedules a round for the near future, because something has changed.
     pub(crate) fn schedule_round(&mut self, now: Time) {
         self.wake_at = self.wake_at.min(now + ROUND_DELAY);
+    }
+
+    /// Limits how many shreds may be awaited at once, or lifts the limit (O1).
+    pub(crate) fn set_window(&mut self, now: Time, shreds: Option<usize>) {
+        if self.shred_window.is_some_and(|old| shreds.is_none_or(|new| new > old)) {
+            self.schedule_round(now);
+        }
+        self.shred_window = shreds;
+    }
+
+    /// How many shreds have been asked for, and may still come.
+    pub(crate) fn awaited_shreds(&self, now: Time) -> usize {
+        self.requests.awaited_shreds(now)
     }
 
     /// Whether there is an open request for the shreds of this set.
@@ -242,7 +257,7 @@ impl Repair {
         let mut round =
             Round::new(env, out, held, &self.wants, &self.catalogue, &mut self.requests);
         self.searches.iter().for_each(|(&id, search)| round.search(id, search.start));
-        let (wake_at, exempt) = round.run();
+        let (wake_at, exempt) = round.run(self.shred_window);
         (self.wake_at, self.exempt) = (wake_at.max(env.now + ROUND_DELAY), exempt);
     }
 }

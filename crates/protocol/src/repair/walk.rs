@@ -9,6 +9,9 @@
 //! A leader can name ancestors that do not exist, or begin a block and never finish it. So the sets
 //! behind a *hopeless* set, one that no peer seems to have, get only the capacity that other walks
 //! leave over.
+//!
+//! An overloaded node may await only a few shreds at a time (O1). It spends them on the oldest blocks
+//! first, because new ones come faster than it can finish them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,6 +39,13 @@ const LEFTOVER_WINDOW: usize = 64;
 /// The most sets that one walk visits, and that all the walks of one round visit together.
 const STEPS_PER_WALK: usize = 512;
 const STEPS_PER_ROUND: usize = 4096;
+
+/// Once an overloaded node has asked for all the shreds that it may, it visits only this many more
+/// sets, to ask for the headers that it will need next.
+const STEPS_AHEAD: usize = 24;
+
+/// An overloaded node asks for one extra shred for each this many that it lacks.
+const LACKING_FOR_ONE_EXTRA: usize = 50;
 
 /// The most versions of a slot that are fetched without consensus having asked for them.
 pub(super) const MAX_VERSIONS: usize = 4;
@@ -99,6 +109,8 @@ pub(super) struct Round<'a> {
     /// How many more sets may be requested, and how many more may be visited.
     window: usize,
     steps: usize,
+    /// How many more shreds may be requested, if the node is overloaded.
+    window_left: Option<usize>,
     priority: Priority,
     /// Whether a walk of normal priority has stopped at a hopeless set.
     held_back: bool,
@@ -125,6 +137,7 @@ impl<'a> Round<'a> {
             exempt: BTreeSet::new(),
             window: WINDOW,
             steps: STEPS_PER_ROUND,
+            window_left: None,
             priority: Priority::Asked,
             held_back: false,
             wake_at: Time::NEVER,
@@ -132,12 +145,20 @@ impl<'a> Round<'a> {
     }
 
     /// Sends the requests that are due. Returns when the next round is needed, and the unseen sets
-    /// that are exempt from [`MAX_VERSIONS`].
-    pub(super) fn run(mut self) -> (Time, BTreeSet<SetId>) {
+    /// that are exempt from [`MAX_VERSIONS`]. `shred_window` is the most shreds to await at once.
+    pub(super) fn run(mut self, shred_window: Option<usize>) -> (Time, BTreeSet<SetId>) {
         let schedule = self.env.schedule();
         let running = schedule.first_unended(self.env.now - self.delay);
         self.wake_at = self.wake_at.min(schedule.end(running) + self.delay);
-        for (block, reason) in self.wants.iter().filter(|(_, reason)| *reason >= Reason::Awaited) {
+        let mut asked =
+            Vec::from_iter(self.wants.iter().filter(|(_, why)| *why >= Reason::Awaited));
+        if let Some(window) = shred_window {
+            let awaited = self.requests.awaited_shreds(self.env.now);
+            self.window_left = Some(window.saturating_sub(awaited));
+            self.wake_at = self.wake_at.min(self.requests.next_timeout(self.env.now));
+            asked.reverse();
+        }
+        for (block, reason) in asked {
             self.block(block, reason);
         }
         self.unasked(Priority::Normal, running);
@@ -167,10 +188,19 @@ impl<'a> Round<'a> {
         self.priority = priority;
         let (now, schedule) = (self.env.now, self.env.schedule());
         let ended = (0..running.0).rev().map(Slot);
-        ended.take_while(|&slot| now < schedule.live(slot).end).for_each(|slot| self.slot(slot));
+        let live = Vec::from_iter(ended.take_while(|&slot| now < schedule.live(slot).end));
+        let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Awaited));
+        if self.window_left.is_some() {
+            // Slots stop being live and hints expire, so the blocks that were begun go first.
+            let begun = Vec::from_iter(self.held.assembly.slots().filter(|&slot| slot < running));
+            begun.iter().for_each(|&slot| self.slot(slot));
+            wants.into_iter().rev().for_each(|(block, reason)| self.block(block, reason));
+            let unseen = live.into_iter().rev().filter(|slot| !begun.contains(slot));
+            return unseen.for_each(|slot| self.slot(slot));
+        }
+        live.into_iter().for_each(|slot| self.slot(slot));
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use
         // the limited request rate.
-        let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Awaited));
         self.out.rng.shuffle(&mut wants);
         for (block, reason) in wants {
             self.block(block, reason);
@@ -208,7 +238,7 @@ impl<'a> Round<'a> {
         let pointless =
             deadlines.is_settled(slot) || forks.is_final(slot) || equivocations.has(slot);
         let is_known = self.env.cluster.knows_leader(slot) && slot >= self.env.first_known_slot;
-        if pointless || !is_known || !self.trees_are_done(slot) {
+        if pointless || !is_known || self.steps == 0 || !self.trees_are_done(slot) {
             return;
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);
@@ -254,8 +284,9 @@ impl<'a> Round<'a> {
         enter: impl Fn(&mut Self, BlockRef) -> bool,
     ) -> Option<u16> {
         let (mut step, mut reached) = (start, None);
-        for _ in 0..STEPS_PER_WALK.min(self.steps) {
-            self.steps -= 1;
+        for _ in 0..STEPS_PER_WALK {
+            let Some(steps) = self.steps.checked_sub(1) else { break };
+            self.steps = steps;
             let Some(header) = self.visit(step, oldest) else { break };
             if self.priority == Priority::Normal
                 && self.requests.is_hopeless(RequestKey::Shreds(step.slot, step.set))
@@ -316,11 +347,24 @@ impl<'a> Round<'a> {
         if self.window == 0 || is_only_tracing {
             return;
         }
+        if self.window_left == Some(0) {
+            self.steps = self.steps.min(STEPS_AHEAD);
+            return;
+        }
         let (slot, have) = (header.slot, held.count());
-        let enough = self.requests.allow_for_loss(header.shape.data() - have);
+        let lacking = header.shape.data() - have;
+        // The loss that an overloaded node has seen was its own doing, and a spare shred costs it a
+        // useful one.
+        let enough = match self.window_left {
+            Some(_) => lacking + lacking / LACKING_FOR_ONE_EXTRA,
+            None => self.requests.allow_for_loss(lacking),
+        };
         let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
         let key = RequestKey::Shreds(slot, set);
+        let awaited = self.requests.awaited_shreds_of(key, self.env.now);
         self.pursue(key, Request::Shreds { slot, set, held, count });
+        let added = self.requests.awaited_shreds_of(key, self.env.now).saturating_sub(awaited);
+        self.window_left = self.window_left.map(|spare| spare.saturating_sub(added));
         // A set that nobody seems to have does not count against the window, or it could block the
         // sets behind it.
         if have > 0 || self.requests.is_awaited(key) {
@@ -329,6 +373,9 @@ impl<'a> Round<'a> {
     }
 
     fn pursue(&mut self, key: RequestKey, request: Request) {
-        self.wake_at = self.wake_at.min(self.requests.pursue(self.env, self.out, key, request));
+        // On a full link, the second copy of an answer would take the place of a useful one.
+        let may_hedge = self.window_left.is_none();
+        let again = self.requests.pursue(self.env, self.out, key, request, may_hedge);
+        self.wake_at = self.wake_at.min(again);
     }
 }

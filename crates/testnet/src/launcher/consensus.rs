@@ -148,7 +148,13 @@ impl Consensus {
             }
             publisher.finish().await
         };
-        if let Err(status) = published.await {
+        let capacity = async {
+            if let Ok(status) = calls.status().await {
+                let bytes_per_second = status.capacity_bytes_per_second;
+                run.note(*node, RecordEvent::Capacity { bytes_per_second });
+            }
+        };
+        if let (Err(status), ()) = tokio::join!(published, capacity) {
             run.note(*node, RecordEvent::PublishFailed { slot, error: status.message().into() });
         }
     }

@@ -108,12 +108,17 @@ impl Peer {
         self.last_sent.wrapping_sub(self.last_answered)
     }
 
-    fn liveness(&self, now: Time) -> Liveness {
-        let waited = self.awaited_since.map_or(Duration::ZERO, |since| now - since);
-        let declines = self.report.as_ref().is_some_and(|(report, _, came)| {
+    fn declines(&self, now: Time) -> bool {
+        self.report.as_ref().is_some_and(|(report, _, came)| {
             report.declines_waves && now < *came + DECLINE_LIFETIME
-        });
-        if declines || (waited >= SILENT_AFTER && self.unanswered() >= SILENT_AFTER_PROBES) {
+        })
+    }
+
+    fn liveness(&self, now: Time, heeds_declines: bool) -> Liveness {
+        let waited = self.awaited_since.map_or(Duration::ZERO, |since| now - since);
+        if (heeds_declines && self.declines(now))
+            || (waited >= SILENT_AFTER && self.unanswered() >= SILENT_AFTER_PROBES)
+        {
             Liveness::Silent
         } else if waited > self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER {
             Liveness::Unresponsive
@@ -158,6 +163,9 @@ impl Probes {
             let peer = &mut self.peers[member.index.get()];
             let by_stake = (weighted_spacing / member.stake as f64).min(longest_gap.as_secs_f64());
             peer.gap = if watch.is_close { Duration::from_secs_f64(by_stake) } else { DISTANT_GAP };
+            // A validator that takes the waves again must not miss this slot's later waves.
+            let is_declining = watch.is_close && peer.declines(now);
+            peer.gap = if is_declining { peer.gap.min(RETRY) } else { peer.gap };
             let is_urgent = watch.is_close && peer.unanswered() < QUICK_RETRIES;
             let retry = if is_urgent { RETRY } else { SLOW_RETRY };
             let is_due = now >= (peer.confirmed_at + peer.gap).max(peer.sent_at + retry);
@@ -172,7 +180,8 @@ impl Probes {
             }
             let is_fresh =
                 peer.report_for(epoch).is_some_and(|(_, came)| now < came + REPORT_LIFETIME);
-            let report_for = (watch.wants_reports && !is_fresh).then_some(epoch.spec().first_slot);
+            let wants_report = is_declining || (watch.wants_reports && !is_fresh);
+            let report_for = wants_report.then_some(epoch.spec().first_slot);
             peer.report_asked_for = report_for.unwrap_or(peer.report_asked_for);
             let challenge = challenge(&self.challenge_key, member.index, nonce, peer.last_sent);
             out.send_message(
@@ -232,10 +241,14 @@ impl Probes {
     /// What is known of each member of `epoch`, by rank. If hardly anyone answers, it is this node
     /// that is cut off or was paused, and then everyone counts as up.
     pub(in crate::leader) fn observations(&self, now: Time, epoch: &Epoch) -> Vec<Observation<'_>> {
+        // If many decline, the whole network is overloaded, and repair could not serve them all.
+        let peers = epoch.members().iter().filter_map(|member| self.peers.get(member.index.get()));
+        let heeds_declines =
+            3 * peers.filter(|it| it.declines(now)).count() <= epoch.members().len();
         let mut all = Vec::from_iter(epoch.members().iter().map(|member| {
             let peer = self.peers.get(member.index.get());
             Observation {
-                liveness: peer.map_or(Liveness::Up, |peer| peer.liveness(now)),
+                liveness: peer.map_or(Liveness::Up, |peer| peer.liveness(now, heeds_declines)),
                 round_trip: peer.and_then(|peer| peer.round_trip),
                 report: peer.and_then(|peer| Some(peer.report_for(epoch)?.0)),
             }

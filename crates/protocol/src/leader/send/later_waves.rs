@@ -55,6 +55,10 @@ const WIDE_FAILURE: f64 = 0.15;
 /// Going through heads costs the leader about as much as serving this many nodes itself.
 const COST_OF_TREES: usize = 3;
 
+/// The leader serves nodes one after another, which may take only this much longer than heads would.
+/// Otherwise a few nodes that lack a whole block would hold up the next slot's later waves.
+const LONGEST_EXTRA_FOR_DIRECT: Duration = ms(40);
+
 /// A wave is sent to its heads twice if that takes the leader's link no longer than this.
 const LONGEST_WAVE_SENT_TWICE: Duration = ms(100);
 
@@ -122,8 +126,10 @@ impl LaterWaves {
         out.count(Counter::LaterWaves);
         out.count_many(Counter::LaterWaveRecipients, recipients.len());
 
-        let is_cheap =
-            demand.iter().map(|(_, nodes)| nodes).sum::<usize>() <= COST_OF_TREES * lacked.len();
+        let copies: usize = demand.iter().map(|(_, nodes)| nodes).sum();
+        let extra_shreds = shreds * (copies - lacked.len()) / lacked.len();
+        let is_cheap = copies <= COST_OF_TREES * lacked.len()
+            && time_per_shred(env, self.slot) * extra_shreds as u32 <= LONGEST_EXTRA_FOR_DIRECT;
         if is_cheap {
             for to in recipients {
                 let own = runs.iter().filter(|run| acks.lacks(to, run.set.header().number.into()));

@@ -1,0 +1,103 @@
+//! Nodes, and whole networks, that cannot take the stream of blocks (O1 to O3).
+
+use std::num::NonZeroUsize;
+
+use kestrel_check::check;
+use kestrel_check::report::Report;
+use kestrel_scenario::record::RecordEvent;
+use kestrel_scenario::scenario::Scenario;
+use kestrel_sim::Options;
+
+fn run(scenario: Scenario) -> kestrel_sim::Run {
+    let options = Options { threads: NonZeroUsize::new(2), events: None };
+    kestrel_sim::run(scenario, &options, |_, _| {}).unwrap()
+}
+
+/// The report of a run, and how many times its nodes declined the waves.
+fn simulate(scenario: Scenario) -> (Report, u64) {
+    let run = run(scenario);
+    (check(&run.record), run.counters["waves_declined"])
+}
+
+/// A shipped scenario, with some keys replaced so that it runs quickly.
+fn shipped(text: &str, changes: &[&str]) -> Scenario {
+    changes.iter().fold(Scenario::parse(text).unwrap(), |it, change| it.set(change).unwrap())
+}
+
+const HALF_CAPACITY: &str = include_str!("../../../scenarios/half-capacity.toml");
+const OVERLOADED: &str = include_str!("../../../scenarios/overloaded.toml");
+
+/// The stream of these blocks takes about 52 Mbit/s on a link.
+const SMALL_CLUSTER: &str = "
+    validators.count = 20
+    blocks.size = '2MB'
+    network = { jitter_ms = 5, loss = 0.01, link_mbit = 1000 }
+";
+
+fn small_cluster(rest: &str) -> (Report, u64) {
+    simulate(Scenario::parse(&format!("{SMALL_CLUSTER}{rest}")).unwrap())
+}
+
+#[test]
+fn a_node_with_half_the_link_or_processor_completes_a_third_of_the_blocks_and_harms_nobody() {
+    let (report, _) = simulate(shipped(HALF_CAPACITY, &["validators.count=20"]));
+    assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
+    assert_eq!(report.slowed_nodes.len(), 4);
+    for node in &report.slowed_nodes {
+        // More than two thirds would mean that the fault was too mild to prove anything.
+        assert!((node.blocks..2 * node.blocks).contains(&(3 * node.completed)), "{node:?}");
+        assert!(node.catch_up_ms.is_some_and(|ms| ms < 10_000.0), "{node:?}");
+    }
+}
+
+#[test]
+fn a_node_that_declined_the_waves_is_on_time_for_the_first_block_after_its_fault() {
+    for (seed, fault) in (0..).zip(["link_mbit = 26", "link_mbit = 5", "cpu_share = 0.0075"]) {
+        let (report, declines) = small_cluster(&format!(
+            "seed = {seed}\nslots = 24
+             fault = [{{ kind = 'slow', from_slot = 3, until_slot = 18, count = 2, {fault} }}]"
+        ));
+        assert!(declines >= 2, "{fault}");
+        assert!(report.passed() && report.worst_block_on_time == 1.0, "{fault}: {report}");
+    }
+}
+
+#[test]
+fn waves_that_fail_without_filling_a_link_make_nobody_decline() {
+    for fault in [
+        "kind = 'truncate'",
+        "kind = 'weather', loss = 0.6",
+        "kind = 'withhold', stake = 0.8",
+        "kind = 'slow', count = 2, delay_ms = 300",
+    ] {
+        let (report, declines) = small_cluster(&format!(
+            "slots = 16\nfault = [{{ from_slot = 3, until_slot = 12, {fault} }}]"
+        ));
+        assert!(declines == 0 && report.passed(), "{fault}: {report}");
+    }
+}
+
+#[test]
+fn leaders_of_an_overloaded_network_are_told_a_rate_that_it_does_carry() {
+    let changes = ["validators.count=20", "blocks.size='4MB'", "fault.0.link_mbit=70"];
+    let record = run(shipped(OVERLOADED, &changes)).record;
+    let report = check(&record);
+    assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
+    // What the leaders were told from 4 s into the fault until its end.
+    let span = record.script.time_of(15.0)..record.script.time_of(35.0);
+    let entries = record.parts[0].entries.iter().filter(|entry| span.contains(&entry.at));
+    let mut told = Vec::from_iter(entries.filter_map(|entry| match entry.event {
+        RecordEvent::Capacity { bytes_per_second } => Some(bytes_per_second),
+        _ => None,
+    }));
+    told.sort_unstable();
+    // The blocks come at 10 MB/s. With relay duty, these links carry about 2.8 MB/s of them.
+    assert!(told.iter().all(|rate| (1_000_000..4_000_000).contains(rate)), "{told:?}");
+
+    let heeding = format!("blocks.size='{}B'", told[told.len() / 2] * 400 / 1000);
+    let (report, declines) = simulate(shipped(OVERLOADED, &[changes[0], changes[2], &heeding]));
+    let (completed, blocks) = (report.slowed_nodes.iter())
+        .fold((0, 0), |(completed, blocks), it| (completed + it.completed, blocks + it.blocks));
+    // The last blocks of the fault are still on their way when it ends.
+    assert!(declines == 0 && 10 * completed >= 9 * blocks, "{completed} of {blocks}: {report}");
+}
