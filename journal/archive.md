@@ -45,7 +45,8 @@ not be on the disk, and a mistyped id would have been durable.
 **Filling in checks signatures, and so needs the earlier epochs.** The start's id already commits to every ancestor's bytes, so the check
 could have been skipped. But the id does not cover the signatures, and a node that stored a liar's bad signature would serve shreds that
 its peers count as forgeries. Without the right epoch, honest peers' signatures look forged too. They are therefore charged to a budget of
-their own, so that those peers' new blocks are still accepted.
+their own, so that those peers' new blocks are still accepted. Where slots follow consensus, no epoch says who led an old slot, so there
+the ids do stand in for the signatures.
 
 **Proofs from before the start are refused,** because the node may take a former leader for the leader of those slots.
 

@@ -130,7 +130,11 @@ pub fn disk(config: &Config) -> Finding {
         let limit = slot_len.as_millis() / 2;
         Finding::Warning(seen, format!("put data_dir on an SSD that takes under {limit} ms"))
     } else if hours < 24.0 {
-        Finding::Warning(seen, "put data_dir on a larger disk: the rooted chain is kept".into())
+        let fix = match config.history {
+            Some(_) => "leave room for an outage of the archive, during which blocks stay here",
+            None => "use a larger disk, or an archive ([history]): the rooted chain is kept",
+        };
+        Finding::Warning(seen, fix.into())
     } else {
         Finding::Good(seen)
     }

@@ -7,5 +7,6 @@ mod consensus_slots;
 mod devnet;
 mod epochs;
 mod guides;
+mod joining;
 mod operating;
 mod proofs;
