@@ -50,6 +50,10 @@ the ids do stand in for the signatures.
 
 **Proofs from before the start are refused,** because the node may take a former leader for the leader of those slots.
 
+**Filling waits for the archive.** At first it did not, and a ten-minute run with a 100 MB limit failed: a node had 113 MB on its disk. Blocks
+were being filled in faster than the archiver took them away, which with a slow archive would have filled the disk. The archiver now
+grants room for four blocks each time that it has nothing left to move.
+
 **One block at a time** reuses the path that mends a damaged block, and costs at least two round trips for each block. Across the world
 that is little faster than the chain grows. A window of blocks would be the next step.
 

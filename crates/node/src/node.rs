@@ -91,6 +91,9 @@ impl Node {
         let mut protocol =
             Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
 
+        if config.history.is_some() {
+            protocol.set_room_to_fill(clock.now(), 0);
+        }
         let listed = match config.start {
             Some(start) => {
                 join_late(&mut protocol, clock.now(), start).map_err(StartError::Start)?

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use kestrel_store::{Archiver, Reader};
 
-use crate::disk::reporter::Reporter;
+use crate::disk::reporter::{DiskResult, Reporter};
 use crate::stats::HistoryStats;
 
 /// How often the space is measured, and how long the archiver rests when it has nothing to move.
@@ -24,6 +24,9 @@ const PERIOD_WITHOUT_ARCHIVE: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_secs(5);
 /// A warning is logged when its cause begins, and then this often while the cause lasts.
 const REMINDER: Duration = Duration::from_secs(600);
+
+/// How many earlier blocks a node that joined late may fill in before they have been dealt with.
+const FILL_AHEAD_BLOCKS: u32 = 4;
 
 /// The disk counts as filling once less than `1 / LOW_SHARE` of it is free, or if it will be full
 /// within `NOTICE`.
@@ -39,6 +42,7 @@ const LEAST_TREND: Duration = Duration::from_secs(300);
 /// The handle on the two threads. Dropping it ends them, but does not wait for the archive.
 pub(super) struct HistoryThreads {
     stats: Arc<Mutex<HistoryStats>>,
+    wake_archiver: Sender<()>,
     _stop: Sender<()>,
 }
 
@@ -53,10 +57,11 @@ impl HistoryThreads {
         let (archiver, limit_bytes) = archiver.map(|(it, limit)| (Arc::new(it), limit)).unzip();
         let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
         let (stop, stopped) = crossbeam_channel::bounded(0);
+        let (wake_archiver, woken) = crossbeam_channel::bounded(1);
         if let Some(archiver) = archiver.clone() {
-            let (reader, stats, stopped) = (reader.clone(), stats.clone(), stopped.clone());
+            let (reader, stats) = (reader.clone(), stats.clone());
             let reporter = reporter();
-            let work = move || archive(&archiver, &reader, &stats, &stopped, &reporter);
+            let work = move || archive(&archiver, &reader, &stats, &woken, &reporter);
             thread::Builder::new().name("kestrel-archive".into()).spawn(work)?;
         }
         let mut watch = Watch {
@@ -70,7 +75,11 @@ impl HistoryThreads {
         };
         watch.measure_disk();
         thread::Builder::new().name("kestrel-space".into()).spawn(move || watch.run(&stopped))?;
-        Ok(Self { stats, _stop: stop })
+        Ok(Self { stats, wake_archiver, _stop: stop })
+    }
+
+    pub(super) fn wake_archiver(&self) {
+        let _ = self.wake_archiver.try_send(());
     }
 
     pub(super) fn stats(&self) -> HistoryStats {
@@ -85,27 +94,30 @@ fn update(stats: &Mutex<HistoryStats>, change: impl FnOnce(&mut HistoryStats)) -
     *stats
 }
 
-/// Waits for `time`, and returns whether the node is still running.
-fn rest(stopped: &Receiver<()>, time: Duration) -> bool {
-    stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
+/// Waits for `time` or a signal, and returns whether the node is still running.
+fn rest(signals: &Receiver<()>, time: Duration) -> bool {
+    signals.recv_timeout(time) != Err(RecvTimeoutError::Disconnected)
 }
 
 fn archive(
     archiver: &Archiver,
     reader: &Reader,
     stats: &Mutex<HistoryStats>,
-    stopped: &Receiver<()>,
+    woken: &Receiver<()>,
     reporter: &Reporter,
 ) {
     let (mut pause, mut failing) = (Duration::ZERO, Warning::default());
-    while rest(stopped, pause) {
+    while rest(woken, pause) {
         let step = archiver.step();
         reporter.report_damage(reader);
         update(stats, |stats| stats.archive_fault = step.is_err());
         let is_due = failing.is_due(step.is_err());
         pause = match step {
             Ok(true) => Duration::ZERO,
-            Ok(false) => PERIOD,
+            Ok(false) => {
+                reporter.report(DiskResult::RoomToFill(FILL_AHEAD_BLOCKS));
+                PERIOD
+            }
             Err(error) => {
                 if is_due {
                     tracing::warn!(%error, "cannot move old blocks to the archive; keeping them");

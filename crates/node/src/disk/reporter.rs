@@ -17,6 +17,8 @@ pub(crate) enum DiskResult {
     Scrubbed { bytes: u64 },
     /// A read has found a block damaged.
     Damaged(BlockRef),
+    /// The local blocks are within their limit, so this many more may be filled in.
+    RoomToFill(u32),
     /// A thread has ended, perhaps by a panic. The node cannot go on without it.
     ThreadEnded,
 }

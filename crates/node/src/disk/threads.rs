@@ -127,6 +127,11 @@ impl DiskThreads {
         self.reads.clone()
     }
 
+    /// Ends the archiver's rest, because an earlier block has been filled in.
+    pub(crate) fn wake_archiver(&self) {
+        self.history.wake_archiver();
+    }
+
     pub(crate) fn history(&self) -> HistoryStats {
         self.history.stats()
     }

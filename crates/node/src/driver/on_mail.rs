@@ -152,8 +152,13 @@ impl Driver {
     fn handle_disk_result(&mut self, result: DiskResult) {
         match result {
             DiskResult::Written { writes, results, took } => {
-                self.handle_writes(writes, results, took)
+                let start = self.protocol.start();
+                self.handle_writes(writes, results, took);
+                if self.protocol.start() != start {
+                    self.disk.wake_archiver();
+                }
             }
+            DiskResult::RoomToFill(blocks) => self.protocol.set_room_to_fill(self.now, blocks),
             DiskResult::Answered(answer) => self.protocol.handle_answer(self.now, answer),
             DiskResult::Scrubbed { bytes } => self.stats.disk.scrubbed_bytes += bytes,
             DiskResult::Damaged(block) => {

@@ -5,7 +5,9 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex};
 
 use kestrel_node::store::Archive;
-use kestrel_node::{BlockRef, Bytes, Error, Event, History, HistoryStats, Node, Slot, StartError};
+use kestrel_node::{
+    BlockRef, Bytes, Error, Event, History, HistoryStats, Node, Slot, Start, StartError,
+};
 
 use crate::rig::{Rig, contents, pause, publish, read, run, told};
 
@@ -149,6 +151,30 @@ fn a_block_that_is_damaged_in_the_archive_is_fetched_from_a_peer_and_archived_ag
         wait_for(&nodes[1], |history| history.archive.moved_blocks == 2).await?;
         assert!(*archive.objects.lock().unwrap() == good);
         assert!(read(&nodes[1], chain[0]).await? == contents(LEN, 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn filling_in_waits_for_the_archive_and_does_not_pile_up_on_the_disk() {
+    run(async {
+        let (mut rig, archive) = (Rig::new(2), Arc::<MemoryArchive>::default());
+        rig.file.validators[1].stake = 0;
+        let (nodes, mut chain) = ([rig.start(0)], Vec::new());
+        for _ in 0..14 {
+            grow(&nodes, &mut chain, 1000).await?;
+        }
+        archive.set(Health::Down);
+        let mut config = rig.config(1);
+        config.history = Some(History { archive: archive.clone(), local_limit_bytes: 0 });
+        config.start = Some(Start { block: chain[13], epoch: None, fill_from: Some(Slot(0)) });
+        let joiner = Node::start(config).unwrap();
+        wait_for(&joiner, |history| history.archive.errors >= 16).await?;
+        assert!(joiner.status().await?.start >= Some(chain[5]), "it went on filling in");
+
+        archive.set(Health::Up);
+        wait_for(&joiner, |history| history.archive.moved_blocks == 13).await?;
+        assert!(read(&joiner, chain[0]).await? == contents(1000, 0));
         Ok(())
     });
 }

@@ -14,6 +14,8 @@ pub(crate) struct Backfill {
     start: Option<BlockInfo>,
     /// The client wants the blocks of this slot and all later ones.
     from: Option<Slot>,
+    /// How many more blocks the disk has room for; `None` if it has no limit.
+    room: Option<u32>,
     /// If the node lacks the epoch of an earlier block, honest peers' signatures look forged. They
     /// are charged to this budget, so that those peers' new blocks are still accepted.
     pub(crate) signatures: SignatureBudget,
@@ -37,13 +39,24 @@ impl Backfill {
         self.from = Some(slot);
     }
 
+    pub(crate) fn set_room(&mut self, blocks: u32) {
+        self.room = Some(blocks);
+    }
+
+    /// Notes that the chain has grown backwards by `block`.
+    pub(crate) fn filled(&mut self, block: BlockInfo) {
+        self.begin_at(block);
+        self.room = self.room.map(|blocks| blocks.saturating_sub(1));
+    }
+
     /// The latest ancestor of the root that is not held.
     pub(crate) fn lacking(&self) -> Option<BlockRef> {
         self.start?.parent
     }
 
-    /// The block to fetch next, if the client has asked for it.
+    /// The block to fetch next, if the client has asked for it and the disk has room.
     pub(crate) fn next(&self) -> Option<BlockRef> {
-        self.lacking().filter(|block| self.from.is_some_and(|from| from <= block.slot))
+        let asked = self.lacking().filter(|block| self.from.is_some_and(|from| from <= block.slot));
+        asked.filter(|_| self.room != Some(0))
     }
 }

@@ -32,6 +32,14 @@ impl Protocol {
         self.fill_next();
     }
 
+    /// Lets only this many more blocks be filled in, until the next call. A node with a limit on its
+    /// disk uses this so that filling does not outrun its archive. At first there is no limit.
+    pub fn set_room_to_fill(&mut self, now: Time, blocks: u32) {
+        self.env.now = now;
+        self.backfill.set_room(blocks);
+        self.fill_next();
+    }
+
     /// The first block of the rooted chain; `None` if the node has the chain from genesis.
     pub fn start(&self) -> Option<BlockInfo> {
         self.backfill.start()
@@ -55,7 +63,7 @@ impl Protocol {
         let is_next = self.backfill.lacking() == Some(info.block);
         if is_next {
             self.forks.reinstate(info.block);
-            self.backfill.begin_at(info);
+            self.backfill.filled(info);
             self.update_first_known_slot();
             self.fill_next();
         }
