@@ -161,8 +161,9 @@ def disturb(nodes, ledger, options, done):
         kills += 1
         time.sleep(chance.uniform(0, 1))
         node.start()
+    joined_at = time.monotonic()
     join_late(nodes[-1], ledger)
-    return kills
+    return kills, joined_at
 
 
 def join_late(node, ledger):
@@ -186,10 +187,11 @@ def join_late(node, ledger):
 
 
 def sample(nodes, done):
-    """Node 0's memory, and the largest data folder, about once a second."""
+    """The time, node 0's memory, and the largest data folder, about once a second."""
     samples = []
     while not done.wait(1):
-        samples.append((nodes[0].memory_mb(), max(node.disk_mb() for node in nodes)))
+        disk = max(node.disk_mb() for node in nodes)
+        samples.append((time.monotonic(), nodes[0].memory_mb(), disk))
     return samples
 
 
@@ -270,7 +272,7 @@ def main(options, stack):
 
     ledger, done = Ledger(nodes, options.block_bytes), threading.Event()
     with ThreadPoolExecutor(NODES) as pool:
-        kills = pool.submit(disturb, nodes[1:], ledger, options, done)
+        disturbed = pool.submit(disturb, nodes[1:], ledger, options, done)
         samples = pool.submit(sample, nodes, done)
         if server:
             frozen = pool.submit(freeze_for_a_while, server, nodes[0], done, options.seconds / 3)
@@ -280,13 +282,16 @@ def main(options, stack):
             done.set()
         if server:
             frozen.result()
+        kills, joined_at = disturbed.result()
         blocks = len(list(ledger.chain(ledger.root)))
-        print(f"{blocks} blocks were rooted in {ledger.slots} slots, with {kills.result()} kills")
-        memory, disk = zip(*samples.result())
+        print(f"{blocks} blocks were rooted in {ledger.slots} slots, with {kills} kills")
+        times, all_memory, disk = zip(*samples.result())
+        # Serving the joiner from the archive is another load, so it is left out of the trend.
+        memory = [mb for at, mb in zip(times, all_memory) if at < joined_at]
         sixths = [memory[len(memory) * n // 6 : len(memory) * (n + 1) // 6] for n in range(6)]
         medians = [round(statistics.median(sixth)) for sixth in sixths]
-        print(f"node 0's median memory in each sixth of the run: {medians} MB")
-        print(f"its peak: {max(memory):.0f} MB; the most that any node had on disk: {max(disk):.0f} MB")
+        print(f"node 0's median memory in each sixth of the time before the join: {medians} MB")
+        print(f"its peak: {max(all_memory):.0f} MB; the most that any node had on disk: {max(disk):.0f} MB")
         sys.stdout.flush()
         counters = list(pool.map(lambda node: check_node(node, ledger), nodes))
         moved, uploads = (counters[0][f"archive_{what}"] for what in ("moved_blocks", "uploads"))

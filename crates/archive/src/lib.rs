@@ -28,15 +28,12 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
-/// A call that takes longer than this fails.
+/// A call to a remote store that takes longer than this fails.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The node tries a failed move again by itself, and a client that reads should hear of an outage
 /// soon. So a request to S3 is repeated only a few times.
 const S3_RETRIES: usize = 2;
-
-/// The most threads that wait for a folder. A network file system that hangs keeps those it has.
-const MAX_FILE_THREADS: usize = 16;
 
 /// Opens the archive at `location`, which is `s3://BUCKET/PREFIX` or the path of a folder.
 ///
@@ -56,7 +53,7 @@ pub fn open(location: &str) -> io::Result<Arc<dyn Archive>> {
 /// An archive in a folder. The folder is never created: while it is absent, as it is when its file
 /// system is not mounted, the archive counts as down.
 pub fn folder(path: impl AsRef<std::path::Path>) -> io::Result<Arc<dyn Archive>> {
-    Ok(Arc::new(Folder { path: std::path::absolute(path)?, calls: Calls::new()? }))
+    Ok(Arc::new(Folder { path: std::path::absolute(path)? }))
 }
 
 /// An archive under `prefix` in an S3 bucket.
@@ -71,29 +68,49 @@ pub fn s3(bucket: AmazonS3Builder, prefix: &str) -> io::Result<Arc<dyn Archive>>
 
 /// An archive in any object store whose writes are durable once they have succeeded.
 pub fn from_store(store: Arc<dyn ObjectStore>) -> io::Result<Arc<dyn Archive>> {
-    Ok(Arc::new(Remote { store, calls: Calls::new()? }))
+    let mut builder = Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).thread_name("kestrel-objects").enable_all().build()?;
+    Ok(Arc::new(Remote { store, runtime: Some(runtime) }))
 }
 
 #[derive(Debug)]
 struct Remote {
     store: Arc<dyn ObjectStore>,
-    calls: Calls,
+    /// Runs the asynchronous calls for the node's plain threads. It is `None` only during the drop.
+    runtime: Option<Runtime>,
+}
+
+impl Remote {
+    fn wait<T>(&self, call: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let runtime = self.runtime.as_ref().expect("the archive has not been dropped");
+        runtime.block_on(async { tokio::time::timeout(CALL_TIMEOUT, call).await })?
+    }
 }
 
 impl Archive for Remote {
     fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
-        self.calls.put(&*self.store, name, object)
+        self.wait(put(&*self.store, name, object))
     }
 
     fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
-        self.calls.get(&*self.store, name, max_bytes)
+        self.wait(get(&*self.store, name, max_bytes))
     }
 }
 
+impl Drop for Remote {
+    fn drop(&mut self) {
+        // Dropping a runtime waits for its threads, which panics inside the embedder's own runtime.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Outside a runtime, `object_store` does a folder's I/O on the calling thread. A runtime would use
+/// a pool of threads, for each of which the allocator would come to keep a few blocks' memory.
 #[derive(Debug)]
 struct Folder {
     path: PathBuf,
-    calls: Calls,
 }
 
 impl Folder {
@@ -105,11 +122,11 @@ impl Folder {
 
 impl Archive for Folder {
     fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
-        self.calls.put(&self.store()?, name, object)
+        pollster::block_on(put(&self.store()?, name, object))
     }
 
     fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
-        let object = self.calls.get(&self.store()?, name, max_bytes)?;
+        let object = pollster::block_on(get(&self.store()?, name, max_bytes))?;
         if object.is_some() {
             // The node that wrote the object may have been killed before it synced the name.
             let file = self.path.join(name);
@@ -120,50 +137,17 @@ impl Archive for Folder {
     }
 }
 
-/// Runs the asynchronous calls of `object_store` for the node's plain threads.
-#[derive(Debug)]
-struct Calls(Option<Runtime>);
-
-impl Calls {
-    fn new() -> io::Result<Self> {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(1).max_blocking_threads(MAX_FILE_THREADS);
-        Ok(Self(Some(builder.thread_name("kestrel-objects").enable_all().build()?)))
-    }
-
-    fn put(&self, store: &dyn ObjectStore, name: &str, object: Bytes) -> io::Result<()> {
-        self.wait(store.put(&Path::from(name), object.into())).map(drop)
-    }
-
-    fn get(
-        &self,
-        store: &dyn ObjectStore,
-        name: &str,
-        max_bytes: u64,
-    ) -> io::Result<Option<Bytes>> {
-        self.wait(async {
-            match store.get(&Path::from(name)).await {
-                Ok(found) if found.meta.size <= max_bytes => found.bytes().await.map(Some),
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Err(error) => Err(error),
-            }
-        })
-    }
-
-    fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-        let runtime = self.0.as_ref().expect("the runtime is taken only when this is dropped");
-        let result = runtime.block_on(async { tokio::time::timeout(CALL_TIMEOUT, call).await })?;
-        result.map_err(io::Error::other)
-    }
+async fn put(store: &dyn ObjectStore, name: &str, object: Bytes) -> io::Result<()> {
+    store.put(&Path::from(name), object.into()).await.map(drop).map_err(io::Error::other)
 }
 
-impl Drop for Calls {
-    fn drop(&mut self) {
-        // Dropping a runtime waits for its threads, which panics inside the embedder's own runtime.
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
+async fn get(store: &dyn ObjectStore, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
+    let object = match store.get(&Path::from(name)).await {
+        Ok(found) if found.meta.size <= max_bytes => found.bytes().await.map(Some),
+        Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error) => Err(error),
+    };
+    object.map_err(io::Error::other)
 }
 
 #[cfg(test)]

@@ -22,7 +22,7 @@ use crate::read::archived::ArchiveLink;
 use crate::read::index::Index;
 use crate::read::reader::Reader;
 
-/// How many blocks are moved at once, each by a thread of its own. One connection to S3 is too slow
+/// How many blocks are moved at once, all but one by further threads. One connection to S3 is too slow
 /// to send and read back a full block in every slot.
 const BATCH_BLOCKS: usize = 4;
 
@@ -182,16 +182,18 @@ impl Archiver {
 
     /// Archives `blocks`, and removes the local copies of those before the first that fails.
     fn move_blocks(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
+        let Some((&first, others)) = blocks.split_first() else { return Ok(false) };
         let results = std::thread::scope(|scope| {
             let start =
                 |&info| std::thread::Builder::new().spawn_scoped(scope, move || self.archive(info));
-            let threads = Vec::from_iter(blocks.iter().map(start));
-            Vec::from_iter(threads.into_iter().map(|thread| match thread {
+            let threads = Vec::from_iter(others.iter().map(start));
+            let joined = threads.into_iter().map(|thread| match thread {
                 Ok(thread) => {
                     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
                 }
                 Err(cause) => Err(self.link.failed(cause)),
-            }))
+            });
+            Vec::from_iter([self.archive(first)].into_iter().chain(joined))
         });
         let safe = &blocks[..results.iter().take_while(|result| result.is_ok()).count()];
         let removed_any = self.remove_local(files, safe)?;
