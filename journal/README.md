@@ -2,8 +2,8 @@
 
 Each page records one design decision: the problem, the options that were tried, their measurements, and the wrong
 guesses. The pages are history. Their figures belong to the commits and machines that they name, and
-[`docs/`](../docs) says what is true now. New readers might start with [the trees](trees.md), [the tail](tail.md) and
-[the trade-offs](trade-offs.md).
+[`docs/`](../docs) says what is true now. New readers might start with [the trees](trees.md), [the two waves](two-waves.md) and
+[hostile relays](hostile-relays.md).
 
 The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* for what is now a relay map.
 
@@ -12,15 +12,18 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | page | the question that it answers |
 | --- | --- |
 | [trees](trees.md) | How can every shred have its own stake-weighted tree without a shuffle for every shred? |
-| [shreds-and-authentication](shreds-and-authentication.md) | What does a shred carry, and how is a stranger's packet dropped cheaply? |
-| [trade-offs](trade-offs.md) | What do the code rate, the fanout and the caps on relay duty cost and gain? |
-| [dead-relays](dead-relays.md) | How does a block get through when the validators with the most stake die? |
-| [first-hop](first-hop.md) | What protects the hop from the leader when packets are lost in long runs? |
-| [tail](tail.md) | Why are the slowest nodes slow, and what did routing by distance gain? |
+| [two-waves](two-waves.md) | How can a node be sent only what it needs, by the shortest way, and what does each part gain? |
+| [hostile-relays](hostile-relays.md) | How does duty move away from relays that fail, when the reports may be lies? |
 | [overload](overload.md) | How does a node that can take half of the stream still complete blocks, and what are leaders told? |
+| [shreds-and-authentication](shreds-and-authentication.md) | What does a shred carry, and how is a stranger's packet dropped cheaply? |
+| [trade-offs](trade-offs.md) | Version 1: what do the code rate, the fanout and the caps on relay duty cost and gain? |
+| [dead-relays](dead-relays.md) | Version 1: how does a block get through when the validators with the most stake die? |
+| [first-hop](first-hop.md) | Version 1: what protects the hop from the leader when packets are lost in long runs? |
+| [tail](tail.md) | Version 1: why are the slowest nodes slow, and what did routing by distance gain? |
 | [repair](repair.md) | How does one mechanism fetch gaps, missing parents and hours of history? |
 | [epochs](epochs.md) | When may a node accept a validator set whose first slot has passed? |
 | [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |
+| [clock-steps](clock-steps.md) | How does a node carry on when its wall clock steps? |
 | [readiness](readiness.md) | When is a node caught up, and when may it say that a block does not exist? |
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
 | [layout](layout.md) | How is the protocol crate divided, and how was it shown that dividing it changed nothing? |

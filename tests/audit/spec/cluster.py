@@ -53,6 +53,7 @@ class Rules:
         self.total_stake = sum(member.stake for member in self.members)
         self._staked = [member for member in self.members if member.stake]
         self._median_link = self._link_quantile(lambda member: member.stake, 2)
+        self._fast_link = self._link_of_the_fastest_third()
 
     def seed(self, context, slot, cluster=None):
         material = (cluster or self.id) + struct.pack("<Q", slot)
@@ -84,8 +85,15 @@ class Rules:
         links = {member.link for member in self._staked}
         return min(link for link in links if n * weight_up_to(link) >= weight_up_to(NOT_LIMITED))
 
+    def _link_of_the_fastest_third(self):
+        def stake_from(link):
+            return sum(member.stake for member in self._staked if member.link >= link)
+
+        links = {member.link for member in self._staked}
+        return max(link for link in links if 3 * stake_from(link) >= self.total_stake)
+
     def credible_link(self, member):
-        return min(member.link, 2 * self._median_link)
+        return min(member.link, self._fast_link, 2 * self._median_link)
 
     def common_link(self):
         by_key = self._link_quantile(lambda member: 1, 2)

@@ -170,8 +170,25 @@ fn a_jammer_frames_the_richest_relays_with_too_few_shreds_to_rebuild_any_set() {
 #[test]
 fn a_jammer_waits_for_the_next_slot_and_has_every_head_send_twice_to_the_same_victims() {
     let mut bench = Bench::of(JAM, |script| script.slots[0].leader);
-    let (next_slot, id) = (bench.script.span_of(Slot(1)), RelayMapId::FIRST_WAVE);
-    let maps = maps(&bench.bodies_until(next_slot.from - 1), id);
+    let early = bench.bodies_until(bench.script.span_of(Slot(1)).from - 1);
+    for (_, body) in &early {
+        let Body::Message(bytes) = body else { panic!("a shred left before the next slot") };
+        assert!(matches!(Message::parse(bytes), Ok(Message::RelayMap(_))));
+    }
+    assert_jams_the_next_slot(bench, &early, RelayMapId::FIRST_WAVE);
+}
+
+#[test]
+fn a_jammer_that_has_spent_its_first_wave_on_framing_jams_with_a_later_wave() {
+    let mut bench =
+        Bench::of(&JAM.replace("'jam'", "'jam', frame = true"), |script| script.slots[0].leader);
+    let early = bench.bodies_until(bench.script.span_of(Slot(1)).from - 1);
+    assert_jams_the_next_slot(bench, &early, RelayMapId::LATER_WAVES[0]);
+}
+
+/// `early` is what the jammer sent in its own slot.
+fn assert_jams_the_next_slot(mut bench: Bench, early: &[(usize, Body)], id: RelayMapId) {
+    let (next_slot, maps) = (bench.script.span_of(Slot(1)), maps(early, id));
     assert!(maps.len() > 40);
     let mut victims = BTreeSet::new();
     for (&head, map) in &maps {

@@ -1,5 +1,6 @@
 //! One validator set: who is in it, with what stake, and who leads each slot.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
@@ -283,11 +284,12 @@ fn declared_link(member: &Member) -> u32 {
     if member.link_mbit == 0 { u32::MAX } else { member.link_mbit }
 }
 
-/// The common link, and the fastest that is believed, which is twice the median by stake.
+/// The common link, and the fastest that is believed.
 ///
 /// The common link is the median by key, but no faster than the median by stake, and no slower than
 /// the link of the slowest tenth of the stake. So neither many cheap keys nor a third of the stake
-/// can set it by themselves.
+/// can set it by themselves. A faster link than the median by stake is believed only as far as a
+/// third of the stake has one too, and never beyond twice that median.
 fn typical_links(members: &[Member]) -> (u32, u32) {
     let staked = members.iter().filter(|member| member.stake > 0);
     let quantile = |weight: fn(&Member) -> u64, parts| {
@@ -295,7 +297,10 @@ fn typical_links(members: &[Member]) -> (u32, u32) {
         weighted_quantile(links, parts).expect("an epoch has stake")
     };
     let (by_key, by_stake) = (quantile(|_| 1, 2), quantile(|member| member.stake, 2));
-    (by_key.clamp(quantile(|member| member.stake, 10), by_stake), by_stake.saturating_mul(2))
+    let fastest_first = staked.clone().map(|member| (Reverse(declared_link(member)), member.stake));
+    let Reverse(of_a_third) = weighted_quantile(fastest_first, 3).expect("an epoch has stake");
+    let common = by_key.clamp(quantile(|member| member.stake, 10), by_stake);
+    (common, of_a_third.min(by_stake.saturating_mul(2)))
 }
 
 /// The least value that, with all lower ones, has one in `parts` of the weight.

@@ -142,7 +142,7 @@ fn later_waves(env: &Env, slot: Slot, observations: &[Observation], sets: [Sets;
         Wave {
             duty: Duty::new(&env.cluster, slot, &map),
             shreds,
-            twice_to_head: is_sent_twice(env, all),
+            twice_to_head: is_sent_twice(env, all, true),
             twice_to_relays: false,
         }
     });

@@ -1,7 +1,7 @@
 //! The shreds of one wave that wait for their turn on this node's link.
 //!
 //! Two rules keep a leader from spoiling any slot but its own. The link goes first to the running
-//! slot's first wave, then to the end of the previous one, and last to everything else. And a slot's
+//! slot's first wave, then to those of its neighbours, and last to everything else. And a slot's
 //! shreds may reach a leaf no faster than its link can take them. No single relay sees that rate,
 //! but each knows its share of a leaf's shreds, and so holds itself to that share of the rate.
 
@@ -24,11 +24,14 @@ use crate::wire::relay_map::RelayMapId;
 
 /// How long a queue each kind of traffic may build on the link. A longer one is a higher priority.
 const RUNNING_SLOT_BACKLOG: Duration = ms(25);
-const PREVIOUS_SLOT_BACKLOG: Duration = ms(15);
+const NEIGHBOURING_SLOT_BACKLOG: Duration = ms(15);
 pub(crate) const SPARE_CAPACITY_BACKLOG: Duration = ms(4);
 
 /// An honest first wave has reached every relay this long after its slot.
 const FIRST_WAVE_TRAVEL_TIME: Duration = ms(300);
+
+/// An honest first wave reaches no relay earlier than this before its slot, by the relay's clock.
+const LARGEST_CLOCK_ERROR: Duration = ms(400);
 
 /// How far a slot's shreds may run ahead of its rate.
 const INFLOW_BURST: Duration = ms(100);
@@ -124,14 +127,25 @@ impl RelayQueue {
 
 impl Wave<'_> {
     fn allowed_backlog(&self, env: &Env) -> Duration {
-        let end = env.schedule().end(self.slot);
-        if self.id.is_later_wave() || env.now >= end + FIRST_WAVE_TRAVEL_TIME {
+        if self.is_spare_traffic(env) {
             SPARE_CAPACITY_BACKLOG
-        } else if env.now >= end {
-            PREVIOUS_SLOT_BACKLOG
-        } else {
+        } else if self.is_running(env) {
             RUNNING_SLOT_BACKLOG
+        } else {
+            NEIGHBOURING_SLOT_BACKLOG
         }
+    }
+
+    /// Whether the slot has begun and not ended, by this node's clock.
+    fn is_running(&self, env: &Env) -> bool {
+        (env.schedule().start(self.slot)..env.schedule().end(self.slot)).contains(&env.now)
+    }
+
+    /// Whether this is a later wave, or a first wave at a time when no honest one is under way.
+    fn is_spare_traffic(&self, env: &Env) -> bool {
+        self.id.is_later_wave()
+            || env.now >= env.schedule().end(self.slot) + FIRST_WAVE_TRAVEL_TIME
+            || env.now + LARGEST_CLOCK_ERROR < env.schedule().start(self.slot)
     }
 
     /// How long a leaf's link is busy with this slot, if every relay does as much as this node does
@@ -146,13 +160,12 @@ impl Wave<'_> {
             true => (duty.head_chance[rank], duty.share_served_by_heads() * copies),
             false => (duty.relay_chance[rank], 1.0),
         };
-        let end = env.schedule().end(self.slot);
-        let rate = match env.now < end {
+        let rate = match self.is_running(env) {
             true => pace::common_link(cluster, self.slot),
             false => pace::spare_rate(cluster, self.slot),
         };
         let mut chance = chance as f64 / ONE as f64;
-        if self.id.is_later_wave() || env.now >= end + FIRST_WAVE_TRAVEL_TIME {
+        if self.is_spare_traffic(env) {
             let epoch = cluster.epoch(self.slot);
             let by_stake = epoch.members()[rank].stake as f64 / epoch.total_stake() as f64;
             chance =

@@ -56,11 +56,10 @@ fn an_address_that_never_answers_is_not_sent_the_stream() {
 fn a_silent_follower_is_sent_only_a_few_probes_and_its_share_of_the_evidence() {
     let mut net = Net::new(file((0..20).map(|node| u64::from(node != SILENT))));
     net.nodes[SILENT].linked = false;
-    net.publish(5, None, b"so that the cluster is not idle");
-    net.run_to_slot(15);
+    net.run_to_slot(5);
     net.record();
-    net.chain(16..25, 200_000);
-    net.run_to_slot(25);
+    net.chain(6..15, 200_000);
+    net.run_to_slot(15);
     let drawn = net.recorded().into_iter().filter(|sent| sent.to == SILENT);
     // Each node shows four random members one shred of each block, and cannot know who is silent.
     let (evidence, drawn): (Vec<_>, Vec<_>) =
@@ -88,10 +87,10 @@ fn a_silent_address_gets_every_block_from_the_moment_that_it_answers() {
     // It comes back well before a slot, just after that slot's map is made, and just as it starts.
     for early_ms in [390, 40, 0] {
         let mut net = with_a_silent_address();
-        assert_eq!(shreds_drawn(&mut net, 16), 0);
-        net.run_until(net.cluster.clock().start(Slot(20)) - ms(early_ms));
+        assert_eq!(shreds_drawn(&mut net, 6), 0);
+        net.run_until(net.cluster.clock().start(Slot(10)) - ms(early_ms));
         net.nodes[SILENT].linked = true;
-        let chain = net.chain(20..23, 500_000);
+        let chain = net.chain(10..13, 500_000);
         net.run(200);
         let node = &net.nodes[SILENT];
         assert_eq!(node.completed(chain[0]), Some(false), "{early_ms} ms before its slot");
@@ -104,7 +103,7 @@ fn a_validator_that_lists_a_strangers_address_cannot_answer_for_it_from_elsewher
     // It can guess when it was probed and how often, and knows what an accomplice was asked.
     for can_read_its_probes in [false, true] {
         let (mut net, mut accomplices_challenge) = (with_a_silent_address(), 0);
-        while net.now < net.cluster.clock().start(Slot(16)) {
+        while net.now < net.cluster.clock().start(Slot(6)) {
             net.record();
             net.run(10);
             let sent = net.recorded();
@@ -121,9 +120,9 @@ fn a_validator_that_lists_a_strangers_address_cannot_answer_for_it_from_elsewher
                 net.inject(SILENT, 0, Message::Alive(nonce, guess, None).encode());
             }
             net.inject(SILENT, 0, Message::Probe(Nonce::at(net.now), Probe::default()).encode());
-            net.inject(SILENT, 0, Message::Ack(Slot(16), Ack::new([])).encode());
+            net.inject(SILENT, 0, Message::Ack(Slot(6), Ack::new([])).encode());
         }
-        assert_eq!(shreds_drawn(&mut net, 16) > 0, can_read_its_probes);
+        assert_eq!(shreds_drawn(&mut net, 6) > 0, can_read_its_probes);
     }
 }
 
@@ -133,11 +132,11 @@ fn replaying_an_old_answer_does_not_keep_an_address_alive() {
     net.record();
     net.run(100);
     let (nonce, probe) = latest_probe(&net.recorded(), SILENT).unwrap();
-    while net.now < net.cluster.clock().start(Slot(20)) {
+    while net.now < net.cluster.clock().start(Slot(10)) {
         net.inject(SILENT, 0, Message::Alive(nonce, probe.challenge, None).encode());
         net.run(10);
     }
-    assert_eq!(shreds_drawn(&mut net, 20), 0);
+    assert_eq!(shreds_drawn(&mut net, 10), 0);
     assert!(net.nodes[0].count(Counter::SilentAddresses) > 0);
 }
 

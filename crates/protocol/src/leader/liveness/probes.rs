@@ -39,10 +39,12 @@ const QUICK_RETRIES: u16 = 10;
 const UNRESPONSIVE_AFTER: Duration = ms(100);
 const UNKNOWN_ROUND_TRIP: Duration = ms(250);
 
-/// An address is silent once it has left this many probes in a row unanswered, over this long. A
-/// node that sends little else can lose its answers for 3 s in a single run of losses.
-const SILENT_AFTER_PROBES: u16 = 50;
-const SILENT_AFTER: Duration = ms(7000);
+/// An address is silent once it has left this many probes in a row unanswered, over this long.
+const SILENT_AFTER: (u16, Duration) = (25, ms(3000));
+
+/// An address that has answered more than once is given longer, because a node that sends little
+/// else can lose its answers for 3 s in a single run of losses.
+const PROVEN_SILENT_AFTER: (u16, Duration) = (50, ms(7000));
 
 /// While the leader watches closely, a report is asked for again when it is this old.
 const REPORT_LIFETIME: Duration = ms(300);
@@ -90,6 +92,7 @@ struct Peer {
     /// Probes are numbered, so that an answer shows how many before it were lost.
     last_sent: u16,
     last_answered: u16,
+    answers: u8,
     sent_at: Time,
     /// When the latest probe that was answered had been sent.
     confirmed_at: Time,
@@ -116,8 +119,8 @@ impl Peer {
 
     fn liveness(&self, now: Time, heeds_declines: bool) -> Liveness {
         let waited = self.awaited_since.map_or(Duration::ZERO, |since| now - since);
-        if (heeds_declines && self.declines(now))
-            || (waited >= SILENT_AFTER && self.unanswered() >= SILENT_AFTER_PROBES)
+        let (probes, time) = if self.answers > 1 { PROVEN_SILENT_AFTER } else { SILENT_AFTER };
+        if (heeds_declines && self.declines(now)) || (waited >= time && self.unanswered() >= probes)
         {
             Liveness::Silent
         } else if waited > self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER {
@@ -213,6 +216,7 @@ impl Probes {
             self.lost += f64::from(lost);
         }
         (peer.last_answered, peer.confirmed_at) = (number, asked);
+        peer.answers = peer.answers.saturating_add(1);
         peer.awaited_since = Some(asked + peer.gap.max(RETRY)).filter(|&next| next <= peer.sent_at);
         // Queues only add to a round trip, so the estimate falls at once and rises slowly.
         let highest = peer.round_trip.map_or(Duration::MAX, |old| old + old / 4 + ms(1));

@@ -94,13 +94,14 @@ pub(super) fn plan_from_observations(
     let (budgets, spared) = (link_budgets(cluster, epoch), spared_ranks(env, slot));
     let (observations, budgets, spared) = (&observations[..], &budgets[..], &spared[..]);
     let evidence = Evidence { epoch, observations, budgets, spared, loss: loss.unwrap_or(0.0) };
-    let Zoning { zones, may_relay, demoted } = evidence.zoning(settings.uses_zones(members));
+    let Zoning { zones, may_relay, demoted, is_troubled } =
+        evidence.zoning(settings.uses_zones(members));
 
     let has_relays = settings.uses_relays(members);
     let relays = if has_relays { fewest_relays(members - 1) } else { members };
     let twice_to_head = settings.second_copy && rate::is_lossy(loss);
     let twice_to_relays = twice_to_head && members >= relays * LEAVES_WORTH_A_SECOND_COPY;
-    let path = Path { loss, has_relays, twice_to_head, twice_to_relays };
+    let path = Path { loss, has_relays, twice_to_head, twice_to_relays, is_troubled };
     let shape = WaveShape {
         relays: relays.try_into().unwrap_or(u16::MAX),
         shreds_per_set: rate::shreds_per_set(env, slot, path, observations, recent_block_bytes)

@@ -32,6 +32,8 @@ pub(super) struct Path {
     pub has_relays: bool,
     pub twice_to_head: bool,
     pub twice_to_relays: bool,
+    /// Whether many relays are failing. Others that have not been found out yet are then likely.
+    pub is_troubled: bool,
 }
 
 /// Whether second copies are worth sending. With no measurement, they are.
@@ -66,9 +68,10 @@ pub(super) fn shreds_per_set(
 }
 
 impl Path {
-    /// The share of the shreds that reach a leaf before any relay has rebuilt the set.
+    /// The share of the shreds that reach a leaf before any relay has rebuilt the set, or 0 if no
+    /// estimate can be trusted.
     fn delivery(self) -> f64 {
-        let Some(loss) = self.loss else { return 0.0 };
+        let Some(loss) = self.loss.filter(|_| !self.is_troubled) else { return 0.0 };
         let hop = |is_twice: bool| if is_twice { 1.0 - loss * loss } else { 1.0 - loss };
         let to_relay = if self.has_relays { hop(self.twice_to_relays) } else { 1.0 };
         hop(self.twice_to_head) * to_relay * hop(false)

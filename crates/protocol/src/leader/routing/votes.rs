@@ -66,6 +66,12 @@ impl<'a> Votes<'a> {
         votes
     }
 
+    /// The share of all weight that is demoted.
+    pub(super) fn demoted_share(&self) -> f64 {
+        let demoted = self.weights.iter().zip(&self.demoted).filter(|(_, demoted)| **demoted);
+        demoted.map(|(weight, _)| weight).sum::<f64>() / self.weights.iter().sum::<f64>()
+    }
+
     /// The report of a member that is up and not demoted.
     pub(super) fn ballot(&self, rank: usize) -> Option<&'a Report> {
         self.observations[rank].report.filter(|_| self.is_in_good_standing(rank))

@@ -3,8 +3,8 @@
 //! Zones start as clusters of reported positions. Liars can gather in a zone by claiming its position,
 //! outvote its honest members, and starve them. So a zone in which many are poorly served is merged
 //! into the largest, and if that one is too, there is a single world-wide zone. There the liars are a
-//! minority, and enough validators see them fail to demote them, after which the zones return. A
-//! false position or a false report can thus make paths longer, and nothing worse.
+//! minority, and enough validators see them fail to demote them. A false position or a false report
+//! can thus make paths longer and the first wave larger, and nothing worse.
 
 use std::iter::repeat_n;
 
@@ -23,8 +23,16 @@ const RADIUS_MS: u32 = 14;
 const MOST_SUSPECT_DUTY: f64 = 0.2;
 const LEAST_DELIVERY: f64 = 0.7;
 
-/// A zone is merged into another if more than this share of its members' weight is poorly served.
+/// A zone is merged into another if more than this share of its members is poorly served, by weight
+/// or by number. By weight alone, liars could starve the poorest validators unheard.
 const MOST_POORLY_SERVED: f64 = 0.15;
+
+/// There is a single zone while more than this share of the weight is demoted. So large a group has
+/// small members that have not been found out yet, and those could still capture zones.
+const MOST_DEMOTED: f64 = 0.1;
+
+/// A cluster is troubled if more than this share of its members are moved out of their zones.
+const TROUBLED_SHARE: f64 = 0.02;
 
 /// A zone's relays may be given this many times their budgets.
 const MOST_OVERLOAD: f64 = 1.5;
@@ -36,6 +44,8 @@ pub(super) struct Zoning {
     /// Those that are up, have stake, and have lost no vote.
     pub may_relay: Vec<bool>,
     pub demoted: Vec<bool>,
+    /// Whether many members were moved because relays are failing.
+    pub is_troubled: bool,
 }
 
 struct Zone<'a> {
@@ -63,7 +73,8 @@ impl Evidence<'_> {
         let mut zones = cluster(self.observations, by_position);
         let votes =
             Votes::new(self.epoch, self.observations, zones.iter().map(|it| &it.members[..]));
-        self.merge_the_poorly_served(&votes, &mut zones);
+        let moved = self.merge_the_poorly_served(&votes, &mut zones);
+        let is_troubled = moved as f64 > TROUBLED_SHARE * self.observations.len() as f64;
         let mut may_relay = vec![false; self.observations.len()];
         for rank in zones.iter().flat_map(|zone| self.relays(&votes, zone)) {
             may_relay[rank] = true;
@@ -74,7 +85,7 @@ impl Evidence<'_> {
         for (number, zone) in zones.iter().enumerate() {
             zone.members.iter().for_each(|&rank| numbers[rank] = Some(number));
         }
-        Zoning { zones: numbers, may_relay, demoted: votes.demoted }
+        Zoning { zones: numbers, may_relay, demoted: votes.demoted, is_troubled }
     }
 
     /// The members that may relay in `zone`.
@@ -87,17 +98,20 @@ impl Evidence<'_> {
         zone.members.iter().copied().filter(is_fit).collect()
     }
 
-    fn merge_the_poorly_served(&self, votes: &Votes, zones: &mut Vec<Zone>) {
+    /// Returns how many members were moved.
+    fn merge_the_poorly_served(&self, votes: &Votes, zones: &mut Vec<Zone>) -> usize {
         let stake = |zone: &Zone| -> u128 {
             zone.members.iter().map(|&rank| u128::from(self.epoch.members()[rank].stake)).sum()
         };
         zones.sort_by_cached_key(|zone| std::cmp::Reverse(stake(zone)));
+        let before = zones[0].members.len();
         let poor = Vec::from_iter(zones.extract_if(1.., |zone| self.is_poorly_served(votes, zone)));
         zones[0].members.extend(poor.into_iter().flat_map(|zone| zone.members));
-        if zones.len() > 1 && self.is_poorly_served(votes, &zones[0]) {
+        if votes.demoted_share() > MOST_DEMOTED || self.is_poorly_served(votes, &zones[0]) {
             let others = zones.split_off(1);
             zones[0].members.extend(others.into_iter().flat_map(|zone| zone.members));
         }
+        zones[0].members.len() - before
     }
 
     fn is_poorly_served(&self, votes: &Votes, zone: &Zone) -> bool {
@@ -110,12 +124,15 @@ impl Evidence<'_> {
                 || report.suspects.iter().filter_map(|rank| duty.get(rank)).sum::<f64>()
                     > most_suspect
         };
-        let (mut all, mut poorly_served) = (0.0, 0.0);
-        for (rank, report) in zone.members.iter().filter_map(|&it| Some((it, votes.ballot(it)?))) {
-            all += votes.weights[rank];
-            poorly_served += if complains(report) { votes.weights[rank] } else { 0.0 };
-        }
-        zone.members.len() > LARGEST_DIRECT_ZONE && poorly_served > MOST_POORLY_SERVED * all
+        let ballots = zone.members.iter().filter_map(|&rank| Some((rank, votes.ballot(rank)?)));
+        let ballots = Vec::from_iter(ballots.map(|(rank, report)| (rank, complains(report))));
+        let many_complain = |weight: &dyn Fn(usize) -> f64| {
+            let all: f64 = ballots.iter().map(|&(rank, _)| weight(rank)).sum();
+            let complaining = ballots.iter().filter(|(_, complains)| *complains);
+            complaining.map(|&(rank, _)| weight(rank)).sum::<f64>() > MOST_POORLY_SERVED * all
+        };
+        zone.members.len() > LARGEST_DIRECT_ZONE
+            && (many_complain(&|rank| votes.weights[rank]) || many_complain(&|_| 1.0))
     }
 
     /// Merges each zone whose relays are too few for its members into the nearest one, smallest first.

@@ -52,6 +52,9 @@ const ACK_DELAY: Duration = ms(70);
 /// widely. Then the waves go to everyone who has not acknowledged, one straight after another.
 const WIDE_FAILURE: f64 = 0.15;
 
+/// The waves also follow one another at once if more than one node in this many has acknowledged nothing.
+const STARVED_ONE_IN: usize = 100;
+
 /// Going through heads costs the leader about as much as serving this many nodes itself.
 const COST_OF_TREES: usize = 3;
 
@@ -59,8 +62,10 @@ const COST_OF_TREES: usize = 3;
 /// Otherwise a few nodes that lack a whole block would hold up the next slot's later waves.
 const LONGEST_EXTRA_FOR_DIRECT: Duration = ms(40);
 
-/// A wave is sent to its heads twice if that takes the leader's link no longer than this.
+/// A wave is sent to its heads twice if that takes the leader's link no longer than this. For urgent
+/// waves the limit is lower, because the next wave's fresh indices are already waiting for the link.
 const LONGEST_WAVE_SENT_TWICE: Duration = ms(100);
+const LONGEST_URGENT_WAVE_SENT_TWICE: Duration = ms(40);
 
 /// Holds one block's sets.
 pub(in crate::leader) struct LaterWaves {
@@ -70,6 +75,8 @@ pub(in crate::leader) struct LaterWaves {
     /// The place in [`SCHEDULE`] of the next wave.
     next: usize,
     has_failed_widely: bool,
+    /// Whether each wave follows the last at once, since some nodes will need all of them.
+    is_urgent: bool,
     /// The shreds that may still be sent to any one node.
     budget: usize,
     queue: SpareCapacityQueue,
@@ -83,6 +90,7 @@ impl LaterWaves {
             first_wave_ended: env.now,
             next: if env.cluster.settings().later_waves { 0 } else { SCHEDULE.len() },
             has_failed_widely: false,
+            is_urgent: false,
             budget: budget(env, slot),
             queue: SpareCapacityQueue::default(),
         }
@@ -101,7 +109,7 @@ impl LaterWaves {
                 return Some(go_on);
             }
             let due = self.first_wave_ended + SCHEDULE.get(self.next)?.after;
-            if env.now < due && !self.has_failed_widely {
+            if env.now < due && !self.is_urgent {
                 return Some(due);
             }
             self.plan_next(env, out, planning);
@@ -145,7 +153,8 @@ impl LaterWaves {
             let map = routing::later_wave_map(&observations, avoided, is_recipient);
             let wave = (self.slot, RelayMapId::LATER_WAVES[self.next]);
             let trees = self.queue.announce(env, out, planning, wave, &map);
-            self.queue.batches.push_back(SendBatch::new(runs, trees, is_sent_twice(env, shreds)));
+            let twice = is_sent_twice(env, shreds, self.is_urgent);
+            self.queue.batches.push_back(SendBatch::new(runs, trees, twice));
         }
     }
 
@@ -187,8 +196,11 @@ impl LaterWaves {
             && failed as f64 > WIDE_FAILURE * due.filter(is_up).count() as f64;
         let waits = SCHEDULE[self.next].waits_for_distant && !is_wide && !self.has_failed_widely;
         let is_overdue = |rank: &usize| !waits || is_due(rank) || is_behind(rank);
-        let recipients = all.filter(is_unfinished).filter(is_overdue).collect();
+        let recipients = Vec::from_iter(all.filter(is_unfinished).filter(is_overdue));
+        let has_nothing = |&rank: &usize| acks.get(members[rank].index).is_none();
+        let starved = recipients.iter().copied().filter(has_nothing).filter(is_up).count();
         self.has_failed_widely |= is_wide;
+        self.is_urgent |= is_wide || starved > COST_OF_TREES.max(members.len() / STARVED_ONE_IN);
         recipients
     }
 
@@ -223,6 +235,7 @@ pub(in crate::leader) fn budget(env: &Env, slot: Slot) -> usize {
 }
 
 /// Whether a wave of this many shreds is sent twice to its heads.
-pub(in crate::leader) fn is_sent_twice(env: &Env, shreds: usize) -> bool {
-    env.link_rate.time_for(2 * shreds * PACKET_BYTES) <= LONGEST_WAVE_SENT_TWICE
+pub(in crate::leader) fn is_sent_twice(env: &Env, shreds: usize, is_urgent: bool) -> bool {
+    let longest = if is_urgent { LONGEST_URGENT_WAVE_SENT_TWICE } else { LONGEST_WAVE_SENT_TWICE };
+    env.link_rate.time_for(2 * shreds * PACKET_BYTES) <= longest
 }

@@ -1,0 +1,89 @@
+# Two waves
+
+## The problem
+
+The first version sent every node 2.75 bytes for each byte of a block, whatever the network was like. All 256 shreds of
+every set were sent, each with 377 bytes of header, signature and Merkle path, down trees that ignored the map. On a map with
+no centre its median wait was 225 ms, where one packet takes 88. On links of 1 Gbit/s it collapsed at 16 MB. It had also
+grown three special cases (a set of far validators, a shortcut, and an alarm with a resend), each to mend one scenario.
+
+That version is commit `0feb51d`, and [dead-relays](dead-relays.md), [first-hop](first-hop.md), [tail](tail.md) and
+[trade-offs](trade-offs.md) describe it.
+
+## The design
+
+The **first wave** is optimistic. It sends as many shreds as the measured loss calls for, through heads near the leader and
+relays in each leaf's own zone, and most of its last hop is bare. The **later waves** are pessimistic. They go to whoever has
+not acknowledged the block, through heads drawn from the whole world. The promise rests on the later waves alone, so the
+first wave may use measurements that could be stale or false. The three special cases are gone.
+
+## What each part gains
+
+Each row switches one part off. The scenario has 2,000 validators with measured stakes and latencies, 8 MB blocks, 15% loss
+and a tenth of the nodes down (`promise`, seed 13, 20 slots, while the design was being tuned). One packet takes 23 ms at the
+median and 139 ms at p99. To repeat a row, add its setting, as in `--set protocol.zones=false`.
+
+| setting | p50, ms | p99, ms | wire bytes for each block byte | pairs that needed a later wave |
+| --- | --- | --- | --- | --- |
+| the defaults | 52 | 179 | 1.72 | 0.14% |
+| a fixed rate, `shreds_per_set=256` | 50 | 176 | 2.26 | 0 |
+| map-blind trees, `zones=false` | 133 | 253 | 2.13 | 3.7% |
+| whole shreds only, `bare_shreds=false` | 52 | 179 | 2.16 | |
+| no extra shreds for the tail, `tail_ms=0` | 54 | 190 | 1.67 | |
+| no second copy on the first hops, `second_copy=false` | 55 | 187 | 2.18 | |
+| relays do not send what they rebuilt, `relay_rebuilt=false` | 66 | 290 | 1.72 | 5.5% |
+
+The measured rate and the bare shreds each save about a fifth of the bytes and cost almost no time. Zones save the most time.
+They save bytes too, because without them a lean wave waits for its slowest paths, and later waves start. The tail's extra
+shreds buy 11 ms at p99 for 3% of the bytes. The second copy was the surprise: sending the first two hops twice *lowers* what
+a node is sent, because those hops are a small part of the traffic, and a loss there must be made up at every leaf.
+
+## Choices, and what lost
+
+**A bare shred names its whole set id.** A short reference would save 3% of the bytes. But a leader could then make two
+references collide, and every table would need a rule for that case. With the whole id there is no such case.
+
+**Garbled payloads are located with the spare shreds.** A leaf cannot check a bare shred by itself. The alternatives were
+short checks signed by the leader, which cost bytes in every packet, or waiting for whole shreds, which costs a later wave for
+every garbled set. Locating errors costs nothing until a set has failed. It needs more than `k` shreds, so a leaf whose relay
+garbles may still need a later wave until it has refused that relay.
+
+**Zones have a radius of 14 ms.** At 8 ms there are more zones, with too few relays in each: p50 48 ms, but p99 206 ms, 1.80
+wire bytes, and five times as many later waves.
+
+**Heads are the nearest validators whose links have room.** The first rule took everyone within 10 ms of the farthest head
+that was needed. A leader in Singapore then used heads across an ocean, and Frankfurt waited 168 ms. The leader now fills up to
+80% of its neighbours' links before it reaches further, and Frankfurt waits 124 ms. Choosing heads by how central they claim to
+be was rejected without a trial, because a claim can be false. A leader's own round trips cannot be made shorter than they are
+without answering a challenge early.
+
+**A tree has √N relays,** not the 200 of the first version. Fewer relays make it affordable to send the hop from the head twice.
+We began with 1.4 √N.
+
+**The first wave is paced by the common link.** A block that is handed over all at once (`burst`) is limited by pacing:
+
+| pace | p50, ms | p99, ms |
+| --- | --- | --- |
+| by the tightest link that has any duty | 236 | 402 |
+| **by the link at the 20th percentile of the duty** | **205** | **337** |
+| the same, with duty capped at 32% of a link instead of 40% | 210 | 377 |
+| the same, at 28% | 209 | 329 |
+
+Lower caps gave no steady gain, and move duty away from stake, so they stayed at 40%.
+
+**An address that used to answer is silent after 7 s, not 3 s.** A leader sends no waves to an address that does not answer, so that a validator
+cannot aim the stream at a stranger. With 3 s, a live node that sent little else lost all its answers in one run of losses, and
+missed blocks (`rough-links`, seed 109). So a leader now begins to probe 8 s before its slot. An address that has answered at
+most once is still silent after 3 s.
+
+## What it costs
+
+A lean first wave has little slack for a sudden failure. When a tenth of the nodes crash at once, the blocks in flight need
+later waves, where the first version's fixed parity absorbed the crash. With 10,000 validators, whose probes are spread more
+thinly, that raises the p99 of a short run from 202 ms to about 390 ms. The blocks are still on time. An operator who prefers
+the old trade can set `shreds_per_set = 256`.
+
+A node that has died is sent every later wave until it is found silent, so for those seconds it is sent about twice what a
+live node is.
+
+[`docs/benchmarks.md`](../docs/benchmarks.md) has the final figures.
