@@ -71,6 +71,13 @@ history-s3:
 ecosystem:
     .ci/ecosystem
 
+# Run the ledger in examples/simplex, with small blocks, and then with large ones under loss, a kill and a halt.
+[working-directory('examples/simplex')]
+simplex:
+    cargo fmt --check
+    cargo run --locked -- --seconds 3
+    cargo run --locked -- --seconds 2 --block-bytes 8000000 --loss 0.15 --faults
+
 # Check the dependencies' licences and sources. Needs cargo-deny.
 licenses:
     cargo deny --locked check licenses bans sources

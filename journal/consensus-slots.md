@@ -45,3 +45,27 @@ drawn by stake alone, with no zones, and dead relays are left to the later waves
 
 In `scenarios/consensus-slots.toml` (50 nodes, 100 kB every 10 ms, 15% loss, a tenth down for a time, a minute's halt), the
 p99 wait was 161 ms after the last byte, against 129 ms for one direct packet, with no repair and 2.57 bytes sent for each byte.
+
+`promise.toml` at 300 nodes and 8 slots, with openings spread over 100 ms, shows what unknown leaders cost:
+
+| schedule | p50, ms | p99, ms | bytes sent for each byte |
+| --- | --- | --- | --- |
+| the clock | 46 | 219 | 1.90 |
+| consensus, leaders listed | 47 | 242 | 1.90 |
+| consensus, leaders not known ahead | 110 | 242 | 2.72 |
+
+## Under simplex
+
+`examples/simplex` runs four processes on loopback. These runs took 4 s each, in pairs, on a 32-core machine whose
+processors and disk were shared with other builds and tests.
+
+| finalized each second | 1 | 2 | 3 | 4 | 5 | 6 | median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 kB blocks, synced | 117 | 38 | 100 | 109 | 94 | 103 | 101 |
+| bare digests | 183 | 147 | 192 | 211 | 185 | 147 | 184 |
+
+With the node's turn at 1 ms, five earlier pairs had medians of 79 and 171, so the example sets it to 0.1 ms. Recording a
+leader's slot on disk as it is opened, before its block is begun, gained nothing that could be measured, and was dropped.
+
+With 8 MB blocks and 15% loss it finalizes 3 to 5 blocks a second. Eight new blocks took about 6 s after a validator was
+killed, whose views each time out after 2 s, and about 2 s after a halt of 15 s.

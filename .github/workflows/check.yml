@@ -63,6 +63,13 @@ jobs:
       - run: just install-tools audit
       - run: just audit
 
+  simplex:
+    runs-on: ubuntu-24.04
+    steps:
+      - uses: actions/checkout@v4
+      - uses: ./.github/actions/setup
+      - run: just simplex
+
   # In a Debian container, because Ubuntu ships Chromium only as a snap.
   ecosystem:
     runs-on: ubuntu-24.04
