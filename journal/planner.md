@@ -30,6 +30,8 @@ planner's figure, and the simulated blocks that were late there.
 | with 33% | 3: 0/12 | 6: 12/12 | 15: 0/6 | 24: 6/6 | 90: 0/1 | 420: 1/1 |
 | stake of random validators | 3%: 0/22 | 34%: 13/13 | 18%: **1/10** | 60%: 4/4 | 16%: 0/1 | 49%: 1/1 |
 
+Those are the figures of commit `c8a2588`. A large wave is now sent only once to its heads when the next is waiting, which made
+the planner's figures lower, and the table was not run again.
 At 2,000 nodes, all runs but that of 16% came just before a change to the votes and zones, which left the planner's figures as they were.
 There, 31% of random stake left a block on time, and 37% did not.
 

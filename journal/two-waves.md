@@ -76,6 +76,10 @@ cannot aim the stream at a stranger. With 3 s, a live node that sent little else
 missed blocks (`rough-links`, seed 109). So a leader now begins to probe 8 s before its slot. An address that has answered at
 most once is still silent after 3 s.
 
+**A leader with no history sends all that the links carry.** At first it trusted its probes alone. In `no-centre` a tenth of the
+nodes die just as the first slot starts, and on a new seed that sent the first two blocks to later waves, and the run's p99 to 396 ms.
+This mends only a failure at the start. The same crash later on still costs those two blocks a later wave.
+
 ## What it costs
 
 A lean first wave has little slack for a sudden failure. When a tenth of the nodes crash at once, the blocks in flight need

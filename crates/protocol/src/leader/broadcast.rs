@@ -31,8 +31,8 @@ pub(super) struct Shared<'a> {
     pub forks: &'a Forks,
     pub first_wave_pace: &'a mut RateLimiter,
     pub spare_capacity_pace: &'a mut RateLimiter,
-    /// The size of the largest recent block.
-    pub recent_block_bytes: usize,
+    /// The size of the largest recent block, if this node has completed any since it started.
+    pub recent_block_bytes: Option<usize>,
 }
 
 enum Stage {

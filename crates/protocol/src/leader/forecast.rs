@@ -117,7 +117,13 @@ fn first_wave(
 ) -> Wave {
     let FirstWavePlan { map, twice_to_head, .. } = if env.cluster.settings().relay_maps {
         let Situation { block_bytes, loss, .. } = situation;
-        routing::plan_from_observations(env, slot, Some(loss), observations.to_vec(), block_bytes)
+        routing::plan_from_observations(
+            env,
+            slot,
+            Some(loss),
+            observations.to_vec(),
+            Some(block_bytes),
+        )
     } else {
         FirstWavePlan::without_measurements(env, slot)
     };

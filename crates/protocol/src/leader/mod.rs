@@ -271,8 +271,8 @@ impl Leader {
         });
         slots.dedup();
 
-        let largest_recent = self.recent_block_bytes.iter().copied().max();
-        let recent_block_bytes = largest_recent.unwrap_or(env.cluster.max_block_bytes());
+        let recent_block_bytes = self.recent_block_bytes.iter().copied().max();
+        let likely_bytes = recent_block_bytes.unwrap_or(env.cluster.max_block_bytes());
         let mut shared = Shared {
             key: &self.key,
             probes: &self.liveness.probes,
@@ -292,7 +292,7 @@ impl Leader {
             let begun = self.publications.get(&slot).filter(|it| it.is_ready_to_sign(env));
             let (is_planned, block_bytes) = (
                 self.broadcasts.contains_key(&slot),
-                begun.map(|it| it.expected_len(recent_block_bytes)),
+                begun.map(|it| it.expected_len(likely_bytes)),
             );
             let go_on = if now < plan_at && !is_planned {
                 Some(plan_at)

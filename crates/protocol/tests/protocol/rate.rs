@@ -16,6 +16,13 @@ fn first_wave_only(adjust: impl FnOnce(&mut Settings)) -> Net {
     Net::new(file)
 }
 
+/// The same, after a block in slot 0 that is too small for anyone to report on its delivery.
+fn after_a_first_block(adjust: impl FnOnce(&mut Settings)) -> Net {
+    let mut net = first_wave_only(adjust);
+    net.publish(0, None, b"the first block");
+    net
+}
+
 /// By set number: how many different shreds the leader sent.
 fn shreds_sent(sent: &[Sent]) -> Vec<usize> {
     let mut indices = BTreeMap::<_, BTreeSet<_>>::new();
@@ -38,12 +45,18 @@ fn publish(net: &mut Net, slot: u64) -> (usize, usize) {
 }
 
 #[test]
-fn the_first_wave_of_the_first_block_sends_as_many_shreds_as_the_loss_calls_for() {
+fn a_leader_that_knows_of_no_block_sends_every_shred() {
+    assert_eq!(publish(&mut first_wave_only(|_| {}), 0), (256, 40));
+}
+
+#[test]
+fn before_any_report_the_first_wave_sends_as_many_shreds_as_the_loss_calls_for() {
     // The ranges are wide, because 39 peers give a leader only a rough estimate of the loss.
     for (loss, expected) in [(0.0, 129..160), (0.05, 150..200), (0.15, 180..256), (0.3, 240..257)] {
         let mut net = first_wave_only(|_| {});
         net.loss = loss;
-        let (shreds, completed) = publish(&mut net, 0);
+        net.publish(0, None, b"too small for anyone to report on its delivery");
+        let (shreds, completed) = publish(&mut net, 1);
         assert!(expected.contains(&shreds), "{shreds} shreds at a loss of {loss}");
         assert!(completed == 40 || loss > 0.15, "{completed} nodes at a loss of {loss}");
     }
@@ -59,23 +72,23 @@ fn at_the_promised_loss_the_first_wave_leaves_some_shreds_out_on_average() {
 
 #[test]
 fn the_rate_rises_within_a_second_of_the_loss_and_falls_again_after_it() {
-    let mut net = first_wave_only(|_| {});
-    let before = publish(&mut net, 0).0;
+    let mut net = after_a_first_block(|_| {});
+    let before = publish(&mut net, 1).0;
     net.loss = 0.15;
-    let during = publish(&mut net, 4).0;
+    let during = publish(&mut net, 5).0;
     net.loss = 0.0;
-    let after = (5..15).map(|slot| publish(&mut net, slot).0).last().unwrap();
+    let after = (6..16).map(|slot| publish(&mut net, slot).0).last().unwrap();
     assert!(before + 25 < during && after < before + 8, "{before}, {during}, {after}");
 }
 
 #[test]
 fn the_rate_follows_a_loss_of_shreds_that_probes_do_not_show() {
-    let mut net = first_wave_only(|_| {});
+    let mut net = after_a_first_block(|_| {});
     let mut rng = fastrand::Rng::with_seed(1);
     net.meddler = Box::new(move |from, _, body| {
         (from == 0 || wave_shred(&body).is_none() || rng.f64() > 0.15).then_some(body)
     });
-    let outcomes = Vec::from_iter((0..8).map(|slot| publish(&mut net, slot)));
+    let outcomes = Vec::from_iter((1..9).map(|slot| publish(&mut net, slot)));
     assert!(outcomes[0].1 < 20, "the loss is too light to matter: {outcomes:?}");
     assert!(outcomes[4..].iter().all(|&(_, completed)| completed == 40), "{outcomes:?}");
 }
@@ -128,10 +141,10 @@ fn shreds_go_to_their_heads_twice_only_when_the_network_is_lossy() {
 fn only_the_sets_at_the_end_of_a_block_get_extra_shreds() {
     // A set is filled every 24 ms, so the last two full ones leave within 40 ms of the end.
     for (tail_ms, extended) in [(0, 0), (40, 2)] {
-        let mut net = first_wave_only(|settings| settings.tail_ms = tail_ms);
-        let rate = usize::from(first_wave_map(&mut net, 0).shape.shreds_per_set);
+        let mut net = after_a_first_block(|settings| settings.tail_ms = tail_ms);
+        let rate = usize::from(first_wave_map(&mut net, 1).shape.shreds_per_set);
         net.record();
-        net.stream(0, &bytes(6 * 131_072 + 10_240, 1), 32_768);
+        net.stream(1, &bytes(6 * 131_072 + 10_240, 1), 32_768);
         net.run(200);
         let sent = shreds_sent(&net.recorded());
         let (body, tail) = sent[..6].split_at(6 - extended);

@@ -75,7 +75,7 @@ pub(super) fn plan_first_wave(
     env: &Env,
     slot: Slot,
     probes: &Probes,
-    recent_block_bytes: usize,
+    recent_block_bytes: Option<usize>,
 ) -> FirstWavePlan {
     let observations = probes.observations(env.now, env.cluster.epoch(slot));
     plan_from_observations(env, slot, probes.loss(env.now), observations, recent_block_bytes)
@@ -87,7 +87,7 @@ pub(super) fn plan_from_observations(
     slot: Slot,
     loss: Option<f64>,
     observations: Vec<Observation>,
-    recent_block_bytes: usize,
+    recent_block_bytes: Option<usize>,
 ) -> FirstWavePlan {
     let (cluster, settings) = (&env.cluster, env.cluster.settings());
     let (epoch, members) = (cluster.epoch(slot), observations.len());

@@ -42,29 +42,36 @@ pub(super) fn is_lossy(loss: Option<f64>) -> bool {
 }
 
 /// The shreds of each full set that the first wave of `slot` should send. `recent_block_bytes` is
-/// the size of the largest recent block.
+/// the size of the largest recent block, if there has been one.
 pub(super) fn shreds_per_set(
     env: &Env,
     slot: Slot,
     path: Path,
     observations: &[Observation],
-    recent_block_bytes: usize,
+    recent_block_bytes: Option<usize>,
 ) -> usize {
     let settings = env.cluster.settings();
     let shape = settings.coding.full();
     if settings.shreds_per_set > 0 {
         return usize::from(settings.shreds_per_set).clamp(shape.data(), shape.total());
     }
-    let delivery = path.delivery().min(reported_delivery(env, slot, observations));
+    let reported = reported_delivery(env, slot, observations);
+    let delivery = path.delivery().min(reported.unwrap_or(1.0));
     let wanted = enough_shreds(shape.data(), delivery * (1.0 - UNNOTICED_FAILURES));
 
     // Loss may be caused by full links, and then more shreds would make it worse. If blocks of the
     // recent size do not fit at any rate, this block is presumably smaller.
     let link = pace::common_link(&env.cluster, slot).times(USABLE_SHARE);
-    let per_index = link.time_for(settings.coding.sets(recent_block_bytes) * MEAN_PACKET_BYTES);
+    let block_bytes = recent_block_bytes.unwrap_or(env.cluster.max_block_bytes());
+    let per_index = link.time_for(settings.coding.sets(block_bytes) * MEAN_PACKET_BYTES);
     let carried = env.cluster.clock().slot_len.div_duration_f64(per_index) * 0.85;
-    let most = if carried >= 1.1 * shape.data() as f64 { carried } else { f64::INFINITY };
-    (wanted.min(most).ceil() as usize).min(shape.total())
+    let shreds = match (recent_block_bytes, reported) {
+        _ if carried < 1.1 * shape.data() as f64 => wanted,
+        // No block has shown yet what the relays deliver, so send all that the links carry.
+        (None, None) => carried,
+        _ => wanted.min(carried),
+    };
+    (shreds.ceil() as usize).min(shape.total())
 }
 
 impl Path {
@@ -78,12 +85,12 @@ impl Path {
     }
 }
 
-/// The median, by stake, of what the validators report. It is 1 if none has reported.
-fn reported_delivery(env: &Env, slot: Slot, observations: &[Observation]) -> f64 {
+/// The median, by stake, of what the validators report, if any has.
+fn reported_delivery(env: &Env, slot: Slot, observations: &[Observation]) -> Option<f64> {
     let members = env.cluster.epoch(slot).members().iter().zip(observations);
     let up = members.filter(|(_, observation)| observation.liveness == Liveness::Up);
     let reports = up.filter_map(|(member, it)| Some((it.report?.delivery_percent?, member.stake)));
-    weighted_quantile(reports, 2).map_or(1.0, |percent| f64::from(percent) / 100.0)
+    weighted_quantile(reports, 2).map(|percent| f64::from(percent) / 100.0)
 }
 
 /// The `n` at which `n × delivery`, less [`MARGIN`] standard deviations, is `needed`.
