@@ -23,6 +23,10 @@ Blocks completed during the fault, of about 48, over the four slowed nodes; simu
 | calibrate the references, and take a median in place of a minimum | 18 to 20 | At 20 nodes, one that was short of CPU took in half as much again once it had no duty, mistook that for recovery, and completed 13. |
 | let the yardstick creep up under a long queue; a floor for the window; a target of 50 ms | 19 to 22 (20 nodes) | See below. |
 
+A node that is short of CPU can have over a second of packets in its socket, so it takes about 3.5 s to notice its stalls and
+to hear its pings answered. It then spent another 0.4 s shrinking its window, and in a fault of 6 s it often never declined. The window
+is now cut in proportion to the queue. Noticing is still slow, so a short fault of that kind completes few blocks.
+
 ## Being on time again
 
 The timeliness promise covers a node from the first slot after its fault, and that slot's first wave has left it out. So the

@@ -56,7 +56,8 @@ const LONGEST_ROUND_S: f64 = 0.5;
 /// The factor by which the window grows in one round while there is next to no queue.
 const FASTEST_GROWTH: f64 = 1.8;
 
-/// The factor by which it shrinks in each period while the waves fail and the queue is long.
+/// The factor by which it shrinks in each period while the waves fail and the queue is long. A
+/// queue that is many times its target cuts the window in proportion, since it took long to measure.
 const DROWNING_CUT: f64 = 0.7;
 
 /// The waves are declined once the queue has been at least this long, for this long, although the
@@ -328,7 +329,7 @@ impl Strain {
         let per_round = if queue < TARGET_QUEUE / 4 { FASTEST_GROWTH } else { 1.0 + room / round };
         let is_drowning = waves_fail && self.declined_until.is_none() && queue >= OVERLOADED_QUEUE;
         let factor = match is_drowning {
-            true => DROWNING_CUT,
+            true => DROWNING_CUT.min(TARGET_QUEUE.div_duration_f64(queue)),
             false => {
                 per_round.clamp(0.5, FASTEST_GROWTH).powf(STRAINED_PERIOD.as_secs_f64() / round)
             }
