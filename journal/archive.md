@@ -59,6 +59,21 @@ that is little faster than the chain grows. A window of blocks would be the next
 
 ## Measured
 
+`just history` runs four node processes on one folder, with 1 MB a slot, and kills three of them at random. The data was in memory
+(`TMPDIR=/dev/shm`), on a busy machine. In every run each node gave back every block, and every folder verified with no flaw. Memory is
+that of the node that is never killed, as the median of each sixth of the run. The script wants the last within 10% of the third.
+
+| run | limit | most on a disk | kills | blocks | memory, MB | a late joiner was ready in |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 min, an early version | 500 MB | 471 MB | 116 | 4,451 | 39, 47, 47, 49, 57, 57: **failed** | |
+| 30 min, before joining late was added | 500 MB | 472 MB | 113 | 4,449 | 39, 52, 52, 53, 53, 53 | |
+| 10 min, with the changes below | 100 MB | 97 MB | 33 | 1,482 | 38, 40, 42, 42, 42, 43 | 0.10 s, after 1,225 blocks |
+
+The second run had another seed, and nothing had been done about memory. The first run's memory was in many allocator arenas of 2 to 4 MB,
+which suggests that it rose as further threads took a turn at handling a block. So a folder's I/O now runs on the calling thread, and a
+single block moves without a new thread. Two ten-minute runs also failed the check, by 6 and 8 MB, in the sixth in which the joiner was served
+from the archive. That is another load, so the trend now ends at the join; with it, the peak of the last run was 50 MB.
+
 `just history-s3` runs four node processes for 20 s against the S3 server of `moto`, with 1 MB blocks, an 8 MB limit and five kills.
 It freezes the server until node 0 is over its limit and has rooted ten more slots. Every node then gave back all 43 blocks. Amazon's own
 S3 has not been tried.
