@@ -38,6 +38,12 @@ ready, and each now has a test. Its epoch had ended or was lost, so that it refu
 its tip. It lacked the finalized block, but held a later block of another fork. Or it held a block that it had signed under a
 fast clock, so that no peer seemed to be ahead and it fetched nobody's tip; tips are now compared among the live slots only.
 
+**An old root that looked new.** Seed 31000464 of the explorer restarts 21 of 22 nodes on empty disks, with slots that follow
+consensus. One node's survey found no chain, and it said that it was ready although its client had named a root. A lacking
+root counted only once it was overdue, which is timed from the node's own opening of the slot, and the client had just opened
+every slot again. Now a node becomes ready only after connecting the roots that were named when a survey first came out in its
+favour. Waiting for every named root was rejected, since a node whose roots always precede their blocks would never be ready.
+
 ## Resuming a subscription
 
 A subscriber resumes from its last root, and lost two kinds of events about earlier slots. Proofs can come at any time.

@@ -41,10 +41,18 @@ impl Finality {
     /// The earliest such root counts. Where the root follows the running slot closely, the latest
     /// is never overdue.
     pub(crate) fn lacks_root(&self, env: &Env, forks: &Forks) -> bool {
-        let earliest = self.waiting.iter().find(|&&root| !forks.is_connected(Some(root)));
-        earliest.is_some_and(|root| env.now >= env.schedule().missing_at(root.slot))
+        let unconnected = self.unconnected_roots(forks);
+        unconnected.is_some_and(|(earliest, _)| env.now >= env.schedule().missing_at(earliest))
             || forks.awaited_start().is_some()
             || self.premature.is_some_and(|slot| Some(slot) > forks.tip().map(|tip| tip.slot))
+    }
+
+    /// The slots of the earliest and the latest root that consensus has named and that are not
+    /// connected, whether or not they are overdue.
+    pub(crate) fn unconnected_roots(&self, forks: &Forks) -> Option<(Slot, Slot)> {
+        let mut roots = self.waiting.iter().filter(|&&root| !forks.is_connected(Some(root)));
+        let earliest = roots.next()?;
+        Some((earliest.slot, roots.next_back().unwrap_or(earliest).slot))
     }
 
     /// The latest pending root whose blocks are all held, and which is therefore certain to be

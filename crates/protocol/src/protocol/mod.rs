@@ -184,7 +184,9 @@ impl Protocol {
         let tip = tip.map(|block| block.slot);
         let lacks_root = self.finality.lacks_root(&self.env, &self.forks);
         let silences = self.status_poller.silences(self.env.now);
-        self.readiness.update(&self.env, &mut self.out, Observed { tip, lacks_root, silences });
+        let unconnected_roots = self.finality.unconnected_roots(&self.forks);
+        let observed = Observed { tip, lacks_root, unconnected_roots, silences };
+        self.readiness.update(&self.env, &mut self.out, observed);
     }
 
     /// The next packet to send.

@@ -69,6 +69,8 @@ pub(crate) struct Observed {
     pub(crate) tip: Option<Slot>,
     /// Whether consensus has named a root that this node should have connected, and has not.
     pub(crate) lacks_root: bool,
+    /// The slots of the earliest and the latest named root that is not connected, overdue or not.
+    pub(crate) unconnected_roots: Option<(Slot, Slot)>,
     /// How many of the last eight status polls are unanswered.
     pub(crate) silences: usize,
 }
@@ -91,6 +93,8 @@ pub(crate) struct Readiness {
     unreached: Option<(Slot, Time)>,
     /// Since when only a minority's tip has kept this node from being ready.
     chasing_since: Option<Time>,
+    /// The slot up to which this node must connect the named roots before it becomes ready.
+    root_to_reach: Option<Slot>,
     /// When repair last completed a block.
     repaired_at: Time,
 }
@@ -114,6 +118,7 @@ impl Readiness {
             resting_since: awaits_first_poll.then_some(genesis),
             unreached: None,
             chasing_since: None,
+            root_to_reach: None,
             repaired_at: env.now,
         }
     }
@@ -133,6 +138,7 @@ impl Readiness {
     /// Enters `state`, and discards what peers have said so far.
     fn start_over(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
         (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
+        self.root_to_reach = None;
         self.enter(out, state);
     }
 
@@ -217,12 +223,14 @@ impl Readiness {
             Err(_) => self.judge_unready_node(now, &tally, age),
         };
         match verdict {
-            Some(Ok(())) if own.lacks_root => self.enter(out, Err(NotReady::Behind)),
+            Some(Ok(())) if own.lacks_root || self.must_reach_root(own) => {
+                self.enter(out, Err(NotReady::Behind))
+            }
             Some(state) => self.enter(out, state),
             None => {}
         }
         if verdict.is_some() && self.state.is_ok() {
-            self.is_confirmed = true;
+            (self.is_confirmed, self.root_to_reach) = (true, None);
             (self.resting_since, self.unreached, self.chasing_since) = (Some(now), None, None);
         } else if let Some(survey) = &mut self.survey {
             if age >= SURVEY_DURATION {
@@ -230,6 +238,17 @@ impl Readiness {
             }
             survey.ask(env, out);
         }
+    }
+
+    /// Whether a node that a survey would make ready must first connect a root.
+    ///
+    /// It does not wait for the root to be overdue. Where consensus opens the slots, that counts
+    /// from this node's own opening, so after a restart or a pause an old root looks new. The target
+    /// is fixed at the first call, or roots that keep coming ahead of their blocks would hold the
+    /// node back for ever.
+    fn must_reach_root(&mut self, own: Observed) -> bool {
+        let Some((earliest, latest)) = own.unconnected_roots else { return false };
+        self.state.is_err() && earliest <= *self.root_to_reach.get_or_insert(latest)
     }
 
     fn was_paused(&self, now: Time) -> bool {

@@ -1,8 +1,8 @@
 //! Clusters whose clients open the slots (S1 to S6).
 
 use kestrel_protocol::{
-    Body, Counter, EpochSpec, Event, Message, Nonce, OpenError, PublishError, Request, Route,
-    ScheduleKind, Time, ValidatorFile, WallOffset,
+    Body, Counter, EpochSpec, Event, Message, Nonce, NotReady, OpenError, PublishError, Request,
+    Route, ScheduleKind, Time, ValidatorFile, WallOffset,
 };
 use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
 
@@ -322,6 +322,44 @@ fn a_relay_map_is_announced_only_for_a_block_that_is_larger_than_the_announcemen
 fn a_cluster_on_the_clock_refuses_to_have_its_slots_opened() {
     let refusal = Net::of(2).with(0, |it, _| it.open_slot(Time(0), Slot(0), key(0).public()));
     assert_eq!(refusal, Err(OpenError::FixedClock));
+}
+
+#[test]
+fn a_restarted_node_is_not_ready_while_it_lacks_a_root_whose_slot_it_has_only_just_opened() {
+    let mut net = launch(consensus_file(4));
+    open(&mut net, 1, 0);
+    let finalized = publish(&mut net, 0, 1, None, 1000);
+    net.run(10_000);
+
+    // The only node that keeps the block is out of reach, so no answer to a survey mentions it.
+    net.nodes[0].linked = false;
+    (1..4).for_each(|node| net.restart(node, Disk::default()));
+    open_at(&mut net, 1, 1, 0);
+    net.set_root(1, finalized);
+    net.run(2000);
+    assert_eq!(net.nodes[2].protocol.readiness(net.now), Ok(()), "nobody named a root to it");
+    assert_eq!(net.nodes[1].protocol.readiness(net.now), Err(NotReady::Behind));
+
+    net.nodes[0].linked = true;
+    net.run(5000);
+    assert_eq!(net.nodes[1].protocol.root(), Some(finalized));
+    assert_eq!(net.nodes[1].protocol.readiness(net.now), Ok(()));
+}
+
+#[test]
+fn a_restarted_node_becomes_ready_though_every_root_is_named_before_its_block_arrives() {
+    let (mut net, mut parent) = (launch(consensus_file(4)), None);
+    net.restart(1, Disk::default());
+    net.distance = |_, _| 50;
+    for slot in 1..=150 {
+        open(&mut net, slot, 0);
+        let block = publish(&mut net, 0, slot, parent, 1000);
+        net.set_root(1, block);
+        parent = Some(block);
+        net.run(20);
+    }
+    assert!(net.nodes[1].protocol.tip() < parent);
+    assert_eq!(net.nodes[1].protocol.readiness(net.now), Ok(()));
 }
 
 #[test]
