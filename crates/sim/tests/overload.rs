@@ -63,6 +63,15 @@ fn a_node_that_declined_the_waves_is_on_time_for_the_first_block_after_its_fault
 }
 
 #[test]
+fn a_node_that_empties_its_socket_before_a_ping_has_shown_it_takes_the_waves_again() {
+    let (report, declines) = small_cluster(
+        "seed = 8\nslots = 24
+         fault = [{ kind = 'slow', from_slot = 3, until_slot = 18, count = 2, cpu_share = 0.0075 }]",
+    );
+    assert!(declines > 0 && report.passed() && report.worst_block_on_time == 1.0, "{report}");
+}
+
+#[test]
 fn waves_that_fail_without_filling_a_link_make_nobody_decline() {
     for fault in [
         "kind = 'truncate'",

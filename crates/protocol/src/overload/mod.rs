@@ -73,7 +73,10 @@ const LEAST_OVERLOADING_INTAKE: f64 = 200.0;
 const INTAKE_INTERVAL: Duration = ms(120);
 
 /// A node takes the waves again as soon as its intake is this many times what it was under overload.
+/// The lower figure needs a short queue too. The higher does not, because a node can empty its socket
+/// before any ping has shown that.
 const RECOVERED_INTAKE: f64 = 1.5;
+const SURELY_RECOVERED_INTAKE: f64 = 3.0;
 
 /// A node may take in more once it has no relay duty. So a higher intake with a long queue raises the
 /// yardstick, by at most this factor in each period, which a real recovery outruns.
@@ -240,8 +243,9 @@ impl Overload {
                 strain.peak_intake =
                     intake.clamp(strain.peak_intake, strain.peak_intake * PEAK_CREEP);
             }
-            let has_recovered = intake >= RECOVERED_INTAKE * strain.peak_intake
-                && queue.is_some_and(|it| it < TARGET_QUEUE);
+            let is_short = queue.is_some_and(|it| it < TARGET_QUEUE);
+            let enough = if is_short { RECOVERED_INTAKE } else { SURELY_RECOVERED_INTAKE };
+            let has_recovered = intake >= enough * strain.peak_intake;
             let keeps_up = is_repair_idle || now >= strain.busy_at + KEEPING_UP_AFTER;
             // Waves still come if most nodes have declined them, since leaders then ignore that.
             let heard_at = until - self.decline_time + DECLINE_HEARD_WITHIN;
