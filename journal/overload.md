@@ -42,6 +42,14 @@ This is a race that the node usually wins, and no guarantee. It has least time w
 `kestrel sim --explore` found one false alarm in 1,800 scenarios: equivocated slots had stalled, and a longer route looked
 like a queue. Equivocated slots no longer count, and an intake of under 200 shreds a second is never overload.
 
+A worse false alarm showed only at 600 nodes, in `slow-whales` on a new seed. The peers that a node pings are often large validators,
+and when those were slow, dozens of healthy nodes took the delay for their own, declined the waves, and broke the timeliness
+promise. A queue at the node itself delays every answer, so one prompt answer now rules a decline out. Only a peer whose
+round trip was learnt well before the waves failed counts for that. Without this condition, overloaded nodes failed to decline.
+
+The first blocks after a whole network's overload are still late on some seeds: `overloaded --nodes 20` broke the timeliness
+promise on four seeds of seven before that change, and on one of eight with its first form.
+
 ## Results
 
 | run | completed | caught up after | memory | other nodes |

@@ -275,6 +275,7 @@ impl Overload {
             || strain.is_shared
             || strain.window > SMALLEST_WINDOW
             || queue < Some(OVERLOADED_QUEUE)
+            || self.gauge.has_prompt_answer(now)
             || intake < LEAST_OVERLOADING_INTAKE
         {
             (strain.coped_at, strain.peak_intake) = (now, intake);

@@ -2,7 +2,8 @@
 //!
 //! The gauge pings a few *reference* peers, whose round trips it learnt in calmer times. A queue at
 //! this node adds to all of those round trips, so the median of the latest excesses is taken as its
-//! length. A reference that is slow itself, or that delays its answers on purpose, cannot move that.
+//! length. Several references may be slow themselves, though, so a single prompt answer from any of them
+//! counts as proof that the queue is not at this node.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,8 +32,17 @@ const MOST_UNANSWERED: u32 = 16;
 const SAMPLES: usize = 3;
 const SAMPLE_LIFETIME: Duration = ms(1000);
 
+/// An answer is prompt if its excess is under this. It is remembered for several rounds of pings.
+const PROMPT: Duration = ms(25);
+const PROMPT_REMEMBERED_FOR: Duration = ms(600);
+
+/// An overload can go unnoticed for this long, so a reference that was chosen so shortly before may
+/// have a round trip that includes the queue. Its prompt answers prove nothing.
+const UNNOTICED_FOR: Duration = ms(4000);
+
 struct Reference {
     peer: ValidatorIndex,
+    chosen_at: Time,
     least_round_trip: Duration,
     asked: Nonce,
     answered: Nonce,
@@ -61,6 +71,9 @@ pub(crate) struct QueueGauge {
     references: Vec<Reference>,
     /// The latest first, and at most one for each reference.
     samples: VecDeque<Sample>,
+    prompt_until: Time,
+    /// When the waves were last seen to succeed.
+    calm_at: Time,
 }
 
 impl QueueGauge {
@@ -69,6 +82,7 @@ impl QueueGauge {
         let (asked, answered) = Default::default();
         let fresh = Reference {
             peer,
+            chosen_at: self.calm_at,
             least_round_trip: round_trip,
             asked,
             answered,
@@ -98,6 +112,7 @@ impl QueueGauge {
 
     /// Pings the references whose round trips are not yet known well, unless the cluster is idle.
     pub(super) fn calibrate(&mut self, env: &Env, out: &mut Outputs) {
+        self.calm_at = env.now;
         if env.is_idle() {
             return;
         }
@@ -117,6 +132,14 @@ impl QueueGauge {
         self.samples.truncate(SAMPLES - 1);
         let excess = round_trip - reference.least_round_trip;
         self.samples.push_front(Sample { peer, at: now, excess });
+        if excess < PROMPT && reference.chosen_at + UNNOTICED_FOR <= self.calm_at {
+            self.prompt_until = now + PROMPT_REMEMBERED_FOR;
+        }
+    }
+
+    /// Whether any reference has lately answered without delay.
+    pub(super) fn has_prompt_answer(&self, now: Time) -> bool {
+        now < self.prompt_until
     }
 
     /// How long a packet waits at this node, if enough references have answered lately.
