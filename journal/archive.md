@@ -72,7 +72,9 @@ that of the node that is never killed, as the median of each sixth of the run. T
 The second run had another seed, and nothing had been done about memory. The first run's memory was in many allocator arenas of 2 to 4 MB,
 which suggests that it rose as further threads took a turn at handling a block. So a folder's I/O now runs on the calling thread, and a
 single block moves without a new thread. Two ten-minute runs also failed the check, by 6 and 8 MB, in the sixth in which the joiner was served
-from the archive. That is another load, so the trend now ends at the join; with it, the peak of the last run was 50 MB.
+from the archive. The medians of the last run end at the join; with it, the peak was 50 MB. The check covers the whole run again, and
+is expected to fail until that growth is explained. With 8 MB blocks, reading the whole chain back from the archive took a node to
+132 to 194 MB, where a node without an archive stays near 70 MB.
 
 `just history-s3` runs four node processes for 20 s against the S3 server of `moto`, with 1 MB blocks, an 8 MB limit and five kills.
 It freezes the server until node 0 is over its limit and has rooted ten more slots. Every node then gave back all 43 blocks. Amazon's own

@@ -15,6 +15,12 @@ rebuild the set relay what they had missed, for three rounds. It has no time and
 
 An attacker is described by two numbers, its stake and its keys, since the duty caps make either one useless alone.
 
+## What the tests no longer check
+
+The tests against the simulator were rewritten with the model, and are looser than version 1's. A cliff in loss may be 12 points wide
+(it was 8 or 10), and one in withholding 24 (it was 16). The traffic tests leave out the later waves. Small stakes, unnoticed deaths, a
+sudden outage and the loss of the largest validators are no longer compared with the simulator.
+
 ## Withholding, against the simulator
 
 All runs have 8 MB blocks, 15% loss, a tenth of the nodes down, the promise's links and no repair. The withholders also lie.

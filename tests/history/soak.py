@@ -161,9 +161,8 @@ def disturb(nodes, ledger, options, done):
         kills += 1
         time.sleep(chance.uniform(0, 1))
         node.start()
-    joined_at = time.monotonic()
     join_late(nodes[-1], ledger)
-    return kills, joined_at
+    return kills
 
 
 def join_late(node, ledger):
@@ -187,11 +186,11 @@ def join_late(node, ledger):
 
 
 def sample(nodes, done):
-    """The time, node 0's memory, and the largest data folder, about once a second."""
+    """Node 0's memory and the largest data folder, about once a second."""
     samples = []
     while not done.wait(1):
         disk = max(node.disk_mb() for node in nodes)
-        samples.append((time.monotonic(), nodes[0].memory_mb(), disk))
+        samples.append((nodes[0].memory_mb(), disk))
     return samples
 
 
@@ -282,16 +281,14 @@ def main(options, stack):
             done.set()
         if server:
             frozen.result()
-        kills, joined_at = disturbed.result()
+        kills = disturbed.result()
         blocks = len(list(ledger.chain(ledger.root)))
         print(f"{blocks} blocks were rooted in {ledger.slots} slots, with {kills} kills")
-        times, all_memory, disk = zip(*samples.result())
-        # Serving the joiner from the archive is another load, so it is left out of the trend.
-        memory = [mb for at, mb in zip(times, all_memory) if at < joined_at]
+        memory, disk = zip(*samples.result())
         sixths = [memory[len(memory) * n // 6 : len(memory) * (n + 1) // 6] for n in range(6)]
         medians = [round(statistics.median(sixth)) for sixth in sixths]
-        print(f"node 0's median memory in each sixth of the time before the join: {medians} MB")
-        print(f"its peak: {max(all_memory):.0f} MB; the most that any node had on disk: {max(disk):.0f} MB")
+        print(f"node 0's median memory in each sixth of the run: {medians} MB")
+        print(f"its peak: {max(memory):.0f} MB; the most that any node had on disk: {max(disk):.0f} MB")
         sys.stdout.flush()
         counters = list(pool.map(lambda node: check_node(node, ledger), nodes))
         moved, uploads = (counters[0][f"archive_{what}"] for what in ("moved_blocks", "uploads"))

@@ -132,7 +132,10 @@ impl QueueGauge {
         self.samples.truncate(SAMPLES - 1);
         let excess = round_trip - reference.least_round_trip;
         self.samples.push_front(Sample { peer, at: now, excess });
-        if excess < PROMPT && reference.chosen_at + UNNOTICED_FOR <= self.calm_at {
+        let is_well_known = reference.chosen_at + UNNOTICED_FOR <= self.calm_at;
+        // Whoever answers, no queue at this node can be longer than the whole round trip.
+        let refutes_queue = self.queue(now).is_some_and(|queue| 2 * round_trip < queue);
+        if (excess < PROMPT && is_well_known) || refutes_queue {
             self.prompt_until = now + PROMPT_REMEMBERED_FOR;
         }
     }
