@@ -11,11 +11,12 @@ use kestrel_store::{OsDisk, Store};
 use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
-use crate::client::by_id::{self, Goal};
+use crate::client::by_id;
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::Command;
 use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
 use crate::client::publisher::Publisher;
+use crate::client::searches::Goal;
 use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::{Config, Start};

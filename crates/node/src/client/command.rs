@@ -6,8 +6,8 @@ use bytes::Bytes;
 use kestrel_protocol::{Cluster, EpochSpec, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
-use crate::client::by_id::Search;
 use crate::client::byte_stream::ByteStream;
+use crate::client::searches::Search;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::Attempt;
 use crate::reply::Replier;

@@ -11,6 +11,7 @@ pub(crate) mod command;
 pub(crate) mod mailbox;
 pub(crate) mod publisher;
 pub(crate) mod replay;
+pub(crate) mod searches;
 pub(crate) mod subscribers;
 pub(crate) mod subscription;
 pub(crate) mod waiters;

@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::{Action, Event, Protocol, Time, ValidatorIndex};
 use kestrel_shred::Slot;
 
-use crate::client::by_id::BlockSearches;
 use crate::client::mailbox::Mailbox;
+use crate::client::searches::BlockSearches;
 use crate::client::subscribers::{Subscribers, TimedEvent};
 use crate::client::waiters::Waiters;
 use crate::clock::Clock;

@@ -18,7 +18,7 @@ use crate::format::folder::Folder;
 use crate::format::manifest::{Entry, Manifest};
 use crate::io::disk::Access;
 use crate::io::page::Pages;
-use crate::read::archived::ArchiveLink;
+use crate::read::archive_link::ArchiveLink;
 use crate::read::recent_sets::RecentSets;
 
 /// How many manifests are cached for readers. The manifest of an 8 MB block takes about 25 kB.

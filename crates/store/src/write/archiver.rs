@@ -18,7 +18,7 @@ use crate::error::{At, Error, Result};
 use crate::format::archived;
 use crate::format::folder::BLOCKS;
 use crate::io::files::Files;
-use crate::read::archived::ArchiveLink;
+use crate::read::archive_link::ArchiveLink;
 use crate::read::index::Index;
 use crate::read::reader::Reader;
 

@@ -8,6 +8,7 @@
 //! them on time. `peers` receives what the node relays, and a `trial` checks the result. The `floor`
 //! is then measured on the same traffic.
 
+mod cast;
 mod figures;
 mod floor;
 mod generator;
@@ -27,8 +28,9 @@ use kestrel_protocol::{Settings, ValidatorIndex};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+use self::cast::Cast;
 use self::peers::Peers;
-use self::stage::{Cast, Stage};
+use self::stage::Stage;
 use self::trial::Rig;
 use crate::process::die_with_launcher;
 use crate::scratch::Scratch;

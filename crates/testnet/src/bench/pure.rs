@@ -8,8 +8,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use kestrel_protocol::{Cluster, Settings, ValidatorIndex, WaveTrees};
 use kestrel_shred::{ClusterId, CodedSet, SecretKey, Shredder, Slot};
 
+use super::cast::Cast;
 use super::rehearsal::{Timetable, rehearse};
-use super::stage::Cast;
 use super::{BLOCK_BYTES, Options, cpu_ms};
 
 /// The milliseconds of CPU time that it takes to code and sign a block, and to serialize all its

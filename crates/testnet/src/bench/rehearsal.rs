@@ -19,7 +19,7 @@ use kestrel_scenario::rng;
 use kestrel_shred::{ClusterId, PublicKey, SecretKey, Slot};
 
 use super::BLOCK_BYTES;
-use super::stage::Cast;
+use super::cast::Cast;
 
 /// A rehearsal begins this long before its slot, which is before a leader's first probe.
 pub(super) const BEFORE_SLOT: Duration =

@@ -5,21 +5,14 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Packet, RelayMapPart, Settings, Time, Validator, ValidatorFile,
+    Authenticator, Body, Cluster, Packet, RelayMapPart, Settings, Time, ValidatorFile,
     ValidatorIndex,
 };
-use kestrel_scenario::rng;
-use kestrel_scenario::scenario::Scenario;
-use kestrel_scenario::world::World;
-use kestrel_shred::{ClusterId, SecretKey, Slot};
+use kestrel_shred::Slot;
 use rayon::prelude::*;
 
+use super::cast::{CLUSTER, Cast};
 use super::rehearsal::{Timetable, rehearse};
-
-const CLUSTER: ClusterId = ClusterId(*b"kestrel bench; for tests only...");
-
-/// The validators of most stake take turns to lead, this many of them.
-const LEADERS: usize = 16;
 
 /// How long the node has to start before the first slot begins.
 const LEAD_IN: Duration = Duration::from_millis(1500);
@@ -27,57 +20,6 @@ const LEAD_IN: Duration = Duration::from_millis(1500);
 /// Reads the wall clock, which the node and the kernel's packet timestamps also use.
 pub(super) fn now() -> Time {
     Time(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-/// The validators, with mainnet's distribution of stake and of places. They are in descending order of
-/// stake, so a validator's rank is also its index.
-pub(super) struct Cast {
-    pub keys: Vec<SecretKey>,
-    pub validators: Vec<Validator>,
-    /// The share of packets that each hop loses.
-    pub loss: f64,
-    world: World,
-}
-
-impl Cast {
-    /// Makes one validator for each address.
-    pub fn new(addresses: &[SocketAddr], loss: f64) -> io::Result<Self> {
-        let mut scenario = Scenario::default();
-        scenario.validators.count = addresses.len();
-        let world = World::new(&scenario, 1).map_err(io::Error::other)?;
-        let mut rng = rng::stream(0, "bench keys", 0);
-        let key = |_| SecretKey::from_seed(std::array::from_fn(|_| rng.u8(..)));
-        let keys = Vec::from_iter(addresses.iter().map(key));
-        let validators = (0..keys.len()).map(|i| Validator {
-            key: keys[i].public(),
-            stake: world.nodes[i].stake,
-            address: addresses[i],
-            link_mbit: 0,
-        });
-        Ok(Self { validators: validators.collect(), keys, loss, world })
-    }
-
-    /// A tenth of the validators have long been down, though no leader and not `node`.
-    pub fn is_up(&self, validator: ValidatorIndex, node: ValidatorIndex) -> bool {
-        validator.get() % 10 != 9 || validator.get() <= LEADERS || validator == node
-    }
-
-    pub fn one_way(&self, from: ValidatorIndex, to: ValidatorIndex) -> Duration {
-        Duration::from_micros(self.world.one_way(from.get(), to.get()) as u64)
-    }
-
-    pub fn round_trip(&self, from: ValidatorIndex, to: ValidatorIndex) -> Duration {
-        self.one_way(from, to) + self.one_way(to, from)
-    }
-
-    /// A validator file in which `node` never leads.
-    pub fn file(&self, node: ValidatorIndex, settings: &Settings) -> ValidatorFile {
-        let mut file = ValidatorFile::new(CLUSTER, 0, self.validators.clone());
-        let others = self.validators.iter().filter(|v| v.key != self.validators[node.get()].key);
-        file.leaders = others.take(LEADERS).map(|validator| validator.key).collect();
-        file.protocol = settings.clone();
-        file
-    }
 }
 
 /// One played validator's end of its link to the node.

@@ -1,0 +1,67 @@
+//! The validators of the benchmark's cluster: their keys, stakes and places.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kestrel_protocol::{Settings, Validator, ValidatorFile, ValidatorIndex};
+use kestrel_scenario::rng;
+use kestrel_scenario::scenario::Scenario;
+use kestrel_scenario::world::World;
+use kestrel_shred::{ClusterId, SecretKey};
+
+pub(super) const CLUSTER: ClusterId = ClusterId(*b"kestrel bench; for tests only...");
+
+/// The validators of most stake take turns to lead, this many of them.
+pub(super) const LEADERS: usize = 16;
+
+/// The validators, with mainnet's distribution of stake and of places. They are in descending order of
+/// stake, so a validator's rank is also its index.
+pub(super) struct Cast {
+    pub keys: Vec<SecretKey>,
+    pub validators: Vec<Validator>,
+    /// The share of packets that each hop loses.
+    pub loss: f64,
+    world: World,
+}
+
+impl Cast {
+    /// Makes one validator for each address.
+    pub fn new(addresses: &[SocketAddr], loss: f64) -> io::Result<Self> {
+        let mut scenario = Scenario::default();
+        scenario.validators.count = addresses.len();
+        let world = World::new(&scenario, 1).map_err(io::Error::other)?;
+        let mut rng = rng::stream(0, "bench keys", 0);
+        let key = |_| SecretKey::from_seed(std::array::from_fn(|_| rng.u8(..)));
+        let keys = Vec::from_iter(addresses.iter().map(key));
+        let validators = (0..keys.len()).map(|i| Validator {
+            key: keys[i].public(),
+            stake: world.nodes[i].stake,
+            address: addresses[i],
+            link_mbit: 0,
+        });
+        Ok(Self { validators: validators.collect(), keys, loss, world })
+    }
+
+    /// A tenth of the validators have long been down, though no leader and not `node`.
+    pub fn is_up(&self, validator: ValidatorIndex, node: ValidatorIndex) -> bool {
+        validator.get() % 10 != 9 || validator.get() <= LEADERS || validator == node
+    }
+
+    pub fn one_way(&self, from: ValidatorIndex, to: ValidatorIndex) -> Duration {
+        Duration::from_micros(self.world.one_way(from.get(), to.get()) as u64)
+    }
+
+    pub fn round_trip(&self, from: ValidatorIndex, to: ValidatorIndex) -> Duration {
+        self.one_way(from, to) + self.one_way(to, from)
+    }
+
+    /// A validator file in which `node` never leads.
+    pub fn file(&self, node: ValidatorIndex, settings: &Settings) -> ValidatorFile {
+        let mut file = ValidatorFile::new(CLUSTER, 0, self.validators.clone());
+        let others = self.validators.iter().filter(|v| v.key != self.validators[node.get()].key);
+        file.leaders = others.take(LEADERS).map(|validator| validator.key).collect();
+        file.protocol = settings.clone();
+        file
+    }
+}
