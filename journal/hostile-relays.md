@@ -41,7 +41,7 @@ The price is that liars who complain can switch zones off, which about doubles t
 
 ## Cheap keys
 
-`sybils` has 200 lying keys with a twentieth of the stake. On one seed in four, a block was on time at only 94% of the nodes.
+`sybils` has 200 lying keys with a twentieth of the stake. On one seed of the first four, a block was on time at only 94% of the nodes.
 
 Our first guess was their claimed links, which were believed up to twice the median by stake, and so doubled their duty. A link
 is now believed only as far as a third of the stake declares one as fast. That seed's worst block rose to 98%, but now the
@@ -52,7 +52,8 @@ never reached 15% of a zone. Complaints now count by number as well.
 
 A third seed then had a block on time at 97%. A tenth of the nodes had been starved, which was too few to count as a wide failure,
 so they waited out the pauses between the later waves. A node that has acknowledged nothing will need every wave, so the pauses
-are now dropped when one node in 100 is in that state.
+are now dropped when one node in 100 is in that state. That did **not** mend this seed (206), whose block is still on time at only
+97%. The zones had returned for one slot, before the liars were demoted. Keeping zones merged for longer is the next thing to try.
 
 ## While an attack lasts
 

@@ -48,7 +48,12 @@ promise. A queue at the node itself delays every answer, so one prompt answer no
 round trip was learnt well before the waves failed counts for that. Without this condition, overloaded nodes failed to decline.
 
 The first blocks after a whole network's overload are still late on some seeds: `overloaded --nodes 20` broke the timeliness
-promise on four seeds of seven before that change, and on one of eight with its first form.
+promise on four seeds of eight at `53fb341`. So did one seed in eight of `half-capacity --nodes 20`, and one in 192 of shorter faults.
+
+That condition let false alarms back in, and `slow-whales` failed on one seed of four. A round trip that is under half of the supposed
+queue now also rules a decline out, whoever answers. Nine seeds of `slow-whales` then passed, but in five of them a few healthy nodes
+still needed repair. The first form, which believed every prompt answer, had no such nodes in six seeds. The gauge deserves a simpler
+design, which measures the node's own queue without relying on its peers.
 
 ## Results
 
