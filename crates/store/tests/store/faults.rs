@@ -6,9 +6,9 @@ use std::sync::Arc;
 use kestrel_protocol::{Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Store};
+use kestrel_testkit::{FrailDisk, Image};
 
 use crate::blocks::{Block, CLUSTER, SET, apply, chain, root, store_rooted};
-use crate::frail_disk::{FrailDisk, Image};
 use crate::ledger::{Ledger, Script};
 
 fn try_open(disk: &FrailDisk) -> Result<(Store, Recovered), Error> {

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use kestrel_protocol::{Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Scrubber, Store};
+use kestrel_testkit::{FrailDisk, Image};
 
 use crate::blocks::{Block, CLUSTER, apply, chain, leader, open, prune, root, store_rooted};
-use crate::frail_disk::{FrailDisk, Image};
 
 pub fn start(block: &Block) -> Vec<Write> {
     [block.writes(), vec![Write::Start(vec![block.info.block])]].concat()

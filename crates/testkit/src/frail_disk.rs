@@ -122,8 +122,10 @@ fn set_name(names: &mut BTreeMap<PathBuf, Name>, path: &Path, name: Option<Name>
     };
 }
 
+/// The state of a [`FrailDisk`], which a test may read and change.
 #[derive(Debug, Default)]
 pub struct Machine {
+    /// What is on the disk now.
     pub image: Image,
     /// How many calls have tried to change or sync anything.
     pub steps: usize,
@@ -131,18 +133,23 @@ pub struct Machine {
     pub failing: Range<usize>,
     /// If present, gets the image before each step.
     pub history: Option<Vec<Image>>,
+    /// How many syncs of files and directories have been made.
     pub syncs: usize,
+    /// How many bytes have been read.
     pub bytes_read: usize,
 }
 
+/// A disk in memory. Its clones share its files.
 #[derive(Clone, Debug, Default)]
 pub struct FrailDisk(Arc<Mutex<Machine>>);
 
 impl FrailDisk {
+    /// A disk that starts with this image.
     pub fn new(image: Image) -> Self {
         Self(Arc::new(Mutex::new(Machine { image, ..Machine::default() })))
     }
 
+    /// Its state. Every call to the disk waits while this is held.
     pub fn machine(&self) -> MutexGuard<'_, Machine> {
         self.0.lock()
     }

@@ -1,0 +1,76 @@
+//! An archive in memory that goes down, fills up, forgets and damages objects on demand.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_store::Archive;
+use parking_lot::{Mutex, MutexGuard};
+
+/// A way in which an archive goes wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArchiveFault {
+    /// Reads and writes fail.
+    Down,
+    /// Writes fail.
+    Full,
+    /// Writes succeed, and store nothing.
+    Forgets,
+    /// Writes succeed, and store the object with one bit changed.
+    Garbles,
+}
+
+/// The state of a [`FrailArchive`], which a test may read and change.
+#[derive(Debug, Default)]
+pub struct Shelf {
+    /// The objects, by name.
+    pub objects: BTreeMap<String, Bytes>,
+    /// What is wrong with the archive now.
+    pub fault: Option<ArchiveFault>,
+    /// How many reads have been tried.
+    pub gets: usize,
+}
+
+/// An archive in memory. Its clones share its objects.
+#[derive(Clone, Debug, Default)]
+pub struct FrailArchive(Arc<Mutex<Shelf>>);
+
+impl FrailArchive {
+    /// Its state. Every read and write waits while this is held.
+    pub fn shelf(&self) -> MutexGuard<'_, Shelf> {
+        self.0.lock()
+    }
+}
+
+impl Archive for FrailArchive {
+    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        let mut shelf = self.shelf();
+        let stored = match shelf.fault {
+            Some(ArchiveFault::Down | ArchiveFault::Full) => {
+                return Err(io::Error::other("refused"));
+            }
+            Some(ArchiveFault::Forgets) => return Ok(()),
+            Some(ArchiveFault::Garbles) => flipped(&object, object.len() / 2),
+            None => object,
+        };
+        shelf.objects.insert(name.into(), stored);
+        Ok(())
+    }
+
+    fn get(&self, name: &str, _max_bytes: u64) -> io::Result<Option<Bytes>> {
+        let mut shelf = self.shelf();
+        shelf.gets += 1;
+        match shelf.fault {
+            Some(ArchiveFault::Down) => Err(io::Error::other("refused")),
+            _ => Ok(shelf.objects.get(name).cloned()),
+        }
+    }
+}
+
+/// The object with one bit of the byte `at` changed.
+pub fn flipped(object: &[u8], at: usize) -> Bytes {
+    let mut bytes = object.to_vec();
+    bytes[at] ^= 1;
+    bytes.into()
+}
