@@ -59,7 +59,7 @@
 //!
 //! Each module imports only those before it: `net` moves datagrams, `disk` runs the store's
 //! threads, `client` holds the commands and streams that callers use, `driver` is the packet
-//! thread, and `node` starts them all.
+//! thread, and `node` starts them all. `rig` runs the same code with no socket, thread or clock.
 
 mod client;
 mod clock;
@@ -72,7 +72,10 @@ mod hook;
 mod joiner;
 pub mod net;
 mod node;
+mod open;
 mod reply;
+#[doc(hidden)]
+pub mod rig;
 mod stats;
 mod status;
 

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, EpochSpec, Identity, Protocol, RootStatus, Time, Uncached};
+use kestrel_protocol::{Cluster, EpochSpec, RootStatus, Uncached};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
-use kestrel_store::{OsDisk, Store};
 use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
@@ -19,15 +18,17 @@ use crate::client::publisher::Publisher;
 use crate::client::searches::Goal;
 use crate::client::subscription::Subscription;
 use crate::clock::Clock;
-use crate::config::{Config, Start};
+use crate::config::Config;
 use crate::disk::reads::Reads;
 use crate::disk::threads::{DiskOptions, DiskThreads};
 use crate::driver::Driver;
+use crate::driver::machine::Machine;
 use crate::error::{Error, StartError};
 use crate::files;
 use crate::net::flood_filter::FloodFilter;
 use crate::net::listener::{Listener, SocketOptions, default_bind};
 use crate::net::outbox::Outbox;
+use crate::open::{Opened, open, warn_of_bad_entries};
 use crate::reply::Reply;
 use crate::stats::Stats;
 use crate::status::{Forks, Status};
@@ -63,44 +64,12 @@ impl Node {
     ///
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
-    pub fn start(config: Config) -> Result<Self, StartError> {
+    pub fn start(mut config: Config) -> Result<Self, StartError> {
         let key = config.key.public();
-        let disk = config.disk.unwrap_or_else(|| Arc::new(OsDisk));
-        let (mut store, mut recovered) =
-            Store::open_on(disk, &config.data_dir, config.cluster.id())?;
-        store.set_cache_bytes(config.cache_bytes);
-        let archived_before = store.reader().archived_before();
-        if archived_before > Slot(0) && config.history.is_none() {
-            return Err(StartError::NoArchive(archived_before));
-        }
-
-        kestrel_shred::warm_up();
-
-        let mut clock = Clock::new(config.clock_offset);
-        let cluster = Arc::new(config.cluster.with_wall_offset(clock.wall_offset()));
-        // Opening the store gives only the chain's latest page. The protocol needs every rooted
-        // slot whose deadline is still to come, so that it does not report one of them missing.
-        // Under consensus no slot at or below the root is ever reported.
-        let undue = cluster.clock().first_undue(clock.now());
-        if cluster.schedule().kind().is_clock()
-            && let Ok(rooted) = store.reader().chain(undue.., usize::MAX)
-        {
-            recovered.recently_rooted.extend(rooted.iter().map(|info| info.block.slot));
-        }
-        let identity = Identity { key: config.key, seed: u64::from_le_bytes(files::random()) };
-        let compute = Arc::new(Uncached);
-        let mut protocol =
-            Protocol::new(cluster, identity, recovered, compute.clone(), clock.now())?;
-
-        if config.history.is_some() {
-            protocol.set_room_to_fill(clock.now(), 0);
-        }
-        let listed = match config.start {
-            Some(start) => {
-                join_late(&mut protocol, clock.now(), start).map_err(StartError::Start)?
-            }
-            None => protocol.cluster().clone(),
-        };
+        let mut clock = Clock::new(config.clock_offset.take());
+        let (seed, compute) = (u64::from_le_bytes(files::random()), Arc::new(Uncached));
+        let Opened { store, protocol, listed } =
+            open(&config, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
 
         let bind = config.bind.or_else(|| default_bind(&listed, &key, clock.now()));
         let bind = bind.ok_or(StartError::Unlisted(key))?;
@@ -112,9 +81,6 @@ impl Node {
         let listener =
             Listener::bind(bind, options).map_err(|error| StartError::Bind(bind, error))?;
         let (address, socket) = (listener.watch_address(), listener.socket.clone());
-        for lost in protocol.cluster().lost_epochs() {
-            tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
-        }
 
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
         let disk_mailer = mailer.clone();
@@ -129,8 +95,8 @@ impl Node {
         let reads = disk.reads();
         let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
         let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
-        let driver =
-            Driver::new(protocol, clock, config.hook, listener, outbox, flood_filter, disk);
+        let machine = Machine { listener, clock, hook: config.hook, flood_filter, outbox, disk };
+        let driver = Driver::new(protocol, machine);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());
         let run = move || {
@@ -138,7 +104,17 @@ impl Node {
             drop(alive);
         };
         packet_thread.spawn(run).map_err(StartError::Threads)?;
-        Ok(Self { key, address, stop_on_drop: Arc::new(StopOnDrop(mailer)), reads, running })
+        Ok(Self::new(key, address, mailer, reads, running))
+    }
+
+    pub(crate) fn new(
+        key: PublicKey,
+        address: watch::Receiver<SocketAddr>,
+        mailer: Mailer,
+        reads: Reads,
+        running: watch::Receiver<()>,
+    ) -> Self {
+        Self { key, address, stop_on_drop: Arc::new(StopOnDrop(mailer)), reads, running }
     }
 
     /// Stops the node. When this returns its writes are done, and its folder and port are free.
@@ -367,29 +343,5 @@ impl Node {
 
     fn mailer(&self) -> &Mailer {
         &self.stop_on_drop.0
-    }
-}
-
-/// Gives the protocol its start, and returns the cluster as it will be with the start's epoch.
-fn join_late(protocol: &mut Protocol, now: Time, start: Start) -> Result<Arc<Cluster>, Error> {
-    let mut cluster = protocol.cluster().clone();
-    if let Some(epoch) = start.epoch {
-        warn_of_bad_entries(&epoch);
-        cluster = Arc::new(cluster.with_epoch(epoch.clone())?);
-        protocol.add_epoch(now, epoch)?;
-    }
-    if protocol.root().is_none() {
-        protocol.start_from(now, start.block)?;
-    }
-    if let Some(slot) = start.fill_from {
-        protocol.fill_from(now, slot);
-    }
-    Ok(cluster)
-}
-
-fn warn_of_bad_entries(spec: &EpochSpec) {
-    if let bad @ [first, ..] = &spec.bad_entries()[..] {
-        let (epoch, count) = (spec.first_slot.0, bad.len());
-        tracing::warn!(epoch, count, %first, "a validator set has bad entries");
     }
 }

@@ -102,6 +102,10 @@ impl Mailbox {
         self.mail.try_iter().take(self.mail.len())
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.mail.is_empty()
+    }
+
     /// Sleeps until there is mail, a datagram arrives, or `timeout` has passed.
     pub(crate) fn wait(&self, socket: &Socket, timeout: Duration) {
         let Waker { asleep, pipe: (pipe, _) } = &*self.waker;

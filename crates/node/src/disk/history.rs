@@ -59,9 +59,9 @@ impl HistoryThreads {
         let (stop, stopped) = crossbeam_channel::bounded(0);
         let (wake_archiver, woken) = crossbeam_channel::bounded(1);
         if let Some(archiver) = archiver.clone() {
-            let (reader, stats) = (reader.clone(), stats.clone());
+            let mut mover = Mover::new(archiver, reader.clone(), stats.clone());
             let reporter = reporter();
-            let work = move || archive(&archiver, &reader, &stats, &woken, &reporter);
+            let work = move || while rest(&woken, mover.step(&reporter)) {};
             thread::Builder::new().name("kestrel-archive".into()).spawn(work)?;
         }
         let mut watch = Watch {
@@ -99,20 +99,31 @@ fn rest(signals: &Receiver<()>, time: Duration) -> bool {
     signals.recv_timeout(time) != Err(RecvTimeoutError::Disconnected)
 }
 
-fn archive(
-    archiver: &Archiver,
-    reader: &Reader,
-    stats: &Mutex<HistoryStats>,
-    woken: &Receiver<()>,
-    reporter: &Reporter,
-) {
-    let (mut pause, mut failing) = (Duration::ZERO, Warning::default());
-    while rest(woken, pause) {
-        let step = archiver.step();
-        reporter.report_damage(reader);
-        update(stats, |stats| stats.archive_fault = step.is_err());
-        let is_due = failing.is_due(step.is_err());
-        pause = match step {
+/// The archive thread's work.
+pub(crate) struct Mover {
+    archiver: Arc<Archiver>,
+    reader: Reader,
+    stats: Arc<Mutex<HistoryStats>>,
+    pause: Duration,
+    failing: Warning,
+}
+
+impl Mover {
+    pub(crate) fn new(
+        archiver: Arc<Archiver>,
+        reader: Reader,
+        stats: Arc<Mutex<HistoryStats>>,
+    ) -> Self {
+        Self { archiver, reader, stats, pause: Duration::ZERO, failing: Warning::default() }
+    }
+
+    /// Moves a few blocks, if any need to go, and returns how long to rest.
+    pub(crate) fn step(&mut self, reporter: &Reporter) -> Duration {
+        let step = self.archiver.step();
+        reporter.report_damage(&self.reader);
+        update(&self.stats, |stats| stats.archive_fault = step.is_err());
+        let is_due = self.failing.is_due(step.is_err());
+        self.pause = match step {
             Ok(true) => Duration::ZERO,
             Ok(false) => {
                 reporter.report(DiskResult::RoomToFill(FILL_AHEAD_BLOCKS));
@@ -122,9 +133,10 @@ fn archive(
                 if is_due {
                     tracing::warn!(%error, "cannot move old blocks to the archive; keeping them");
                 }
-                (2 * pause).clamp(PERIOD, LONGEST_REST)
+                (2 * self.pause).clamp(PERIOD, LONGEST_REST)
             }
         };
+        self.pause
     }
 }
 

@@ -10,4 +10,5 @@
 pub(crate) mod history;
 pub(crate) mod reads;
 pub(crate) mod reporter;
+pub(crate) mod steps;
 pub(crate) mod threads;

@@ -10,7 +10,7 @@ use crate::error::Error;
 use crate::reply::Reply;
 
 /// Work for the read thread.
-pub(super) enum Job {
+pub(crate) enum Job {
     Read(Box<dyn FnOnce(&Reader) + Send>),
     Stop,
 }
@@ -25,7 +25,7 @@ pub(crate) struct Reads {
 
 impl Reads {
     /// The clients' end of two new queues, the read thread's end, and the archive threads'.
-    pub(super) fn new() -> (Self, Receiver<Job>, Receiver<Job>) {
+    pub(crate) fn new() -> (Self, Receiver<Job>, Receiver<Job>) {
         let (local, local_queue) = crossbeam_channel::unbounded();
         let (archived, archived_queue) = crossbeam_channel::unbounded();
         (Self { local, archived }, local_queue, archived_queue)

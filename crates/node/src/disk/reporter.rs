@@ -24,7 +24,7 @@ pub(crate) enum DiskResult {
 }
 
 /// One disk thread's way to the packet thread. Dropping it reports [`DiskResult::ThreadEnded`].
-pub(super) struct Reporter(pub(super) Arc<dyn Fn(DiskResult) + Send + Sync>);
+pub(crate) struct Reporter(pub(crate) Arc<dyn Fn(DiskResult) + Send + Sync>);
 
 impl Reporter {
     pub(super) fn report(&self, result: DiskResult) {

@@ -8,29 +8,19 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use kestrel_protocol::{Compute, Query, Write};
-use kestrel_store::{Reader, Scrubber, Store};
+use kestrel_store::{Reader, Store};
 
 use crate::config::History;
 use crate::disk::history::HistoryThreads;
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::{DiskResult, Reporter};
+use crate::disk::steps::{self, MAX_ARCHIVE_QUERIES, SCRUB_PAUSE, Scrub, is_mid_block};
 use crate::joiner::Joiner;
 use crate::stats::HistoryStats;
-
-/// The most writes that are applied as one batch. None is acknowledged until the whole batch is
-/// done.
-const WRITES_AT_ONCE: usize = 64;
 
 /// In the middle of a block, the write thread lets sets collect for this long. Waking the thread
 /// for each set would cost more than writing it, and the store buffers such sets anyway.
 const WRITE_BATCH_DELAY: Duration = Duration::from_millis(25);
-
-/// The least time between two blocks that the scrub checks, so that an idle node uses little CPU.
-const SCRUB_PAUSE: Duration = Duration::from_secs(2);
-
-/// The most queries of peers that may wait for the archive. A peer may have twice as many open, so
-/// a slow archive never keeps a peer from being served recent blocks.
-const MAX_ARCHIVE_QUERIES: usize = 32;
 
 /// How many archived blocks can be read for clients at once.
 const ARCHIVE_READ_THREADS: usize = 4;
@@ -75,7 +65,9 @@ impl DiskThreads {
             // These threads are never joined, so that stopping a node does not wait for its archive.
             let (reader, compute) = (store.reader(), compute.clone());
             spawn("kestrel-serve-old", reporter(), move |reporter| {
-                serve_archived(&reader, &*compute, archive_query_queue, reporter);
+                for query in archive_query_queue {
+                    steps::serve_archived(&reader, &*compute, query, reporter);
+                }
             })?;
             for _ in 0..ARCHIVE_READ_THREADS {
                 let (reader, queue) = (store.reader(), archive_read_queue.clone());
@@ -86,12 +78,14 @@ impl DiskThreads {
         }
         let history = HistoryThreads::start(folder, store.reader(), archiver, reporter)?;
         let mut disk = Self { writes, queries, reads, history, threads: Joiner::default() };
-        let (for_peers, for_clients) = (store.reader(), store.reader());
+        let (mut for_peers, for_clients) = (store.reader(), store.reader());
         disk.spawn("kestrel-write", reporter(), move |reporter| {
             write(store, write_queue, reporter)
         })?;
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
-            serve(for_peers, &*compute, query_queue, &archive_queries, reporter);
+            for query in query_queue {
+                steps::serve(&mut for_peers, &*compute, query, &archive_queries, reporter);
+            }
         })?;
         disk.spawn("kestrel-read", reporter(), move |reporter| {
             read(for_clients, read_queue, scrub_bytes_per_second, reporter);
@@ -157,58 +151,14 @@ fn spawn(
 
 fn write(mut store: Store, queue: Receiver<Write>, reporter: &Reporter) {
     while let Ok(first) = queue.recv() {
-        let writes =
-            Vec::from_iter([first].into_iter().chain(&mut queue.try_iter()).take(WRITES_AT_ONCE));
-        let started = Instant::now();
-        let results = store.apply(&writes);
-        let took = started.elapsed();
-        let more_will_come = writes.iter().all(is_mid_block) && queue.is_empty();
-        reporter.report(DiskResult::Written { writes, results, took });
-        if more_will_come {
+        if steps::write(&mut store, first, &queue, reporter) {
             thread::park_timeout(WRITE_BATCH_DELAY);
         }
     }
 }
 
-fn is_mid_block(write: &Write) -> bool {
-    matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
-}
-
-fn serve(
-    mut reader: Reader,
-    compute: &dyn Compute,
-    queue: Receiver<Query>,
-    archive_queries: &Sender<Query>,
-    reporter: &Reporter,
-) {
-    for mut query in queue {
-        if query.block_slot().is_some_and(|slot| slot < reader.archived_before()) {
-            // If too many queries wait for the archive, the local disk answers: it has nothing.
-            let Err(refused) = archive_queries.try_send(query) else { continue };
-            query = refused.into_inner();
-        }
-        let answer = query.answer(&mut reader, compute);
-        reporter.report(DiskResult::Answered(answer));
-        reporter.report_damage(&reader);
-    }
-}
-
-fn serve_archived(
-    reader: &Reader,
-    compute: &dyn Compute,
-    queue: Receiver<Query>,
-    reporter: &Reporter,
-) {
-    for query in queue {
-        let slot = query.block_slot().expect("only queries about blocks wait for the archive");
-        let answer = query.answer(&mut reader.with_archived(slot), compute);
-        reporter.report(DiskResult::Answered(answer));
-        reporter.report_damage(reader);
-    }
-}
-
 fn read(reader: Reader, queue: Receiver<Job>, scrub_bytes_per_second: u64, reporter: &Reporter) {
-    let mut scrubber = Scrubber::new(reader.clone());
+    let mut scrub = Scrub::new(reader.clone(), scrub_bytes_per_second);
     let mut scrub_at = (scrub_bytes_per_second > 0).then(|| Instant::now() + SCRUB_PAUSE);
     loop {
         let job = match scrub_at {
@@ -216,17 +166,12 @@ fn read(reader: Reader, queue: Receiver<Job>, scrub_bytes_per_second: u64, repor
             None => queue.recv().map_err(RecvTimeoutError::from),
         };
         match job {
-            Ok(Job::Read(read)) => read(&reader),
+            Ok(Job::Read(read)) => steps::read(&reader, read, reporter),
             Ok(Job::Stop) | Err(RecvTimeoutError::Disconnected) => return,
             Err(RecvTimeoutError::Timeout) => {
-                let bytes = scrubber.step();
-                let pause = Duration::from_secs_f64(bytes as f64 / scrub_bytes_per_second as f64);
-                scrub_at = Some(Instant::now() + pause.max(SCRUB_PAUSE));
-                if bytes > 0 {
-                    reporter.report(DiskResult::Scrubbed { bytes });
-                }
+                let pause = scrub.step(reporter);
+                scrub_at = Some(Instant::now() + pause);
             }
         }
-        reporter.report_damage(&reader);
     }
 }

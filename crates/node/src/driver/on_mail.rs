@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_protocol::{Protocol, PublishError, RootStatus, Write, WriteFailed};
 use kestrel_shred::{BlockRef, Slot};
 
-use super::Driver;
+use super::core::{Core, Host};
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::Command;
 use crate::client::mailbox::Mail;
@@ -22,7 +22,7 @@ fn answer<T>(replier: Replier<T>, result: Result<T, Error>) {
     let _ = replier.send(result);
 }
 
-impl Driver {
+impl<H: Host> Core<H> {
     pub(super) fn handle_mail(&mut self, mail: Mail) {
         match mail {
             Mail::Command(command, _place) => self.handle_command(command),
@@ -89,7 +89,7 @@ impl Driver {
             Command::GetCluster(reply) => answer(reply, Ok(self.protocol.cluster().clone())),
             Command::GetForks(reply) => answer(reply, Ok(Forks::of(&self.protocol))),
             Command::GetStatus(key, reply) => {
-                let address = self.listener.socket.address();
+                let address = self.host.address();
                 let status = Status::of(&self.protocol, key, address, now, self.wall_time());
                 answer(reply, Ok((status, self.protocol.cluster().clone())));
             }
@@ -140,13 +140,13 @@ impl Driver {
         let live = self.subscribers.events.add()?;
         let recent = &self.subscribers.recent;
         let replay =
-            from.map(|from| Replay::new(&self.protocol, self.now, recent, self.disk.reads(), from));
+            from.map(|from| Replay::new(&self.protocol, self.now, recent, self.host.reads(), from));
         Ok(Subscription { live, replay })
     }
 
     fn follow_bytes(&mut self) -> Result<ByteStream, Error> {
         let set_bytes = self.protocol.cluster().settings().coding.set_bytes();
-        Ok(ByteStream::new(self.subscribers.byte_streams.add()?, self.disk.reads(), set_bytes))
+        Ok(ByteStream::new(self.subscribers.byte_streams.add()?, self.host.reads(), set_bytes))
     }
 
     fn handle_disk_result(&mut self, result: DiskResult) {
@@ -155,7 +155,7 @@ impl Driver {
                 let start = self.protocol.start();
                 self.handle_writes(writes, results, took);
                 if self.protocol.start() != start {
-                    self.disk.wake_archiver();
+                    self.host.wake_archiver();
                 }
             }
             DiskResult::RoomToFill(blocks) => self.protocol.set_room_to_fill(self.now, blocks),

@@ -46,10 +46,11 @@ struct Identity {
 }
 
 impl Identity {
-    fn random(cluster: ClusterId) -> std::result::Result<Self, getrandom::Error> {
-        let mut manifest_key = ManifestKey::default();
-        getrandom::fill(&mut manifest_key.0)?;
-        Ok(Self { format: FORMAT, cluster, salt: getrandom::u64()?, manifest_key })
+    fn random(disk: &dyn Disk, cluster: ClusterId) -> io::Result<Self> {
+        let (mut salt, mut manifest_key) = ([0; 8], ManifestKey::default());
+        disk.fill_random(&mut salt)?;
+        disk.fill_random(&mut manifest_key.0)?;
+        Ok(Self { format: FORMAT, cluster, salt: u64::from_le_bytes(salt), manifest_key })
     }
 }
 
@@ -94,7 +95,7 @@ impl Folder {
         let is_new = || disk.list(&path.join(BLOCKS)).is_err();
         let folder = match Self::open(disk.clone(), path) {
             Err(Error::NoIdentity(_)) if is_new() => {
-                let identity = Identity::random(cluster).map_err(io::Error::other).at(path)?;
+                let identity = Identity::random(&*disk, cluster).at(path)?;
                 let json = serde_json::to_vec(&identity).expect("an identity is plain data");
                 files.replace(&path.join(IDENTITY), &Pages::twice(Salt::default(), &json))?;
                 Self::open(disk, path)?

@@ -17,4 +17,10 @@ pub trait Archive: Debug + Send + Sync {
     /// Reads an object that is durably stored. Returns `None` if the archive works and has no such
     /// object, or if the object is longer than `max_bytes`.
     fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>>;
+
+    /// Whether the archiver should move several blocks at once, each in a thread of its own. Only a
+    /// test that must be repeatable says no.
+    fn wants_threads(&self) -> bool {
+        true
+    }
 }

@@ -8,6 +8,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Instant;
 
 /// What a file is opened for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +42,14 @@ pub trait Disk: Debug + Send + Sync {
     }
     /// Locks a directory until the result is dropped. Fails with `WouldBlock` if it is locked.
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>>;
+    /// Makes the secrets of a new folder. Only a test that must be repeatable replaces this.
+    fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
+        getrandom::fill(bytes).map_err(io::Error::other)
+    }
+    /// The time by which cached blocks expire. Only a test in virtual time replaces this.
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
 }
 
 /// An open file. All offsets, lengths and buffer addresses are multiples of 4,096.

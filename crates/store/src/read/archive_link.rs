@@ -57,17 +57,17 @@ impl ArchiveLink {
         Error::Archive(cause.into())
     }
 
-    pub(super) fn cached(&self, block: BlockRef) -> Option<Arc<[Set]>> {
-        let (mut cache, now) = (self.cache.lock(), Instant::now());
+    pub(super) fn cached(&self, now: Instant, block: BlockRef) -> Option<Arc<[Set]>> {
+        let mut cache = self.cache.lock();
         cache.retain(|cached| now < cached.stale_at);
         cache.iter().find(|cached| cached.block == block).map(|cached| cached.sets.clone())
     }
 
-    pub(super) fn keep(&self, block: BlockRef, sets: Arc<[Set]>) {
+    pub(super) fn keep(&self, now: Instant, block: BlockRef, sets: Arc<[Set]>) {
         let mut cache = self.cache.lock();
         if cache.len() == CACHED_BLOCKS {
             cache.pop_front();
         }
-        cache.push_back(Cached { block, sets, stale_at: Instant::now() + CACHE_LIFETIME });
+        cache.push_back(Cached { block, sets, stale_at: now + CACHE_LIFETIME });
     }
 }

@@ -29,7 +29,7 @@ impl Index {
     pub fn read_archived(&self, info: BlockInfo) -> Result<Arc<[Set]>> {
         let block = info.block;
         let link = self.archive.get().ok_or(Error::Archived(block))?;
-        if let Some(sets) = link.cached(block) {
+        if let Some(sets) = link.cached(self.folder.disk.now(), block) {
             return Ok(sets);
         }
         let object = link.get(&archived::object_name(self.folder.cluster, block), info)?;
@@ -39,7 +39,7 @@ impl Index {
         };
         link.reads.fetch_add(1, Ordering::Relaxed);
         let sets = Arc::<[Set]>::from(sets);
-        link.keep(block, sets.clone());
+        link.keep(self.folder.disk.now(), block, sets.clone());
         Ok(sets)
     }
 }

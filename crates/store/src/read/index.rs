@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
@@ -193,7 +192,7 @@ impl Index {
     /// Reads a set, from the cache if it is there. If the set is damaged, every block that has
     /// claimed it is reported as damaged.
     pub fn set(&self, slot: Slot, id: SetId) -> Result<Option<Set>> {
-        let cached = self.recent_sets.lock().get(Instant::now(), id);
+        let cached = self.recent_sets.lock().get(self.folder.disk.now(), id);
         if cached.is_some() && self.header(slot, id)?.is_some() {
             return Ok(cached);
         }
@@ -217,7 +216,7 @@ impl Index {
     /// Reads the leading sets of `ids` that are adjacent in the file, with one system call. It
     /// stops before any damaged set, and leaves that one for [`Self::set`] to report.
     pub fn run(&self, slot: Slot, ids: &[SetId]) -> Option<Vec<Set>> {
-        let (recent_sets, now) = (self.recent_sets.lock(), Instant::now());
+        let (recent_sets, now) = (self.recent_sets.lock(), self.folder.disk.now());
         let run = Vec::from_iter(
             ids.iter().take(MAX_CACHED_RUN).map_while(|&id| recent_sets.get(now, id)),
         );

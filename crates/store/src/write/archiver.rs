@@ -182,8 +182,19 @@ impl Archiver {
 
     /// Archives `blocks`, and removes the local copies of those before the first that fails.
     fn move_blocks(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
-        let Some((&first, others)) = blocks.split_first() else { return Ok(false) };
-        let results = std::thread::scope(|scope| {
+        let results = self.archive_all(blocks);
+        let safe = &blocks[..results.iter().take_while(|result| result.is_ok()).count()];
+        let removed_any = self.remove_local(files, safe)?;
+        results.into_iter().collect::<Result<()>>().map(|()| removed_any)
+    }
+
+    fn archive_all(&self, blocks: &[BlockInfo]) -> Vec<Result<()>> {
+        let Some((&first, others)) =
+            blocks.split_first().filter(|_| self.link.archive.wants_threads())
+        else {
+            return blocks.iter().map(|&info| self.archive(info)).collect();
+        };
+        std::thread::scope(|scope| {
             let start =
                 |&info| std::thread::Builder::new().spawn_scoped(scope, move || self.archive(info));
             let threads = Vec::from_iter(others.iter().map(start));
@@ -194,10 +205,7 @@ impl Archiver {
                 Err(cause) => Err(self.link.failed(cause)),
             });
             Vec::from_iter([self.archive(first)].into_iter().chain(joined))
-        });
-        let safe = &blocks[..results.iter().take_while(|result| result.is_ok()).count()];
-        let removed_any = self.remove_local(files, safe)?;
-        results.into_iter().collect::<Result<()>>().map(|()| removed_any)
+        })
     }
 
     /// Returns `Ok` only after the archive has given back the whole block, and it has been verified.

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
 use kestrel_protocol::{BlockInfo, EpochSpec, Handover, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, Set, Slot};
@@ -184,7 +183,9 @@ impl Store {
             return Ok(());
         }
         self.open_slot(slot)?;
-        self.slots.put(set).map(|()| self.index.recent_sets.lock().keep(Instant::now(), set))
+        self.slots.put(set)?;
+        self.index.recent_sets.lock().keep(self.index.folder.disk.now(), set);
+        Ok(())
     }
 
     /// Whether recovery would scan the slot's file after a restart. Only such a file may be written

@@ -1,0 +1,127 @@
+//! The packet thread's state and logic, without its socket, its clock or any thread.
+//!
+//! A [`Core`] reaches the world only through its [`Host`], and is told the time. So the packet
+//! thread and a test rig in virtual time run the very same code.
+
+use std::net::SocketAddr;
+
+use kestrel_protocol::{Action, Event, Protocol, Query, Time, Transmit, WallOffset, Write};
+
+use super::log;
+use crate::client::mailbox::Mail;
+use crate::client::searches::BlockSearches;
+use crate::client::subscribers::{Subscribers, TimedEvent};
+use crate::client::waiters::Waiters;
+use crate::disk::reads::Reads;
+use crate::stats::Stats;
+
+/// The network and the disk threads, as a [`Core`] uses them. No method waits.
+pub(crate) trait Host {
+    /// Queues a packet. The protocol is passed for the sake of a [`Hook`](crate::Hook).
+    fn send(&mut self, now: Time, protocol: &mut Protocol, transmit: Transmit);
+    /// Sees each event before the clients do.
+    fn observe(&mut self, now: Time, protocol: &mut Protocol, event: &Event);
+    /// Queues a write. `awaited` says that a byte stream is waiting for it.
+    fn write(&mut self, write: Write, awaited: bool);
+    fn query(&mut self, query: Query);
+    fn reads(&self) -> Reads;
+    /// Ends the archiver's rest.
+    fn wake_archiver(&mut self);
+    fn address(&self) -> SocketAddr;
+    /// Adds what the host has counted.
+    fn add_stats(&self, stats: &mut Stats);
+}
+
+/// The protocol, and the clients' calls and subscriptions that depend on it.
+pub(crate) struct Core<H> {
+    pub(crate) protocol: Protocol,
+    /// When the current turn began, in monotonic time.
+    pub(crate) now: Time,
+    /// The wall clock's offset at that time.
+    wall: WallOffset,
+    pub(super) subscribers: Subscribers,
+    pub(super) waiters: Waiters,
+    pub(super) block_searches: BlockSearches,
+    /// The statistics that the packet thread counts itself. [`Self::snapshot_stats`] adds the rest.
+    pub(super) stats: Stats,
+    pub(crate) host: H,
+    pub(crate) running: bool,
+}
+
+impl<H: Host> Core<H> {
+    pub(crate) fn new(protocol: Protocol, host: H, now: Time) -> Self {
+        Self {
+            protocol,
+            now,
+            wall: WallOffset(0),
+            subscribers: Subscribers::default(),
+            waiters: Waiters::default(),
+            block_searches: BlockSearches::default(),
+            stats: Stats::default(),
+            host,
+            running: true,
+        }
+    }
+
+    /// Begins a turn by handling `mail`. The caller then gives the protocol the datagrams that have
+    /// arrived, so that repair does not request a shred that is already waiting in the socket.
+    pub(crate) fn begin_turn(&mut self, now: Time, wall: WallOffset, mail: Vec<Mail>) {
+        (self.now, self.wall) = (now, wall);
+        self.protocol.set_wall_offset(now, wall);
+        mail.into_iter().for_each(|mail| self.handle_mail(mail));
+    }
+
+    /// Ends a turn: runs the timers that are due, and carries out the protocol's actions.
+    pub(crate) fn end_turn(&mut self) {
+        if self.protocol.next_deadline() <= self.now {
+            self.protocol.tick(self.now);
+        }
+        self.drain();
+    }
+
+    /// When the current turn began, by the wall clock, which is the time that clients are told.
+    pub(super) fn wall_time(&self) -> Time {
+        self.wall.to_wall(self.now)
+    }
+
+    /// Carries out every action that the protocol has queued.
+    pub(super) fn drain(&mut self) {
+        loop {
+            while let Some(transmit) = self.protocol.poll_transmit() {
+                self.host.send(self.now, &mut self.protocol, transmit);
+            }
+            match self.protocol.poll_action() {
+                Some(Action::Event(event)) => self.handle_event(event),
+                Some(Action::Write(write)) => {
+                    self.host.write(write, self.subscribers.wants_bytes())
+                }
+                Some(Action::Query(query)) => self.host.query(query),
+                None => break,
+            }
+        }
+        self.block_searches.poll(&mut self.protocol, self.now);
+        if self.protocol.has_disk_fault() {
+            self.waiters.fail_for_disk();
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        if let Event::Complete { info, .. } = event {
+            let slot_end = self.protocol.cluster().schedule().end(info.block.slot);
+            self.stats.completion_delay.record(self.now - slot_end);
+        }
+        log::event(&event);
+        self.host.observe(self.now, &mut self.protocol, &event);
+        self.waiters.observe(&event);
+        self.subscribers.deliver(TimedEvent { at: self.wall_time(), event, replayed: false });
+    }
+
+    pub(super) fn snapshot_stats(&self) -> Stats {
+        let mut stats = self.stats.clone();
+        stats.protocol = self.protocol.counters().clone();
+        stats.first_wave = self.protocol.latest_first_wave().cloned();
+        (stats.subscribers, stats.subscribers_cut_off) = self.subscribers.counts();
+        self.host.add_stats(&mut stats);
+        stats
+    }
+}

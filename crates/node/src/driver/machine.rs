@@ -1,0 +1,93 @@
+//! The real [`Host`]: a socket, the disk threads and the system's clock.
+
+use std::net::SocketAddr;
+
+use kestrel_protocol::{Event, Protocol, Query, Time, Transmit, Write};
+
+use super::core::Host;
+use crate::clock::Clock;
+use crate::disk::reads::Reads;
+use crate::disk::threads::DiskThreads;
+use crate::hook::{Hook, Wire};
+use crate::net::flood_filter::FloodFilter;
+use crate::net::listener::Listener;
+use crate::net::outbox::Outbox;
+use crate::stats::{NetworkStats, Stats};
+
+/// What the packet thread owns of the machine that it runs on.
+pub(crate) struct Machine {
+    pub(crate) listener: Listener,
+    pub(crate) clock: Clock,
+    pub(crate) hook: Option<Box<dyn Hook>>,
+    pub(crate) flood_filter: FloodFilter,
+    /// Packets wait here until the end of the turn.
+    pub(crate) outbox: Outbox,
+    pub(crate) disk: DiskThreads,
+}
+
+impl Machine {
+    /// The test rig's hook and what it may touch; `None` in production.
+    pub(super) fn hook_and_wire<'a>(
+        &'a mut self,
+        now: Time,
+        protocol: &'a mut Protocol,
+    ) -> Option<(&'a mut dyn Hook, Wire<'a>)> {
+        Some((self.hook.as_deref_mut()?, Wire { now, protocol, outbox: &mut self.outbox }))
+    }
+
+    pub(super) fn hook_deadline(&self) -> Time {
+        self.hook.as_ref().map_or(Time::NEVER, |hook| hook.next_deadline())
+    }
+}
+
+impl Host for Machine {
+    fn send(&mut self, now: Time, protocol: &mut Protocol, transmit: Transmit) {
+        match self.hook_and_wire(now, protocol) {
+            None => self.outbox.push_packet(transmit),
+            Some((hook, mut wire)) => hook.outgoing(&mut wire, transmit),
+        }
+    }
+
+    fn observe(&mut self, now: Time, protocol: &mut Protocol, event: &Event) {
+        if let Some((hook, mut wire)) = self.hook_and_wire(now, protocol) {
+            hook.event(&mut wire, event);
+        }
+    }
+
+    fn write(&mut self, write: Write, awaited: bool) {
+        self.disk.write(write, awaited);
+    }
+
+    fn query(&mut self, query: Query) {
+        self.disk.query(query);
+    }
+
+    fn reads(&self) -> Reads {
+        self.disk.reads()
+    }
+
+    fn wake_archiver(&mut self) {
+        self.disk.wake_archiver();
+    }
+
+    fn address(&self) -> SocketAddr {
+        self.listener.socket.address()
+    }
+
+    fn add_stats(&self, stats: &mut Stats) {
+        let junk = self.flood_filter.dropped();
+        junk.outcomes.iter().for_each(|(outcome, n)| stats.protocol.add(outcome, n as usize));
+        stats.network = NetworkStats {
+            packets_received: stats.network.packets_received + junk.packets,
+            bytes_received: stats.network.bytes_received + junk.bytes,
+            socket_drops: self.listener.socket.overflows(),
+            receive_buffer_bytes: self.listener.socket.receive_buffer_bytes(),
+            flooded: self.flood_filter.is_on(),
+            gro: self.listener.socket.has_gro(),
+            ..self.outbox.stats()
+        };
+        stats.disk.queued_writes = self.disk.queued_writes();
+        stats.history = self.disk.history();
+        stats.clock_steps = self.clock.steps();
+    }
+}

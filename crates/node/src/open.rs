@@ -1,0 +1,87 @@
+//! The first part of starting a node: opening its store, and making its protocol from what is there.
+
+use std::sync::Arc;
+
+use kestrel_protocol::{Cluster, Compute, EpochSpec, Identity, Protocol, Time, WallOffset};
+use kestrel_shred::Slot;
+use kestrel_store::{OsDisk, Store};
+
+use crate::config::{Config, Start};
+use crate::error::{Error, StartError};
+
+/// A node that has no socket or threads yet.
+pub(crate) struct Opened {
+    pub(crate) store: Store,
+    pub(crate) protocol: Protocol,
+    /// The cluster as it will be once the epoch of [`Config::start`] has been stored.
+    pub(crate) listed: Arc<Cluster>,
+}
+
+/// Opens the node that `config` describes. `read_clock` gives the monotonic time and the wall
+/// clock's offset, and is called after the slow work.
+pub(crate) fn open(
+    config: &Config,
+    seed: u64,
+    compute: Arc<dyn Compute>,
+    read_clock: impl FnOnce() -> (Time, WallOffset),
+) -> Result<Opened, StartError> {
+    let disk = config.disk.clone().unwrap_or_else(|| Arc::new(OsDisk));
+    let (mut store, mut recovered) = Store::open_on(disk, &config.data_dir, config.cluster.id())?;
+    store.set_cache_bytes(config.cache_bytes);
+    let archived_before = store.reader().archived_before();
+    if archived_before > Slot(0) && config.history.is_none() {
+        return Err(StartError::NoArchive(archived_before));
+    }
+
+    kestrel_shred::warm_up();
+
+    let (now, wall) = read_clock();
+    let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
+    // Opening the store gives only the chain's latest page. The protocol needs every rooted
+    // slot whose deadline is still to come, so that it does not report one of them missing.
+    // Under consensus no slot at or below the root is ever reported.
+    let undue = cluster.clock().first_undue(now);
+    if cluster.schedule().kind().is_clock()
+        && let Ok(rooted) = store.reader().chain(undue.., usize::MAX)
+    {
+        recovered.recently_rooted.extend(rooted.iter().map(|info| info.block.slot));
+    }
+    let identity = Identity { key: config.key.clone(), seed };
+    let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
+    for lost in protocol.cluster().lost_epochs() {
+        tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
+    }
+
+    if config.history.is_some() {
+        protocol.set_room_to_fill(now, 0);
+    }
+    let listed = match config.start.clone() {
+        Some(start) => join_late(&mut protocol, now, start).map_err(StartError::Start)?,
+        None => protocol.cluster().clone(),
+    };
+    Ok(Opened { store, protocol, listed })
+}
+
+/// Gives the protocol its start, and returns the cluster as it will be with the start's epoch.
+fn join_late(protocol: &mut Protocol, now: Time, start: Start) -> Result<Arc<Cluster>, Error> {
+    let mut cluster = protocol.cluster().clone();
+    if let Some(epoch) = start.epoch {
+        warn_of_bad_entries(&epoch);
+        cluster = Arc::new(cluster.with_epoch(epoch.clone())?);
+        protocol.add_epoch(now, epoch)?;
+    }
+    if protocol.root().is_none() {
+        protocol.start_from(now, start.block)?;
+    }
+    if let Some(slot) = start.fill_from {
+        protocol.fill_from(now, slot);
+    }
+    Ok(cluster)
+}
+
+pub(crate) fn warn_of_bad_entries(spec: &EpochSpec) {
+    if let bad @ [first, ..] = &spec.bad_entries()[..] {
+        let (epoch, count) = (spec.first_slot.0, bad.len());
+        tracing::warn!(epoch, count, %first, "a validator set has bad entries");
+    }
+}

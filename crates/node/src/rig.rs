@@ -1,0 +1,232 @@
+//! For test rigs: a node with no socket, no threads and no clock.
+//!
+//! The [`Node`] handle is the real one. The rig does each thread's work by hand, one step at a time
+//! and in any order, so the same inputs always give the same run. This is not a stable interface.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender};
+use kestrel_protocol::{Compute, Event, Protocol, Query, Time, Transmit, WallOffset, Write};
+use kestrel_store::{Reader, Store};
+use tokio::sync::watch;
+
+use crate::client::mailbox::{self, Mail, Mailbox};
+use crate::config::Config;
+use crate::disk::history::Mover;
+use crate::disk::reads::{Job, Reads};
+use crate::disk::reporter::Reporter;
+use crate::disk::steps::{self, Scrub};
+use crate::driver::core::{Core, Host};
+use crate::error::StartError;
+use crate::node::Node;
+use crate::open::{Opened, open};
+use crate::stats::Stats;
+
+const NO_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+
+/// A disk thread that works through a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Worker {
+    /// Applies the protocol's writes.
+    Write,
+    /// Answers peers from the local disk.
+    Serve,
+    /// Answers peers from the archive.
+    ServeArchived,
+    /// Reads the local disk for clients.
+    Read,
+    /// Reads the archive for clients.
+    ReadArchived,
+}
+
+/// What a turn of the packet thread has produced.
+#[derive(Default)]
+pub struct Turn {
+    /// The packets to send.
+    pub packets: Vec<Transmit>,
+    /// Every event, whether or not a client has subscribed.
+    pub events: Vec<Event>,
+    /// Whether the archiver's rest is to end.
+    pub wakes_archiver: bool,
+}
+
+/// The [`Host`] of a [`SteppedNode`].
+struct Queues {
+    turn: Turn,
+    writes: Sender<Write>,
+    queries: Sender<Query>,
+    reads: Reads,
+}
+
+impl Host for Queues {
+    fn send(&mut self, _: Time, _: &mut Protocol, transmit: Transmit) {
+        self.turn.packets.push(transmit);
+    }
+
+    fn observe(&mut self, _: Time, _: &mut Protocol, event: &Event) {
+        self.turn.events.push(event.clone());
+    }
+
+    fn write(&mut self, write: Write, _: bool) {
+        let _ = self.writes.send(write);
+    }
+
+    fn query(&mut self, query: Query) {
+        let _ = self.queries.send(query);
+    }
+
+    fn reads(&self) -> Reads {
+        self.reads.clone()
+    }
+
+    fn wake_archiver(&mut self) {
+        self.turn.wakes_archiver = true;
+    }
+
+    fn address(&self) -> SocketAddr {
+        NO_ADDRESS
+    }
+
+    fn add_stats(&self, stats: &mut Stats) {
+        stats.disk.queued_writes = self.writes.len();
+    }
+}
+
+/// Everything behind a [`Node`] handle. Dropping it is a crash: queued writes are lost.
+pub struct SteppedNode {
+    core: Core<Queues>,
+    mailbox: Mailbox,
+    store: Store,
+    compute: Arc<dyn Compute>,
+    reporter: Reporter,
+    writes: Receiver<Write>,
+    queries: Receiver<Query>,
+    archive_queries: (Sender<Query>, Receiver<Query>),
+    reads: Receiver<Job>,
+    archive_reads: Receiver<Job>,
+    scrub: Scrub,
+    mover: Option<Mover>,
+    _alive: watch::Sender<()>,
+}
+
+impl SteppedNode {
+    /// Like [`Node::start`]. The settings for sockets, threads and hooks are ignored.
+    pub fn start(
+        config: Config,
+        seed: u64,
+        compute: Arc<dyn Compute>,
+        now: Time,
+        wall: WallOffset,
+    ) -> Result<(Node, Self), StartError> {
+        let Opened { mut store, protocol, .. } =
+            open(&config, seed, compute.clone(), || (now, wall))?;
+        let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
+        let (write_sender, writes) = crossbeam_channel::unbounded();
+        let (query_sender, queries) = crossbeam_channel::unbounded();
+        let (client_reads, reads, archive_reads) = Reads::new();
+        let (alive, running) = watch::channel(());
+        let (key, address) = (config.key.public(), watch::channel(NO_ADDRESS).1);
+        let node = Node::new(key, address, mailer.clone(), client_reads.clone(), running);
+        let mover = config.history.map(|history| {
+            let archiver = store.archive_to(history.archive, history.local_limit_bytes);
+            Mover::new(Arc::new(archiver), store.reader(), Arc::default())
+        });
+        let queues = Queues {
+            turn: Turn::default(),
+            writes: write_sender,
+            queries: query_sender,
+            reads: client_reads,
+        };
+        let stepped = Self {
+            core: Core::new(protocol, queues, now),
+            mailbox,
+            scrub: Scrub::new(store.reader(), config.scrub_bytes_per_second.max(1)),
+            store,
+            compute,
+            reporter: Reporter(Arc::new(move |result| mailer.post(Mail::Disk(result)))),
+            writes,
+            queries,
+            archive_queries: crossbeam_channel::bounded(steps::MAX_ARCHIVE_QUERIES),
+            reads,
+            archive_reads,
+            mover,
+            _alive: alive,
+        };
+        Ok((node, stepped))
+    }
+
+    /// Runs one turn of the packet thread, in which `datagrams` arrive.
+    pub fn turn(&mut self, now: Time, wall: WallOffset, datagrams: &[&[u8]]) -> Turn {
+        self.core.begin_turn(now, wall, self.mailbox.take().collect());
+        self.core.protocol.receive_datagrams(now, datagrams);
+        self.core.end_turn();
+        std::mem::take(&mut self.core.host.turn)
+    }
+
+    /// Whether a client's call or a worker's result is waiting for the next turn.
+    pub fn has_mail(&self) -> bool {
+        !self.mailbox.is_empty()
+    }
+
+    /// Whether anything is in the worker's queue.
+    pub fn has_work(&self, worker: Worker) -> bool {
+        !match worker {
+            Worker::Write => self.writes.is_empty(),
+            Worker::Serve => self.queries.is_empty(),
+            Worker::ServeArchived => self.archive_queries.1.is_empty(),
+            Worker::Read => self.reads.is_empty(),
+            Worker::ReadArchived => self.archive_reads.is_empty(),
+        }
+    }
+
+    /// Does the first job in the worker's queue, if there is one.
+    pub fn work(&mut self, worker: Worker) {
+        let (mut reader, compute, reporter) = (self.reader(), &*self.compute, &self.reporter);
+        let read = |queue: &Receiver<Job>| {
+            if let Ok(Job::Read(read)) = queue.try_recv() {
+                steps::read(&reader, read, reporter);
+            }
+        };
+        match worker {
+            Worker::Write => {
+                if let Ok(first) = self.writes.try_recv() {
+                    steps::write(&mut self.store, first, &self.writes, reporter);
+                }
+            }
+            Worker::Serve => {
+                if let Ok(query) = self.queries.try_recv() {
+                    steps::serve(&mut reader, compute, query, &self.archive_queries.0, reporter);
+                }
+            }
+            Worker::ServeArchived => {
+                if let Ok(query) = self.archive_queries.1.try_recv() {
+                    steps::serve_archived(&reader, compute, query, reporter);
+                }
+            }
+            Worker::Read => read(&self.reads),
+            Worker::ReadArchived => read(&self.archive_reads),
+        }
+    }
+
+    /// Checks one block for damage, and returns how long the scrub then rests.
+    pub fn scrub(&mut self) -> Duration {
+        self.scrub.step(&self.reporter)
+    }
+
+    /// Runs one step of the archive thread, if there is one, and returns how long it then rests.
+    pub fn archive(&mut self) -> Option<Duration> {
+        Some(self.mover.as_mut()?.step(&self.reporter))
+    }
+
+    /// The node's protocol.
+    pub fn protocol(&self) -> &Protocol {
+        &self.core.protocol
+    }
+
+    /// A reader of the node's store.
+    pub fn reader(&self) -> Reader {
+        self.store.reader()
+    }
+}
