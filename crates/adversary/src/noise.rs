@@ -10,7 +10,7 @@ use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{MILLI, Micros, NEVER, SECOND, Span};
-use kestrel_shred::{SecretKey, Shred, Shredder, Slot, Unhashed};
+use kestrel_shred::{Header, SecretKey, Shred, Shredder, Slot, Unhashed};
 
 use crate::outbox::{Datagram, Outbox, flipped};
 
@@ -172,7 +172,14 @@ impl Flood {
             let parent = script.slot(slot).and_then(|scripted| scripted.parent);
             let mut shredder =
                 Shredder::new(script.cluster, key, script.settings.coding, slot, parent);
-            shredder.next_set(&vec![0; script.settings.coding.set_bytes()]).shred(0).into()
+            let shred = shredder.next_set(&vec![0; script.settings.coding.set_bytes()]).shred(0);
+            // Only a header that names the slot's leader costs its receiver a signature check.
+            let Some(scripted) = script.slot(slot) else { return shred.into() };
+            let signer = script.test_key(scripted.leader).public();
+            let header = Header { signer, ..**shred.signed_header() }.to_bytes();
+            let sent = &header[..Header::BYTES - shred.signed_header().merkle_root.len()];
+            let bytes = [sent, &shred.as_bytes()[sent.len()..]].concat();
+            Shred::parse(&bytes).expect("any signer is well formed")
         })
     }
 }

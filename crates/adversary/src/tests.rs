@@ -183,7 +183,7 @@ fn a_bad_code_is_one_signed_chain_with_a_set_that_cannot_be_rebuilt() {
     let leader = bench.script.test_key(bench.node).public();
     let sets = Vec::from_iter(sent.chunk_by(|a, b| a.signed_header() == b.signed_header()));
     let rebuilds = |shreds: &&[Shred]| {
-        let header = shreds[0].signed_header().verify(bench.script.cluster, &leader).unwrap();
+        let header = shreds[0].signed_header().verify_from(bench.script.cluster, &leader).unwrap();
         let shreds = shreds.iter().filter_map(|shred| header.admit(shred.clone()));
         CodedSet::rebuild(&header, &Vec::from_iter(shreds)).is_ok()
     };

@@ -82,8 +82,13 @@ impl From<proto::FirstWave> for FirstWaveSummary {
 }
 
 impl From<BlockInfo> for proto::BlockInfo {
-    fn from(BlockInfo { block, parent, len }: BlockInfo) -> Self {
-        Self { block: Some(block.into()), parent: parent.map(Into::into), length: len }
+    fn from(BlockInfo { block, parent, len, signer }: BlockInfo) -> Self {
+        Self {
+            block: Some(block.into()),
+            parent: parent.map(Into::into),
+            length: len,
+            signer: name_bytes(signer.0),
+        }
     }
 }
 
@@ -92,7 +97,8 @@ impl TryFrom<proto::BlockInfo> for BlockInfo {
 
     fn try_from(info: proto::BlockInfo) -> Result<Self, Status> {
         let block = required("block", info.block)?;
-        Ok(Self { block, parent: optional(info.parent)?, len: info.length })
+        let signer = PublicKey(name("signer", &info.signer)?);
+        Ok(Self { block, parent: optional(info.parent)?, len: info.length, signer })
     }
 }
 

@@ -3,7 +3,7 @@
 use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{Entry, Mode, ReadReason, RecordEvent, Recorder};
 use kestrel_scenario::time::{MILLI, Micros, SECOND};
-use kestrel_shred::{BlockId, BlockRef, Slot};
+use kestrel_shred::{BlockRef, Slot};
 
 use super::ideal::{self, SENDING};
 use super::*;
@@ -126,7 +126,7 @@ mod integrity {
     #[test]
     fn completing_an_unknown_or_broken_block_breaks_it() {
         let honest = quiet();
-        let unknown = BlockRef { slot: Slot(3), id: BlockId([7; 32]) };
+        let unknown = BlockRef::made_up(Slot(3), 7);
         let truncated = with_fault("{ kind = 'truncate', from_slot = 3, until_slot = 4 }");
         for (block, mut record) in [(unknown, honest), (block(&truncated, 3), truncated)] {
             expect(&record, &[]);

@@ -27,7 +27,7 @@ pub struct Args {
     /// a fork that it prunes meanwhile will look damaged.
     #[arg(long)]
     verify: bool,
-    /// The validator file. With it, the leaders' signatures are checked too.
+    /// The validator file. With it, each signer is also checked to be its slot's leader.
     #[arg(long, value_name = "FILE", requires = "verify")]
     validators: Option<PathBuf>,
     /// The node's archive: a folder, or s3://BUCKET/PREFIX. With it, the blocks that have moved
@@ -90,9 +90,9 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
     Ok(is_whole)
 }
 
-fn describe(BlockInfo { block, parent, len }: BlockInfo) -> String {
+fn describe(BlockInfo { block, parent, len, signer }: BlockInfo) -> String {
     let parent = parent.map_or("genesis".into(), |parent| parent.to_string());
-    format!("{:>10}  {}  {len:>8} bytes  on {parent}", block.slot, block.id)
+    format!("{:>10}  {}  {len:>8} bytes  on {parent}  by {signer:.8}", block.slot, block.id)
 }
 
 /// Verifies the folder, prints the result, and returns whether it has no flaws.
@@ -100,7 +100,7 @@ fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> i
     let verdict = reader.verify(&|slot| cluster?.signer(slot).copied());
     let signatures = match cluster {
         Some(_) => "and their signatures",
-        None => "but no signatures (give --validators for that)",
+        None => "and their signatures, but not who leads (give --validators for that)",
     };
     let (blocks, bytes, proofs) = (verdict.blocks, verdict.bytes, verdict.proofs);
     writeln!(out, "\nchecked {blocks} blocks ({bytes} bytes) and {proofs} proofs, {signatures}")?;

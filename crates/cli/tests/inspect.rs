@@ -26,7 +26,8 @@ fn fixture() -> (TempDir, [BlockRef; 2]) {
             Shredder::new(CLUSTER, leader.clone(), CodingRule::default(), Slot(slot), None);
         let set = cut.next_set(b"bytes").set();
         let block = set.header().block().unwrap();
-        let claim = Write::Block(BlockInfo { block, parent: None, len: 5 }, vec![block.id.into()]);
+        let info = BlockInfo { block, parent: None, len: 5, signer: leader.public() };
+        let claim = Write::Block(info, vec![block.id.into()]);
         assert!(store.apply(&[Write::Set(set), claim]).iter().all(Result::is_ok));
         block
     });

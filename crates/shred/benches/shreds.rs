@@ -46,7 +46,8 @@ fn encode(bencher: Bencher) {
 #[divan::bench]
 fn rebuild(bencher: Bencher) {
     let set = full_set();
-    let header = set.header().verify(CLUSTER, &leader().public()).expect("the leader signed it");
+    let header =
+        set.header().verify_from(CLUSTER, &leader().public()).expect("the leader signed it");
     let mut shreds = Vec::from_iter(set.shreds());
     fastrand::Rng::with_seed(2).shuffle(&mut shreds);
     bencher.bench(|| CodedSet::rebuild(&header, black_box(&shreds)).expect("the set is genuine"));

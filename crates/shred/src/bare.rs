@@ -19,7 +19,7 @@ use crate::shred::{Shred, VerifiedShred};
 /// Where a payload belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
-    /// The block's slot.
+    /// The block's slot. It is the one in the set's id, and so is not sent.
     pub slot: Slot,
     /// The set's number in the block.
     pub number: u16,
@@ -31,23 +31,17 @@ pub struct Place {
 
 impl Place {
     /// The length of a place's encoding.
-    pub const BYTES: usize = 43;
+    pub const BYTES: usize = 35;
 
     fn to_bytes(self) -> [u8; Self::BYTES] {
-        padded(&[
-            &self.slot.0.to_le_bytes(),
-            &self.number.to_le_bytes(),
-            &self.set.0,
-            &[self.index],
-        ])
+        padded(&[&self.number.to_le_bytes(), &self.set.0, &[self.index]])
     }
 
     fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
         let mut rest = bytes.as_slice();
-        let (slot, number, mut set) =
-            (Slot(rest.get_u64_le()), rest.get_u16_le(), SetId::default());
+        let (number, mut set) = (rest.get_u16_le(), SetId::default());
         rest.copy_to_slice(&mut set.0);
-        Self { slot, number, set, index: rest.get_u8() }
+        Self { slot: set.slot(), number, set, index: rest.get_u8() }
     }
 }
 

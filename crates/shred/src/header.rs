@@ -32,6 +32,9 @@ pub struct Header {
     /// The id of the previous set. For set 0, that is the parent block's last set, or all zeros if
     /// the parent is genesis.
     pub previous: SetId,
+    /// Whose signature the header bears. The id covers it, so a set that is known only by its id
+    /// still has a signature that can be checked.
+    pub signer: PublicKey,
     /// The root of the Merkle tree over its payloads.
     pub merkle_root: [u8; 32],
 }
@@ -56,11 +59,11 @@ pub enum Conflict {
 
 impl Header {
     /// The length of a header's encoding.
-    pub const BYTES: usize = 89;
+    pub const BYTES: usize = 121;
 
-    /// The hash of the header.
+    /// The set's id, which is made of the header's hash and its slot.
     pub fn id(&self) -> SetId {
-        SetId(hash::HEADER.hash(&self.hash_input()))
+        SetId::new(hash::HEADER.hash(&self.hash_input()), self.slot)
     }
 
     /// The block that this header ends, if it is the last.
@@ -83,10 +86,11 @@ impl Header {
         Some((slot, self.previous))
     }
 
-    /// How this header conflicts with `other`; `None` if an honest leader could have signed both.
+    /// How this header conflicts with `other`; `None` if an honest leader could have signed both,
+    /// or if their signers differ.
     pub fn conflict(&self, other: &Self) -> Option<Conflict> {
         let (early, late) = if self.number <= other.number { (self, other) } else { (other, self) };
-        if early.slot != late.slot || early == late {
+        if early.slot != late.slot || early.signer != late.signer || early == late {
             None
         } else if early.number == late.number {
             Some(Conflict::SamePlace)
@@ -100,8 +104,9 @@ impl Header {
         }
     }
 
-    /// Signs the header for one cluster.
-    pub fn sign(self, cluster: ClusterId, leader: &SecretKey) -> VerifiedHeader {
+    /// Makes `leader` the header's signer, and signs it for one cluster.
+    pub fn sign(mut self, cluster: ClusterId, leader: &SecretKey) -> VerifiedHeader {
+        self.signer = leader.public();
         let id = self.id();
         let signature = leader.sign(&signed_message(cluster, id));
         VerifiedHeader(SignedHeader { header: self, id, signature })
@@ -119,6 +124,7 @@ impl Header {
         out.put_u32_le(self.len);
         out.put_u8(self.last.into());
         out.put_slice(&self.previous.0);
+        out.put_slice(&self.signer.0);
         out.put_slice(&self.merkle_root);
         bytes
     }
@@ -138,13 +144,20 @@ impl Header {
                 _ => return Err(Malformed),
             },
             previous: SetId::default(),
+            signer: PublicKey::default(),
             merkle_root: Hash::default(),
         };
         rest.copy_to_slice(&mut header.previous.0);
+        rest.copy_to_slice(&mut header.signer.0);
         rest.copy_to_slice(&mut header.merkle_root);
-        let sound = header.parent_slot < Some(header.slot)
+        let has_sound_link = match header.predecessor() {
+            Some((slot, previous)) => previous.slot() == slot,
+            None => header.previous == SetId::default(),
+        };
+        let sound = header.slot != Slot(NO_SLOT)
+            && header.parent_slot < Some(header.slot)
             && header.len as usize <= header.shape.data() * PAYLOAD_BYTES
-            && (header.predecessor().is_some() || header.previous == SetId::default());
+            && has_sound_link;
         if sound { Ok(header) } else { Err(Malformed) }
     }
 
@@ -167,7 +180,7 @@ fn signed_message(cluster: ClusterId, id: SetId) -> [u8; 80] {
     padded(&[b"kestrel v1 set..", &cluster.0, &id.0])
 }
 
-/// A header with a signature that may or may not be its leader's.
+/// A header with a signature that may or may not be its signer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignedHeader {
     pub(crate) header: Header,
@@ -181,7 +194,7 @@ impl SignedHeader {
         Self { header, id: header.id(), signature }
     }
 
-    /// The hash of the header, which leaves the signature out.
+    /// The set's id, which leaves the signature out.
     pub fn id(&self) -> SetId {
         self.id
     }
@@ -191,20 +204,20 @@ impl SignedHeader {
         &self.signature
     }
 
-    /// Checks that `leader` signed the header for `cluster`.
-    pub fn verify(
+    /// Checks that the header's own signer signed it for `cluster`. Anyone can make such a header,
+    /// so this is enough only if the set's id is trusted.
+    pub fn verify(&self, cluster: ClusterId) -> Result<VerifiedHeader, BadSignature> {
+        self.signer.verify(&signed_message(cluster, self.id), &self.signature)?;
+        Ok(VerifiedHeader(*self))
+    }
+
+    /// Checks that the header's signer is `leader`, and signed it for `cluster`.
+    pub fn verify_from(
         &self,
         cluster: ClusterId,
         leader: &PublicKey,
     ) -> Result<VerifiedHeader, BadSignature> {
-        leader.verify(&signed_message(cluster, self.id), &self.signature)?;
-        Ok(VerifiedHeader(*self))
-    }
-
-    /// Accepts the header without checking its signature, if it hashes to the `trusted` id. That id
-    /// must come from consensus, or from a header whose id did.
-    pub fn verify_by_id(&self, trusted: SetId) -> Option<VerifiedHeader> {
-        (self.id == trusted).then_some(VerifiedHeader(*self))
+        if self.signer == *leader { self.verify(cluster) } else { Err(BadSignature) }
     }
 }
 

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::hash::Hash;
+
 /// One leader's turn. Slots count from 0 at the cluster's genesis time.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -84,7 +86,8 @@ name! {
 }
 
 name! {
-    /// The hash of a set's header. It commits to the set, to all sets before it, and to the parent.
+    /// The first 24 bytes of the hash of a set's header, followed by the set's slot. It commits to
+    /// the set, to all sets before it, and to the parent.
     SetId
 }
 
@@ -96,6 +99,29 @@ name! {
 name! {
     /// A validator's Ed25519 public key.
     PublicKey
+}
+
+/// How many bytes of an id are a hash. `journal/ids-and-signers.md` says why these are enough.
+const ID_HASH_BYTES: usize = 24;
+
+impl SetId {
+    /// The id of the set of `slot` whose header has this hash.
+    pub(crate) const fn new(mut hash: Hash, slot: Slot) -> Self {
+        hash.split_at_mut(ID_HASH_BYTES).1.copy_from_slice(&slot.0.to_le_bytes());
+        Self(hash)
+    }
+
+    /// The set's slot.
+    pub fn slot(self) -> Slot {
+        Slot(u64::from_le_bytes(*self.0.last_chunk().expect("an id is longer than a slot")))
+    }
+}
+
+impl BlockId {
+    /// The block's slot.
+    pub fn slot(self) -> Slot {
+        SetId::from(self).slot()
+    }
 }
 
 impl From<BlockId> for SetId {
@@ -112,6 +138,25 @@ pub struct BlockRef {
     pub slot: Slot,
     /// Which version of the slot it is.
     pub id: BlockId,
+}
+
+impl BlockRef {
+    /// For tests: a well-formed name of a block of `slot` that does not exist. Different values of
+    /// `version` give different names.
+    pub const fn made_up(slot: Slot, version: u8) -> Self {
+        Self { slot, id: BlockId(SetId::new([version; 32], slot).0) }
+    }
+
+    /// Whether the slot is the one in the id. If it is not, no block has this name.
+    pub fn is_consistent(self) -> bool {
+        self.slot == self.id.slot()
+    }
+}
+
+impl From<BlockId> for BlockRef {
+    fn from(id: BlockId) -> Self {
+        Self { slot: id.slot(), id }
+    }
 }
 
 impl fmt::Display for BlockRef {

@@ -18,7 +18,7 @@
 //!
 //! // Only one recovery shred arrives.
 //! let shred = Shred::parse(sent.shred(5).as_bytes())?;
-//! let header = shred.signed_header().verify(cluster, &leader.public())?;
+//! let header = shred.signed_header().verify_from(cluster, &leader.public())?;
 //! let rebuilt = CodedSet::rebuild(&header, &Vec::from_iter(header.admit(shred)))?;
 //! assert_eq!(rebuilt.set().data().as_ref(), b"a small block");
 //! # Ok::<(), Box<dyn std::error::Error>>(())

@@ -7,9 +7,9 @@ use crate::malformed::Malformed;
 use crate::shred::Shred;
 
 /// The first byte of an encoded proof.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
-/// Two shreds of one slot whose headers conflict. Anyone can [verify](Self::verify) it.
+/// Two shreds of one slot and one signer whose headers conflict. Anyone can [verify](Self::verify) it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EquivocationProof {
     shreds: [Shred; 2],
@@ -43,6 +43,11 @@ impl EquivocationProof {
         self.shreds[0].signed_header().slot
     }
 
+    /// Who signed it twice, by the shreds' own account.
+    pub fn signer(&self) -> PublicKey {
+        self.shreds[0].signed_header().signer
+    }
+
     /// The two shreds.
     pub fn shreds(&self) -> &[Shred; 2] {
         &self.shreds
@@ -56,7 +61,7 @@ impl EquivocationProof {
     /// Checks that `leader`, who must be the slot's leader, signed both shreds for `cluster`.
     pub fn verify(&self, cluster: ClusterId, leader: &PublicKey) -> Result<(), BadSignature> {
         let mut headers = self.shreds.iter().map(Shred::signed_header);
-        headers.try_for_each(|header| header.verify(cluster, leader).map(drop))
+        headers.try_for_each(|header| header.verify_from(cluster, leader).map(drop))
     }
 
     /// The proof's encoding: the format, the first shred's length, and both shreds.

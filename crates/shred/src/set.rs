@@ -60,7 +60,8 @@ pub struct CodedSet {
 }
 
 impl CodedSet {
-    /// Signs `payloads`, given end to end, under `header`, whose Merkle root is filled in here.
+    /// Signs `payloads`, given end to end, under `header`, whose signer and Merkle root are filled
+    /// in here.
     ///
     /// # Panics
     /// If `payloads` is not exactly one payload for each shred of the header's shape.

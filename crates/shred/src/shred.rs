@@ -15,7 +15,7 @@ use crate::header::{Header, SignedHeader, VerifiedHeader};
 use crate::ids::{SetId, Slot};
 use crate::keys::Signature;
 use crate::malformed::Malformed;
-use crate::merkle::{self, Tree};
+use crate::merkle::{self, NODE_BYTES, Node, Tree};
 
 const SENT_HEADER_BYTES: usize = Header::BYTES - size_of::<Hash>();
 const FIXED_BYTES: usize = SENT_HEADER_BYTES + size_of::<Signature>() + 1 + PAYLOAD_BYTES;
@@ -41,7 +41,7 @@ pub struct Unhashed<'a> {
     header: Header,
     signature: &'a Signature,
     index: u8,
-    path: &'a [Hash],
+    path: &'a [Node],
     payload: &'a Payload,
     bytes: &'a [u8],
 }
@@ -78,12 +78,13 @@ impl<'a> Unhashed<'a> {
             let roots = merkle::roots(count, leaves, |i| (some[i].index, some[i].path));
             let header = |i: usize| Header { merkle_root: roots[i], ..some[i].header };
             (0..count).for_each(|i| inputs[i] = header(i).hash_input());
-            let ids = hash::HEADER.hash_lanes(count, |i| &inputs[i]).map(SetId);
+            let hashes = hash::HEADER.hash_lanes(count, |i| &inputs[i]);
+            let id = |i: usize| SetId::new(hashes[i], some[i].header.slot);
             (0..count)
-                .for_each(|i| inputs[i] = digest_input(ids[i], some[i].signature, some[i].index));
+                .for_each(|i| inputs[i] = digest_input(id(i), some[i].signature, some[i].index));
             let digests = hash::DIGEST.hash_lanes(count, |i| &inputs[i]);
             for (i, &Self { signature, index, bytes, .. }) in some.iter().enumerate() {
-                let header = SignedHeader { header: header(i), id: ids[i], signature: *signature };
+                let header = SignedHeader { header: header(i), id: id(i), signature: *signature };
                 take(Shred::new(&header, index, leaves[i], digests[i], |out| out.put_slice(bytes)));
             }
         }
@@ -103,7 +104,7 @@ impl Shred {
 
     /// The length of each shred in a set of `total` shreds.
     pub const fn len_in_set_of(total: usize) -> usize {
-        FIXED_BYTES + merkle::depth(total) * size_of::<Hash>()
+        FIXED_BYTES + merkle::depth(total) * NODE_BYTES
     }
 
     /// Reads one shred.
@@ -201,7 +202,7 @@ impl fmt::Debug for Shred {
     }
 }
 
-/// A shred that is known to be what its leader signed. Only these are relayed or decoded.
+/// A shred that is known to be what its signer signed. Only these are relayed or decoded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedShred(Shred);
 

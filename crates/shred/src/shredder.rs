@@ -23,7 +23,7 @@ impl Shredder {
     /// Starts the block of `slot`, as a child of `parent`, or of genesis if that is `None`.
     ///
     /// # Panics
-    /// If `parent` is not of an earlier slot.
+    /// If `parent` is not of an earlier slot, or is not [consistent](BlockRef::is_consistent).
     pub fn new(
         cluster: ClusterId,
         leader: SecretKey,
@@ -33,6 +33,7 @@ impl Shredder {
     ) -> Self {
         let parent_slot = parent.map(|parent| parent.slot);
         assert!(parent_slot < Some(slot), "a parent comes before its child");
+        assert!(parent.is_none_or(BlockRef::is_consistent), "the parent's id is of another slot");
         let previous = parent.map(|parent| parent.id.into()).unwrap_or_default();
         Self { cluster, leader, rule, slot, parent_slot, next: Some((0, previous)) }
     }
@@ -52,6 +53,7 @@ impl Shredder {
             len: data.len() as u32,
             last: data.len() < self.rule.set_bytes(),
             previous,
+            signer: self.leader.public(),
             merkle_root: [0; 32],
         };
         let payloads = coder::encode(header.shape, data);

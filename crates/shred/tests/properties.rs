@@ -1,13 +1,13 @@
 //! What must hold for any block, any subset of its shreds, and any tampering.
 
 use kestrel_shred::{
-    BadCode, BlockId, BlockRef, ClusterId, CodedSet, CodingRule, Conflict, EquivocationProof,
-    Header, PAYLOAD_BYTES, SecretKey, SetId, Shred, Shredder, Slot, Unhashed, VerifiedShred,
+    BadCode, BlockRef, ClusterId, CodedSet, CodingRule, Conflict, EquivocationProof, Header,
+    PAYLOAD_BYTES, SecretKey, SetId, Shred, Shredder, Slot, Unhashed, VerifiedShred,
 };
 use proptest::prelude::*;
 
 const CLUSTER: ClusterId = ClusterId([1; 32]);
-const PARENT: BlockRef = BlockRef { slot: Slot(3), id: BlockId([9; 32]) };
+const PARENT: BlockRef = BlockRef::made_up(Slot(3), 9);
 
 fn leader() -> SecretKey {
     SecretKey::from_seed([2; 32])
@@ -29,7 +29,7 @@ fn receive(set: &CodedSet, indices: &[u8]) -> Vec<VerifiedShred> {
     let unhashed = sent.iter().map(|shred| Unhashed::parse(shred.as_bytes()).unwrap());
     let mut parsed = Vec::new();
     Unhashed::hash_each(&Vec::from_iter(unhashed), |shred| parsed.push(shred));
-    let header = parsed[0].signed_header().verify(CLUSTER, &leader().public()).unwrap();
+    let header = parsed[0].signed_header().verify_from(CLUSTER, &leader().public()).unwrap();
     parsed.into_iter().map(|shred| header.admit(shred).unwrap()).collect()
 }
 
@@ -108,7 +108,10 @@ fn every_flipped_bit_is_rejected_and_changes_the_digest() {
         bytes[bit / 8] ^= 1 << (bit % 8);
         let Ok(altered) = Shred::parse(&bytes) else { continue };
         assert_ne!(altered.digest(), sent.digest(), "bit {bit}");
-        assert!(altered.signed_header().verify(CLUSTER, &leader().public()).is_err(), "bit {bit}");
+        assert!(
+            altered.signed_header().verify_from(CLUSTER, &leader().public()).is_err(),
+            "bit {bit}"
+        );
         // A known header repairs a spoiled signature, and vouches for nothing else.
         let admitted = sent.admit(altered);
         assert!(admitted.is_none_or(|shred| shred.as_bytes() == sent.as_bytes()), "bit {bit}");
@@ -118,8 +121,8 @@ fn every_flipped_bit_is_rejected_and_changes_the_digest() {
 #[test]
 fn a_signature_holds_only_for_its_leader_and_cluster() {
     let header = *shred(CodingRule::default(), b"block")[0].header();
-    assert!(header.verify(ClusterId([0; 32]), &leader().public()).is_err());
-    assert!(header.verify(CLUSTER, &SecretKey::from_seed([3; 32]).public()).is_err());
+    assert!(header.verify_from(ClusterId([0; 32]), &leader().public()).is_err());
+    assert!(header.verify_from(CLUSTER, &SecretKey::from_seed([3; 32]).public()).is_err());
 }
 
 #[test]

@@ -60,7 +60,15 @@ fn make_chain(len: usize, slots: u64) -> Vec<Block> {
         let shredder = Shredder::new(CLUSTER, key, CodingRule::default(), Slot(slot), parent);
         let sets = Vec::from_iter(shredder.sets(&bytes).map(|coded| coded.set()));
         let block = sets[sets.len() - 1].header().block().expect("the last set ends the block");
-        (BlockInfo { block, parent: parent.replace(block), len: len as u32 }, sets)
+        (
+            BlockInfo {
+                block,
+                parent: parent.replace(block),
+                len: len as u32,
+                signer: sets[0].header().signer,
+            },
+            sets,
+        )
     };
     (0..slots).map(block).collect()
 }

@@ -23,7 +23,8 @@
 //! let mut shredder = Shredder::new(cluster, leader, CodingRule::default(), Slot(7), None);
 //! let set = shredder.next_set(b"a block").set();
 //! let block = set.header().block().expect("a short set is the last");
-//! let claim = Write::Block(BlockInfo { block, parent: None, len: 7 }, vec![set.header().id()]);
+//! let signer = set.header().signer;
+//! let claim = Write::Block(BlockInfo { block, parent: None, len: 7, signer }, vec![set.header().id()]);
 //!
 //! let folder = tempfile::tempdir()?;
 //! let (mut store, _) = Store::open(folder.path(), cluster)?;

@@ -77,7 +77,7 @@ fn verify(arrivals: &[Arrival<VerifiedShred>], leader: &PublicKey, sum: &mut f64
     let mut admit = |shred: Shred| {
         let header = match headers.entry(shred.signed_header().id()) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(shred.signed_header().verify(CLUSTER, leader).ok()?),
+            Entry::Vacant(new) => new.insert(shred.signed_header().verify_from(CLUSTER, leader).ok()?),
         };
         header.admit(shred)
     };
@@ -110,7 +110,7 @@ fn write(
 ) -> Result<BlockRef> {
     let block = sets.last().and_then(|set| set.header().block()).context("a block has an end")?;
     let ids = sets.iter().map(|set| set.header().id()).collect();
-    let claim = Write::Block(BlockInfo { block, parent, len: len as u32 }, ids);
+    let claim = Write::Block(BlockInfo { block, parent, len: len as u32, signer: sets[0].header().signer }, ids);
     for write in sets.iter().map(|set| Write::Set(set.set())).chain([claim]) {
         store.apply(&[write]).into_iter().collect::<Result<(), _>>()?;
     }

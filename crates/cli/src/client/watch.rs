@@ -107,6 +107,7 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
             json!({
                 "parent": info.parent.map(in_full),
                 "length": info.len,
+            "signer": info.signer,
                 "repaired": repaired,
                 "later_wave": later_wave,
             })

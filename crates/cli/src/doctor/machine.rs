@@ -172,9 +172,9 @@ mod tests {
     #[test]
     fn a_route_fails_only_if_it_would_fragment_a_full_packet() {
         let (v4, v6) = ("192.0.2.1:1".parse().unwrap(), "[2001:db8::1]:1".parse().unwrap());
-        assert!(matches!(judge_mtu(1480, v4), Finding::Good(_)));
-        assert!(matches!(judge_mtu(1479, v4), Finding::Failure(..)));
-        assert!(matches!(judge_mtu(1500, v6), Finding::Good(_)));
-        assert!(matches!(judge_mtu(1480, v6), Finding::Failure(..)));
+        assert!(matches!(judge_mtu(1460, v4), Finding::Good(_)));
+        assert!(matches!(judge_mtu(1459, v4), Finding::Failure(..)));
+        assert!(matches!(judge_mtu(1480, v6), Finding::Good(_)));
+        assert!(matches!(judge_mtu(1479, v6), Finding::Failure(..)));
     }
 }

@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use kestrel_api::{Client, Code, Target};
-use kestrel_node::{BlockId, BlockRef, EpochSpec, Slot};
+use kestrel_node::{BlockRef, EpochSpec, Slot};
 use rustix::process::Signal;
 
 use crate::devnet::*;
@@ -14,7 +14,7 @@ const TOKEN: &str = r#"token_file = "api.token""#;
 /// The status code of each call that changes a node.
 async fn try_changes(target: &Target) -> [Code; 4] {
     let client = Client::connect(target).await.unwrap();
-    let block = BlockRef { slot: Slot(1), id: BlockId([1; 32]) };
+    let block = BlockRef::made_up(Slot(1), 1);
     let epoch =
         EpochSpec { first_slot: Slot(1000), last_slot: None, validators: vec![], leaders: vec![] };
     let outcomes = [

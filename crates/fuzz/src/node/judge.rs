@@ -96,7 +96,7 @@ impl Judge {
     /// own slots here.
     fn check_header(&mut self, header: &SignedHeader) {
         if leads(header.slot) && !self.genuine.contains_key(&header.id()) {
-            assert!(header.verify(ID, &leader(header.slot).public()).is_ok(), "I2: a forgery");
+            assert!(header.verify_from(ID, &leader(header.slot).public()).is_ok(), "I2: a forgery");
             assert!(self.led.contains(&header.slot), "L1: signed before it was recorded");
             let conflicts = self.genuine.values().any(|other| other.conflict(header).is_some());
             assert!(!conflicts, "L1: slot {} was signed twice", header.slot);

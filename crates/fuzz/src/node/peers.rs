@@ -222,6 +222,11 @@ impl Mutation {
             Self::Payload(at) => payloads[usize::from(at) % set.payloads().len()] ^= 1,
             Self::Signer => {}
         }
+        if let (Self::Slot(_) | Self::ParentSlot(_), Some((slot, _))) =
+            (&self, header.predecessor())
+        {
+            header.previous = BlockRef::made_up(slot, 0).id.into();
+        }
         // Keep only headers that survive encoding, because no other header could arrive from the
         // network.
         if Header::from_bytes(&header.to_bytes()) == Ok(header) {

@@ -355,7 +355,7 @@ mod tests {
 
     #[test]
     fn datagrams_of_one_length_for_one_peer_share_a_gso_batch_and_need_no_thread() {
-        let stats = exchange(3, 60, |nth| if nth == 7 { 100 } else { 1452 });
+        let stats = exchange(3, 60, |nth| if nth == 7 { 100 } else { MAX_DATAGRAM_BYTES });
         assert_eq!(stats.packets_sent_with_gso, if stats.gso { 3 * 59 } else { 0 });
         assert_eq!((stats.packets_sent, stats.send_threads), (180, 0));
     }

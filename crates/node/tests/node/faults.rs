@@ -70,7 +70,7 @@ fn datagrams_of_any_length_are_counted_and_do_no_harm() {
     let rig = Rig::new(1);
     let node = rig.start(0);
     let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let lengths = [0, 1, 17, 1452, 1453, 9000];
+    let lengths = [0, 1, 17, 1432, 1433, 9000];
     for len in lengths {
         stranger.send_to(&vec![WIRE_VERSION; len], node.address()).unwrap();
     }

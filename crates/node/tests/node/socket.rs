@@ -19,11 +19,11 @@ fn receive(socket: &Socket, count: usize) -> Vec<Vec<u8>> {
 fn a_parcel_arrives_as_its_datagrams_with_or_without_gro() {
     let sender = bind("127.0.0.1:0", 1 << 20, true);
     let count = if sender.has_gso() { GsoBatch::MAX_DATAGRAMS } else { 1 };
-    let datagrams = Vec::from_iter((0..count).map(|i| vec![i as u8; 1452]));
+    let datagrams = Vec::from_iter((0..count).map(|i| vec![i as u8; 1432]));
     for offloads in [false, true] {
         let receiver = bind("127.0.0.1:0", 1 << 20, offloads);
         let (to, bytes) = (receiver.address(), &datagrams.concat());
-        assert_eq!(sender.send(&[GsoBatch { to, bytes, datagram_len: 1452 }]).unwrap(), 1);
+        assert_eq!(sender.send(&[GsoBatch { to, bytes, datagram_len: 1432 }]).unwrap(), 1);
         assert_eq!(receive(&receiver, count), datagrams);
     }
 }

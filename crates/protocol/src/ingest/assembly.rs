@@ -211,7 +211,9 @@ impl SlotState {
     /// The set that `set` follows in its block, if it is known and may be followed by it.
     fn before(&self, set: &SetState) -> Option<&SetState> {
         let earlier = self.get(set.header.number.checked_sub(1)?, set.header.previous)?;
-        let sound = !earlier.header.last && earlier.header.parent_slot == set.header.parent_slot;
+        let sound = !earlier.header.last
+            && earlier.header.parent_slot == set.header.parent_slot
+            && earlier.header.signer == set.header.signer;
         sound.then_some(earlier)
     }
 
@@ -226,7 +228,8 @@ impl SlotState {
         let first = chain.last().filter(|set| set.header.number == 0)?;
         assert_eq!(chain.len(), usize::from(last.header.number) + 1, "I5: a set is missing");
         let len = chain.iter().map(|set| set.header.len).sum();
-        let info = BlockInfo { block: last.header.block()?, parent: first.header.parent(), len };
+        let (parent, signer) = (first.header.parent(), first.header.signer);
+        let info = BlockInfo { block: last.header.block()?, parent, len, signer };
         Some((info, chain.iter().rev().map(|set| set.header.id()).collect()))
     }
 }

@@ -23,7 +23,7 @@ pub trait Compute: Send + Sync {
         cluster: ClusterId,
         leader: &PublicKey,
     ) -> Result<VerifiedHeader, BadSignature> {
-        header.verify(cluster, leader)
+        header.verify_from(cluster, leader)
     }
 
     /// Rebuilds a set. The result depends on the header only, not on which shreds are given.

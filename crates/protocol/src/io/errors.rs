@@ -44,7 +44,7 @@ pub enum PublishError {
         "slot {slot} may have been signed already; the lowest that is safe to sign is {lowest}"
     )]
     BelowSigningFloor { slot: Slot, lowest: Slot },
-    #[error("the parent must be of an earlier slot, and not below the root")]
+    #[error("the parent must be of an earlier slot, the one in its id, and not below the root")]
     BadParent,
     #[error("the block is larger than the cluster's limit of {0} bytes")]
     TooLarge(usize),

@@ -15,7 +15,7 @@ use crate::wire::packet::{Body, Route};
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The most headers in the answer to one request: enough for the largest block.
-pub(crate) const HEADERS_PER_ANSWER: usize = 16 * HEADERS_PER_MESSAGE;
+pub(crate) const HEADERS_PER_ANSWER: usize = 24 * HEADERS_PER_MESSAGE;
 
 /// A question for the store.
 #[derive(Debug)]

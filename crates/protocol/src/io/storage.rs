@@ -1,7 +1,9 @@
 //! The contract between the protocol and the store that keeps its blocks.
 //! `tests/protocol/store_contract.rs` checks every implementation against it.
 
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
+};
 
 use crate::cluster::epoch::{EpochDigest, EpochSpec};
 use crate::cluster::handover::Handover;
@@ -16,6 +18,8 @@ pub struct BlockInfo {
     pub parent: Option<BlockRef>,
     /// Its length in bytes.
     pub len: u32,
+    /// Who signed all its sets.
+    pub signer: PublicKey,
 }
 
 /// One change to the store. Every write except `Set` and `Discard` must be durable before it is

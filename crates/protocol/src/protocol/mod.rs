@@ -218,7 +218,9 @@ impl Protocol {
             Err(PublishError::NotLeader { slot, leader })
         } else if !self.readiness.may_lead() {
             Err(PublishError::NotReady)
-        } else if !(root_slot..Some(slot)).contains(&parent_slot) {
+        } else if !(root_slot..Some(slot)).contains(&parent_slot)
+            || !parent.is_none_or(BlockRef::is_consistent)
+        {
             Err(PublishError::BadParent)
         } else if self.led.contains(slot) {
             Err(PublishError::AlreadySigned(slot))

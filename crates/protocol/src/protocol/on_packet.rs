@@ -310,11 +310,15 @@ impl Protocol {
         }
         let is_filling = self.backfill.lacking().is_some_and(|block| block.slot == slot);
         let budget = if is_filling { &mut self.backfill.signatures } else { &mut self.signatures };
-        let verified = match self.repair.named_by_consensus(&header) {
-            // Nobody has told this node who led the slot, so the id stands in for the signature (S4).
-            Some(verified) if !self.env.cluster.knows_leader(slot) => verified,
-            _ => budget.verify_header(&self.env, &mut self.out, from, &header)?,
-        };
+        let (env, out) = (&self.env, &mut self.out);
+        let verified =
+            if !env.cluster.knows_leader(slot) && self.repair.is_named_by_consensus(&header) {
+                // Nobody has told this node who led the slot, so the id vouches for the signer (S4).
+                let verify = || env.compute.verify(&header, env.cluster.id(), &header.signer);
+                budget.check(env, out, from, verify)?
+            } else {
+                budget.verify_header(env, out, from, &header)?
+            };
         if !route.is_repair() {
             self.note_block_begun(slot, false);
         }

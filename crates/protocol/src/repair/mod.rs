@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_shred::{BlockId, BlockRef, Header, SetId, SignedHeader, VerifiedHeader};
+use kestrel_shred::{BlockId, BlockRef, Header, SetId, SignedHeader};
 
 use crate::chain::forks::{Forks, Trace};
 use crate::cluster::epoch::ValidatorIndex;
@@ -121,9 +121,9 @@ impl Repair {
         !self.exempt.is_empty()
     }
 
-    /// Accepts `header` by its hash, if that follows from an id that consensus gave.
-    pub(crate) fn named_by_consensus(&self, header: &SignedHeader) -> Option<VerifiedHeader> {
-        header.verify_by_id(*self.exempt.get(&header.id())?)
+    /// Whether the id of `header` follows from an id that consensus gave.
+    pub(crate) fn is_named_by_consensus(&self, header: &SignedHeader) -> bool {
+        self.exempt.contains(&header.id())
     }
 
     /// Schedules a round for the near future, because something has changed.

@@ -12,7 +12,7 @@ use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The most headers in one [`Message::Headers`].
-pub(crate) const HEADERS_PER_MESSAGE: usize = 16;
+pub(crate) const HEADERS_PER_MESSAGE: usize = 11;
 
 /// The most slots in one [`Request::Status`].
 pub(crate) const PROOF_SLOTS_PER_MESSAGE: usize = 128;

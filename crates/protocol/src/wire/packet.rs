@@ -6,14 +6,14 @@ use kestrel_shred::{BareShred, PublicKey, Shred, Slot, Unhashed, UnhashedBare};
 
 use crate::wire::relay_map::RelayMapId;
 
-/// No datagram is longer, so none is fragmented on a 1,500-byte path, over IPv4 or IPv6.
-pub const MAX_DATAGRAM_BYTES: usize = 1452;
+/// No datagram is longer, so none is fragmented by an MTU of 1,460 over IPv4, or 1,480 over IPv6.
+pub const MAX_DATAGRAM_BYTES: usize = 1432;
 
 /// The length of the envelope: version, kind, sender and tag.
 pub const ENVELOPE_BYTES: usize = 18;
 
 /// The version of the wire format, and the first byte of every datagram.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 const _: () = assert!(ENVELOPE_BYTES + Shred::MAX_BYTES <= MAX_DATAGRAM_BYTES);
 

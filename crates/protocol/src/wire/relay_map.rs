@@ -192,7 +192,7 @@ pub struct RelayMapPart {
 }
 
 impl RelayMapPart {
-    const MAX_DEFLATED_BYTES: usize = 1350;
+    const MAX_DEFLATED_BYTES: usize = 1330;
 
     /// Checks that `leader` signed the part for `cluster`.
     pub fn verify(&self, cluster: ClusterId, leader: &PublicKey) -> Result<(), BadSignature> {

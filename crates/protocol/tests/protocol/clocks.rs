@@ -7,7 +7,7 @@ use kestrel_protocol::{
     Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotReady, Probe, PublishError,
     Request, Route, Time, ValidatorFile, WallOffset,
 };
-use kestrel_shred::{BlockId, BlockRef, Slot};
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::net::{Disk, Net, bytes, file, key, ms};
 use crate::traffic::shred_in;
@@ -410,7 +410,7 @@ fn a_node_whose_slow_clock_makes_it_refuse_a_root_is_not_ready_until_it_has_caug
     (0..4).for_each(|node| net.set_clock(node, -20_000));
     net.run(5000);
     assert!(net.is_ready(1), "its peers have the same clock, and are not ahead of it");
-    let root = BlockRef { slot: Slot(net.next_slot() - 2), id: BlockId([1; 32]) };
+    let root = BlockRef::made_up(Slot(net.next_slot() - 2), 1);
     net.with(1, |protocol, now| protocol.set_root(now, root).unwrap_err());
     net.run(10_000);
     assert!(!net.is_ready(1));

@@ -1,5 +1,5 @@
 use kestrel_protocol::{Body, Event, RelayMapId, Route, ValidatorFile};
-use kestrel_shred::{BlockId, BlockRef, CodedSet, Shredder, Slot};
+use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
 
 use crate::net::{Disk, Net, Node, bytes, file, id_of, key};
 use crate::traffic::wave_shred;
@@ -221,7 +221,7 @@ fn two_versions_that_complete_after_their_slot_is_live_are_proved() {
 fn two_orphans_that_a_stalled_disk_confirms_long_after_their_slot_are_proved() {
     let mut net = Net::of(21);
     net.nodes.iter_mut().for_each(|node| node.stalled = Some(Vec::new()));
-    let imaginary = BlockRef { slot: Slot(0), id: BlockId([1; 32]) };
+    let imaginary = BlockRef::made_up(Slot(0), 1);
     let versions = split_between_nodes(&mut net, Some(imaginary), 1, 0);
     net.run(20_000);
     (1..21).for_each(|node| net.unstall(node));

@@ -9,14 +9,14 @@ use kestrel_protocol::{
     Report, Request, Route, Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape,
     WaveTrees, default_map, pair_key,
 };
-use kestrel_shred::{BareShred, BlockId, BlockRef, CodedSet, EquivocationProof, Shredder, Slot};
+use kestrel_shred::{BareShred, BlockRef, CodedSet, EquivocationProof, Shredder, Slot};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
 use crate::net::{file, key};
 
 const SLOT: Slot = Slot(5);
-const PARENT: BlockRef = BlockRef { slot: Slot(3), id: BlockId([9; 32]) };
+const PARENT: BlockRef = BlockRef::made_up(Slot(3), 9);
 const NONCE: Nonce = Nonce(0x0102_0304_0506_0708);
 const MEMBERS: usize = 40;
 

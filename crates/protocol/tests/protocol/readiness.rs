@@ -125,7 +125,7 @@ fn a_node_is_behind_when_an_overdue_root_is_lacking_though_consensus_keeps_namin
     let mut net = Net::of(5);
     net.publish(0, None, b"first");
     for slot in 1..11 {
-        net.set_root(1, BlockRef { slot: Slot(slot), id: BlockId([1; 32]) });
+        net.set_root(1, BlockRef::made_up(Slot(slot), 1));
         net.run(400);
     }
     assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
@@ -220,7 +220,7 @@ fn liars_with_under_a_third_of_the_stake_cannot_make_a_node_ready_too_soon() {
 #[test]
 fn liars_with_under_a_third_of_the_stake_cannot_hold_back_a_node_or_a_whole_cluster() {
     let (mut net, _) = net_with_many_quick_liars();
-    lie(&mut net, 3..13, Some(BlockRef { slot: Slot(19), id: BlockId([1; 32]) }));
+    lie(&mut net, 3..13, Some(BlockRef::made_up(Slot(19), 1)));
     restart(&mut net, 1..2);
     net.run(500);
     assert_eq!(readiness(&net, 1), Ok(()));

@@ -58,8 +58,8 @@ fn by_tree(set: &CodedSet, index: u8) -> Body {
 
 /// `chain` is latest first.
 fn headers(nonce: Nonce, chain: &[Header], from: SetId) -> Vec<Body> {
-    let rest = Vec::from_iter(chain.iter().skip_while(|it| it.id() != from).take(256).copied());
-    rest.chunks(16).map(|part| Message::Headers(nonce, part.into()).encode()).collect()
+    let rest = Vec::from_iter(chain.iter().skip_while(|it| it.id() != from).take(264).copied());
+    rest.chunks(11).map(|part| Message::Headers(nonce, part.into()).encode()).collect()
 }
 
 /// The headers, latest first, of a full block in each of `slots`. Nobody has signed them.
@@ -75,7 +75,10 @@ fn imaginary_chain(net: &Net, slots: std::ops::Range<u64>, seed: u8) -> Vec<Head
             shape: rule.shape(len),
             len: len as u32,
             last: number == 59,
-            previous: chain.last().map(Header::id).unwrap_or_default(),
+            previous: chain
+                .last()
+                .map_or(BlockRef::made_up(Slot(slot - 1), 0).id.into(), Header::id),
+            signer: net.cluster.key(net.cluster.leader(Slot(slot))).to_owned(),
             merkle_root: [seed; 32],
         });
     }
@@ -206,7 +209,7 @@ fn one_quick_liar_cannot_keep_a_node_from_being_ready() {
         let puppet = Puppet::new(&mut net, 3);
         net.distance = |from, to| 20 + 100 * u64::from(from == 2 || to == 2);
         net.restart(VICTIM, net.nodes[VICTIM].disk.clone());
-        let tip = Some(BlockRef { slot: Slot(claimed), id: BlockId([1; 32]) });
+        let tip = Some(BlockRef::made_up(Slot(claimed), 1));
         puppet.run(&mut net, 8000, |nonce, _| vec![Message::Tip(nonce, tip, true).encode()]);
         assert!(net.nodes[VICTIM].saw(&Event::Ready));
     }

@@ -186,7 +186,10 @@ impl Block {
         let mut shredder = Shredder::new(CLUSTER, key(1), rule, Slot(slot), parent);
         let sets = [&vec![0; rule.set_bytes()], end].map(|data| shredder.next_set(data).set());
         let (block, len) = (sets[1].header().block().unwrap(), rule.set_bytes() + end.len());
-        Self { info: BlockInfo { block, parent, len: len as u32 }, sets }
+        Self {
+            info: BlockInfo { block, parent, len: len as u32, signer: sets[0].header().signer },
+            sets,
+        }
     }
 
     fn id(&self) -> BlockRef {

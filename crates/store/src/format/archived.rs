@@ -5,14 +5,14 @@
 use std::path::PathBuf;
 
 use bytes::{BufMut, Bytes};
-use kestrel_shred::{BlockRef, ClusterId, CodedSet, Header, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{BlockRef, ClusterId, CodedSet, Header, Set, SignedHeader, Slot};
 
 use crate::error::{At, Error, Result};
 use crate::format::folder::{BUCKET_SLOTS, Folder};
 use crate::io::files::Files;
 use crate::io::page::{self, PAGE, Pages};
 
-const MAGIC: &[u8; 8] = b"kestrel1";
+const MAGIC: &[u8; 8] = b"kestrel3";
 
 /// The record has a directory to itself, so that replacing it never shares a scratch file with the
 /// store's writer.
@@ -39,25 +39,28 @@ pub fn encode(sets: &[Set]) -> Bytes {
 /// The sets in an object, if they are exactly those of `block`.
 ///
 /// The block's id commits to every header, and each header to its set's data, so the archive is not
-/// trusted for either. The id leaves out the signatures, which only the checksum covers.
-pub fn decode(block: BlockRef, object: &Bytes) -> Option<Vec<Set>> {
+/// trusted for either. The id leaves out the signatures, so each is checked against its signer.
+pub fn decode(cluster: ClusterId, block: BlockRef, object: &Bytes) -> Option<Vec<Set>> {
     let (body, checksum) = object.split_last_chunk()?;
     (page::checksum(body) == u32::from_le_bytes(*checksum)).then_some(())?;
     let mut rest = body.strip_prefix(MAGIC)?;
     let mut sets = Vec::new();
-    let mut previous: Option<SetId> = None;
+    let mut previous: Option<SignedHeader> = None;
     while !rest.is_empty() {
         let (header, after_header) = rest.split_first_chunk()?;
         let (signature, after_signature) = after_header.split_first_chunk()?;
         let header = SignedHeader::new(Header::from_bytes(header).ok()?, *signature);
         let (data, after_data) = after_signature.split_at_checked(header.len as usize)?;
-        let follows = previous.is_none_or(|id| id == header.previous);
+        let follows =
+            previous.is_none_or(|it| it.id() == header.previous && it.signer == header.signer);
         (follows && usize::from(header.number) == sets.len()).then_some(())?;
         sets.push(Set::from_storage_unchecked(header, object.slice_ref(data)).ok()?);
-        (previous, rest) = (Some(header.id()), after_data);
+        (previous, rest) = (Some(header), after_data);
     }
     (sets.last()?.header().block() == Some(block)).then_some(())?;
-    sets.iter().all(|set| CodedSet::encode(set).is_ok()).then_some(sets)
+    let is_sound =
+        |set: &Set| set.header().verify(cluster).is_ok() && CodedSet::encode(set).is_ok();
+    sets.iter().all(is_sound).then_some(sets)
 }
 
 fn record_path(folder: &Folder) -> PathBuf {

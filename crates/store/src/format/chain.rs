@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use bytes::{Buf, BufMut};
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockId, BlockRef, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey};
 
 use crate::error::{At, Result};
 use crate::format::folder::{CHAIN, EARLIER_CHAIN, Folder};
@@ -23,11 +23,11 @@ use crate::io::page::{self, PAGE, Pages};
 /// state.
 pub const PAGE_BLOCKS: usize = 32;
 
-/// The encoded size of a block's name, its parent's name and its length.
-pub const BLOCK_BYTES: usize = 40 + 40 + 4;
+/// The encoded size of a block's id, its parent's id, its length and its signer.
+pub const BLOCK_BYTES: usize = 32 + 32 + 4 + 32;
 
-/// Stands for `None` where a slot is written.
-const NO_SLOT: u64 = u64::MAX;
+/// Stands for genesis where a parent is written. No block has this id, because none has its slot.
+const GENESIS: BlockId = BlockId([u8::MAX; 32]);
 
 /// The chain as of one root. It stays valid when the root moves on.
 #[derive(Clone, Debug, Default)]
@@ -119,35 +119,27 @@ pub fn read_page(folder: &Folder, number: i64) -> Result<Option<Vec<BlockInfo>>>
     Ok(blocks.filter(|blocks| blocks.len() == PAGE_BLOCKS))
 }
 
-fn put_slot(bytes: &mut Vec<u8>, slot: Option<Slot>) {
-    bytes.put_u64_le(slot.map_or(NO_SLOT, |slot| slot.0));
-}
-
-fn optional_slot(number: u64) -> Option<Slot> {
-    (number != NO_SLOT).then_some(Slot(number))
-}
-
 pub fn encode(blocks: &[BlockInfo]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(blocks.len() * BLOCK_BYTES);
     for info in blocks {
-        for block in [Some(info.block), info.parent] {
-            put_slot(&mut bytes, block.map(|block| block.slot));
-            bytes.put_slice(&block.map(|block| block.id).unwrap_or_default().0);
-        }
+        bytes.put_slice(&info.block.id.0);
+        bytes.put_slice(&info.parent.map_or(GENESIS, |parent| parent.id).0);
         bytes.put_u32_le(info.len);
+        bytes.put_slice(&info.signer.0);
     }
     bytes
 }
 
 pub fn decode(bytes: &[u8]) -> Vec<BlockInfo> {
-    let blocks = bytes.as_chunks::<BLOCK_BYTES>().0.iter().filter_map(|bytes| {
+    let blocks = bytes.as_chunks::<BLOCK_BYTES>().0.iter().map(|bytes| {
         let mut bytes = bytes.as_slice();
-        let [block, parent] = [(); 2].map(|()| {
-            let (slot, mut id) = (optional_slot(bytes.get_u64_le()), BlockId::default());
-            bytes.copy_to_slice(&mut id.0);
-            slot.map(|slot| BlockRef { slot, id })
-        });
-        Some(BlockInfo { block: block?, parent, len: bytes.get_u32_le() })
+        let (mut block, mut parent, mut signer) = (GENESIS, GENESIS, PublicKey::default());
+        bytes.copy_to_slice(&mut block.0);
+        bytes.copy_to_slice(&mut parent.0);
+        let len = bytes.get_u32_le();
+        bytes.copy_to_slice(&mut signer.0);
+        let parent = (parent != GENESIS).then(|| parent.into());
+        BlockInfo { block: block.into(), parent, len, signer }
     });
     blocks.collect()
 }

@@ -133,13 +133,15 @@ impl Manifest {
         let mut entry = self.sets.get(&block.id.into())?;
         (entry.header.block() == Some(block)).then_some(())?;
         let mut entries = vec![entry];
+        let signer = entry.header.signer;
         while entry.header.number > 0 {
-            entry = self.sets.get(&entry.header.previous)?;
+            entry =
+                self.sets.get(&entry.header.previous).filter(|it| it.header.signer == signer)?;
             entries.push(entry);
         }
         entries.reverse();
         let len = entries.iter().map(|entry| entry.header.len).sum();
-        Some((BlockInfo { block, parent: entry.header.parent(), len }, entries))
+        Some((BlockInfo { block, parent: entry.header.parent(), len, signer }, entries))
     }
 
     /// Every block and its sets.

@@ -18,8 +18,8 @@ use crate::io::archive::Archive;
 const CACHED_BLOCKS: usize = 4;
 const CACHE_LIFETIME: Duration = Duration::from_secs(5);
 
-/// An object is its block's bytes, and 153 more for each of at most 65,536 sets.
-const MAX_OVERHEAD_BYTES: u64 = 10 << 20;
+/// An object is its block's bytes, and 185 more for each of at most 65,536 sets.
+const MAX_OVERHEAD_BYTES: u64 = 12 << 20;
 
 #[derive(Debug)]
 struct Cached {

@@ -1,5 +1,5 @@
 //! Reading blocks that have moved to the archive. Each is fetched whole, and is checked against its
-//! id and its signed Merkle roots before any of it is returned.
+//! id, its signatures and its Merkle roots before any of it is returned.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -27,13 +27,13 @@ impl Index {
     /// Reads a rooted block of at most `info.len` bytes from the archive. If it is absent or
     /// damaged there, it is reported, so that it is fetched from peers.
     pub fn read_archived(&self, info: BlockInfo) -> Result<Arc<[Set]>> {
-        let block = info.block;
+        let (cluster, block) = (self.folder.cluster, info.block);
         let link = self.archive.get().ok_or(Error::Archived(block))?;
         if let Some(sets) = link.cached(self.folder.disk.now(), block) {
             return Ok(sets);
         }
-        let object = link.get(&archived::object_name(self.folder.cluster, block), info)?;
-        let Some(sets) = object.and_then(|object| archived::decode(block, &object)) else {
+        let object = link.get(&archived::object_name(cluster, block), info)?;
+        let Some(sets) = object.and_then(|object| archived::decode(cluster, block, &object)) else {
             link.damaged.fetch_add(1, Ordering::Relaxed);
             return Err(self.report(block));
         };

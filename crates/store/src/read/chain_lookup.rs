@@ -3,7 +3,7 @@
 use std::ops::{Bound, RangeBounds};
 
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::chain::{Chain, PAGE_BLOCKS, encode_page, page_place, read_page};
@@ -107,14 +107,17 @@ fn rebuild_page(index: &Index, number: i64, mut child: BlockInfo) -> Result<Vec<
     Ok(blocks)
 }
 
-/// A rooted block's parent and length, from its own headers.
+/// A rooted block's parent, length and signer, from its own headers.
 fn describe(index: &Index, block: BlockRef) -> Result<BlockInfo> {
     match index.manifest(block.slot)?.block(block) {
         Some((info, _)) => Ok(info),
         None if index.is_archived(block.slot) => {
-            let sets = index.read_archived(BlockInfo { block, parent: None, len: u32::MAX })?;
+            let unknown =
+                BlockInfo { block, parent: None, len: u32::MAX, signer: PublicKey::default() };
+            let sets = index.read_archived(unknown)?;
             let len = sets.iter().map(|set| set.header().len).sum();
-            Ok(BlockInfo { block, parent: sets[0].header().parent(), len })
+            let first = sets[0].header();
+            Ok(BlockInfo { block, parent: first.parent(), len, signer: first.signer })
         }
         None => Err(index.report(block)),
     }

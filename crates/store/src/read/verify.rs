@@ -48,14 +48,15 @@ pub struct VerifyReport {
     pub flaws: Vec<Flaw>,
 }
 
-/// Gives a slot's leader, or `None` if its signatures are not to be checked.
+/// Gives a slot's leader, or `None` if that is not known.
 type Leaders<'a> = &'a dyn Fn(Slot) -> Option<PublicKey>;
 
 impl Reader {
     /// Reads every block, codes each set again to check it against its Merkle root, follows the
     /// rooted chain from its start, and checks the proofs and the validator sets.
     ///
-    /// Signatures are checked for the slots whose leader `leaders` knows.
+    /// Every signature is checked against its header's signer, and that signer against the slot's
+    /// leader where `leaders` knows it.
     pub fn verify(&self, leaders: Leaders<'_>) -> VerifyReport {
         let mut report = VerifyReport::default();
         let chain = self.verify_chain(leaders, &mut report);
@@ -94,7 +95,8 @@ impl Reader {
             }
             for set in sets {
                 let header = set.header();
-                if leader.is_some_and(|key| header.verify(self.cluster(), &key).is_err()) {
+                let is_leader = leader.is_none_or(|key| key == info.signer);
+                if !is_leader || header.verify_from(self.cluster(), &info.signer).is_err() {
                     return Err(Flaw::WrongSigner(block, header.number));
                 }
                 CodedSet::encode(&set).map_err(|_| Flaw::WrongData(block, header.number))?;
@@ -114,7 +116,7 @@ impl Reader {
     fn verify_proofs(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {
         for slot in self.proof_slots()? {
             let is_valid = self.read_proof(slot).is_some_and(|proof| {
-                leaders(slot).is_none_or(|key| proof.verify(self.cluster(), &key).is_ok())
+                proof.verify(self.cluster(), &leaders(slot).unwrap_or(proof.signer())).is_ok()
             });
             report.proofs += 1;
             report.flaws.extend((!is_valid).then_some(Flaw::BadProof(slot)));

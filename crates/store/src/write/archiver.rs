@@ -210,17 +210,17 @@ impl Archiver {
 
     /// Returns `Ok` only after the archive has given back the whole block, and it has been verified.
     fn archive(&self, info: BlockInfo) -> Result<()> {
-        let block = info.block;
-        let name = archived::object_name(self.reader.cluster(), block);
+        let (cluster, block) = (self.reader.cluster(), info.block);
+        let name = archived::object_name(cluster, block);
         let stored = self.link.get(&name, info)?;
-        if stored.is_some_and(|object| archived::decode(block, &object).is_some()) {
+        if stored.is_some_and(|object| archived::decode(cluster, block, &object).is_some()) {
             return Ok(());
         }
         // A leftover whose local copy is unreadable is damaged, since the archive lacks it too.
         let sets = self.reader.block_sets(block).and_then(Iterator::collect::<Result<Vec<Set>>>);
         let object = archived::encode(&sets.map_err(|_| self.index().report(block))?);
         // Another node may store a good copy at any moment, so a bad one must never be written.
-        archived::decode(block, &object).ok_or_else(|| self.index().report(block))?;
+        archived::decode(cluster, block, &object).ok_or_else(|| self.index().report(block))?;
         self.link.archive.put(&name, object.clone()).map_err(|cause| self.link.failed(cause))?;
         self.uploads.fetch_add(1, Ordering::Relaxed);
         if self.link.get(&name, info)? != Some(object) {

@@ -33,7 +33,16 @@ impl Block {
         let shredder = Shredder::new(CLUSTER, leader(), CodingRule::default(), Slot(slot), parent);
         let sets = Vec::from_iter(shredder.sets(&bytes).map(|coded| coded.set()));
         let block = sets.last().unwrap().header().block().unwrap();
-        Self { info: BlockInfo { block, parent, len: bytes.len() as u32 }, bytes, sets }
+        Self {
+            info: BlockInfo {
+                block,
+                parent,
+                len: bytes.len() as u32,
+                signer: sets[0].header().signer,
+            },
+            bytes,
+            sets,
+        }
     }
 
     pub fn set_writes(&self) -> Vec<Write> {
