@@ -86,6 +86,15 @@ impl SlotWriter {
         })
     }
 
+    /// Makes a set that the slot's manifest lists loose as well, as if it had been written again.
+    /// Then neither the archiver nor a prune removes it before its block has claimed it.
+    pub fn retain(&self, slot: Slot, id: SetId) {
+        let mut open = self.slot(slot);
+        if let Some(&entry) = open.manifest.sets.get(&id) {
+            open.loose.entry(id).or_insert(SetLocation::Written(entry));
+        }
+    }
+
     fn write_waiting(&mut self) -> Result<()> {
         while let Some(slot) = self.waiting.first().map(|set| set.header().slot) {
             let entries = self.stage(slot);

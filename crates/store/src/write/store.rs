@@ -178,11 +178,12 @@ impl Store {
 
     fn put(&mut self, set: &Set) -> Result<()> {
         let (slot, id) = (set.header().slot, set.header().id());
+        self.open_slot(slot)?;
         // An intact copy is never replaced, because a crash could tear the new one.
         if let Found::Intact(_) = self.index.find(slot, id)? {
+            self.slots.retain(slot, id);
             return Ok(());
         }
-        self.open_slot(slot)?;
         self.slots.put(set)?;
         self.index.recent_sets.lock().keep(self.index.folder.disk.now(), set);
         Ok(())
