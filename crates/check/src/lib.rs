@@ -18,6 +18,7 @@ mod integrity;
 mod overload;
 mod pairs;
 pub mod report;
+pub mod sweep;
 #[cfg(test)]
 mod tests;
 mod timeliness;
@@ -31,7 +32,7 @@ use kestrel_scenario::time;
 use crate::durability::CatchUp;
 use crate::findings::Findings;
 use crate::history::Run;
-use crate::pairs::{Measured, percentiles};
+use crate::pairs::percentiles;
 use crate::report::{Concern, Report, Verdict};
 
 /// Judges a run.
@@ -68,10 +69,11 @@ pub fn check(record: &Record) -> Report {
         after_last_shred_ms: percentiles(pairs().map(|pair| pair.after_last_shred)),
         connected_ms: percentiles(pairs().map(|pair| pair.connected)),
         direct_ms: percentiles(pairs().map(|pair| Some(pair.direct))),
+        floor_ms: percentiles(pairs().map(|pair| Some(pair.floor))),
         two_thirds_stake_ms: percentiles(blocks.iter().map(|block| block.two_thirds_stake(&run))),
         worst_block_on_time: per_block.iter().map(|b| b.on_time).reduce(f64::min).unwrap_or(0.0),
-        worst_block_within_1s_of_last_byte: (blocks.iter())
-            .map(Measured::share_within_1s_of_last_byte)
+        worst_block_within_1s_of_last_byte: (per_block.iter())
+            .map(|block| block.within_1s_of_last_byte)
             .reduce(f64::min)
             .unwrap_or(0.0),
         worst_node_on_time: pairs::worst_node_on_time(&run, &blocks),

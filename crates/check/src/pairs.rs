@@ -3,7 +3,7 @@
 
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, ScriptedSlot};
+use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, Script, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 
 use crate::history::{History, Run};
@@ -36,6 +36,8 @@ pub(crate) struct Pair {
     /// From the last byte until the node reported the block connected.
     pub connected: Option<Micros>,
     pub direct: Micros,
+    /// The least that `after_last_byte` can be, given the distance and the leader's link.
+    pub floor: Micros,
     pub repaired: bool,
     pub later_wave: bool,
     pub reported_missing: bool,
@@ -72,10 +74,12 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
         let has_lost = root.is_some_and(|it| it.slot > slot.slot) && !script.on_chain(slot.block());
         *node != slot.leader && !has_lost && history.untouched(Span::new(span.from, deadline))
     });
+    let backlog = least_backlog(script, slot);
     let pairs: Vec<_> = live
         .map(|(node, history)| {
             let done = history.completion(slot.block());
             let connected_at = history.connected_at(slot.block());
+            let direct = script.world.one_way(slot.leader, node);
             Pair {
                 node,
                 after_last_byte: done.map(|done| done.at - script.last_byte_at(slot)),
@@ -83,7 +87,8 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
                     .zip(last_shred)
                     .map(|(done, sent)| done.at - history.timed_from(slot.slot, sent)),
                 connected: connected_at.map(|at| at - script.last_byte_at(slot)),
-                direct: script.world.one_way(slot.leader, node),
+                direct,
+                floor: direct + backlog,
                 repaired: done.is_some_and(|done| done.repaired),
                 later_wave: done.is_some_and(|done| done.later_wave),
                 reported_missing: history.in_slot(slot.slot).missing.is_some_and(|at| {
@@ -99,6 +104,14 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
     let within_bounds = is_within_bounds(run, until(ON_TIME))
         && were_relays_open(run, slot, until(LATEST_OPENING).until);
     (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs })
+}
+
+/// How long after the last byte the leader's link needs to send one bare copy of the block. That is
+/// all of the block's time on the link if it is handed over whole, and usually none if it is streamed.
+fn least_backlog(script: &Script, slot: &ScriptedSlot) -> Micros {
+    let link_mbit = script.world.nodes[slot.leader].link_mbit as usize;
+    let on_link = (8 * slot.len).checked_div(link_mbit).unwrap_or(0) as Micros;
+    (script.publish_at(slot) + on_link - script.last_byte_at(slot)).max(0)
 }
 
 /// Whether the leader's block should be measured. A leader is excused only if a fault set it back
@@ -162,7 +175,7 @@ fn is_within_bounds(run: &Run, span: Span) -> bool {
     let epochs = run.script.epochs.iter().map(|epoch| run.script.span_of(epoch.first_slot).from);
     let beginnings = run.script.faults.iter().map(|fault| fault.reach().from).chain(epochs);
     let mut instants = beginnings.filter(|&at| span.contains(at)).chain([span.from]);
-    run.script.worst_loss(span) <= MOST_LOSS
+    run.script.worst_loss(span) <= MOST_LOSS + 1e-9
         && instants.all(|at| faulty_share(at) <= MOST_FAULTY + 1e-9)
 }
 
@@ -172,7 +185,7 @@ impl Measured<'_> {
     }
 
     /// The share of the pairs that completed within 1 s of the last byte, without repair.
-    pub fn share_within_1s_of_last_byte(&self) -> f64 {
+    fn share_within_1s_of_last_byte(&self) -> f64 {
         let prompt = self.pairs.iter().filter(|pair| pair.within_1s_of_last_byte());
         prompt.count() as f64 / self.pairs.len() as f64
     }
@@ -182,6 +195,7 @@ impl Measured<'_> {
         let (shreds_per_set, zone_sizes) = wave.unzip();
         let data_shreds = run.script.settings.coding.full().data();
         let pairs = self.pairs.len();
+        let waits = percentiles(self.pairs.iter().map(|pair| pair.after_last_byte));
         BlockReport {
             slot: self.slot.slot,
             leader: self.slot.leader,
@@ -189,11 +203,13 @@ impl Measured<'_> {
             pairs,
             within_bounds: self.within_bounds,
             on_time: (pairs - self.late_pairs().count()) as f64 / pairs as f64,
+            within_1s_of_last_byte: self.share_within_1s_of_last_byte(),
             shreds_per_set,
             rate: shreds_per_set.map(|shreds| shreds as f64 / data_shreds as f64),
             zone_sizes,
             later_wave_pairs: self.pairs.iter().filter(|pair| pair.later_wave).count(),
-            p99_ms: percentiles(self.pairs.iter().map(|pair| pair.after_last_byte)).p99,
+            p99_ms: waits.p99,
+            max_ms: waits.max,
         }
     }
 

@@ -84,6 +84,34 @@ fn expect(record: &Record, broken: &[Concern]) -> Report {
 }
 
 #[test]
+fn the_floor_includes_a_whole_blocks_time_on_the_leaders_link() {
+    // A block of 1 kB takes 8 ms at 1 Mbit/s.
+    for (feed, floor) in [("stream", 40.0), ("burst", 48.0)] {
+        let keys = format!("{QUIET}network.link_mbit = 1\nblocks.feed = '{feed}'");
+        assert_eq!(check(&ideal::record(&keys)).floor_ms.p99, Some(floor));
+    }
+}
+
+#[test]
+fn a_sweep_calls_a_block_late_from_its_last_byte_and_beyond_the_bounds_too() {
+    let run = |seed: u64, loss: f64, delay: Micros| {
+        let mut record = ideal::record(&format!("seed = {seed}{QUIET}network.loss = {loss}"));
+        entry(&mut record, completes(5)).at += delay;
+        check(&record)
+    };
+    // This puts a completion 995 ms after the last shred, and 1,005 ms after the last byte.
+    let barely = 915 * MILLI;
+    let runs = vec![run(3, 0.0, SECOND), run(2, 0.2, SECOND), run(1, 0.0, barely), run(0, 0.0, 0)];
+    assert_eq!(sweep::Row::new("quiet".into(), runs.clone(), Slot(6)).late_seeds, [0; 0]);
+    let row = sweep::Row::new("quiet".into(), runs, Slot(5));
+    assert_eq!((&row.late_seeds, &row.failed_seeds), (&vec![1, 2, 3], &vec![3]));
+    assert_eq!((row.judged_blocks, row.p99_over_direct), (90, Some(2.25)));
+    let table = sweep::Sweep { rows: vec![row] }.to_string();
+    assert!(table.contains("quiet, seed 2: late in slots 5\nquiet, seed 3"), "{table}");
+    assert!(table.contains("quiet, seed 3: FAILED timeliness: slot 5"), "{table}");
+}
+
+#[test]
 fn an_ideal_run_passes_with_the_figures_that_it_was_made_with() {
     let report = expect(&quiet(), &[]);
     assert_eq!((report.blocks, report.pairs), (30, 30 * 49));
@@ -271,6 +299,8 @@ mod timeliness {
         for (conditions, within) in [
             ("network.loss = 0.15", true),
             ("network.loss = 0.16", false),
+            ("network.loss = 0.13\nnetwork.dead_pairs = 0.02", true),
+            ("network.loss = 0.14\nnetwork.dead_pairs = 0.02", false),
             ("fault = [{ kind = 'cut', pick = 'nodes:45-49' }]", true),
             ("fault = [{ kind = 'cut', pick = 'nodes:44-49' }]", false),
         ] {

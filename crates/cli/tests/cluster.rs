@@ -1,4 +1,4 @@
-//! `kestrel cluster` and `kestrel report`, on real processes.
+//! `kestrel cluster` and `kestrel report`, on real processes, and `kestrel sweep`.
 //!
 //! A busy machine makes blocks late, so no test here asks for timeliness. Slots are long, because
 //! a leader that misses its slot altogether fails the whole run.
@@ -92,6 +92,18 @@ fn assert_safe(report: &Value) {
     for promise in ["integrity", "immutability", "durability"] {
         assert_eq!(report["promises"][promise], true, "{promise}: {:#}", report["findings"]);
     }
+}
+
+#[test]
+fn a_sweep_gives_each_seed_the_report_that_the_simulator_gives_it() {
+    let bench = Bench::new("");
+    let sweep = "sweep scenario.toml scenario.toml --seeds 2 --seed 7 --slots 3 --json sweep.json";
+    let output = bench.kestrel(sweep).output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let table: Value =
+        serde_json::from_slice(&fs::read(bench.path("sweep.json")).unwrap()).unwrap();
+    let alone = bench.report(bench.kestrel("sim --scenario scenario.toml --seed 8 --slots 3"));
+    assert_eq!([&table["rows"][0]["runs"][1], &table["rows"][1]["runs"][1]], [&alone; 2]);
 }
 
 #[test]

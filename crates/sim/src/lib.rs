@@ -20,6 +20,7 @@ mod process;
 mod rates;
 mod shard;
 mod store;
+pub mod sweep;
 mod transit;
 mod worker_pool;
 

@@ -43,6 +43,9 @@ pub struct Report {
     /// The time that one packet takes straight from the leader to the node, which is the yardstick
     /// for the waits.
     pub direct_ms: Percentiles,
+    /// The least wait after the last byte that any design could have: one direct packet, plus the
+    /// time that the leader's link still needs for one copy of the block.
+    pub floor_ms: Percentiles,
     /// For each block, the wait from the last byte until two thirds of the live stake has completed
     /// it.
     pub two_thirds_stake_ms: Percentiles,
@@ -180,6 +183,8 @@ pub struct BlockReport {
     pub within_bounds: bool,
     /// The share of its pairs that were on time.
     pub on_time: f64,
+    /// The same, but timed from the last byte.
+    pub within_1s_of_last_byte: f64,
     /// How many shreds of each full set its first wave sent. This and the next two are `None` if
     /// the leader never finished that wave.
     pub shreds_per_set: Option<usize>,
@@ -191,6 +196,16 @@ pub struct BlockReport {
     pub later_wave_pairs: usize,
     /// The 99th percentile of the wait after the last byte.
     pub p99_ms: Option<f64>,
+    /// The longest wait after the last byte.
+    pub max_ms: Option<f64>,
+}
+
+impl BlockReport {
+    /// Whether under 99% of the pairs were on time, from the last shred or from the last byte. This
+    /// is stricter than the promise, which covers only blocks within bounds, from the last shred.
+    pub fn is_late(&self) -> bool {
+        self.on_time.min(self.within_1s_of_last_byte) < 0.99
+    }
 }
 
 /// The five promises.

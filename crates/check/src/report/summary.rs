@@ -60,6 +60,7 @@ impl Report {
             ("after the last byte, until connected", self.connected_ms),
             ("after the last byte, for 2/3 of stake", self.two_thirds_stake_ms),
             ("for comparison: one packet sent direct", self.direct_ms),
+            ("the floor: that, and the leader's link", self.floor_ms),
         ] {
             write!(f, "  {label:<42}")?;
             for wait in [p50, p99, p999, max] {

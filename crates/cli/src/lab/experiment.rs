@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_check::html;
 use kestrel_scenario::record::Record;
 use kestrel_scenario::scenario::{Overrides, Scenario, ScenarioError, Size};
@@ -15,6 +16,22 @@ pub struct ScenarioArgs {
     /// The scenario file [default: 20 nodes, 25 blocks of 1 MB, no faults]
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
+    #[command(flatten)]
+    changes: ChangeArgs,
+    /// Replaces the seed
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+}
+
+impl ScenarioArgs {
+    pub fn load(&self) -> Result<Scenario, ScenarioError> {
+        let scenario = self.scenario.as_deref().map(Scenario::load).transpose()?;
+        self.changes.apply(scenario.unwrap_or_default(), self.seed)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ChangeArgs {
     /// Replaces the number of validators
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
@@ -24,20 +41,15 @@ pub struct ScenarioArgs {
     /// Replaces the number of slots
     #[arg(long, value_name = "N")]
     slots: Option<u64>,
-    /// Replaces the seed
-    #[arg(long, value_name = "N")]
-    pub seed: Option<u64>,
     /// Replaces any key of the scenario, as in network.link_mbit=2000; may be repeated
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
 }
 
-impl ScenarioArgs {
-    pub fn load(&self) -> Result<Scenario, ScenarioError> {
-        let Self { nodes, block_size, slots, seed, .. } = *self;
-        let scenario = self.scenario.as_deref().map(Scenario::load).transpose()?;
-        let scenario =
-            scenario.unwrap_or_default().with(Overrides { nodes, block_size, slots, seed })?;
+impl ChangeArgs {
+    pub fn apply(&self, scenario: Scenario, seed: Option<u64>) -> Result<Scenario, ScenarioError> {
+        let Self { nodes, block_size, slots, .. } = *self;
+        let scenario = scenario.with(Overrides { nodes, block_size, slots, seed })?;
         self.set.iter().try_fold(scenario, |scenario, set| scenario.set(set))
     }
 }
@@ -66,4 +78,8 @@ impl ReportArgs {
         }
         Ok(ExitCode::from(report.exit_code()))
     }
+}
+
+pub fn progress_bar(length: u64, template: &str) -> anyhow::Result<ProgressBar> {
+    Ok(ProgressBar::new(length).with_style(ProgressStyle::with_template(template)?))
 }

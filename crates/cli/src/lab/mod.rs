@@ -6,6 +6,7 @@ mod cluster;
 mod experiment;
 mod report;
 mod sim;
+mod sweep;
 
 use crate::Outcome;
 
@@ -13,6 +14,7 @@ use crate::Outcome;
 pub enum Command {
     Cluster(cluster::Args),
     Sim(sim::Args),
+    Sweep(sweep::Args),
     Bench(bench::Args),
     Report(report::Args),
     #[command(hide = true, name = kestrel_testnet::bench::NODE_COMMAND)]
@@ -27,6 +29,7 @@ pub fn run(command: Command) -> Outcome {
     match command {
         Command::Cluster(args) => cluster::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::Sweep(args) => sweep::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Report(args) => report::run(args),
         Command::BenchNode(args) => bench::run_node(args),

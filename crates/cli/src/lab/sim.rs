@@ -4,11 +4,10 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_scenario::time::MILLI;
 use kestrel_sim::explore::{self, Failure};
 
-use super::experiment::{ReportArgs, ScenarioArgs};
+use super::experiment::{ReportArgs, ScenarioArgs, progress_bar};
 use crate::Outcome;
 
 /// Run a scenario in virtual time, on the node's own protocol code
@@ -84,8 +83,4 @@ fn print_failure(Failure { scenario, findings }: &Failure) {
         println!("#   {}: {finding}", finding.concern.name());
     }
     println!("{}", scenario.to_toml().expect("a scenario that ran can be written"));
-}
-
-fn progress_bar(length: u64, template: &str) -> anyhow::Result<ProgressBar> {
-    Ok(ProgressBar::new(length).with_style(ProgressStyle::with_template(template)?))
 }

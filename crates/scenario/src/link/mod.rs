@@ -90,8 +90,11 @@ impl Network {
         self.link_faults[node].iter().filter(move |link_fault| link_fault.span.contains(now))
     }
 
-    /// The penalty on the path from `from` to `to`, or `None` if a fault blocks that path.
+    /// The penalty on the path from `from` to `to`, or `None` if that path is blocked.
     fn penalty(&self, from: usize, to: usize, now: Micros) -> Option<PathPenalty> {
+        if self.script.world.is_dead_pair(from, to) && !self.script.scenario.network.external {
+            return None;
+        }
         let mut penalty = PathPenalty::default();
         for (end, other) in [(from, to), (to, from)] {
             for link_fault in self.link_faults(end, now) {
@@ -183,7 +186,8 @@ impl Link {
     /// The link of `node`.
     pub fn new(network: Arc<Network>, node: usize) -> Self {
         let rng = rng::stream(network.script.scenario.seed, "link", node as u64);
-        let (egress, ingress) = (Queue::default(), Queue::default());
+        let longest_wait = time::from_ms(network.script.scenario.network.queue_ms);
+        let (egress, ingress) = (Queue::new(longest_wait), Queue::new(longest_wait));
         Self {
             jitter: time::from_ms(network.script.scenario.network.jitter_ms),
             network,
@@ -197,8 +201,10 @@ impl Link {
     }
 
     /// Reduces the link's jitter by `jitter`, for a runner whose own timing already adds up to that
-    /// much.
-    pub fn beside_jitter(self, jitter: Micros) -> Self {
+    /// much. Such a runner bunches arrivals that a real link would have spread, so their queue is
+    /// lengthened by as much.
+    pub fn beside_jitter(mut self, jitter: Micros) -> Self {
+        self.ingress.longest_wait += jitter;
         Self { jitter: (self.jitter - jitter).max(0), ..self }
     }
 

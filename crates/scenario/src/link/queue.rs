@@ -1,9 +1,6 @@
 //! The drop-tail queue in front of one direction of a link.
 
-use crate::time::{MILLI, Micros};
-
-/// A packet that would wait longer than this is dropped.
-const LONGEST_WAIT: Micros = 100 * MILLI;
+use crate::time::Micros;
 
 /// The bytes of the IPv4 and UDP headers, which also use a link's capacity.
 pub const OVERHEAD_BYTES: usize = 28;
@@ -15,15 +12,15 @@ const NANOS_IN_A_MICRO: i64 = 1_000;
 pub(super) struct Queue {
     /// When everything in the queue will have been transmitted, in nanoseconds.
     empty_at: i64,
-}
-
-impl Default for Queue {
-    fn default() -> Self {
-        Self { empty_at: i64::MIN }
-    }
+    /// A packet that would wait longer than this is dropped.
+    pub longest_wait: Micros,
 }
 
 impl Queue {
+    pub fn new(longest_wait: Micros) -> Self {
+        Self { empty_at: i64::MIN, longest_wait }
+    }
+
     /// Returns when a datagram that is queued at `now` has crossed a link of `mbit` Mbit/s, or
     /// `None` if the queue is full. A capacity of 0 is unlimited.
     pub fn pass(&mut self, now: Micros, len: usize, mbit: u32) -> Option<Micros> {
@@ -31,7 +28,7 @@ impl Queue {
             return Some(now);
         }
         let start = self.empty_at.max(now * NANOS_IN_A_MICRO);
-        if start > (now + LONGEST_WAIT) * NANOS_IN_A_MICRO {
+        if start > (now + self.longest_wait) * NANOS_IN_A_MICRO {
             return None;
         }
         let bits = 8 * (len + OVERHEAD_BYTES) as u32;

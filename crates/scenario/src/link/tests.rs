@@ -61,6 +61,27 @@ fn a_full_link_queues_for_100_ms_and_then_drops_each_way() {
 }
 
 #[test]
+fn a_policer_drops_what_would_wait_longer_than_its_short_queue() {
+    let link = &mut links("link_mbit = 8\nqueue_ms = 2")[0];
+    assert_eq!((0..200).flat_map(|_| link.send(0, 1, 972)).count(), 3);
+    assert_eq!((0..200).filter_map(|_| link.receive(0, 972)).count(), 3);
+}
+
+#[test]
+fn the_given_share_of_pairs_loses_every_packet_both_ways() {
+    for (share, expected) in [(0.0, 0), (0.34, 2), (1.0, 6)] {
+        let links = &mut links(&format!("dead_pairs = {share}"));
+        let mut dead = 0;
+        for (a, b) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
+            let there = arrival(links, 0, a, b).is_none();
+            assert_eq!(arrival(links, SECOND, b, a).is_none(), there);
+            dead += usize::from(there);
+        }
+        assert_eq!(dead, expected);
+    }
+}
+
+#[test]
 fn a_cut_parts_the_picked_nodes_from_each_other_too_while_it_lasts() {
     let links = &mut links("[[fault]]\nkind = 'cut'\npick = 'nodes:0,1'\nuntil_slot = 1");
     let reach = [(0, 1), (0, 2), (2, 0), (2, 3)].map(|(a, b)| arrival(links, 0, a, b).is_some());

@@ -184,10 +184,14 @@ pub struct Network {
     pub duplicate: f64,
     /// The chance that a packet arrives with flipped bits.
     pub corrupt: f64,
+    /// The share of all pairs of nodes between which every packet is lost, for the whole run.
+    pub dead_pairs: f64,
     /// Each node's capacity, each way; 0 is unlimited.
     pub link_mbit: u32,
     /// The capacity of the tenth of the nodes with most stake, if it differs from `link_mbit`.
     pub top_link_mbit: Option<u32>,
+    /// A link drops a packet that would wait longer than this in its queue.
+    pub queue_ms: f64,
     /// Each node's clock is off by up to this much.
     pub clock_skew_ms: f64,
     /// Set if a real network provides the latency, loss and capacity above. `kestrel cluster` then
@@ -210,8 +214,10 @@ impl Default for Network {
             loss_burst: 1.0,
             duplicate: 0.0,
             corrupt: 0.0,
+            dead_pairs: 0.0,
             link_mbit: 0,
             top_link_mbit: None,
+            queue_ms: 100.0,
             clock_skew_ms: 0.0,
             external: false,
             sites: Vec::new(),
@@ -309,6 +315,8 @@ impl Scenario {
         within("network.loss_burst", network.loss_burst, 1.0..=1e6)?;
         within("network.duplicate", network.duplicate, 0.0..=1.0)?;
         within("network.corrupt", network.corrupt, 0.0..=1.0)?;
+        within("network.dead_pairs", network.dead_pairs, 0.0..=1.0)?;
+        within("network.queue_ms", network.queue_ms, 0.0..=60_000.0)?;
         let most_skew_ms = if self.consensus.is_some() { 3_600_000.0 } else { 60_000.0 };
         within("network.clock_skew_ms", network.clock_skew_ms, 0.0..=most_skew_ms)?;
         self.consensus.iter().try_for_each(|consensus| consensus.check_ranges(self.slots))?;

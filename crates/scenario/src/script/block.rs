@@ -203,6 +203,7 @@ impl Script {
         let span = Span::new(span.from, span.until + LATE_VERSION + ANSWER_TIME);
         network.loss + network.corrupt > 0.2
             || network.loss_burst > 1.0
+            || network.dead_pairs > 0.0
             || self.faults.iter().any(|fault| fault.reach().overlaps(span))
     }
 

@@ -97,8 +97,8 @@ fn script_slot(
     scripted
 }
 
-/// Picks an equivocation's victim: a node other than the leader that no fault touches at the time.
-/// If there is none, it picks the node that is touched last.
+/// Picks an equivocation's victim: a node that the leader reaches, and that no fault touches at the
+/// time. If there is none, it picks the node that is touched last.
 fn victim(script: &Script, slot: Slot, leader: usize) -> usize {
     let count = script.world.nodes.len();
     let span = script.span_of(slot);
@@ -109,7 +109,8 @@ fn victim(script: &Script, slot: Slot, leader: usize) -> usize {
         reaches.filter(|reach| reach.overlaps(span)).map(|reach| reach.from).fold(NEVER, i64::min)
     };
     let others = (first..count).chain(0..first).filter(|&node| node != leader);
-    others.rev().max_by_key(touched_at).expect("there are at least two nodes")
+    let fitness = |node: &usize| (!script.world.is_dead_pair(leader, *node), touched_at(node));
+    others.rev().max_by_key(fitness).expect("there are at least two nodes")
 }
 
 fn is_untouched(script: &Script, node: usize, span: Span) -> bool {
@@ -144,6 +145,7 @@ fn is_inherited(script: &Script, slot: &ScriptedSlot, leaders: &[usize]) -> bool
     let Some(Cheat::Hoard { heir }) = slot.cheat else { return true };
     let next = slot.slot.next();
     heir != slot.leader
+        && !script.world.is_dead_pair(slot.leader, heir)
         && next.0 < script.scenario.slots
         && fork_count(script, slot.slot).is_none()
         && leader_faults(script, next).next().is_none()

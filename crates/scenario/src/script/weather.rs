@@ -30,7 +30,7 @@ impl Script {
         })
     }
 
-    /// The highest loss that the links may have at any instant of `span`.
+    /// The highest loss that the links may have at any instant of `span`. Dead pairs count as loss.
     pub fn worst_loss(&self, span: Span) -> f64 {
         let brought = self.weather_faults().filter(|(fault, _)| fault.reach().overlaps(span));
         // The usual weather can return only when a fault ends.
@@ -38,7 +38,8 @@ impl Script {
         let mut instants = endings.filter(|&at| span.contains(at)).chain([span.from]);
         let usual =
             instants.any(|at| self.may_have_usual_weather(at)).then(|| self.usual_weather());
-        brought.map(|(_, weather)| weather).chain(usual).map(|it| it.loss).fold(0.0, f64::max)
+        let losses = brought.map(|(_, weather)| weather).chain(usual).map(|it| it.loss);
+        (losses.fold(0.0, f64::max) + self.scenario.network.dead_pairs).min(1.0)
     }
 
     fn may_have_usual_weather(&self, at: Micros) -> bool {

@@ -30,6 +30,8 @@ pub struct World {
     pub hosts: usize,
     /// The one-way times between cities, indexed by sender and then by receiver.
     one_way: Vec<Vec<Micros>>,
+    /// For each node, in order, the nodes with higher numbers that it has no path to or from.
+    dead_pairs: Vec<Vec<u16>>,
 }
 
 /// One validator.
@@ -88,7 +90,14 @@ impl World {
                 (nodes[index].city, nodes[index].region) = site;
             }
         }
-        Ok(Self { nodes, cities: atlas.cities, hosts, one_way: atlas.one_way })
+        let dead_pairs = draw_dead_pairs(scenario);
+        Ok(Self { nodes, cities: atlas.cities, hosts, one_way: atlas.one_way, dead_pairs })
+    }
+
+    /// Whether every packet between two nodes is lost, both ways.
+    pub fn is_dead_pair(&self, a: usize, b: usize) -> bool {
+        let unreachable = self.dead_pairs.get(a.min(b));
+        unreachable.is_some_and(|nodes| nodes.binary_search(&(a.max(b) as u16)).is_ok())
     }
 
     /// The time that a packet takes from one node to another, before jitter and queues.
@@ -111,6 +120,24 @@ impl World {
     pub fn total_stake(&self) -> u64 {
         self.nodes.iter().map(|node| node.stake).sum()
     }
+}
+
+/// Draws exactly the scenario's share of all pairs of nodes, by selection sampling.
+fn draw_dead_pairs(scenario: &Scenario) -> Vec<Vec<u16>> {
+    let count = scenario.validators.count as u16;
+    let mut undecided = u64::from(count) * u64::from(count - 1) / 2;
+    let mut wanted = (undecided as f64 * scenario.network.dead_pairs).round() as u64;
+    let mut rng = rng::stream(scenario.seed, "dead pairs", 0);
+    let mut dead_pairs = Vec::new();
+    while wanted > 0 {
+        let higher = (dead_pairs.len() as u16 + 1..count).filter(|_| {
+            let is_dead = rng.u64(..undecided) < wanted;
+            (undecided, wanted) = (undecided - 1, wanted - u64::from(is_dead));
+            is_dead
+        });
+        dead_pairs.push(higher.collect());
+    }
+    dead_pairs
 }
 
 /// A low-discrepancy sequence: numbers that cover 0 to 1 more evenly than random ones do. With it,
