@@ -29,7 +29,8 @@ def test_damage_to_the_chain_and_one_copy_of_each_record_loses_nothing(make_clus
     cluster.finalize(cluster.root)
 
     def damage():
-        for file in "identity", "state-a", "state-b", "chain", f"proofs/{slot}":
+        (proof,) = node.data.glob(f"proofs/{slot}-*")
+        for file in "identity", "state-a", "state-b", "chain", proof:
             flip(node.data / file, 20)
 
     node.restart_alone(meanwhile=damage)

@@ -26,7 +26,7 @@ pub(crate) fn open(
     read_clock: impl FnOnce() -> (Time, WallOffset),
 ) -> Result<Opened, StartError> {
     let disk = config.disk.clone().unwrap_or_else(|| Arc::new(OsDisk));
-    let (mut store, mut recovered) = Store::open_on(disk, &config.data_dir, config.cluster.id())?;
+    let (mut store, recovered) = Store::open_on(disk, &config.data_dir, config.cluster.id())?;
     store.set_cache_bytes(config.cache_bytes);
     let archived_before = store.reader().archived_before();
     if archived_before > Slot(0) && config.history.is_none() {
@@ -37,15 +37,6 @@ pub(crate) fn open(
 
     let (now, wall) = read_clock();
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
-    // Opening the store gives only the chain's latest page. The protocol needs every rooted
-    // slot whose deadline is still to come, so that it does not report one of them missing.
-    // Under consensus no slot at or below the root is ever reported.
-    let undue = cluster.clock().first_undue(now);
-    if cluster.schedule().kind().is_clock()
-        && let Ok(rooted) = store.reader().chain(undue.., usize::MAX)
-    {
-        recovered.recently_rooted.extend(rooted.iter().map(|info| info.block.slot));
-    }
     let identity = Identity { key: config.key.clone(), seed };
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
     for lost in protocol.cluster().lost_epochs() {

@@ -59,7 +59,9 @@ pub use io::counters::{Counter, Counters};
 pub use io::errors::{NotReady, OpenError, PublishError, RootError, RootStatus, StartError};
 pub use io::led_slots::LedSlots;
 pub use io::query::{Answer, Query};
-pub use io::storage::{BlockInfo, Recovered, StoreReader, Write, WriteFailed};
+pub use io::storage::{
+    BlockInfo, Dropped, Instructions, Recovered, StoreReader, Write, WriteFailed,
+};
 pub use leader::WATCH_BEFORE_SLOT;
 pub use leader::forecast;
 pub use protocol::{Identity, Protocol};

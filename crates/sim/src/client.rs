@@ -12,10 +12,10 @@ use kestrel_scenario::script::ScriptedSlot;
 use kestrel_scenario::time::{MILLI, Micros, NEVER};
 use kestrel_scenario::to_record_event;
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
+use kestrel_testkit::ModelStore;
 
 use crate::context::Shared;
 use crate::probe;
-use crate::store::Store;
 
 /// How long the client waits for an epoch to be stored before it gives the epoch again.
 const EPOCH_RETRY: Micros = 500 * MILLI;
@@ -235,7 +235,7 @@ impl Client {
 
     /// Asks the node whether it is ready and which blocks exist, and looks in its store for usurped
     /// blocks that it should have dropped by now.
-    pub fn probe(&mut self, now: Micros, clock: Time, protocol: &Protocol, store: &mut Store) {
+    pub fn probe(&mut self, now: Micros, clock: Time, protocol: &Protocol, store: &mut ModelStore) {
         let script = self.shared.script.clone();
         probe::ask(&script, now, clock, protocol, store)
             .into_iter()
@@ -264,7 +264,7 @@ impl Client {
     }
 
     /// Records one of the node's events, and reacts to it as consensus would.
-    pub fn handle_event(&mut self, at: Micros, event: Event, store: &mut Store) {
+    pub fn handle_event(&mut self, at: Micros, event: Event, store: &mut ModelStore) {
         if let Event::Equivocation(proof) = event {
             return self.notes.push((at, RecordItem::Equivocation(proof)));
         }
@@ -285,7 +285,7 @@ impl Client {
 
     /// Records the stored proofs that a resumed subscription would report. One of them may be new
     /// to the client, if the node was killed between storing the proof and reporting it.
-    pub fn resubscribe(&mut self, at: Micros, store: &mut Store) {
+    pub fn resubscribe(&mut self, at: Micros, store: &mut ModelStore) {
         for proof in
             self.shared.script.slots.iter().filter_map(|scripted| store.proof(scripted.slot))
         {
@@ -298,7 +298,7 @@ impl Client {
 
     /// After a restart on a kept disk, reads every block of the rooted chain that the node had
     /// completed. This also records the stored proofs, which a real node would replay.
-    pub fn read_after_restart(&mut self, at: Micros, store: &mut Store) {
+    pub fn read_after_restart(&mut self, at: Micros, store: &mut ModelStore) {
         let proofs = self.shared.script.slots.iter().filter_map(|slot| store.proof(slot.slot));
         self.notes.extend(proofs.map(|proof| (at, RecordItem::Equivocation(proof))));
         let mut completed = self.shared.script.chain.clone();
@@ -312,14 +312,14 @@ impl Client {
         self.completed.clear();
     }
 
-    pub fn read_chain(&mut self, at: Micros, store: &mut Store) {
+    pub fn read_chain(&mut self, at: Micros, store: &mut ModelStore) {
         for block in self.shared.script.chain.clone() {
             self.read(at, block, ReadReason::Final, store);
         }
     }
 
-    fn read(&mut self, at: Micros, block: BlockRef, occasion: ReadReason, store: &mut Store) {
-        let hash = store.read(block).map(|pieces| self.shared.memo.digest(&pieces));
+    fn read(&mut self, at: Micros, block: BlockRef, occasion: ReadReason, store: &mut ModelStore) {
+        let hash = store.read_sets(block).map(|pieces| self.shared.memo.digest(&pieces));
         self.note(at, RecordEvent::Read { block, hash, occasion });
     }
 }

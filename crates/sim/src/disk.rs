@@ -1,4 +1,4 @@
-//! Models the time that a simulated node's [`Store`] takes, and what a crash does to writes in
+//! Models the time that a simulated node's [`ModelStore`] takes, and what a crash does to writes in
 //! progress.
 //!
 //! As in a real node, one thread applies the writes in order, with one sync for all the writes that
@@ -6,16 +6,16 @@
 
 use std::collections::VecDeque;
 
-use kestrel_protocol::{Answer, Query, Write, WriteFailed};
+use kestrel_protocol::{Answer, Dropped, Query, Write, WriteFailed};
 use kestrel_scenario::rng::Rng;
+use kestrel_testkit::ModelStore;
 
 use crate::memo::Meter;
 use crate::rates::{self, Nanos};
-use crate::store::Store;
 
 #[derive(Default)]
 pub(crate) struct SimDisk {
-    pub store: Store,
+    pub store: ModelStore,
     /// How many `disk-full` faults are in force.
     pub full: usize,
     /// Each queued write, with its start and end times. A write takes effect only at its end.
@@ -80,7 +80,19 @@ impl SimDisk {
     }
 
     fn apply(&mut self, write: &Write) -> Result<(), WriteFailed> {
-        if self.full > 0 { Err(WriteFailed) } else { self.store.apply(write) }
+        if let Write::Drop(entries) = write {
+            // The store would refuse, and the mistake would then pass for a disk fault.
+            let mut blocks = entries.iter().filter_map(Dropped::block);
+            assert_eq!(blocks.find(|&it| self.store.is_rooted(it)), None, "dropped a rooted block");
+        }
+        if self.full > 0 { Err(WriteFailed) } else { self.store.apply(write.clone()) }
+    }
+}
+
+/// Flips bits in one set of one block, if any is held.
+pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
+    if let Some((_, sets)) = rng.choice(Vec::from_iter(store.blocks.values())) {
+        store.damage(sets[rng.usize(..sets.len())]);
     }
 }
 

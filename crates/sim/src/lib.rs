@@ -19,7 +19,6 @@ mod probe;
 mod process;
 mod rates;
 mod shard;
-mod store;
 pub mod sweep;
 mod transit;
 mod worker_pool;

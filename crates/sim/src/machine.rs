@@ -12,12 +12,12 @@ use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::{Disk, FaultKind};
 use kestrel_scenario::script::Cue;
 use kestrel_scenario::time::{MILLI, Micros, NEVER};
+use kestrel_testkit::ModelStore;
 
 use crate::client::{Client, RecordItem};
 use crate::context::Shared;
-use crate::disk::SimDisk;
+use crate::disk::{self, SimDisk};
 use crate::process::{Peripherals, Process};
-use crate::store::Store;
 use crate::transit::{InFlight, Outbox};
 
 /// How often the client checks whether the node has caught up, once the run could end.
@@ -45,7 +45,7 @@ pub(crate) struct Machine {
     /// When the process is to be started. This is [`NEVER`] while it is running, or must stay dead.
     start_at: Micros,
     /// When to copy the store for a coming crash with an `old` disk, and that copy.
-    backup: (Micros, Store),
+    backup: (Micros, ModelStore),
     /// When to check next whether the node has caught up. This is [`NEVER`] once it has, or if it
     /// need not.
     poll_at: Micros,
@@ -67,7 +67,7 @@ impl Machine {
             crashes: 0,
             pauses: 0,
             start_at: shared.start,
-            backup: (NEVER, Store::default()),
+            backup: (NEVER, ModelStore::default()),
             poll_at: if script.must_catch_up(node) { shared.earliest_end } else { NEVER },
             probe_at: NEVER,
             shared,
@@ -210,9 +210,9 @@ impl Machine {
         let store = &mut self.peripherals.disk.store;
         match disk {
             Disk::Kept => return,
-            Disk::Empty => *store = Store::default(),
+            Disk::Empty => *store = ModelStore::default(),
             Disk::Old => *store = std::mem::take(&mut self.backup.1),
-            Disk::Corrupt => store.corrupt(&mut self.rng),
+            Disk::Corrupt => disk::corrupt(store, &mut self.rng),
         }
         self.peripherals.client.forget_completed();
     }
@@ -220,7 +220,7 @@ impl Machine {
     fn start(&mut self, now: Micros) {
         self.start_at = NEVER;
         let Peripherals { node, disk, client, .. } = &mut self.peripherals;
-        let recovered = disk.store.recover();
+        let recovered = disk.store.reopen();
         let epochs = recovered.epochs.len();
         match Process::start(&self.shared, *node, now, recovered) {
             Ok(process) => {
@@ -243,7 +243,7 @@ impl Machine {
     fn has_caught_up(&mut self, now: Micros) -> bool {
         let (script, store) = (&self.shared.script, &mut self.peripherals.disk.store);
         let chain = &script.chain;
-        let lacking = chain.iter().filter(|&&block| store.read(block).is_none()).count();
+        let lacking = chain.iter().filter(|&&block| store.read_sets(block).is_none()).count();
         let mut equivocated = script.slots.iter().filter(|slot| slot.equivocation().is_some());
         let is_ready = self.process.as_ref().is_some_and(|process| process.is_ready(now));
         lacking == 0

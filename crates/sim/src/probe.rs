@@ -7,8 +7,7 @@ use kestrel_protocol::{Protocol, Time};
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::Micros;
-
-use crate::store::Store;
+use kestrel_testkit::ModelStore;
 
 /// How many of the latest rooted blocks are looked for, which bounds the cost of a long run.
 const RECENT_BLOCKS: usize = 64;
@@ -20,7 +19,7 @@ pub(crate) fn ask(
     now: Micros,
     clock: Time,
     protocol: &Protocol,
-    store: &Store,
+    store: &ModelStore,
 ) -> Vec<RecordEvent> {
     let root = script.root_at(now);
     let rooted = &script.chain[..script.chain.partition_point(|&block| Some(block) <= root)];

@@ -1,8 +1,11 @@
-//! What the tests of several crates share: stand-ins for a disk and an archive, which are kept in
-//! memory and fail on demand.
+//! What the tests of several crates share: stand-ins for a store, a disk and an archive, which are
+//! kept in memory and fail on demand, and the contract that every store must keep.
 
 mod frail_archive;
 mod frail_disk;
+mod model_store;
+pub mod store_contract;
 
 pub use frail_archive::{ArchiveFault, FrailArchive, Shelf, flipped};
 pub use frail_disk::{FrailDisk, Image, Machine};
+pub use model_store::ModelStore;

@@ -159,8 +159,9 @@ impl Judge {
                     self.sets.push(coded.into());
                 }
             }
-            Write::Prune(blocks) => {
-                let rooted = blocks.iter().find(|block| self.rooted.contains(block));
+            Write::Drop(dropped) => {
+                let mut blocks = dropped.iter().filter_map(|entry| entry.block());
+                let rooted = blocks.find(|block| self.rooted.contains(block));
                 assert_eq!(rooted, None, "D2: pruned a rooted block");
             }
             _ => {}

@@ -54,7 +54,7 @@ fn the_store_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
     assert!(store.apply(&writes).iter().all(Result::is_ok));
     assert_eq!(store.reader().read_set(Slot(6), loose.header().id()), None);
     drop(store);
-    assert_eq!(Store::open(&config.data_dir, id).unwrap().1.proofs, [Slot(4)]);
+    assert!(matches!(Store::open(&config.data_dir, id).unwrap().1.proofs[..], [(Slot(4), _)]));
 }
 
 #[test]

@@ -61,7 +61,8 @@ impl Deadlines {
     /// Starts with the first slot whose deadline is still to come.
     pub(crate) fn new(env: &Env, recovered: &Recovered) -> Self {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
-        let settled = forks.chain(recovered.recently_rooted.iter().copied()).collect();
+        let rooted = recovered.recently_rooted.iter().map(|info| info.block.slot);
+        let settled = forks.chain(rooted).collect();
         let (clock, schedule) = (*env.cluster.clock(), env.schedule());
         // A root from the future shows that the clock is slow, and that its slots have been judged.
         let future_root = recovered.root.filter(|root| schedule.is_premature(root.slot, env.now));

@@ -12,7 +12,7 @@ use kestrel_shred::BlockRef;
 
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::io::storage::{Write, WriteFailed};
+use crate::io::storage::{Dropped, Write, WriteFailed};
 use crate::time::{Time, ms};
 
 /// The pause after a batch is this multiple of the time that the batch took, up to `LONGEST_PAUSE`.
@@ -49,7 +49,7 @@ impl Pruning {
         if env.now >= self.wake_at() {
             self.began = Some(env.now);
             let batch = self.losers.drain(..self.losers.len().div_ceil(BATCHES));
-            out.write(Write::Prune(batch.collect()));
+            out.write(Write::Drop(batch.map(Dropped::Pruned).collect()));
         }
     }
 

@@ -61,7 +61,7 @@ impl WriteQueue {
             debug_assert!(self.queued_bytes >= set.data().len(), "the set was never queued");
             self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len());
         }
-        let took_space = !matches!(write, Write::Prune(_) | Write::Discard(_) | Write::Void(_));
+        let took_space = !matches!(write, Write::Drop(_) | Write::Discard(_) | Write::Void(_));
         if result.is_err() {
             self.has_written_since = false;
             if self.failed_at.replace(env.now).is_none() {

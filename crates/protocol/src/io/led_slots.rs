@@ -15,8 +15,8 @@ pub struct LedSlots {
 }
 
 impl LedSlots {
-    /// The most ranges in a set. They fit in one page of the store, beside the rest of its state.
-    pub const MAX_RANGES: usize = 32;
+    /// The most ranges in a set. They fit in one sector of a disk, which is written all or nothing.
+    pub const MAX_RANGES: usize = 30;
 
     /// The set that gave these [`ranges`](Self::ranges); `None` if no set could have.
     pub fn from_ranges(ranges: Vec<RangeInclusive<Slot>>) -> Option<Self> {

@@ -1,5 +1,5 @@
 //! The contract between the protocol and the store that keeps its blocks.
-//! `tests/protocol/store_contract.rs` checks every implementation against it.
+//! `kestrel_testkit::store_contract` checks every implementation against it.
 
 use kestrel_shred::{
     BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
@@ -22,6 +22,41 @@ pub struct BlockInfo {
     pub signer: PublicKey,
 }
 
+/// What the client has told the node, and a restart must not undo.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Instructions {
+    /// The lowest slot that the node may sign.
+    pub signing_floor: Option<Slot>,
+    /// The block at which the rooted chain is to start.
+    pub start: Option<BlockRef>,
+    /// The slot back to which the rooted chain is to be filled in.
+    pub fill_from: Option<Slot>,
+}
+
+/// Something that is taken out of the store, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dropped {
+    /// A block that has lost to the root.
+    Pruned(BlockRef),
+    /// A block whose signer does not lead its slot.
+    Voided(BlockRef),
+    /// The proof for this slot, whose signer does not lead it.
+    ProofVoided(Slot),
+}
+
+impl Dropped {
+    /// How many of the latest a store remembers.
+    pub const KEPT: usize = 4096;
+
+    /// The block, unless this is a proof.
+    pub fn block(&self) -> Option<BlockRef> {
+        match *self {
+            Self::Pruned(block) | Self::Voided(block) => Some(block),
+            Self::ProofVoided(_) => None,
+        }
+    }
+}
+
 /// One change to the store. Every write except `Set` and `Discard` must be durable before it is
 /// acknowledged. Any write may be repeated, and a write that fails must leave everything else as it
 /// was.
@@ -37,16 +72,22 @@ pub enum Write {
     /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
     Root(Vec<BlockRef>),
     /// The same for a node that joins late: the chain is empty, and the first of these blocks may
-    /// have any parent.
+    /// have any parent. Held blocks in its slot or before it stay held.
     Start(Vec<BlockRef>),
-    /// Drop these blocks, none of which is on the rooted chain.
-    Prune(Vec<BlockRef>),
+    /// Begin the rooted chain with this held block, which is the parent of its first block.
+    Extend(BlockRef),
+    /// Remove these blocks and proofs, having first recorded each with the slot of the root. What
+    /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
+    /// nothing. If it fails otherwise, some of them may be gone.
+    Drop(Vec<Dropped>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
-    /// Keep the proof for its slot, for ever unless it is voided.
+    /// Keep the proof for its slot, in place of any other, for ever unless it is voided.
     Proof(EquivocationProof),
     /// Remember that this node may have signed this slot.
     Lead(Slot),
+    /// Replace the client's instructions. A crash may leave some fields old and others new.
+    Instructions(Instructions),
     /// For each slot whose leader the handover changes, drop the proof, and every set and block
     /// that is not on the rooted chain. If the write fails, some of them may be gone.
     Void(Handover),
@@ -65,19 +106,30 @@ pub struct Recovered {
     pub root: Option<BlockRef>,
     /// The first block of the rooted chain, unless its parent is genesis.
     pub start: Option<BlockInfo>,
-    /// The latest rooted slots, which must not be reported missing. It must have all those from
-    /// [`SlotClock::first_undue`](crate::SlotClock::first_undue) on.
-    pub recently_rooted: Vec<Slot>,
+    /// The latest [`RECENTLY_ROOTED`](Self::RECENTLY_ROOTED) blocks of the rooted chain, oldest
+    /// first. Damage can make the list begin later, but it has no gap and ends with the root.
+    pub recently_rooted: Vec<BlockInfo>,
     /// Every completed block that is not on the rooted chain, whatever its slot.
     pub blocks: Vec<BlockInfo>,
-    /// The slots that have a proof.
-    pub proofs: Vec<Slot>,
-    /// The slots given to [`Write::Lead`].
+    /// The slots that have a proof, in order, each with the proof's signer.
+    pub proofs: Vec<(Slot, PublicKey)>,
+    /// The latest [`Dropped::KEPT`] entries given to [`Write::Drop`], oldest first and each once,
+    /// without those that are held again.
+    pub dropped: Vec<Dropped>,
+    /// The slots given to [`Write::Lead`]. If damage may have taken the latest, this is empty.
     pub led: LedSlots,
+    /// The latest value given to [`Write::Instructions`]. If damage may have taken the latest, it
+    /// has no signing floor.
+    pub instructions: Instructions,
     /// The validator sets given to [`Write::Epoch`], in order.
     pub epochs: Vec<EpochSpec>,
     /// The epochs that were given to [`Write::Epoch`], and that the store no longer has.
     pub lost_epochs: Vec<EpochDigest>,
+}
+
+impl Recovered {
+    /// The most blocks in [`recently_rooted`](Self::recently_rooted).
+    pub const RECENTLY_ROOTED: usize = 4096;
 }
 
 /// The reads that are needed to answer peers. Whatever is damaged or unreadable counts as absent

@@ -133,7 +133,8 @@ impl Protocol {
         let mut out = Outputs::new(now, Authenticator::with_keys(&key.public(), pair_keys), seed);
         let mut env = Env::new(now, cluster, key.public(), compute);
         let root = recovered.root.map(|root| root.slot);
-        env.succession.extend_chain(recovered.recently_rooted.iter().copied().chain(root));
+        let rooted = recovered.recently_rooted.iter().map(|info| info.block.slot);
+        env.succession.extend_chain(rooted.chain(root));
         let latest_stored = recovered.blocks.iter().map(|info| info.block.slot).max();
         env.change_openings(|openings| openings.resume(root, latest_stored));
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
@@ -157,7 +158,7 @@ impl Protocol {
             forks: Forks::new(recovered.root, &recovered.blocks),
             finality: Finality::default(),
             backfill: Backfill::new(recovered.start),
-            equivocations: Equivocations::new(recovered.proofs),
+            equivocations: Equivocations::new(recovered.proofs.iter().map(|it| it.0).collect()),
             overload: Overload::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),

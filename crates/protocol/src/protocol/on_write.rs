@@ -6,7 +6,7 @@ use kestrel_shred::{BlockRef, CodedSet};
 use crate::chain::forks::Trace;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
-use crate::io::storage::{BlockInfo, Write, WriteFailed};
+use crate::io::storage::{BlockInfo, Dropped, Write, WriteFailed};
 use crate::protocol::Protocol;
 use crate::repair::wants::Reason;
 use crate::time::Time;
@@ -68,7 +68,8 @@ impl Protocol {
                 self.update_readiness();
             }
             (Write::Root(_) | Write::Start(_), Err(_)) => self.finality.root_failed(),
-            (Write::Prune(losers), _) => {
+            (Write::Drop(dropped), _) => {
+                let losers = Vec::from_iter(dropped.iter().filter_map(Dropped::block));
                 self.finality.handle_prune_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
                     self.repair.cancel_want(block);
@@ -85,6 +86,7 @@ impl Protocol {
             (Write::Void(_) | Write::Epoch(_), Err(_)) => self.env.succession.write_failed(),
             // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
+            (Write::Extend(_) | Write::Instructions(_), _) => {}
         }
     }
 

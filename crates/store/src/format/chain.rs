@@ -55,6 +55,12 @@ impl Chain {
         self.start = first.parent.map(|_| first);
     }
 
+    /// Puts the parent of the chain's first block in front of it.
+    pub fn prepend(&mut self, parent: BlockInfo) {
+        self.earliest.insert(0, parent);
+        self.begin_at(parent);
+    }
+
     pub fn root(&self) -> Option<BlockRef> {
         self.recent.last().map(|info| info.block)
     }
@@ -87,11 +93,15 @@ impl Chain {
             self.recent.drain(..full * PAGE_BLOCKS);
             self.pages += full as u64;
         }
-        if self.earliest.len() == PAGE_BLOCKS {
+        while let Some(first) = self.earliest.len().checked_sub(PAGE_BLOCKS) {
             let number = *self.page_numbers().start();
             let (path, offset) = page_place(folder, number);
-            files.overwrite(&path, &encode_page(folder, number, &self.earliest), offset)?;
-            self.earliest.clear();
+            files.overwrite(
+                &path,
+                &encode_page(folder, number, &self.earliest[first..]),
+                offset,
+            )?;
+            self.earliest.truncate(first);
             self.earlier_pages += 1;
         }
         Ok(())

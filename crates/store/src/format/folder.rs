@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_shred::{ClusterId, Slot};
+use kestrel_shred::{ClusterId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Error, Result, if_found};
@@ -20,6 +20,7 @@ pub const CHAIN: &str = "chain";
 pub const EARLIER_CHAIN: &str = "earlier-chain";
 pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
+pub const DROPPED: &str = "dropped";
 pub const EPOCHS: &str = "epochs";
 pub const EPOCH_LIST: &str = "epoch-list";
 
@@ -123,10 +124,28 @@ impl Folder {
         self.path.join(dir).join(slot.to_string())
     }
 
+    /// The file of a proof. Its name has the signer, so that opening a folder reads no proof.
+    pub fn proof_file(&self, slot: Slot, signer: PublicKey) -> PathBuf {
+        self.path.join(PROOFS).join(format!("{slot}-{signer}"))
+    }
+
+    /// The slot and the signer of each proof that has a file.
+    pub fn proofs(&self) -> Result<Vec<(Slot, PublicKey)>> {
+        let parse = |name: &String| {
+            let (slot, signer) = name.split_once('-')?;
+            Some((Slot(slot.parse().ok()?), signer.parse().ok()?))
+        };
+        Ok(self.names(PROOFS)?.iter().filter_map(parse).collect())
+    }
+
+    fn names(&self, dir: impl AsRef<Path>) -> Result<Vec<String>> {
+        let dir = self.path.join(dir);
+        Ok(if_found(self.disk.list(&dir)).at(&dir)?.unwrap_or_default())
+    }
+
     /// The slots that have an entry in `dir`, in order.
     pub fn numbers(&self, dir: impl AsRef<Path>) -> Result<Vec<Slot>> {
-        let dir = self.path.join(dir);
-        let names = if_found(self.disk.list(&dir)).at(&dir)?.unwrap_or_default();
+        let names = self.names(dir)?;
         let mut slots = Vec::from_iter(names.iter().filter_map(|name| name.parse().ok().map(Slot)));
         slots.sort();
         Ok(slots)

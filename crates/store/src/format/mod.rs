@@ -2,7 +2,9 @@
 
 pub(crate) mod archived;
 pub(crate) mod chain;
+pub(crate) mod dropped;
 pub(crate) mod epochs;
 pub(crate) mod folder;
 pub(crate) mod manifest;
+pub(crate) mod signing;
 pub(crate) mod state;

@@ -1,19 +1,23 @@
-//! The state that changes in every slot: the end of the rooted chain, and the slots that this node
-//! has led.
+//! The state that changes in every slot: the end of the rooted chain, the client's instructions,
+//! and the [`Signing`] record.
 //!
 //! Saves alternate between two files, so a torn save leaves the previous state intact. Each file
-//! holds its record twice, so damage to one copy does not move the root back. A save overwrites
+//! holds everything twice, so damage to one copy does not move the root back. A save overwrites
 //! pages that already exist, so it costs one small sync and needs no free space.
 
 use bytes::{Buf, BufMut};
-use kestrel_protocol::LedSlots;
-use kestrel_shred::Slot;
+use kestrel_protocol::Instructions;
+use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::error::{At, Result};
 use crate::format::chain::{self, Chain};
 use crate::format::folder::Folder;
+use crate::format::signing::{Signing, get_optional_slot, put_optional_slot};
 use crate::io::files::Files;
-use crate::io::page::{self, Pages};
+use crate::io::page::{self, PAGE, Pages, SECTOR};
+
+/// Each file starts with this many pages, each of which starts with the signing record.
+const SIGNING_PAGES: usize = 2;
 
 pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
 
@@ -21,7 +25,12 @@ pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
 pub struct State {
     /// The number of the commit that saved this state.
     pub commit: u64,
-    pub led: LedSlots,
+    pub signing: Signing,
+    /// Whether a file lacks its signing record. Until both have one again, no record is believed.
+    is_signing_in_doubt: bool,
+    /// The client's instructions, apart from the signing floor.
+    start: Option<BlockRef>,
+    fill_from: Option<Slot>,
     pub chain: Chain,
     /// The slots up to the root whose files may hold something besides a rooted block, such as a
     /// fork or loose sets. Opening a folder scans only these slots and those after the root.
@@ -34,22 +43,47 @@ impl State {
     /// Loads the latest intact state. If there is none, the chain file gives a root that is a
     /// little older.
     pub fn load(folder: &Folder) -> Result<Self> {
-        let mut states = Vec::new();
-        for (index, name) in STATE_FILES.iter().enumerate() {
-            let path = folder.path.join(name);
-            let Some(file) = folder.file(&path)? else { continue };
-            // A save does not truncate its file, so records of an older, longer state may follow
-            // the latest. Every record is therefore read.
-            let mut end = file.size().at(&path)?;
-            while let Some(record) = page::last_record(&*file, folder.salt, 0..end).at(&path)? {
-                states.extend(Self::decode(&record.payload, 1 - index));
-                end = record.extent.start;
-            }
+        let [(a, signing_a), (b, signing_b)] = [Self::read(folder, 0)?, Self::read(folder, 1)?];
+        let mut state = match a.into_iter().chain(b).max_by_key(|state| state.commit) {
+            Some(state) => state,
+            None => Self { chain: Chain::salvage(folder)?, ..Self::default() },
+        };
+        state.is_signing_in_doubt = signing_a.is_none() || signing_b.is_none();
+        let latest = signing_a.into_iter().chain(signing_b).max_by_key(|it| it.sequence);
+        state.signing = latest.unwrap_or_default();
+        if state.is_signing_in_doubt {
+            // The record that is missing may have been the later one.
+            state.signing = Signing { sequence: state.signing.sequence, ..Signing::default() };
         }
-        match states.into_iter().max_by_key(|state| state.commit) {
-            Some(state) => Ok(state),
-            None => Ok(Self { chain: Chain::salvage(folder)?, ..Self::default() }),
+        Ok(state)
+    }
+
+    /// Every intact state in one of the two files, and its latest intact signing record.
+    fn read(folder: &Folder, index: usize) -> Result<(Vec<Self>, Option<Signing>)> {
+        let path = folder.path.join(STATE_FILES[index]);
+        let Some(file) = folder.file(&path)? else { return Ok((Vec::new(), None)) };
+        let mut end = file.size().at(&path)?;
+        let start = (end as usize / PAGE).min(SIGNING_PAGES) * PAGE;
+        let pages = Pages::read(&*file, 0, start).at(&path)?;
+        let copies = pages.chunks(PAGE).map(|page| &page[..SECTOR]);
+        let copies = copies.filter_map(|copy| Signing::decode(folder.salt.at(index as u64), copy));
+        // A save does not truncate its file, so records of an older, longer state may follow the
+        // latest. Every record is therefore read.
+        let (mut states, start) = (Vec::new(), start as u64);
+        while let Some(record) = page::last_record(&*file, folder.salt, start..end).at(&path)? {
+            states.extend(Self::decode(&record.payload, 1 - index));
+            end = record.extent.start;
         }
+        Ok((states, copies.max_by_key(|signing| signing.sequence)))
+    }
+
+    pub fn instructions(&self) -> Instructions {
+        let Self { start, fill_from, .. } = *self;
+        Instructions { signing_floor: self.signing.floor, start, fill_from }
+    }
+
+    pub fn instruct(&mut self, Instructions { signing_floor, start, fill_from }: Instructions) {
+        (self.signing.floor, self.start, self.fill_from) = (signing_floor, start, fill_from);
     }
 
     /// Durably saves the state. If that fails, the next save goes to the same file.
@@ -57,20 +91,27 @@ impl State {
         // Sync earlier removals and renames first. Otherwise a crash could bring back the old file
         // of a slot that this state no longer lists as unsettled.
         files.sync_names()?;
-        let pages = Pages::twice(folder.salt, &self.encode());
+        self.signing.sequence += 1;
+        let mut pages = Pages::default();
+        let signing = self.signing.encode(folder.salt.at(self.turn as u64));
+        (0..SIGNING_PAGES).for_each(|_| pages.push(&signing));
+        let payload = self.encode();
+        (0..2).for_each(|_| pages.push_record(folder.salt, &payload));
         files.overwrite(&folder.path.join(STATE_FILES[self.turn]), &pages, 0)?;
         self.turn = 1 - self.turn;
+        // What is saved after a doubt counts only once both files have a signing record again.
+        if std::mem::take(&mut self.is_signing_in_doubt) {
+            self.save(folder, files)?;
+        }
         Ok(())
     }
 
     fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         bytes.put_u64_le(self.commit);
-        bytes.put_u32_le(self.led.ranges().len() as u32);
-        for range in self.led.ranges() {
-            bytes.put_u64_le(range.start().0);
-            bytes.put_u64_le(range.end().0);
-        }
+        put_optional_slot(&mut bytes, self.start.map(|start| start.slot));
+        bytes.put_slice(&self.start.map(|start| start.id).unwrap_or_default().0);
+        put_optional_slot(&mut bytes, self.fill_from);
         bytes.put_u64_le(self.chain.pages);
         bytes.put_u32_le(self.unsettled.len() as u32);
         self.unsettled.iter().for_each(|slot| bytes.put_u64_le(slot.0));
@@ -88,10 +129,10 @@ impl State {
 
     fn decode(mut bytes: &[u8], turn: usize) -> Option<Self> {
         let commit = bytes.try_get_u64_le().ok()?;
-        let led = (0..bytes.try_get_u32_le().ok()?)
-            .map(|_| Some(Slot(bytes.try_get_u64_le().ok()?)..=Slot(bytes.try_get_u64_le().ok()?)))
-            .collect::<Option<_>>()
-            .and_then(LedSlots::from_ranges)?;
+        let (start_slot, mut id) = (get_optional_slot(&mut bytes)?, BlockId::default());
+        bytes.try_copy_to_slice(&mut id.0).ok()?;
+        let start = start_slot.map(|slot| BlockRef { slot, id });
+        let fill_from = get_optional_slot(&mut bytes)?;
         let pages = bytes.try_get_u64_le().ok()?;
         let unsettled = (0..bytes.try_get_u32_le().ok()?)
             .map(|_| bytes.try_get_u64_le().ok().map(Slot))
@@ -107,6 +148,6 @@ impl State {
             chain.earliest = chain.recent.split_off(recent);
         }
         (pages == 0 || chain.root().is_some()).then_some(())?;
-        Some(Self { commit, led, chain, unsettled, turn })
+        Some(Self { commit, start, fill_from, chain, unsettled, turn, ..Self::default() })
     }
 }

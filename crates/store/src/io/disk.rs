@@ -21,8 +21,8 @@ pub enum Access {
 
 /// A file system. Tests and fault injectors supply their own, or wrap [`OsDisk`].
 ///
-/// The store opens a file anew for each use, so a test can imitate a full disk by refusing
-/// [`Access::Write`].
+/// Apart from its log of what was dropped, which needs no free space, the store opens a file anew
+/// for each use. So a test can imitate a full disk by refusing [`Access::Write`].
 pub trait Disk: Debug + Send + Sync {
     /// Opens a file.
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>>;

@@ -15,6 +15,9 @@ use crate::io::disk::DiskFile;
 /// The alignment that direct I/O requires of offsets, lengths and buffers.
 pub const PAGE: usize = 4096;
 
+/// The unit that a disk writes all or nothing.
+pub const SECTOR: usize = 512;
+
 const HUGE_PAGE: usize = 2 << 20;
 
 /// From this size on, a read is worth a [contiguous](Pages::contiguous) buffer.
@@ -49,6 +52,21 @@ impl Salt {
     /// The salt for a record that is valid only at `place`, which is a slot or a page number.
     pub fn at(self, place: u64) -> Self {
         Self(self.0 ^ place)
+    }
+
+    /// Pads a payload with zeros and a checksum to `len` bytes. This is for what must fit in a
+    /// sector, and so cannot be a record.
+    pub fn seal(self, mut payload: Vec<u8>, len: usize) -> Vec<u8> {
+        assert!(payload.len() + 4 <= len, "the payload leaves no room for its checksum");
+        payload.resize(len - 4, 0);
+        payload.extend(self.checksum(&payload).to_le_bytes());
+        payload
+    }
+
+    /// The padded payload of what [`Self::seal`] made, if it passes its checksum.
+    pub fn unseal(self, sealed: &[u8]) -> Option<&[u8]> {
+        let (payload, sum) = sealed.split_last_chunk()?;
+        (self.checksum(payload) == u32::from_le_bytes(*sum)).then_some(payload)
     }
 
     fn checksum(self, payload: &[u8]) -> u32 {

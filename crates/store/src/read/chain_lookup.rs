@@ -53,6 +53,26 @@ impl Chain {
         Ok(found)
     }
 
+    /// The last `limit` blocks, oldest first. There are fewer if a damaged page cannot be rebuilt.
+    pub fn latest(&self, index: &Index, limit: usize) -> Vec<BlockInfo> {
+        let mut newest_first = Vec::from_iter(self.recent.iter().rev().copied());
+        let first = *self.page_numbers().start();
+        for number in (first..self.pages as i64).rev() {
+            let Some(&child) = newest_first.last().filter(|_| newest_first.len() < limit) else {
+                break;
+            };
+            let intact = match number == first {
+                true => Some(self.earliest.clone()),
+                false => read_page(&index.folder, number).ok().flatten(),
+            };
+            let Some(page) = intact.or_else(|| rebuild_page(index, number, child).ok()) else {
+                break;
+            };
+            newest_first.extend(page.into_iter().rev());
+        }
+        newest_first.into_iter().take(limit).rev().collect()
+    }
+
     /// The number of the page that holds `slot`, or would if it were rooted.
     fn page_of(&self, index: &Index, slot: Slot) -> Result<i64> {
         if self.recent.first().is_none_or(|first| first.block.slot <= slot) {

@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
-use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
+use kestrel_protocol::{BlockInfo, Dropped};
+use kestrel_shred::{BlockRef, PublicKey, Set, SetId, SignedHeader, Slot};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::error::{Error, Result};
 use crate::format::chain::Chain;
+use crate::format::dropped::DropLog;
 use crate::format::folder::Folder;
 use crate::format::manifest::{Entry, Manifest};
 use crate::io::disk::Access;
@@ -53,6 +54,9 @@ pub struct OpenSlot {
     pub loose: BTreeMap<SetId, SetLocation>,
     /// The offset in the file for the next write.
     pub end: u64,
+    /// Whether a write failed and could not be undone, so that the file may end in a manifest that
+    /// was never acknowledged.
+    pub has_stray_manifest: bool,
 }
 
 /// The part of the index that is behind its lock.
@@ -61,6 +65,8 @@ pub struct Tables {
     pub chain: Arc<Chain>,
     /// The completed blocks off the rooted chain. The protocol bounds them, and prunes them.
     pub forks: BTreeMap<BlockRef, BlockInfo>,
+    /// The signer of each slot's proof. Each proof takes a leader's equivocation.
+    pub proofs: BTreeMap<Slot, PublicKey>,
     /// The slots that are being written. The protocol bounds these too, because it ends each slot
     /// with a block or a discard.
     pub open: BTreeMap<Slot, OpenSlot>,
@@ -142,6 +148,8 @@ pub struct Index {
     /// The blocks found damaged. They have their own lock, so that taking them never waits for the
     /// disk.
     damaged: Mutex<BTreeSet<BlockRef>>,
+    /// The log of what was dropped. It is locked before `tables`.
+    pub dropped: Mutex<DropLog>,
     pub recent_sets: Mutex<RecentSets>,
     pub archive: OnceLock<Arc<ArchiveLink>>,
     /// Whether the store still has the folder's lock. The archiver holds this while it changes the
@@ -152,9 +160,9 @@ pub struct Index {
 impl Index {
     pub fn new(folder: Folder, access: Access, chain: Chain) -> Self {
         let tables = Mutex::new(Tables { chain: Arc::new(chain), ..Tables::default() });
-        let (damaged, recent_sets, archive) = Default::default();
+        let (damaged, dropped, recent_sets, archive) = Default::default();
         let is_open = Mutex::new(access == Access::Write);
-        Self { folder, access, tables, damaged, recent_sets, archive, is_open }
+        Self { folder, access, tables, damaged, dropped, recent_sets, archive, is_open }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Tables> {
@@ -167,6 +175,18 @@ impl Index {
 
     pub fn chain(&self) -> Arc<Chain> {
         self.lock().chain.clone()
+    }
+
+    /// What was dropped while the root was at or after `root`, and is not held again.
+    pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
+        // The log names no rooted block. Its lock is kept, so that none is rooted meanwhile.
+        let log = self.dropped.lock();
+        let (mut dropped, tables) = (log.since(root), self.lock());
+        dropped.retain(|entry| match entry {
+            Dropped::Pruned(block) | Dropped::Voided(block) => !tables.forks.contains_key(block),
+            Dropped::ProofVoided(slot) => !tables.proofs.contains_key(slot),
+        });
+        dropped
     }
 
     pub fn header(&self, slot: Slot, id: SetId) -> Result<Option<SignedHeader>> {

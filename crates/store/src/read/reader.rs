@@ -7,14 +7,14 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, EpochSpec, StoreReader};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, StoreReader};
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Set, SetId, SignedHeader, Slot,
 };
 
 use crate::error::{At, Error, Result};
 use crate::format::epochs;
-use crate::format::folder::{Folder, PROOFS};
+use crate::format::folder::Folder;
 use crate::io::disk::{Access, OsDisk};
 use crate::read::index::Index;
 use crate::read::scan::FolderScan;
@@ -126,15 +126,22 @@ impl Reader {
 
     /// Reads the proof for a slot. `None` if there is none, or it is damaged.
     pub fn read_proof(&self, slot: Slot) -> Option<EquivocationProof> {
-        let folder = &self.index.folder;
-        let proof =
-            EquivocationProof::from_bytes(&folder.document(&folder.numbered(PROOFS, slot)).ok()??);
-        proof.ok().filter(|proof| proof.slot() == slot)
+        let (folder, signer) = (&self.index.folder, *self.index.lock().proofs.get(&slot)?);
+        let bytes = folder.document(&folder.proof_file(slot, signer)).ok()??;
+        let proof = EquivocationProof::from_bytes(&bytes).ok()?;
+        (proof.slot() == slot && proof.signer() == signer).then_some(proof)
     }
 
     /// The slots that have a proof, in order.
     pub fn proof_slots(&self) -> Result<Vec<Slot>> {
-        self.index.folder.numbers(PROOFS)
+        Ok(self.index.lock().proofs.keys().copied().collect())
+    }
+
+    /// The blocks and proofs that were dropped while the root was at or after `root`, oldest first,
+    /// without those that are held again. Only the latest [`Dropped::KEPT`] are remembered. What
+    /// was dropped before the first root counts as dropped at slot 0.
+    pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
+        self.index.dropped_since(root)
     }
 
     /// The validator sets, in order. It is an error if any has been lost.

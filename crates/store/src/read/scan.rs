@@ -8,7 +8,8 @@ use kestrel_protocol::Recovered;
 use kestrel_shred::Slot;
 
 use crate::error::Result;
-use crate::format::folder::{Folder, PROOFS};
+use crate::format::dropped::DropLog;
+use crate::format::folder::Folder;
 use crate::format::state::State;
 use crate::format::{archived, epochs};
 use crate::io::disk::Access;
@@ -30,6 +31,8 @@ impl FolderScan {
         let above = folder.slots_after(state.chain.root().map(|root| root.slot))?;
         let index = Arc::new(Index::new(folder, access, state.chain.clone()));
         index.lock().archived_before = archived::load_archived_before(&index.folder)?;
+        index.lock().proofs = index.folder.proofs()?.into_iter().collect();
+        *index.dropped.lock() = DropLog::load(&index.folder)?;
         let mut slots = Vec::new();
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;
@@ -44,15 +47,19 @@ impl FolderScan {
 
     pub fn recovered(&self) -> Result<Recovered> {
         let folder = &self.index.folder;
-        let blocks = self.index.lock().forks.values().copied().collect();
+        let recently_rooted = self.state.chain.latest(&self.index, Recovered::RECENTLY_ROOTED);
         let epochs = epochs::read(folder)?;
+        let dropped = self.index.dropped_since(Slot(0));
+        let tables = self.index.lock();
         Ok(Recovered {
             root: self.state.chain.root(),
             start: self.state.chain.start,
-            recently_rooted: self.state.chain.recent.iter().map(|info| info.block.slot).collect(),
-            blocks,
-            proofs: folder.numbers(PROOFS)?,
-            led: self.state.led.clone(),
+            recently_rooted,
+            blocks: tables.forks.values().copied().collect(),
+            proofs: tables.proofs.iter().map(|(&slot, &signer)| (slot, signer)).collect(),
+            dropped,
+            led: self.state.signing.led.clone(),
+            instructions: self.state.instructions(),
             lost_epochs: epochs::lost(folder, &epochs)?,
             epochs,
         })

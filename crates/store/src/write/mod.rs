@@ -2,6 +2,7 @@
 //! an archive.
 
 pub(crate) mod archiver;
+pub(crate) mod drop_writer;
 pub(crate) mod recovery;
 pub(crate) mod slot_writer;
 pub(crate) mod store;

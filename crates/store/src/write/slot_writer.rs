@@ -62,7 +62,7 @@ impl SlotWriter {
             let path = folder.slot_file(slot);
             let size = folder.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path)?;
             let end = page::padded(size as usize).max(manifest.end);
-            tables.open.insert(slot, OpenSlot { manifest, loose: BTreeMap::new(), end });
+            tables.open.insert(slot, OpenSlot { manifest, end, ..OpenSlot::default() });
         }
         Ok(())
     }
@@ -128,6 +128,8 @@ impl SlotWriter {
             // If the partial write cannot be truncated, the next write goes after it.
             if file.truncate(start).is_ok() {
                 self.slot(slot).end = start;
+            } else {
+                self.slot(slot).has_stray_manifest = true;
             }
         })?;
         self.failing = false;
@@ -172,6 +174,7 @@ impl SlotWriter {
         self.slot(slot).manifest = manifest.clone();
         let is_fork = self.index.is_fork(info.block);
         let mut open = self.slot(slot);
+        open.has_stray_manifest = false;
         open.loose.retain(|id, place| match place {
             SetLocation::Written(entry) => manifest.sets.get(id) != Some(entry),
             SetLocation::Waiting(_) => true,
@@ -199,6 +202,8 @@ impl SlotWriter {
         let end = self.slot(slot).manifest.end;
         if file.truncate(end).and_then(|()| file.sync()).is_ok() {
             self.slot(slot).end = end;
+        } else {
+            self.slot(slot).has_stray_manifest = true;
         }
     }
 
@@ -257,8 +262,8 @@ impl SlotWriter {
         let mut tables = index.lock();
         if is_empty { self.files.remove(&path) } else { self.files.install(&path) }?;
         tables.forks.retain(|block, _| block.slot != slot || !gone.contains(block));
-        let end = manifest.end;
-        tables.open.insert(slot, OpenSlot { manifest: Arc::new(manifest), loose, end });
+        let (end, manifest) = (manifest.end, Arc::new(manifest));
+        tables.open.insert(slot, OpenSlot { manifest, loose, end, has_stray_manifest: false });
         Ok(())
     }
 
@@ -272,6 +277,7 @@ impl SlotWriter {
 
 fn is_wasteful(open: &OpenSlot) -> bool {
     open.manifest.sets.is_empty()
+        || open.has_stray_manifest
         || open.end.saturating_sub(open.manifest.space()) > open.end / WASTE_SHARE
 }
 

@@ -5,13 +5,13 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, EpochSpec, Handover, Recovered, Write};
-use kestrel_shred::{BlockRef, ClusterId, Set, Slot};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Handover, Recovered, Write};
+use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, Slot};
 
 use crate::error::{At, Error, Result};
 use crate::format::epochs;
-use crate::format::folder::{EPOCHS, Folder, PROOFS};
-use crate::format::state::{STATE_FILES, State};
+use crate::format::folder::{EPOCHS, Folder};
+use crate::format::state::State;
 use crate::io::archive::Archive;
 use crate::io::disk::{Access, Disk, OsDisk};
 use crate::io::files::Files;
@@ -20,6 +20,7 @@ use crate::read::index::{Found, Index};
 use crate::read::reader::Reader;
 use crate::read::scan::FolderScan;
 use crate::write::archiver::Archiver;
+use crate::write::drop_writer::DropWriter;
 use crate::write::slot_writer::SlotWriter;
 
 /// The most blocks in one commit. Each holds a file open until the commit ends, and is reread by
@@ -27,10 +28,11 @@ use crate::write::slot_writer::SlotWriter;
 const COMMIT_BLOCKS: usize = 16;
 
 /// The only writer of a data folder. It starts no threads, and between calls it holds no open file
-/// but the folder's lock.
+/// but the folder's lock and the log of what was dropped.
 pub struct Store {
     index: Arc<Index>,
     slots: SlotWriter,
+    drops: DropWriter,
     /// The state as it was last saved.
     state: State,
     /// The number of the current commit. Each commit is fully synced before the next starts, so a
@@ -73,9 +75,11 @@ impl Store {
         // failure here is ignored, because a node must start on a full disk.
         let _ = epochs::enlist(&scan.index.folder, &mut slots.files, &recovered.epochs);
         let FolderScan { index, state, commit, .. } = scan;
-        let mut store = Self { index, slots, state, commit, _lock: lock };
+        let drops = DropWriter::new(index.clone());
+        let mut store = Self { index, slots, drops, state, commit, _lock: lock };
+        // Anything that cannot be created now is created when it is first needed.
+        let _ = store.drops.reserve(&mut store.slots.files);
         if commit == 0 {
-            // Anything that cannot be created now is created when it is first needed.
             let _ = store.create_initial_files();
         }
         Ok((store, recovered))
@@ -84,7 +88,8 @@ impl Store {
     /// Makes a new folder's files and directories, so that its first blocks need not wait for them.
     fn create_initial_files(&mut self) -> Result<()> {
         self.slots.files.create_dir(&self.index.folder.bucket(Slot(0)))?;
-        STATE_FILES.iter().try_for_each(|_| self.save(self.state.clone()))
+        self.commit += 1;
+        self.save(self.state.clone())
     }
 
     /// Sets the size of the cache that serves the sets written in the last second. The default is
@@ -116,12 +121,14 @@ impl Store {
             self.commit += 1;
             let group = match first {
                 Write::Set(_) | Write::Block(..) => self.commit_blocks(writes),
-                Write::Root(_) | Write::Start(_) | Write::Lead(_) => self.commit_state(writes),
-                Write::Prune(blocks) => vec![self.prune(blocks)],
+                Write::Root(_)
+                | Write::Start(_)
+                | Write::Extend(_)
+                | Write::Lead(_)
+                | Write::Instructions(_) => self.commit_state(writes),
+                Write::Drop(entries) => vec![self.drop_all(entries)],
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
-                Write::Proof(proof) => {
-                    vec![self.write_document(PROOFS, proof.slot(), &proof.to_bytes())]
-                }
+                Write::Proof(proof) => vec![self.write_proof(proof)],
                 Write::Void(handover) => vec![self.void(handover)],
                 Write::Epoch(spec) => vec![self.write_epoch(spec)],
             };
@@ -168,12 +175,8 @@ impl Store {
             return Ok(());
         }
         let mut state = self.state.clone();
-        state.chain.earliest.insert(0, info);
-        state.chain.begin_at(info);
-        self.save(state)?;
-        let mut tables = self.index.lock();
-        tables.was_mended |= info.block.slot >= tables.archived_before;
-        Ok(())
+        state.chain.prepend(info);
+        self.save(state)
     }
 
     fn put(&mut self, set: &Set) -> Result<()> {
@@ -201,14 +204,19 @@ impl Store {
         if self.is_scanned_on_open(slot) { Ok(()) } else { self.save(self.state.clone()) }
     }
 
-    /// Applies the `Root`, `Start` and `Lead` writes that `writes` starts with, in one save of the state.
+    /// Applies the changes to the state that `writes` starts with, in one save.
     fn commit_state(&mut self, writes: &[Write]) -> Vec<Result<()>> {
         let mut state = self.state.clone();
         let checked = Vec::from_iter(writes.iter().map_while(|write| match write {
             Write::Root(blocks) => Some(self.extend_chain(&mut state, blocks, false)),
             Write::Start(blocks) => Some(self.extend_chain(&mut state, blocks, true)),
+            Write::Extend(block) => Some(self.adopt(&mut state, *block)),
+            Write::Instructions(instructions) => {
+                state.instruct(*instructions);
+                Some(Ok(()))
+            }
             Write::Lead(slot) => {
-                state.led.insert(*slot, state.chain.root().map(|root| root.slot));
+                state.signing.led.insert(*slot, state.chain.root().map(|root| root.slot));
                 Some(Ok(()))
             }
             _ => None,
@@ -242,14 +250,26 @@ impl Store {
         Ok(())
     }
 
+    /// Puts a held block at the front of the chain of `state`, unless it is on that chain already.
+    fn adopt(&self, state: &mut State, block: BlockRef) -> Result<()> {
+        if state.chain.start.is_some_and(|start| start.parent == Some(block)) {
+            let info = *self.index.lock().forks.get(&block).ok_or(Error::NotHeld(block))?;
+            state.chain.prepend(info);
+            return Ok(());
+        }
+        let rooted = state.chain.range(&self.index, block.slot..=block.slot, 1)?.pop();
+        rooted.filter(|info| info.block == block).map(drop).ok_or(Error::OffChain(block))
+    }
+
     /// Makes `state` durable, and then shows its chain to readers.
     fn save(&mut self, mut state: State) -> Result<()> {
         let root = state.chain.root().map(|root| root.slot);
         let rooted = state.chain.earliest.iter().chain(&state.chain.recent);
         let rooted = BTreeSet::from_iter(rooted.map(|info| info.block));
         let tables = self.index.lock();
-        let forks = tables.forks.keys().filter(|block| !rooted.contains(block));
-        let slots = forks.map(|block| block.slot).chain(tables.open.keys().copied());
+        let (newly_rooted, forks): (BTreeSet<BlockRef>, _) =
+            tables.forks.keys().partition(|block| rooted.contains(block));
+        let slots = forks.iter().map(|block| block.slot).chain(tables.open.keys().copied());
         let unsettled = BTreeSet::from_iter(slots.filter(|&slot| Some(slot) <= root));
         drop(tables);
 
@@ -258,11 +278,15 @@ impl Store {
         // Blocks that follow in this call are written after the save, so they belong to a later
         // commit.
         self.commit += 1;
+        self.drops.erase(&mut self.slots.files, &newly_rooted)?;
         state.chain.spill(&self.index.folder, &mut self.slots.files)?;
         state.save(&self.index.folder, &mut self.slots.files)?;
 
         let mut tables = self.index.lock();
         tables.forks.retain(|block, _| !rooted.contains(block));
+        let old_start = self.state.chain.start.map(|start| start.block.slot);
+        let mut filled_in = newly_rooted.iter().filter(|block| Some(block.slot) < old_start);
+        tables.was_mended |= filled_in.any(|block| block.slot >= tables.archived_before);
         tables.chain = Arc::new(state.chain.clone());
         self.state = state;
         Ok(())
@@ -279,15 +303,37 @@ impl Store {
         }
     }
 
-    fn prune(&mut self, blocks: &[BlockRef]) -> Result<()> {
+    /// Records the entries, and then removes what they name.
+    fn drop_all(&mut self, entries: &[Dropped]) -> Result<()> {
         let mut forks = Vec::new();
-        for &block in blocks {
+        for block in entries.iter().filter_map(Dropped::block) {
             if self.index.lock().forks.contains_key(&block) {
                 forks.push(block);
             } else if self.index.is_rooted(block)? {
                 return Err(Error::Rooted(block));
+            } else if self
+                .index
+                .lock()
+                .open
+                .get(&block.slot)
+                .is_some_and(|it| it.has_stray_manifest)
+            {
+                // The block's own write may be the one that failed, and a restart would find it.
+                forks.push(block);
             }
         }
+        let root = self.state.chain.root().map_or(Slot(0), |root| root.slot);
+        self.drops.record(&mut self.slots.files, root, entries)?;
+        for entry in entries {
+            if let Dropped::ProofVoided(slot) = *entry {
+                self.remove_proofs(|proven| proven == slot)?;
+            }
+        }
+        // This also makes the removals above durable.
+        self.prune(forks)
+    }
+
+    fn prune(&mut self, mut forks: Vec<BlockRef>) -> Result<()> {
         forks.sort();
         // Go on after a failure. On a full disk, a file that needs copying fails, but removing the
         // other files makes room for the next try.
@@ -306,31 +352,50 @@ impl Store {
         for slot in open.into_iter().filter(|&slot| handover.changes(slot)) {
             self.slots.discard(slot)?;
         }
-        let folder = &self.index.folder;
-        for slot in folder.numbers(PROOFS)?.into_iter().filter(|&slot| handover.changes(slot)) {
-            self.slots.files.remove(&folder.numbered(PROOFS, slot))?;
-        }
+        self.remove_proofs(|slot| handover.changes(slot))?;
         forks.retain(|block| handover.changes(block.slot));
         // This also makes the removals above durable.
-        self.prune(&forks)
+        self.prune(forks)
+    }
+
+    fn write_proof(&mut self, proof: &EquivocationProof) -> Result<()> {
+        let (slot, signer) = (proof.slot(), proof.signer());
+        if self.index.lock().proofs.get(&slot).is_some_and(|&held| held != signer) {
+            // The old proof goes first, so that a crash never leaves a slot with two.
+            self.remove_proofs(|proven| proven == slot)?;
+            self.slots.files.sync_names()?;
+        }
+        self.write_document(&self.index.folder.proof_file(slot, signer), &proof.to_bytes())?;
+        self.index.lock().proofs.insert(slot, signer);
+        Ok(())
+    }
+
+    /// Removes the proofs of some slots. That is durable after the next [`Files::sync_names`].
+    fn remove_proofs(&mut self, is_picked: impl Fn(Slot) -> bool) -> Result<()> {
+        // The folder is listed, because a write that failed may have left a file behind.
+        let folder = &self.index.folder;
+        for (slot, signer) in folder.proofs()?.into_iter().filter(|&(slot, _)| is_picked(slot)) {
+            self.slots.files.remove(&folder.proof_file(slot, signer))?;
+        }
+        self.index.lock().proofs.retain(|&slot, _| !is_picked(slot));
+        Ok(())
     }
 
     fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
         let json = serde_json::to_vec(spec).expect("an epoch is plain data");
-        self.write_document(EPOCHS, spec.first_slot, &json)?;
+        self.write_document(&self.index.folder.numbered(EPOCHS, spec.first_slot), &json)?;
         epochs::enlist(&self.index.folder, &mut self.slots.files, std::slice::from_ref(spec))
     }
 
     /// Durably writes a proof or an epoch, as a file that holds two copies of it.
-    fn write_document(&mut self, dir: &str, slot: Slot, payload: &[u8]) -> Result<()> {
+    fn write_document(&mut self, path: &Path, payload: &[u8]) -> Result<()> {
         let (folder, files) = (&self.index.folder, &mut self.slots.files);
-        let path = folder.numbered(dir, slot);
-        let is_new = folder.file(&path)?.is_none();
-        files.replace(&path, &Pages::twice(folder.salt, payload)).inspect_err(|_| {
+        let is_new = folder.file(path)?.is_none();
+        files.replace(path, &Pages::twice(folder.salt, payload)).inspect_err(|_| {
             // If an epoch's write was reported as failed, its file must not reappear after a
             // restart, where it could contradict an epoch that was given later.
             if is_new {
-                let _ = files.remove(&path);
+                let _ = files.remove(path);
             }
         })
     }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use kestrel_protocol::{BlockInfo, EpochSpec, Recovered, Validator, Write};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Validator, Write};
 use kestrel_shred::{
     ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder, Slot,
 };
@@ -72,7 +72,7 @@ pub fn root<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Write {
 }
 
 pub fn prune<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Write {
-    Write::Prune(blocks.into_iter().map(|block| block.info.block).collect())
+    Write::Drop(blocks.into_iter().map(|block| Dropped::Pruned(block.info.block)).collect())
 }
 
 pub fn leader() -> SecretKey {

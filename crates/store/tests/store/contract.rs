@@ -1,13 +1,10 @@
 //! The real store keeps the contract that the protocol relies on.
 
-#[path = "../../../protocol/tests/protocol/store_contract.rs"]
-mod store_contract;
-
-use kestrel_protocol::{Recovered, StoreReader, Write};
+use kestrel_protocol::{Dropped, Recovered, StoreReader, Write};
+use kestrel_shred::Slot;
 use kestrel_store::{Reader, Store};
+use kestrel_testkit::store_contract::{self, CLUSTER, Subject};
 use tempfile::TempDir;
-
-use self::store_contract::{CLUSTER, Subject};
 
 struct OnDisk {
     open: Option<(Store, Reader)>,
@@ -30,6 +27,10 @@ impl Subject for OnDisk {
         let reader = store.reader();
         self.open = Some((store, reader));
         recovered
+    }
+
+    fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
+        self.open.as_ref().unwrap().1.dropped_since(root)
     }
 }
 

@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{Recovered, Write};
+use kestrel_protocol::{Instructions, Recovered, Write};
 use kestrel_shred::Slot;
-use kestrel_store::{Error, Store};
+use kestrel_store::{Disk, Error, Store};
 use kestrel_testkit::{FrailDisk, Image};
 
-use crate::blocks::{Block, CLUSTER, SET, apply, chain, root, store_rooted};
+use crate::blocks::{Block, CLUSTER, SET, apply, chain, prune, root, store_rooted};
 use crate::ledger::{Ledger, Script};
 
 fn try_open(disk: &FrailDisk) -> Result<(Store, Recovered), Error> {
@@ -86,6 +86,58 @@ fn however_a_root_is_torn_the_root_before_it_stands() {
             assert!(open(image.after_power_cut(seed)).2.root >= Some(blocks[0].info.block));
         }
     }
+}
+
+#[test]
+fn however_a_save_is_torn_the_slots_led_and_the_floor_stand() {
+    let (disk, mut store, _) = open(Image::default());
+    let floor = Instructions { signing_floor: Some(Slot(2)), ..Instructions::default() };
+    apply(&mut store, &[Write::Instructions(floor), Write::Lead(Slot(3))]);
+    for image in record(&disk, || apply(&mut store, &[Write::Lead(Slot(5))])) {
+        for seed in 0..1000 {
+            let recovered = open(image.after_power_cut(seed)).2;
+            assert!(recovered.led.contains(Slot(3)) && recovered.instructions == floor);
+        }
+    }
+}
+
+#[test]
+fn no_power_cut_brings_back_an_old_signing_record_once_a_state_file_is_lost() {
+    for lost in ["/data/state-a", "/data/state-b"] {
+        let (disk, mut store, _) = open(Image::default());
+        [3, 5].iter().for_each(|&slot| apply(&mut store, &[Write::Lead(Slot(slot))]));
+        disk.remove(lost.as_ref()).and_then(|()| disk.sync_dir("/data".as_ref())).unwrap();
+        let (disk, mut store, _) = open(disk.machine().image.clone());
+        for image in record(&disk, || store_rooted(&mut store, &chain(0..1, None, 10))) {
+            for seed in 0..100 {
+                assert_eq!(open(image.after_power_cut(seed)).2.led.ranges(), []);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_block_whose_drop_failed_and_which_was_then_rooted_is_not_listed_as_dropped() {
+    let block = Block::new(0, None, 10);
+    for (step, seed) in (0..3).flat_map(|step| (0..4).map(move |seed| (step, seed))) {
+        let (disk, mut store, _) = open(Image::default());
+        apply(&mut store, &block.writes());
+        disk.machine().steps = 0;
+        disk.machine().failing = step..step + 1;
+        assert!(store.apply(&[prune([&block])])[0].is_err());
+        store_rooted(&mut store, std::slice::from_ref(&block));
+        assert_eq!(open(disk.machine().image.after_power_cut(seed)).2.dropped, []);
+    }
+}
+
+#[test]
+fn dropping_a_block_makes_no_file_grow() {
+    let (disk, mut store, _) = open(Image::default());
+    let before = disk.machine().image.files();
+    let blocks = chain(0..200, None, 10);
+    apply(&mut store, &Vec::from_iter(blocks.iter().flat_map(Block::writes)));
+    apply(&mut store, &[prune(&blocks)]);
+    assert_eq!(disk.machine().image.files(), before);
 }
 
 #[test]
@@ -171,12 +223,15 @@ fn the_end_of_a_long_block_a_root_and_a_lead_each_cost_one_sync() {
 }
 
 #[test]
-fn opening_reads_no_more_of_a_long_history_than_of_a_short_one() {
-    let bytes_read = [10, 2000].map(|len| {
+fn opening_reads_only_the_latest_part_of_the_history() {
+    let bytes_read = [4200, 6248].map(|len| {
         let (disk, mut store, _) = open(Image::default());
-        store_rooted(&mut store, &chain(0..len, None, 10));
+        let blocks = chain(0..len, None, 10);
+        store_rooted(&mut store, &blocks);
         let (disk, _, recovered) = open(disk.machine().image.clone());
         assert_eq!(recovered.root.unwrap().slot, Slot(len - 1));
+        let latest = blocks[blocks.len() - 4096..].iter().map(|block| &block.info);
+        assert!(recovered.recently_rooted.iter().eq(latest));
         disk.machine().bytes_read
     });
     assert_eq!(bytes_read[0], bytes_read[1]);
@@ -187,7 +242,7 @@ fn opening_reads_no_more_of_a_long_history_than_of_a_short_one() {
 #[cfg(target_os = "linux")]
 #[test]
 fn the_real_disk_has_the_kernel_sync_and_passes_on_its_failure() {
-    use kestrel_store::{Access, Disk, OsDisk};
+    use kestrel_store::{Access, OsDisk};
 
     let null = OsDisk.open("/dev/null".as_ref(), Access::Read).unwrap();
     for synced in [null.sync(), OsDisk.sync_dir("/proc".as_ref())] {

@@ -85,3 +85,28 @@ fn a_power_cut_while_filling_in_loses_no_block_that_was_acknowledged() {
         }
     }
 }
+
+#[test]
+fn a_power_cut_while_adopting_held_blocks_leaves_each_on_the_chain_or_among_the_forks() {
+    let (disk, mut store, _) = open_frail(Image::default());
+    let blocks = chain((0..142).step_by(2), None, 10);
+    apply(&mut store, &Vec::from_iter(blocks.iter().flat_map(Block::writes)));
+    disk.machine().history = Some(Vec::new());
+    apply(&mut store, &start(&blocks[70]));
+    for batch in blocks[..70].rchunks(67) {
+        apply(
+            &mut store,
+            &Vec::from_iter(batch.iter().rev().map(|it| Write::Extend(it.info.block))),
+        );
+    }
+    assert_chain(&store, &blocks);
+    let images = disk.machine().history.take().unwrap();
+    for (image, seed) in images.iter().flat_map(|it| (0..8).map(move |seed| (it, seed))) {
+        let (_, store, recovered) = open_frail(image.after_power_cut(seed));
+        let held = recovered.blocks.iter().chain(&recovered.recently_rooted);
+        assert!(held.eq(blocks.iter().map(|block| &block.info)));
+        if recovered.root.is_some() {
+            assert_chain(&store, &blocks[recovered.blocks.len()..]);
+        }
+    }
+}

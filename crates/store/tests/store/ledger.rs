@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::{Recovered, Write};
+use kestrel_protocol::{Dropped, Instructions, Recovered, Write};
 use kestrel_shred::{BlockRef, Slot};
 use kestrel_store::{Error, Store};
 
@@ -26,9 +26,13 @@ impl Script {
         let many = chain(8180..8212, Some(&winner), 10);
         let tip = Block::new(9000, many.last(), 4096);
 
+        let voided = Block::new(9001, Some(&tip), 10);
+        let void = vec![Dropped::Voided(voided.info.block), Dropped::ProofVoided(Slot(9001))];
+
         let batches = vec![
             vec![Write::Lead(Slot(0)), Write::Epoch(epoch(100))],
             first.writes(),
+            vec![Write::Instructions(instructions(2))],
             [empty.writes(), vec![root([&first])]].concat(),
             long.set_writes(),
             vec![long.claim()],
@@ -37,15 +41,25 @@ impl Script {
             vec![root([&empty]), Write::Lead(Slot(5)), root([&long, &winner])],
             vec![prune([&twin, &loser])],
             vec![Write::Discard(Slot(3))],
+            vec![Write::Instructions(instructions(7)), Write::Lead(Slot(7))],
             long.writes(),
             late.writes(),
             many.iter().flat_map(Block::writes).collect(),
             vec![root(&many), Write::Epoch(epoch(9500))],
             [vec![prune([&late])], tip.writes()].concat(),
+            [voided.writes(), vec![Write::Proof(proof(9001))]].concat(),
+            vec![Write::Drop(void)],
         ];
-        let blocks = [first, empty, long, winner, twin, loser, late, tip].into_iter().chain(many);
+        let blocks =
+            [first, empty, long, winner, twin, loser, late, tip, voided].into_iter().chain(many);
         Self { batches, blocks: blocks.map(|block| (block.info.block, block)).collect() }
     }
+}
+
+/// Instructions whose every field is in this slot.
+fn instructions(slot: u64) -> Instructions {
+    let (slot, start) = (Some(Slot(slot)), Some(BlockRef::made_up(Slot(slot), 0)));
+    Instructions { signing_floor: slot, start, fill_from: slot }
 }
 
 /// What some writes come to.
@@ -57,6 +71,10 @@ struct Effects {
     proofs: BTreeSet<Slot>,
     epochs: BTreeSet<Slot>,
     led: BTreeSet<Slot>,
+    dropped: BTreeSet<Dropped>,
+    voided_proofs: BTreeSet<Slot>,
+    /// The slot of the latest [`instructions`].
+    instructed: Option<Slot>,
 }
 
 impl Effects {
@@ -65,11 +83,21 @@ impl Effects {
             Write::Set(_) | Write::Discard(_) | Write::Void(_) => {}
             Write::Block(info, _) => self.blocks.extend([info.block]),
             Write::Root(blocks) | Write::Start(blocks) => self.rooted.extend(blocks),
-            Write::Prune(blocks) => self.pruned.extend(blocks),
+            Write::Extend(block) => self.rooted.extend([block]),
+            Write::Drop(entries) => entries.iter().for_each(|&entry| self.drop(entry)),
+            Write::Instructions(instructions) => self.instructed = instructions.signing_floor,
             Write::Proof(proof) => self.proofs.extend([proof.slot()]),
             Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
         }
+    }
+
+    fn drop(&mut self, entry: Dropped) {
+        self.dropped.insert(entry);
+        match entry {
+            Dropped::Pruned(block) | Dropped::Voided(block) => self.pruned.insert(block),
+            Dropped::ProofVoided(slot) => self.voided_proofs.insert(slot),
+        };
     }
 }
 
@@ -84,8 +112,10 @@ impl Ledger {
     pub fn ask(&mut self, writes: &[Write]) {
         for write in writes {
             self.asked.add(write);
-            if let Write::Block(info, _) = write {
-                self.acknowledged.pruned.remove(&info.block);
+            match write {
+                Write::Block(info, _) => _ = self.acknowledged.pruned.remove(&info.block),
+                Write::Proof(proof) => _ = self.acknowledged.voided_proofs.remove(&proof.slot()),
+                _ => {}
             }
         }
     }
@@ -124,19 +154,47 @@ impl Ledger {
             }
         }
 
-        assert_between(
-            &acknowledged.proofs,
-            &recovered.proofs.iter().copied().collect(),
-            &asked.proofs,
-        );
-        for slot in &recovered.proofs {
+        let proven = BTreeSet::from_iter(recovered.proofs.iter().map(|&(slot, _)| slot));
+        let kept = &acknowledged.proofs - &asked.voided_proofs;
+        assert_between(&kept, &proven, &(&asked.proofs - &acknowledged.voided_proofs));
+        for (slot, signer) in &recovered.proofs {
+            assert_eq!(*signer, proof(slot.0).signer());
             assert_eq!(reader.read_proof(*slot), Some(proof(slot.0)));
+        }
+        self.check_dropped(recovered, &held, &proven);
+        let Instructions { signing_floor, start, fill_from } = recovered.instructions;
+        for slot in [signing_floor, start.map(|start| start.slot), fill_from] {
+            assert!((acknowledged.instructed..=asked.instructed).contains(&slot), "{slot:?}");
         }
         let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
         assert_between(&acknowledged.epochs, &epochs, &asked.epochs);
         assert!(recovered.epochs.iter().all(|spec| *spec == epoch(spec.first_slot.0)));
         let led = recovered.led.ranges().iter().flat_map(|range| range.start().0..=range.end().0);
         assert_between(&acknowledged.led, &led.map(Slot).collect(), &asked.led);
+    }
+
+    /// Checks that whatever has gone is in the log, even if its drop was not acknowledged.
+    fn check_dropped(
+        &self,
+        recovered: &Recovered,
+        held: &BTreeSet<BlockRef>,
+        proven: &BTreeSet<Slot>,
+    ) {
+        let (mut least, mut most) = (BTreeSet::new(), BTreeSet::new());
+        for &entry in &self.asked.dropped {
+            let (was_held, is_held) = match entry {
+                Dropped::Pruned(block) | Dropped::Voided(block) => {
+                    (self.acknowledged.blocks.contains(&block), held.contains(&block))
+                }
+                Dropped::ProofVoided(slot) => {
+                    (self.acknowledged.proofs.contains(&slot), proven.contains(&slot))
+                }
+            };
+            let is_owed = was_held || self.acknowledged.dropped.contains(&entry);
+            least.extend((!is_held && is_owed).then_some(entry));
+            most.extend((!is_held).then_some(entry));
+        }
+        assert_between(&least, &recovered.dropped.iter().copied().collect(), &most);
     }
 }
 

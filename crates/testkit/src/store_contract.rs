@@ -1,18 +1,20 @@
 //! One test of the contract of [`Write`] and [`StoreReader`], for every implementation of it.
 //!
-//! The real store, the simulator's store and these tests' disk each include this file and run
-//! [`check`], so that a model of the store cannot drift from the real one.
+//! The real store and [`ModelStore`] both run [`check`], so that the model cannot drift from the
+//! real one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, EpochSpec, Handover, Recovered, StoreReader, Validator, ValidatorFile,
-    Write,
+    BlockInfo, Cluster, Dropped, EpochSpec, Handover, Instructions, Recovered, StoreReader,
+    Validator, ValidatorFile, Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shredder, Slot,
 };
+
+use crate::ModelStore;
 
 /// The cluster that a store under test must belong to.
 pub const CLUSTER: ClusterId = ClusterId([7; 32]);
@@ -27,11 +29,37 @@ pub trait Subject {
 
     /// Opens the store again, as a new process would.
     fn reopen(&mut self) -> Recovered;
+
+    /// What was dropped while the root was at or after this slot, and is not held again.
+    fn dropped_since(&self, root: Slot) -> Vec<Dropped>;
+}
+
+impl Subject for ModelStore {
+    fn write(&mut self, write: Write) -> bool {
+        self.apply(write).is_ok()
+    }
+
+    fn reader(&mut self) -> &mut dyn StoreReader {
+        self
+    }
+
+    fn reopen(&mut self) -> Recovered {
+        Self::reopen(self)
+    }
+
+    fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
+        Self::dropped_since(self, root)
+    }
+}
+
+#[test]
+fn the_model_keeps_the_contract() {
+    check(ModelStore::default);
 }
 
 /// Checks each rule of the contract, each on an empty store that `new` makes.
 pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
-    let rules: [fn(&mut dyn Subject); 8] = [
+    let rules: &[fn(&mut dyn Subject)] = &[
         a_set_is_readable_before_its_block_is_made,
         a_block_needs_all_its_sets,
         discarding_drops_only_unclaimed_sets,
@@ -39,6 +67,13 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         only_held_blocks_can_be_rooted,
         what_was_acknowledged_is_recovered,
         any_write_may_be_repeated,
+        the_latest_instructions_replace_the_earlier,
+        blocks_before_the_start_stay_held_until_they_are_adopted_or_pruned,
+        a_rooted_block_is_never_dropped,
+        what_was_dropped_is_listed_by_the_root_of_its_time,
+        what_is_held_again_is_not_listed_as_dropped,
+        only_the_latest_drops_are_remembered,
+        a_proof_replaces_that_of_another_signer,
         voiding_drops_only_what_changes_hands_off_the_rooted_chain,
     ];
     for rule in rules {
@@ -79,7 +114,7 @@ fn discarding_drops_only_unclaimed_sets(store: &mut dyn Subject) {
 
 fn pruning_keeps_the_sets_that_another_version_shares(store: &mut dyn Subject) {
     let (winner, loser) = (Block::new(3, None, b"one"), Block::new(3, None, b"two"));
-    apply(store, [winner.writes(), loser.writes(), vec![Write::Prune(vec![loser.id()])]].concat());
+    apply(store, [winner.writes(), loser.writes(), vec![loser.prune()]].concat());
     assert!(winner.is_held(store) && !loser.is_held(store));
     assert_eq!(loser.sets_held(store), [true, false]);
     assert_eq!(store.reopen().blocks, [winner.info]);
@@ -124,7 +159,97 @@ fn voiding_drops_only_what_changes_hands_off_the_rooted_chain(store: &mut dyn Su
     assert_eq!(held, [true, true, false, false]);
     assert_eq!(unfinished.sets_held(store), [false, false]);
     let recovered = store.reopen();
-    assert_eq!((recovered.blocks, recovered.proofs), (vec![earlier.info], vec![Slot(2)]));
+    assert_eq!(
+        (recovered.blocks, recovered.proofs),
+        (vec![earlier.info], vec![(Slot(2), key(1).public())])
+    );
+}
+
+fn the_latest_instructions_replace_the_earlier(store: &mut dyn Subject) {
+    let latest = Instructions { signing_floor: Some(Slot(4)), ..Instructions::default() };
+    apply(store, [History::new().instructions(), latest].map(Write::Instructions));
+    apply(store, [Write::Lead(Slot(5))]);
+    assert_eq!(store.reopen().instructions, latest);
+}
+
+fn blocks_before_the_start_stay_held_until_they_are_adopted_or_pruned(store: &mut dyn Subject) {
+    let first = Block::new(1, None, b"end");
+    let parent = Block::new(2, Some(first.id()), b"end");
+    let [start, rival] = [b"one", b"two"].map(|end| Block::new(3, Some(parent.id()), end));
+    apply(store, [&parent, &start, &rival].map(Block::writes).concat());
+    assert!(!store.write(Write::Extend(parent.id())), "there is no chain to extend");
+    apply(store, [Write::Start(vec![start.id()])]);
+    apply(store, first.writes());
+    assert!(!store.write(Write::Extend(first.id())), "it is not the start's parent");
+    assert_eq!(store.reopen().start, Some(start.info));
+    apply(store, [Write::Lead(Slot(5))]);
+    assert_eq!(store.reopen().blocks, [first.info, parent.info, rival.info]);
+
+    apply(store, [Write::Extend(parent.id()), Write::Extend(parent.id()), rival.prune()]);
+    let recovered = store.reopen();
+    assert_eq!((recovered.start, recovered.blocks), (Some(parent.info), vec![first.info]));
+
+    apply(store, [first.prune()]);
+    assert!(!store.write(Write::Extend(first.id())), "it is not held");
+    apply(store, first.writes());
+    let recovered = store.reopen();
+    assert_eq!((recovered.start, recovered.blocks), (None, vec![]));
+    assert_eq!(recovered.recently_rooted, [first.info, parent.info, start.info]);
+    assert_eq!(recovered.dropped, [Dropped::Pruned(rival.id())]);
+}
+
+fn a_rooted_block_is_never_dropped(store: &mut dyn Subject) {
+    let [rooted, rival] = [b"one", b"two"].map(|end| Block::new(3, None, end));
+    apply(store, [rooted.writes(), rival.writes(), vec![Write::Root(vec![rooted.id()])]].concat());
+    for entry in [Dropped::Pruned(rooted.id()), Dropped::Voided(rooted.id())] {
+        assert!(!store.write(Write::Drop(vec![Dropped::Pruned(rival.id()), entry])));
+    }
+    assert!(rooted.is_held(store) && rival.is_held(store));
+    assert_eq!(store.reopen().dropped, []);
+}
+
+fn what_was_dropped_is_listed_by_the_root_of_its_time(store: &mut dyn Subject) {
+    let [voided, root, pruned, absent] = [9, 3, 2, 1].map(|slot| Block::new(slot, None, b"end"));
+    apply(store, [&voided, &root, &pruned].map(Block::writes).concat());
+    let early = vec![Dropped::Voided(voided.id()), Dropped::ProofVoided(Slot(8))];
+    let late = vec![Dropped::Pruned(pruned.id()), Dropped::Pruned(absent.id())];
+    apply(store, [Write::Proof(proof(8)), Write::Drop(early.clone())]);
+    apply(store, [Write::Root(vec![root.id()]), Write::Drop(late.clone())]);
+    let all = [early, late.clone()].concat();
+    for _ in 0..2 {
+        let listed = [0, 1, 3, 4].map(|root| store.dropped_since(Slot(root)));
+        assert_eq!(listed, [all.clone(), late.clone(), late.clone(), vec![]]);
+        assert_eq!(store.reader().proof(Slot(8)), None);
+        assert!(!voided.is_held(store) && !pruned.is_held(store));
+        let recovered = store.reopen();
+        assert_eq!((recovered.dropped, recovered.proofs), (all.clone(), vec![]));
+    }
+}
+
+fn what_is_held_again_is_not_listed_as_dropped(store: &mut dyn Subject) {
+    let block = Block::new(3, None, b"end");
+    let writes = [block.writes(), vec![Write::Proof(proof(3))]].concat();
+    let drop = Write::Drop(vec![Dropped::Voided(block.id()), Dropped::ProofVoided(Slot(3))]);
+    apply(store, [writes.clone(), vec![drop], writes].concat());
+    assert_eq!((store.dropped_since(Slot(0)), store.reopen().dropped), (vec![], vec![]));
+    apply(store, [Write::Root(vec![block.id()])]);
+    assert_eq!((store.dropped_since(Slot(0)), store.reopen().dropped), (vec![], vec![]));
+}
+
+fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {
+    let slots = (0..Dropped::KEPT as u64 + 100).map(Slot);
+    let entries = Vec::from_iter(slots.map(|slot| Dropped::Pruned(BlockRef::made_up(slot, 0))));
+    for batch in entries.chunks(1000) {
+        store.reopen();
+        apply(store, [Write::Drop(batch.to_vec()), Write::Drop(batch.to_vec())]);
+    }
+    assert!(store.reopen().dropped == entries[100..]);
+}
+
+fn a_proof_replaces_that_of_another_signer(store: &mut dyn Subject) {
+    apply(store, [proof_by(1, 3), proof_by(2, 3)].map(Write::Proof));
+    assert_eq!(store.reopen().proofs, [(Slot(3), key(2).public())]);
+    assert_eq!(store.reader().proof(Slot(3)), Some(proof_by(2, 3)));
 }
 
 /// One write of every durable kind.
@@ -149,22 +274,30 @@ impl History {
         let blocks = self.rooted.iter().chain([&self.fork, &self.passed, &self.pruned]);
         let others = [
             Write::Root(self.rooted.iter().map(Block::id).collect()),
-            Write::Prune(vec![self.pruned.id()]),
+            self.pruned.prune(),
             Write::Proof(proof(5)),
             Write::Lead(Slot(9)),
+            Write::Instructions(self.instructions()),
             Write::Epoch(epoch(100, 1)),
             Write::Epoch(epoch(200, 2)),
         ];
         blocks.flat_map(Block::writes).chain(others).collect()
     }
 
+    fn instructions(&self) -> Instructions {
+        let start = Some(self.rooted[0].id());
+        Instructions { signing_floor: Some(Slot(u64::MAX)), start, fill_from: Some(Slot(0)) }
+    }
+
     fn check(&self, store: &mut dyn Subject) {
         let recovered = store.reopen();
         assert_eq!(recovered.root, Some(self.rooted[1].id()));
-        assert_eq!(recovered.recently_rooted, [Slot(3), Slot(6)]);
+        assert_eq!(recovered.recently_rooted, self.rooted.each_ref().map(|block| block.info));
         let blocks = BTreeSet::from_iter(recovered.blocks.iter().map(|info| info.block));
         assert_eq!(blocks, BTreeSet::from([self.passed.id(), self.fork.id()]));
-        assert_eq!(recovered.proofs, [Slot(5)]);
+        assert_eq!(recovered.proofs, [(Slot(5), key(1).public())]);
+        assert_eq!(recovered.dropped, [Dropped::Pruned(self.pruned.id())]);
+        assert_eq!(recovered.instructions, self.instructions());
         assert_eq!(recovered.led.ranges(), [Slot(9)..=Slot(9)]);
         assert_eq!(recovered.epochs, [epoch(100, 1), epoch(200, 2)]);
         assert_eq!(recovered.lost_epochs, []);
@@ -208,6 +341,10 @@ impl Block {
         [self.set_writes(), vec![self.claim()]].concat()
     }
 
+    fn prune(&self) -> Write {
+        Write::Drop(vec![Dropped::Pruned(self.id())])
+    }
+
     /// Which of the sets can be read. Each that can must have the right header and bytes.
     fn sets_held(&self, store: &mut dyn Subject) -> [bool; 2] {
         self.sets.each_ref().map(|set| {
@@ -239,8 +376,13 @@ fn key(seed: u8) -> SecretKey {
 }
 
 fn proof(slot: u64) -> EquivocationProof {
+    proof_by(1, slot)
+}
+
+fn proof_by(seed: u8, slot: u64) -> EquivocationProof {
     let [first, second] = [b"one", b"two"].map(|data| {
-        let mut shredder = Shredder::new(CLUSTER, key(1), CodingRule::default(), Slot(slot), None);
+        let mut shredder =
+            Shredder::new(CLUSTER, key(seed), CodingRule::default(), Slot(slot), None);
         shredder.next_set(data).shred(0).into()
     });
     EquivocationProof::new(first, second).unwrap()

@@ -1,0 +1,128 @@
+//! The log of the latest blocks and proofs that were dropped, from which they can be replayed.
+//!
+//! The file is a ring of cells that is written out in full when it is made, so a full disk can
+//! still record a prune. Each cell has its own checksum and lies within one sector, so rewriting a
+//! page puts none of its other cells at risk.
+
+use std::collections::BTreeSet;
+
+use bytes::{Buf, BufMut};
+use kestrel_protocol::Dropped;
+use kestrel_shred::{BlockId, BlockRef, Slot};
+
+use crate::error::{At, Result};
+use crate::format::folder::{DROPPED, Folder};
+use crate::io::page::{PAGE, Pages, Salt};
+
+const CELLS: usize = Dropped::KEPT;
+const CELL_BYTES: usize = 64;
+const PAGE_CELLS: usize = PAGE / CELL_BYTES;
+
+/// How many pages the file has.
+pub const LOG_PAGES: usize = CELLS / PAGE_CELLS;
+
+#[derive(Clone, Copy, Debug)]
+struct Cell {
+    /// How many entries were recorded before this one.
+    sequence: u64,
+    /// The slot of the root when it was recorded.
+    root: Slot,
+    entry: Dropped,
+}
+
+/// The contents of the file.
+#[derive(Clone, Debug, Default)]
+pub struct DropLog {
+    /// In the order of the file, up to the last cell in use; at most [`CELLS`].
+    cells: Vec<Option<Cell>>,
+    /// The sequence number of the next entry.
+    next: u64,
+}
+
+impl DropLog {
+    /// Reads the log. A damaged cell is left out.
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let (mut log, path) = (Self::default(), folder.path.join(DROPPED));
+        let Some(file) = folder.file(&path)? else { return Ok(log) };
+        let pages = (file.size().at(&path)? as usize / PAGE).min(LOG_PAGES);
+        let bytes = Pages::read(&*file, 0, pages * PAGE).at(&path)?;
+        for (bytes, place) in bytes.chunks(CELL_BYTES).zip(0..) {
+            Cell::decode(folder.salt.at(place), bytes).into_iter().for_each(|it| _ = log.put(it));
+        }
+        Ok(log)
+    }
+
+    /// Adds entries, and returns the pages that have changed. A write that is tried again adds
+    /// nothing, so that it cannot push the other entries out.
+    pub fn record(&mut self, root: Slot, entries: &[Dropped]) -> BTreeSet<usize> {
+        let at_this_root = self.cells.iter().flatten().filter(|cell| cell.root == root);
+        let mut known = BTreeSet::from_iter(at_this_root.map(|cell| cell.entry));
+        let new = entries.iter().filter(|&&entry| known.insert(entry));
+        new.map(|&entry| self.put(Cell { sequence: self.next, root, entry })).collect()
+    }
+
+    /// Erases the entries that name these blocks, and returns the pages that have changed.
+    pub fn erase(&mut self, blocks: &BTreeSet<BlockRef>) -> BTreeSet<usize> {
+        let is_named = |cell: &mut Cell| cell.entry.block().is_some_and(|it| blocks.contains(&it));
+        let erased = self.cells.iter_mut().map(|cell| cell.take_if(is_named)).enumerate();
+        erased.filter_map(|(place, cell)| cell.map(|_| place / PAGE_CELLS)).collect()
+    }
+
+    /// The entries that were recorded while the root was at or after `root`, oldest first. One that
+    /// was recorded several times is given once, in its latest place.
+    pub fn since(&self, root: Slot) -> Vec<Dropped> {
+        let mut cells = Vec::from_iter(self.cells.iter().flatten().filter(|it| it.root >= root));
+        cells.sort_unstable_by_key(|cell| std::cmp::Reverse(cell.sequence));
+        let mut seen = BTreeSet::new();
+        cells.retain(|cell| seen.insert(cell.entry));
+        cells.iter().rev().map(|cell| cell.entry).collect()
+    }
+
+    /// Appends the encoding of one page of the file.
+    pub fn push_page(&self, pages: &mut Pages, salt: Salt, number: usize) {
+        let places = number * PAGE_CELLS..(number + 1) * PAGE_CELLS;
+        let cells = places.flat_map(|place| match self.cells.get(place) {
+            Some(Some(cell)) => cell.encode(salt.at(place as u64)),
+            _ => vec![0; CELL_BYTES],
+        });
+        pages.push(&Vec::from_iter(cells));
+    }
+
+    /// Puts a cell in its place in the ring, and returns the number of its page.
+    fn put(&mut self, cell: Cell) -> usize {
+        let place = (cell.sequence % CELLS as u64) as usize;
+        self.cells.resize(self.cells.len().max(place + 1), None);
+        self.cells[place] = Some(cell);
+        self.next = self.next.max(cell.sequence + 1);
+        place / PAGE_CELLS
+    }
+}
+
+impl Cell {
+    fn encode(&self, salt: Salt) -> Vec<u8> {
+        let (kind, slot, id) = match self.entry {
+            Dropped::Pruned(block) => (1, block.slot, block.id),
+            Dropped::Voided(block) => (2, block.slot, block.id),
+            Dropped::ProofVoided(slot) => (3, slot, BlockId::default()),
+        };
+        let mut bytes = vec![kind];
+        [self.sequence, self.root.0, slot.0].into_iter().for_each(|it| bytes.put_u64_le(it));
+        bytes.put_slice(&id.0);
+        salt.seal(bytes, CELL_BYTES)
+    }
+
+    fn decode(salt: Salt, cell: &[u8]) -> Option<Self> {
+        // Most cells of most logs have never been used, and need no checksum to tell.
+        let kind = *cell.first().filter(|&&kind| kind != 0)?;
+        let mut bytes = &salt.unseal(cell)?[1..];
+        let [sequence, root, slot] = [(); 3].map(|()| bytes.get_u64_le());
+        let block = BlockRef { slot: Slot(slot), id: BlockId(*bytes.first_chunk()?) };
+        let entry = match kind {
+            1 => Dropped::Pruned(block),
+            2 => Dropped::Voided(block),
+            3 => Dropped::ProofVoided(block.slot),
+            _ => return None,
+        };
+        Some(Self { sequence, root: Slot(root), entry })
+    }
+}

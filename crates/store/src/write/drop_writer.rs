@@ -1,0 +1,82 @@
+//! Writing the log of what was dropped.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kestrel_protocol::Dropped;
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::error::{At, Result};
+use crate::format::dropped::LOG_PAGES;
+use crate::format::folder::DROPPED;
+use crate::io::disk::DiskFile;
+use crate::io::files::Files;
+use crate::io::page::{PAGE, Pages};
+use crate::read::index::Index;
+
+pub struct DropWriter {
+    index: Arc<Index>,
+    /// The log's file, once it has its full size. It stays open, so that a prune depends on nothing
+    /// that can run out.
+    file: Option<Box<dyn DiskFile>>,
+    /// The pages that may differ on disk from the log in memory, because their write failed.
+    unsaved: BTreeSet<usize>,
+}
+
+impl DropWriter {
+    pub fn new(index: Arc<Index>) -> Self {
+        Self { index, file: None, unsaved: BTreeSet::new() }
+    }
+
+    /// Opens the log's file, and takes all the space that it will ever need.
+    pub fn reserve(&mut self, files: &mut Files) -> Result<()> {
+        if self.file.is_none() {
+            let path = self.index.folder.path.join(DROPPED);
+            let file = files.open(&path)?;
+            self.write(&*file, file.size().at(&path)? as usize / PAGE..LOG_PAGES)?;
+            files.sync_names()?;
+            self.file = Some(file);
+        }
+        Ok(())
+    }
+
+    /// Durably records entries that are about to be dropped while the root is at `root`.
+    pub fn record(&mut self, files: &mut Files, root: Slot, entries: &[Dropped]) -> Result<()> {
+        self.unsaved.extend(self.index.dropped.lock().record(root, entries));
+        self.save(files)
+    }
+
+    /// Durably erases the entries of blocks that are about to be rooted. Readers can then tell
+    /// whether a dropped block is held again without searching the rooted chain.
+    pub fn erase(&mut self, files: &mut Files, blocks: &BTreeSet<BlockRef>) -> Result<()> {
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        self.unsaved.extend(self.index.dropped.lock().erase(blocks));
+        self.save(files)
+    }
+
+    fn save(&mut self, files: &mut Files) -> Result<()> {
+        if !self.unsaved.is_empty() {
+            self.reserve(files)?;
+            let file = self.file.as_deref().expect("it was just reserved");
+            self.write(file, self.unsaved.iter().copied())?;
+            self.unsaved.clear();
+        }
+        Ok(())
+    }
+
+    /// Writes these pages of the log, which are given in order, and syncs the file.
+    fn write(&self, file: &dyn DiskFile, numbers: impl IntoIterator<Item = usize>) -> Result<()> {
+        let (folder, numbers) = (&self.index.folder, Vec::from_iter(numbers));
+        let path = folder.path.join(DROPPED);
+        for run in numbers.chunk_by(|&one, &next| one + 1 == next) {
+            let mut pages = Pages::default();
+            for &number in run {
+                self.index.dropped.lock().push_page(&mut pages, folder.salt, number);
+            }
+            file.write_at(&pages, (run[0] * PAGE) as u64).at(&path)?;
+        }
+        file.sync().at(&path)
+    }
+}

@@ -1,0 +1,284 @@
+//! The contract of [`Write`] and [`StoreReader`], kept in memory, for the protocol's tests and the
+//! simulator. It holds shared buffers, not copies, so thousands of nodes can each have one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use kestrel_protocol::{
+    BlockInfo, Dropped, EpochDigest, EpochSpec, Handover, Instructions, LedSlots, Recovered,
+    StoreReader, Write, WriteFailed,
+};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
+use rustc_hash::FxHashMap;
+
+/// A store in memory. A test may change its public fields, to imitate damage or an old backup.
+#[derive(Clone, Debug, Default)]
+pub struct ModelStore {
+    /// Every set, whether or not a block has claimed it.
+    pub sets: FxHashMap<SetId, Set>,
+    /// Every completed block, with its sets in order.
+    pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>)>,
+    /// While this is set, every write that needs space fails.
+    pub full: bool,
+    /// The sets that were written and have not been claimed since, by slot.
+    loose: BTreeMap<Slot, Vec<SetId>>,
+    rooted: BTreeSet<BlockRef>,
+    proofs: BTreeMap<Slot, EquivocationProof>,
+    /// What was dropped, oldest first, each with the slot of the root at that moment.
+    dropped: VecDeque<(Slot, Dropped)>,
+    led: LedSlots,
+    instructions: Instructions,
+    epochs: Vec<EpochSpec>,
+    lost_epochs: Vec<EpochDigest>,
+    /// The sets whose checksum would fail.
+    damaged: Vec<SetId>,
+    /// The blocks that reads have found damaged since the last `take_damaged`.
+    found_damaged: Vec<BlockRef>,
+    /// The bytes of sets that have been read since the last `take_bytes_read`.
+    bytes_read: usize,
+}
+
+impl ModelStore {
+    /// Applies one write, which is durable at once.
+    pub fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
+        match write {
+            Write::Drop(entries) => self.drop_all(&entries)?,
+            Write::Discard(slot) => self.discard(slot),
+            Write::Void(handover) => self.void(&handover),
+            _ if self.full => return Err(WriteFailed),
+            Write::Set(set) => self.put(set),
+            Write::Block(info, sets) => self.claim(info, sets)?,
+            Write::Root(path) | Write::Start(path) => {
+                require(path.iter().all(|&block| self.holds(block)))?;
+                self.rooted.extend(path);
+            }
+            Write::Extend(block) if self.rooted.contains(&block) => {}
+            Write::Extend(block) => {
+                require(self.holds(block) && self.precedes_chain(block))?;
+                self.rooted.insert(block);
+            }
+            Write::Proof(proof) => _ = self.proofs.insert(proof.slot(), proof),
+            Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
+            Write::Instructions(instructions) => self.instructions = instructions,
+            Write::Epoch(spec) if self.epochs.contains(&spec) => {}
+            Write::Epoch(spec) => self.epochs.push(spec),
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, set: Set) {
+        let id = set.header().id();
+        self.damaged.retain(|&damaged| damaged != id);
+        self.loose.entry(set.header().slot).or_default().push(id);
+        self.sets.insert(id, set);
+    }
+
+    fn claim(&mut self, info: BlockInfo, sets: Vec<SetId>) -> Result<(), WriteFailed> {
+        require(sets.iter().all(|id| self.is_sound(id)))?;
+        let mut loose = self.loose.remove(&info.block.slot).unwrap_or_default();
+        loose.retain(|id| !sets.contains(id));
+        self.loose.extend((!loose.is_empty()).then_some((info.block.slot, loose)));
+        if self.precedes_chain(info.block) {
+            self.rooted.insert(info.block);
+        }
+        self.blocks.insert(info.block, (info, sets));
+        Ok(())
+    }
+
+    fn drop_all(&mut self, entries: &[Dropped]) -> Result<(), WriteFailed> {
+        require(!entries.iter().filter_map(Dropped::block).any(|it| self.is_rooted(it)))?;
+        let root = self.root().map_or(Slot(0), |root| root.slot);
+        for &entry in entries {
+            self.dropped.retain(|&(_, earlier)| earlier != entry);
+            self.dropped.push_back((root, entry));
+            self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
+            match entry {
+                Dropped::Pruned(block) | Dropped::Voided(block) => self.remove(block),
+                Dropped::ProofVoided(slot) => _ = self.proofs.remove(&slot),
+            }
+        }
+        Ok(())
+    }
+
+    fn void(&mut self, handover: &Handover) {
+        let is_voided = |block: &BlockRef| !self.is_rooted(*block) && handover.changes(block.slot);
+        let voided = Vec::from_iter(self.blocks.keys().copied().filter(is_voided));
+        voided.into_iter().for_each(|block| self.remove(block));
+        let slots = Vec::from_iter(self.loose.keys().copied().filter(|&it| handover.changes(it)));
+        slots.into_iter().for_each(|slot| self.discard(slot));
+        self.proofs.retain(|&slot, _| !handover.changes(slot));
+    }
+
+    fn remove(&mut self, block: BlockRef) {
+        let sets = self.blocks.remove(&block).map(|(_, sets)| sets);
+        self.release(block.slot, sets.unwrap_or_default());
+    }
+
+    fn discard(&mut self, slot: Slot) {
+        let sets = self.loose.remove(&slot);
+        self.release(slot, sets.unwrap_or_default());
+    }
+
+    /// Drops each of a slot's `sets` that is not part of a completed block.
+    fn release(&mut self, slot: Slot, sets: Vec<SetId>) {
+        for id in sets {
+            if !self.blocks_at(slot).any(|(_, claimed)| claimed.contains(&id)) {
+                self.sets.remove(&id);
+            }
+        }
+    }
+
+    fn blocks_at(&self, slot: Slot) -> impl Iterator<Item = &(BlockInfo, Vec<SetId>)> {
+        let from_slot = self.blocks.range(BlockRef { slot, id: BlockId([0; 32]) }..);
+        from_slot.take_while(move |(block, _)| block.slot == slot).map(|(_, held)| held)
+    }
+
+    fn is_sound(&self, set: &SetId) -> bool {
+        self.sets.contains_key(set) && !self.damaged.contains(set)
+    }
+
+    fn start(&self) -> Option<BlockInfo> {
+        Some(self.blocks.get(self.rooted.first()?)?.0).filter(|first| first.parent.is_some())
+    }
+
+    fn precedes_chain(&self, block: BlockRef) -> bool {
+        self.start().is_some_and(|start| start.parent == Some(block))
+    }
+}
+
+/// What the store holds. None of these counts as a read by the node.
+impl ModelStore {
+    /// The end of the rooted chain.
+    pub fn root(&self) -> Option<BlockRef> {
+        self.rooted.last().copied()
+    }
+
+    /// The rooted chain, oldest first.
+    pub fn chain(&self) -> Vec<BlockRef> {
+        self.rooted.iter().copied().collect()
+    }
+
+    /// Whether the block is on the rooted chain.
+    pub fn is_rooted(&self, block: BlockRef) -> bool {
+        self.rooted.contains(&block)
+    }
+
+    /// Whether the block is stored, damaged or not.
+    pub fn holds(&self, block: BlockRef) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
+    /// A block's bytes, or `None` if the block is absent or damaged.
+    pub fn read(&self, block: BlockRef) -> Option<Vec<u8>> {
+        Some(Vec::from_iter(self.parts(block)?.iter().map(|part| &part[..])).concat())
+    }
+
+    fn parts(&self, block: BlockRef) -> Option<Vec<&Bytes>> {
+        let sets = self.blocks.get(&block)?.1.iter();
+        sets.map(|id| self.is_sound(id).then(|| self.sets[id].data())).collect()
+    }
+
+    /// What was dropped while the root was at or after `root` and is not held again, oldest first.
+    pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
+        let is_held = |entry: &Dropped| match *entry {
+            Dropped::Pruned(block) | Dropped::Voided(block) => self.holds(block),
+            Dropped::ProofVoided(slot) => self.proofs.contains_key(&slot),
+        };
+        let since = self.dropped.iter().filter(|&&(at, _)| at >= root).map(|&(_, entry)| entry);
+        since.filter(|entry| !is_held(entry)).collect()
+    }
+
+    /// What a new process would find in the store.
+    pub fn recovered(&self) -> Recovered {
+        let infos = self.blocks.values().map(|&(info, _)| info);
+        let (mut rooted, blocks): (Vec<_>, _) = infos.partition(|info| self.is_rooted(info.block));
+        rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
+        Recovered {
+            root: self.root(),
+            start: self.start(),
+            recently_rooted: rooted,
+            blocks,
+            proofs: self.proofs.iter().map(|(&slot, proof)| (slot, proof.signer())).collect(),
+            dropped: self.dropped_since(Slot(0)),
+            led: self.led.clone(),
+            instructions: self.instructions,
+            epochs: self.epochs.clone(),
+            lost_epochs: self.lost_epochs.clone(),
+        }
+    }
+}
+
+/// Faults, and the reads by which a node finds them.
+impl ModelStore {
+    /// Drops what does not survive a crash, and returns what a new process finds.
+    pub fn reopen(&mut self) -> Recovered {
+        while let Some((slot, sets)) = self.loose.pop_first() {
+            self.release(slot, sets);
+        }
+        self.found_damaged.clear();
+        self.recovered()
+    }
+
+    /// Deletes the epochs' files, and keeps the list that names them.
+    pub fn lose_epochs(&mut self) {
+        self.lost_epochs = self.epochs.drain(..).map(|spec| spec.digest()).collect();
+    }
+
+    /// Makes a set fail its checksum, until it is written again.
+    pub fn damage(&mut self, set: SetId) {
+        self.damaged.push(set);
+    }
+
+    /// Reads a block's bytes, set by set, as a node does: a damaged block is reported.
+    pub fn read_sets(&mut self, block: BlockRef) -> Option<Vec<&Bytes>> {
+        if !self.blocks.get(&block)?.1.iter().all(|id| self.is_sound(id)) {
+            self.found_damaged.push(block);
+        }
+        self.parts(block)
+    }
+
+    /// Whether [`take_damaged`](Self::take_damaged) has anything to give.
+    pub fn has_found_damage(&self) -> bool {
+        !self.found_damaged.is_empty()
+    }
+
+    /// The blocks that reads have found damaged since the last call.
+    pub fn take_damaged(&mut self) -> Vec<BlockRef> {
+        std::mem::take(&mut self.found_damaged)
+    }
+
+    /// The bytes that [`StoreReader::set`] has read since the last call.
+    pub fn take_bytes_read(&mut self) -> usize {
+        std::mem::take(&mut self.bytes_read)
+    }
+}
+
+impl StoreReader for ModelStore {
+    fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
+        let set = self.sets.get(&id).filter(|set| set.header().slot == slot)?;
+        self.bytes_read += set.data().len();
+        if self.is_sound(&id) {
+            return Some(set.clone());
+        }
+        let owners = self.blocks_at(slot).filter(|(_, sets)| sets.contains(&id));
+        let owners = Vec::from_iter(owners.map(|(info, _)| info.block));
+        self.found_damaged.extend(owners);
+        None
+    }
+
+    fn header(&mut self, slot: Slot, id: SetId) -> Option<SignedHeader> {
+        self.sets.get(&id).map(|set| *set.header()).filter(|header| header.slot == slot)
+    }
+
+    fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
+        self.blocks_at(slot).map(|(info, _)| info.block.id).collect()
+    }
+
+    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
+        self.proofs.get(&slot).cloned()
+    }
+}
+
+fn require(condition: bool) -> Result<(), WriteFailed> {
+    condition.then_some(()).ok_or(WriteFailed)
+}
