@@ -75,9 +75,17 @@ impl Actor<'_> {
             return self.note(span.until + 2 * SECOND, RecordEvent::Missing { slot: slot.slot });
         }
         let (parent, len) = (slot.parent, slot.len as u64);
+        let signer = script.test_key(slot.leader).public();
         self.note(
             at,
-            RecordEvent::Complete { block, parent, len, repaired: false, later_wave: false },
+            RecordEvent::Complete {
+                block,
+                parent,
+                len,
+                signer,
+                repaired: false,
+                later_wave: false,
+            },
         );
         self.note(at, RecordEvent::Connected { block });
         self.read(at + MILLI, block, ReadReason::Completed);

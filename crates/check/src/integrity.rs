@@ -8,7 +8,7 @@ use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, PublicKey};
 
 use crate::durability::has_lost;
 use crate::findings::Findings;
@@ -36,11 +36,15 @@ fn check_node(script: &Script, node: usize, history: &History, findings: &mut Fi
             {
                 continue;
             }
-            RecordEvent::Complete { block, parent, len, .. } => {
+            RecordEvent::Complete { block, parent, len, signer, .. } => {
                 if !right.contains(&block) {
                     unread.insert(block, at);
                 }
-                (block, flaw_in_claim(script, block, parent, len))
+                (
+                    block,
+                    flaw_in_claim(script, block, parent, len)
+                        .or_else(|| flaw_in_signer(script, block, signer)),
+                )
             }
             RecordEvent::Read { block, hash: Some(hash), .. } => {
                 unread.remove(&block);
@@ -97,4 +101,9 @@ fn flaw_in_claim(
 fn flaw_in_bytes(script: &Script, block: BlockRef, hash: Digest) -> Option<&'static str> {
     let signed = script.version(block).is_some_and(|version| version.digest == hash);
     (!signed).then_some("returned bytes that the leader did not sign")
+}
+
+fn flaw_in_signer(script: &Script, block: BlockRef, signer: PublicKey) -> Option<&'static str> {
+    let leader = script.test_key(script.slot(block.slot)?.leader).public();
+    (signer != leader).then_some("reported the block with a signer who did not sign it")
 }

@@ -152,6 +152,15 @@ mod integrity {
     }
 
     #[test]
+    fn completing_a_block_under_another_signer_breaks_it() {
+        let mut record = quiet();
+        if let RecordEvent::Complete { signer, .. } = &mut entry(&mut record, completes(0)).event {
+            signer.0[0] ^= 1;
+        }
+        expect(&record, &[Concern::Integrity]);
+    }
+
+    #[test]
     fn completing_an_unknown_or_broken_block_breaks_it() {
         let honest = quiet();
         let unknown = BlockRef::made_up(Slot(3), 7);
@@ -159,10 +168,18 @@ mod integrity {
         for (block, mut record) in [(unknown, honest), (block(&truncated, 3), truncated)] {
             expect(&record, &[]);
             let (parent, len) = (record.script.slots[3].parent, record.script.slots[3].len as u64);
+            let signer = record.script.test_key(record.script.slots[3].leader).public();
             add(
                 &mut record,
                 2 * SECOND,
-                RecordEvent::Complete { block, parent, len, repaired: false, later_wave: false },
+                RecordEvent::Complete {
+                    block,
+                    parent,
+                    len,
+                    signer,
+                    repaired: false,
+                    later_wave: false,
+                },
             );
             expect(&record, &[Concern::Integrity]);
         }
@@ -536,9 +553,17 @@ mod epochs {
         let record = usurped(false);
         let forged = &record.script.usurped[0];
         let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
+        let signer = record.script.test_key(forged.leader).public();
         let hash = Some(forged.versions[0].digest);
         for event in [
-            RecordEvent::Complete { block, parent, len, repaired: false, later_wave: false },
+            RecordEvent::Complete {
+                block,
+                parent,
+                len,
+                signer,
+                repaired: false,
+                later_wave: false,
+            },
             RecordEvent::Read { block, hash, occasion: ReadReason::Usurped },
             RecordEvent::Status { ready: false, tip: Some(block) },
         ] {
@@ -557,8 +582,15 @@ mod epochs {
             let mut record = usurped(foretold);
             let forged = &record.script.usurped[0];
             let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
-            let completed =
-                RecordEvent::Complete { block, parent, len, repaired: false, later_wave: false };
+            let signer = record.script.test_key(forged.leader).public();
+            let completed = RecordEvent::Complete {
+                block,
+                parent,
+                len,
+                signer,
+                repaired: false,
+                later_wave: false,
+            };
             add(&mut record, BEFORE_THE_EPOCH_CAME, completed);
             if voided {
                 add(&mut record, BEFORE_THE_EPOCH_CAME, RecordEvent::Voided { block });

@@ -20,7 +20,7 @@ use crate::script::Script;
 use crate::time::Micros;
 
 /// The version of this file format.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// Why records cannot be written or read.
 #[derive(Debug, thiserror::Error)]

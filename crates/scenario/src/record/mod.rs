@@ -12,7 +12,7 @@ mod node_event;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::{RecordError, Recorder};
@@ -107,6 +107,7 @@ pub enum RecordEvent {
         block: BlockRef,
         parent: Option<BlockRef>,
         len: u64,
+        signer: PublicKey,
         repaired: bool,
         #[serde(default)]
         later_wave: bool,

@@ -18,7 +18,14 @@ macro_rules! to_record_event {
         match *$event {
             $Event::Complete { info, repaired, later_wave } => {
                 let (block, parent, len) = (info.block, info.parent, info.len.into());
-                Some(RecordEvent::Complete { block, parent, len, repaired, later_wave })
+                Some(RecordEvent::Complete {
+                    block,
+                    parent,
+                    len,
+                    signer: info.signer,
+                    repaired,
+                    later_wave,
+                })
             }
             $Event::Equivocation(ref proof) => {
                 let (slot, proof) = (proof.slot(), Digest::of(&proof.to_bytes()));
