@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_api::server::{Options, Tls};
 use kestrel_api::{Address, Token};
 use kestrel_node::{
-    BlockRef, Cluster, Config, EpochSpec, History, Slot, Start, read_key_file, read_validator_file,
+    BlockId, BlockRef, Cluster, Config, EpochSpec, History, Slot, Start, read_key_file,
+    read_validator_file,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -45,7 +46,7 @@ pub struct NodeFile {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StartTable {
-    /// `SLOT/ID`, with the whole id.
+    /// `ID` or `SLOT/ID`, with the whole id.
     block: String,
     epoch_file: Option<PathBuf>,
     fill_from_slot: Option<Slot>,
@@ -53,11 +54,16 @@ struct StartTable {
 
 impl StartTable {
     fn read(&self) -> Result<Start> {
-        let parse = |(slot, id): (&str, &str)| {
-            Some(BlockRef { slot: Slot(slot.parse().ok()?), id: id.parse().ok()? })
-        };
-        let block = self.block.split_once('/').and_then(parse);
-        let block = block.context("block must be SLOT/ID, with all 64 digits of the id")?;
+        let (slot, id) = self.block.split_once('/').unzip();
+        let id = id.unwrap_or(&self.block).parse::<BlockId>().ok();
+        let block = BlockRef::from(
+            id.context("block must be ID or SLOT/ID, with all 64 digits of the id")?,
+        );
+        ensure!(
+            slot.is_none_or(|slot| slot.parse() == Ok(block.slot.0)),
+            "block's id is of slot {}",
+            block.slot
+        );
         let epoch = self.epoch_file.as_deref().map(read_toml).transpose()?;
         Ok(Start { block, epoch, fill_from: self.fill_from_slot })
     }

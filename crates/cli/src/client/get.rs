@@ -16,7 +16,7 @@ use crate::Outcome;
 #[derive(clap::Args)]
 pub struct Args {
     /// The block. A slot alone means the slot's rooted block, or else its only block.
-    #[arg(value_name = "SLOT[/ID]")]
+    #[arg(value_name = "SLOT[/ID]|ID")]
     block: BlockName,
     /// Write to this file.
     #[arg(short, long, value_name = "FILE")]

@@ -18,7 +18,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use kestrel_api::{Address, Client, Status, Target};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::Outcome;
 use crate::config::{NodeFile, read, read_token};
@@ -103,8 +103,8 @@ pub fn target(file: &NodeFile) -> Result<Target> {
     })
 }
 
-/// A block as the user names it: `SLOT`, or `SLOT/ID` with enough of the id to tell the slot's
-/// versions apart.
+/// A block as the user names it: `SLOT`, a whole `ID`, or `SLOT/ID` with enough of the id to tell
+/// the slot's versions apart.
 #[derive(Clone)]
 struct BlockName {
     slot: Slot,
@@ -115,9 +115,15 @@ impl FromStr for BlockName {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if let Ok(id) = text.parse::<BlockId>() {
+            return Ok(Self { slot: id.slot(), id: id.to_string() });
+        }
         let (slot, id) = text.split_once('/').unwrap_or((text, ""));
         let is_id = id.len() <= 64 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let slot = slot.parse().ok().filter(|_| is_id).ok_or("expected SLOT or SLOT/ID")?;
+        let slot = slot.parse().ok().filter(|_| is_id).ok_or("expected SLOT, ID or SLOT/ID")?;
+        if id.parse::<BlockId>().is_ok_and(|id| id.slot() != Slot(slot)) {
+            return Err("the id is of another slot");
+        }
         Ok(Self { slot: Slot(slot), id: id.to_ascii_lowercase() })
     }
 }

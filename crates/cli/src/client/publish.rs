@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long)]
     slot: Option<u64>,
     /// Build on this block instead of the node's tip.
-    #[arg(long, value_name = "SLOT[/ID]")]
+    #[arg(long, value_name = "SLOT[/ID]|ID")]
     parent: Option<BlockName>,
     /// Build on genesis.
     #[arg(long, conflicts_with = "parent")]

@@ -9,7 +9,7 @@ use crate::Outcome;
 #[derive(clap::Args)]
 pub struct Args {
     /// The block. If you give its whole id, a node that lacks the block fetches it.
-    #[arg(value_name = "SLOT[/ID]")]
+    #[arg(value_name = "SLOT[/ID]|ID")]
     block: BlockName,
     /// Join late: if the node has no root yet, begin its chain here, without the earlier blocks.
     #[arg(long)]

@@ -82,6 +82,7 @@ fn as_text(timed: &TimedEvent, clock: Option<SlotClock>) -> String {
     let detail = match &timed.event {
         Event::Complete { info, repaired, later_wave } => {
             let mut detail = format!(" on {}, {} bytes", or_genesis(info.parent), info.len);
+            detail += &format!(", signed by {:.8}", info.signer);
             if let Some(clock) = clock.filter(|_| timed.at != Time(0)) {
                 let delay = timed.at - clock.start(info.block.slot);
                 detail += &format!(", {} ms after the slot began", delay.as_millis());

@@ -64,6 +64,8 @@ async fn setting_the_root_prunes_the_losing_fork_and_outlives_a_crash() {
     assert_eq!(client.status().await.unwrap().root, Some(winner));
     assert!(client.block(base.slot, None).await.unwrap().rooted);
     assert_eq!(net.at(1, &format!("get {}", winner.slot)).ok(), "winner");
+    assert_eq!(net.at(1, &format!("get {}", winner.id)).ok(), "winner");
+    net.at(1, &format!("get {}/{}", base.slot, winner.id)).says(2, "another slot");
     let mut events = client.subscribe(Some(winner.slot)).await.unwrap();
     let first = events.next().await.unwrap();
     assert!(first.replayed);
