@@ -7,7 +7,7 @@ import threading
 import pytest
 from nacl.signing import SigningKey
 
-from checker.record import payload, slot_of, unname
+from checker.record import made_up, payload, slot_of, unname
 from harness import KESTREL, PATIENCE, sleep_until, wait_for
 from harness.api import attempt, connect, describe, pb, ref
 from harness.ledger import Ledger
@@ -24,7 +24,7 @@ def test_bad_publishes_are_refused_and_lose_nothing(make_cluster):
 
     assert refusal(other) == "FAILED_PRECONDITION"
     assert refusal(leader, ahead=100) == "FAILED_PRECONDITION"
-    assert refusal(leader, parent=lambda slot: f"{slot}/{'ab' * 32}") == "INVALID_ARGUMENT"
+    assert refusal(leader, parent=lambda slot: made_up(slot)) == "INVALID_ARGUMENT"
     assert refusal(leader, [[1, 300_001]]) == "INVALID_ARGUMENT"
     sleep_until(cluster.rules.start_of(cluster.slot() + 2))
     assert refusal(leader, [[2, 200_000]], before_finish=lambda: False) == "ABORTED"

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import pytest
 
-from checker.record import slot_of, unname
+from checker.record import made_up, slot_of, unname
 from harness import KESTREL, sleep_until, wait_for
 from harness.cluster import each
 from spec import shreds, wire
@@ -25,7 +25,7 @@ def cluster(make_cluster):
 
 
 def another_parent(slot):
-    return f"{slot - 1}/{'ab' * 32}"
+    return made_up(slot - 1)
 
 
 # For a completed block, each gives a set that conflicts with it.
@@ -212,9 +212,11 @@ def test_an_honest_leader_cannot_be_framed(make_cluster):
     whole = (heard.body for heard in rogue.shreds_heard(wire.WHOLE))
     true = {(shred.header.slot, shred.header.number): shred for shred in whole}
     elsewhere = type(cluster.rules)(cluster.file | dict(cluster="00" * 32))
+    as_the_leader = shreds.in_the_name_of(cluster.key(0))
     rivals = [
         *true.values(),
         shreds.cut(cluster.rules, rogue.key, slot, None, b"signed by another")[0][0],
+        shreds.cut(cluster.rules, rogue.key, slot, None, b"forged", as_the_leader)[0][0],
         shreds.cut(elsewhere, cluster.keys[0], slot, None, b"signed for another cluster")[0][0],
         shreds.cut(cluster.rules, rogue.key, slot, unname(blocks[0]), b"")[0][0],
     ]

@@ -93,6 +93,7 @@ def test_blocks_outside_the_rule_or_cut_short_never_complete(make_cluster):
 
     def starts_at_one(fields, payloads):
         fields["number"] += 1
+        fields["previous"] = shreds.id_in(fields["slot"], fields["previous"])
 
     def parent_is_itself(fields, payloads):
         fields["parent_slot"] = fields["slot"]
@@ -100,12 +101,16 @@ def test_blocks_outside_the_rule_or_cut_short_never_complete(make_cluster):
     def parents_differ(fields, payloads):
         fields["parent_slot"] = fields["number"]
 
+    def previous_is_of_another_slot(fields, payloads):
+        fields["parent_slot"], fields["previous"] = 0, shreds.id_in(1, fields["previous"])
+
     def genesis_has_an_id(fields, payloads):
         fields["previous"] = fields["previous"] if fields["number"] else b"\1" * 32
 
     short = [["body", SET + 5000]]
     spoils = few_recoveries, skips_a_number, starts_at_one, parent_is_itself, parents_differ
-    cases = [(short, spoil, None) for spoil in (*spoils, genesis_has_an_id)]
+    spoils += genesis_has_an_id, previous_is_of_another_slot
+    cases = [(short, spoil, None) for spoil in spoils]
     cases += [(short, full_set_ends, 1), ([["big", 3 * SET + 1]], None, None), (BODY, None, 2)]
     for recipe, spoil, keep in cases:
         version = rogue.sign(rogue.next_slot(), None, recipe, spoil, valid=False)
@@ -125,6 +130,8 @@ def test_forgeries_are_dropped_and_counted_and_do_not_spoil_the_true_block(make_
         slot = cluster.next_slot(leader, after=1)
         true = flat(shreds.cut(cluster.rules, cluster.keys[0], slot, None, payload(BODY)))
         forged = flat(shreds.cut(cluster.rules, rogue.key, slot, None, b"wrong leader"))
+        as_the_leader = shreds.in_the_name_of(cluster.key(0))
+        forged += flat(shreds.cut(cluster.rules, rogue.key, slot, None, b"forged", as_the_leader))
         forged += flat(shreds.cut(elsewhere, cluster.keys[0], slot, None, b"wrong cluster"))
         forged += [replace(shred, signature=flip(shred.signature, 5)) for shred in true]
         forged += [shreds.Shred.parse(flip(bytes(shred), 1200)) for shred in true]
@@ -207,12 +214,9 @@ def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster, stake):
     def lie(asker, request, nonce, rest):
         slot = int.from_bytes(rest[:8], "little")
         if request == wire.ASK_STATUS:
-            rogue.say(
-                asker,
-                wire.TIP,
-                nonce,
-                b"\x01" + wire.u64(max(0, cluster.slot())) + chance.randbytes(32),
-            )
+            latest = max(0, cluster.slot())
+            tip = wire.u64(latest) + shreds.id_in(latest, chance.randbytes(32))
+            rogue.say(asker, wire.TIP, nonce, b"\x01" + tip)
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL):
             forged = shreds.cut(cluster.rules, rogue.key, slot, None, chance.randbytes(9))[0]
             rogue.send(asker, forged[:3], wire.ANSWER)
@@ -242,7 +246,8 @@ def test_a_flooding_leader_grows_neither_memory_nor_disk_and_stops_no_honest_blo
 
     def signed_set(slot, number):
         fields = dict(slot=slot, parent_slot=max(0, slot - 1), number=number, k=32, r=32)
-        fields |= dict(length=SET, last=0, previous=chance.randbytes(32))
+        previous = shreds.id_in(slot if number else fields["parent_slot"], chance.randbytes(32))
+        fields |= dict(length=SET, last=0, previous=previous)
         return shreds.sign_set(rogue.key, cluster.rules.id, full, **fields)
 
     with Ledger(cluster, 200_000, quorum=3) as ledger:
@@ -254,7 +259,7 @@ def test_a_flooding_leader_grows_neither_memory_nor_disk_and_stops_no_honest_blo
             burst = signed_set(slot, chance.randrange(200))[: chance.choice([1, 31, 32])]
             kind = chance.choice(kinds)
             rogue.send(0, [shred.bare for shred in burst] if kind == wire.BARE else burst, kind)
-            junk = chance.randbytes(chance.choice([0, 8, 9, 40, 48, 73, 89, 178]))
+            junk = chance.randbytes(chance.choice([0, 8, 9, 40, 48, 73, 121, 242]))
             rogue.say(0, chance.randrange(14), rogue.nonce(), junk)
             sent += len(burst)
         ledger.wait_for_progress()

@@ -34,6 +34,7 @@ WHOLE_ALTERATIONS = (
     lambda s, whole: replace(s, path=flip(s.path)),
     lambda s, whole: replace(whole[s.index - 1], index=s.index),
     lambda s, whole: with_header(s, previous=flip(s.header.previous)),
+    lambda s, whole: with_header(s, signer=flip(s.header.signer)),
     lambda s, whole: with_header(s, length=s.header.length - 1, last=1),
     lambda s, whole: with_header(s, number=s.header.number ^ 1),
     lambda s, whole: with_header(s, k=s.header.k + 1, r=s.header.r - 1),

@@ -114,7 +114,7 @@ def test_the_proof_matches(sets):
 
 def test_a_proof_with_any_byte_changed_is_refused():
     # The payloads of an empty set are all alike, so another index names another true shred.
-    index_of_the_empty = 3 + int.from_bytes(PROOF[1:3], "little") + 121
+    index_of_the_empty = 3 + int.from_bytes(PROOF[1:3], "little") + shreds.INDEX_AT
     for at in set(range(len(PROOF))) - {index_of_the_empty}:
         with pytest.raises(shreds.Malformed):
             shreds.check_proof(RULES, PROOF[:at] + bytes([PROOF[at] ^ 1]) + PROOF[at + 1 :])

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from checker.record import slot_of
+from checker.record import made_up, slot_of
 from harness import PATIENCE, sleep_until, wait_for
 from spec import maps, wire
 from spec.trees import Trees
@@ -31,7 +31,7 @@ def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
     cluster = make_cluster([1000] * 3, rogue=True, leaders=[2], coding="32:32").start()
     cluster.nodes[1].kill()
     rogue, slot = cluster.rogue, cluster.next_slot(cluster.rogue, after=1.5)
-    first, middle, last = rogue.sign(slot, f"{slot - 2}/{'ab' * 32}", BODY).sets
+    first, middle, last = rogue.sign(slot, made_up(slot - 2), BODY).sets
     rogue.wait_live(slot)
     rogue.send(0, first + middle[:31] + last)
     assert wait_for(lambda: acks_heard(rogue, slot, 0), "an ack")[0].sets <= {0, 2}

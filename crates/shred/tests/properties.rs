@@ -2,7 +2,7 @@
 
 use kestrel_shred::{
     BadCode, BlockRef, ClusterId, CodedSet, CodingRule, Conflict, EquivocationProof, Header,
-    PAYLOAD_BYTES, SecretKey, SetId, Shred, Shredder, Slot, Unhashed, VerifiedShred,
+    PAYLOAD_BYTES, SecretKey, SetId, Shred, Shredder, SignedHeader, Slot, Unhashed, VerifiedShred,
 };
 use proptest::prelude::*;
 
@@ -166,4 +166,35 @@ fn every_kind_of_conflict_makes_a_proof_and_one_block_makes_none() {
         assert!(proof.verify(CLUSTER, &leader().public()).is_ok());
         assert!(proof.verify(ClusterId([0; 32]), &leader().public()).is_err());
     }
+}
+
+#[test]
+fn headers_of_different_signers_do_not_conflict_and_each_verifies_by_its_own() {
+    let (rule, other) = (CodingRule::default(), SecretKey::from_seed([3; 32]));
+    let ours = *shred(rule, b"x")[0].header();
+    let theirs = Header::sign(*ours, CLUSTER, &other);
+    assert_ne!(ours.id(), theirs.id());
+    assert_eq!(ours.conflict(&theirs), None);
+    assert!(ours.verify(CLUSTER).is_ok() && theirs.verify(CLUSTER).is_ok());
+    assert!(theirs.verify_from(CLUSTER, &leader().public()).is_err());
+    assert!(SignedHeader::new(*ours, *theirs.signature()).verify(CLUSTER).is_err());
+}
+
+#[test]
+fn an_id_alone_names_its_block() {
+    let block = shred(CodingRule::default(), b"x")[0].header().block().unwrap();
+    assert_eq!((block.id.slot(), BlockRef::from(block.id)), (Slot(5), block));
+    assert!(block.is_consistent() && !BlockRef { slot: Slot(6), ..block }.is_consistent());
+}
+
+#[test]
+fn a_header_that_links_to_another_slot_or_is_of_the_last_slot_is_malformed() {
+    let sets = shred(CodingRule::default(), &block(200_000, 0));
+    let (first, second) = (**sets[0].header(), **sets[1].header());
+    let parses = |header: Header| Header::from_bytes(&header.to_bytes()).is_ok();
+    assert!(parses(first) && parses(second));
+    assert!(!parses(Header { previous: second.previous, ..first }));
+    assert!(!parses(Header { previous: first.previous, ..second }));
+    assert!(!parses(Header { parent_slot: None, ..first }));
+    assert!(!parses(Header { slot: Slot(u64::MAX), ..first }));
 }

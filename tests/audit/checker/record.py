@@ -35,12 +35,18 @@ from collections import defaultdict, namedtuple
 from blake3 import blake3
 
 from spec.cluster import Rules
+from spec.shreds import id_in
 
 Block = namedtuple("Block", "parent recipe")
 
 
 def name(slot, block_id):
     return f"{slot}/{block_id.hex()}"
+
+
+def made_up(slot):
+    """The name of a block of `slot` that does not exist."""
+    return name(slot, id_in(slot, b"\xab" * 24))
 
 
 def slot_of(block):

@@ -14,7 +14,9 @@
 #include <sys/socket.h>
 #include <time.h>
 
-enum { KINDS = 1024, BATCH = 32, LARGEST = 1452, SLOT_AT = 18, VERSION = 2, MESSAGE = 0x20 };
+enum { KINDS = 1024, BATCH = 32, LARGEST = 1432, VERSION = 3, TREE = 0x00, BARE = 0x09 };
+// Offsets in a datagram: of a whole shred's fields, and of the slot in a bare shred's set id.
+enum { SLOT_AT = 18, NUMBER_AT = 34, PREVIOUS_SLOT_AT = 67, BARE_SLOT_AT = 44 };
 
 static struct {
     uint8_t bytes[LARGEST];
@@ -52,8 +54,11 @@ static void load(int at, uint32_t source) {
 // A shred of a dead slot could be dropped before it is hashed, so each names the present one.
 static void make_current(uint8_t *datagram, uint64_t slot) {
     uint64_t slot_and_parent[2] = {slot, slot - 1};
-    if (datagram[0] == VERSION && datagram[1] < MESSAGE)
-        memcpy(datagram + SLOT_AT, slot_and_parent, sizeof slot_and_parent);
+    if (datagram[0] != VERSION) return;
+    if (datagram[1] == BARE) memcpy(datagram + BARE_SLOT_AT, &slot, sizeof slot);
+    if (datagram[1] != TREE) return;
+    memcpy(datagram + SLOT_AT, slot_and_parent, sizeof slot_and_parent);
+    memcpy(datagram + PREVIOUS_SLOT_AT, &slot_and_parent[datagram[NUMBER_AT] == 0], sizeof slot);
 }
 
 int main(int count, char **arguments) {

@@ -90,7 +90,7 @@ class Rogue:
                 self.send(asker, [s for s in asked if s.index not in held][: rest[72]], wire.ANSWER)
             else:
                 headers = [asked[0].header]
-                while len(headers) < 16 and headers[-1].previous in self.served:
+                while len(headers) < 11 and headers[-1].previous in self.served:
                     headers.append(self.served[headers[-1].previous][0].header)
                 self.say(asker, wire.HEADERS, nonce, b"".join(map(bytes, headers)))
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL, wire.ASK_RELAY_MAP):

@@ -11,8 +11,11 @@ from nacl.signing import VerifyKey
 from spec.coding import PAYLOAD, recovery, shape
 
 GENESIS = (2**64 - 1, bytes(32))
-_HEADER = struct.Struct("<QQHBBIB32s32s")
-_PLACE = struct.Struct("<QH32sB")
+_HEADER = struct.Struct("<QQHBBIB32s32s32s")
+_PLACE = struct.Struct("<H32sB")
+# The bytes of a header that a shred carries, and of a node in a Merkle path.
+_SENT, _NODE = 89, 28
+INDEX_AT = _SENT + 64
 
 
 class Malformed(ValueError):
@@ -28,7 +31,16 @@ def _leaf(payload):
 
 
 def _node(left, right):
-    return _hash(b"kestrel turbine v1 merkle node..", left + right)
+    return _hash(b"kestrel turbine v1 merkle node..", left[:_NODE] + right[:_NODE] + bytes(8))
+
+
+def id_in(slot, digest):
+    """The id of the set of `slot` whose header's hash starts like `digest`."""
+    return digest[:24] + slot.to_bytes(8, "little")
+
+
+def slot_in(set_id):
+    return int.from_bytes(set_id[24:], "little")
 
 
 def verifies(key, message, signature):
@@ -49,6 +61,7 @@ class Header:
     length: int
     last: int
     previous: bytes
+    signer: bytes
     merkle_root: bytes
 
     @classmethod
@@ -58,31 +71,37 @@ class Header:
     def __bytes__(self):
         return _HEADER.pack(
             self.slot, self.parent_slot, self.number, self.k, self.r,
-            self.length, self.last, self.previous, self.merkle_root,
+            self.length, self.last, self.previous, self.signer, self.merkle_root,
         )  # fmt: skip
 
     @cached_property
     def id(self):
-        return _hash(b"kestrel turbine v1 set header...", bytes(self).ljust(128, b"\0"))
+        digest = _hash(b"kestrel turbine v1 set header...", bytes(self).ljust(128, b"\0"))
+        return id_in(self.slot, digest)
 
     def message(self, cluster):
         """What the leader signs."""
         return b"kestrel v1 set.." + cluster + self.id
 
     def well_formed(self):
+        if self.number == 0 and self.parent_slot == GENESIS[0]:
+            is_linked = self.previous == GENESIS[1]
+        else:
+            is_linked = slot_in(self.previous) == (self.slot if self.number else self.parent_slot)
         return (
-            (self.parent_slot < self.slot or self.parent_slot == GENESIS[0])
+            self.slot != GENESIS[0]
+            and (self.parent_slot < self.slot or self.parent_slot == GENESIS[0])
             and min(self.k, self.r) >= 1
             and self.k + self.r <= 256
             and self.length <= PAYLOAD * self.k
             and self.last in (0, 1)
-            and (self.number > 0 or self.parent_slot != GENESIS[0] or self.previous == GENESIS[1])
+            and is_linked
         )
 
 
 def conflict(a, b):
     """The number of the first rule of section 3 by which two headers conflict, or None."""
-    if a.slot != b.slot or a == b:
+    if a.slot != b.slot or a.signer != b.signer or a == b:
         return None
     a, b = sorted((a, b), key=lambda header: header.number)
     rules = (
@@ -104,24 +123,24 @@ class Shred:
 
     @classmethod
     def parse(cls, data):
-        if len(data) < 122:
+        if len(data) <= INDEX_AT:
             raise Malformed("a shred is cut short")
-        count, index = data[18] + data[19], data[121]
+        count, index = data[18] + data[19], data[INDEX_AT]
         depth = (count - 1).bit_length()
-        if len(data) != 122 + 32 * depth + PAYLOAD or index >= count:
+        if len(data) != INDEX_AT + 1 + _NODE * depth + PAYLOAD or index >= count:
             raise Malformed("a shred's length or index does not fit its set")
-        path, payload = data[122:-PAYLOAD], data[-PAYLOAD:]
+        path, payload = data[INDEX_AT + 1 : -PAYLOAD], data[-PAYLOAD:]
         top = _leaf(payload)
         for height in range(depth):
-            sibling = path[32 * height : 32 * height + 32]
+            sibling = path[_NODE * height : _NODE * (height + 1)]
             top = _node(sibling, top) if index >> height & 1 else _node(top, sibling)
-        header = Header.parse(data[:57] + top)
+        header = Header.parse(data[:_SENT] + top)
         if not header.well_formed():
             raise Malformed("a shred's header is malformed")
-        return cls(header, data[57:121], index, path, payload)
+        return cls(header, data[_SENT:INDEX_AT], index, path, payload)
 
     def __bytes__(self):
-        fixed = bytes(self.header)[:57] + self.signature + bytes([self.index])
+        fixed = bytes(self.header)[:_SENT] + self.signature + bytes([self.index])
         return fixed + self.path + self.payload
 
     @cached_property
@@ -132,12 +151,11 @@ class Shred:
     @property
     def bare(self):
         header = self.header
-        return BareShred(header.slot, header.number, header.id, self.index, self.payload)
+        return BareShred(header.number, header.id, self.index, self.payload)
 
 
 @dataclass(frozen=True)
 class BareShred:
-    slot: int
     number: int
     set_id: bytes
     index: int
@@ -150,7 +168,11 @@ class BareShred:
         return cls(*_PLACE.unpack_from(data), data[_PLACE.size :])
 
     def __bytes__(self):
-        return _PLACE.pack(self.slot, self.number, self.set_id, self.index) + self.payload
+        return _PLACE.pack(self.number, self.set_id, self.index) + self.payload
+
+    @property
+    def slot(self):
+        return slot_in(self.set_id)
 
     @property
     def digest(self):
@@ -178,12 +200,14 @@ def sign_set(key, cluster, payloads, **fields):
     levels = [[_leaf(p) for p in payloads] + [bytes(32)] * (2**depth - len(payloads))]
     for _ in range(depth):
         levels.append([_node(*pair) for pair in zip(levels[-1][::2], levels[-1][1::2])])
+    fields.setdefault("signer", bytes(key.verify_key))
     header = Header(merkle_root=levels[-1][0], **fields)
     signature = key.sign(header.message(cluster)).signature
-    return [
-        Shred(header, signature, i, b"".join(levels[h][i >> h ^ 1] for h in range(depth)), payload)
-        for i, payload in enumerate(payloads)
-    ]
+
+    def path(index):
+        return b"".join(levels[height][index >> height ^ 1][:_NODE] for height in range(depth))
+
+    return [Shred(header, signature, i, path(i), payload) for i, payload in enumerate(payloads)]
 
 
 def cut(rules, key, slot, parent, data, spoil=None):
@@ -208,19 +232,25 @@ def cut(rules, key, slot, parent, data, spoil=None):
     return sets
 
 
+def in_the_name_of(signer):
+    """A `spoil` by which each header names a signer whose key did not sign it."""
+    return lambda fields, payloads: fields.update(signer=signer)
+
+
 def make_proof(first, second):
-    return b"\1" + struct.pack("<H", len(bytes(first))) + bytes(first) + bytes(second)
+    return b"\2" + struct.pack("<H", len(bytes(first))) + bytes(first) + bytes(second)
 
 
 def check_proof(rules, encoded):
     """The two shreds of a sound proof. Raises Malformed for anything else."""
-    if len(encoded) < 3 or encoded[0] != 1:
+    if len(encoded) < 3 or encoded[0] != 2:
         raise Malformed("a proof of an unknown format")
     split = 3 + int.from_bytes(encoded[1:3], "little")
     pair = Shred.parse(encoded[3:split]), Shred.parse(encoded[split:])
     if not conflict(pair[0].header, pair[1].header):
         raise Malformed("the headers do not conflict")
     leader = rules.members[rules.leader(pair[0].header.slot)].key
-    if not all(verifies(leader, s.header.message(rules.id), s.signature) for s in pair):
+    is_signed = all(verifies(leader, s.header.message(rules.id), s.signature) for s in pair)
+    if pair[0].header.signer != leader or not is_signed:
         raise Malformed("the slot's leader did not sign both shreds")
     return pair

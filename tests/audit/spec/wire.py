@@ -8,7 +8,7 @@ from nacl import bindings
 from spec.cluster import kdf
 from spec.shreds import BareShred, Malformed, Shred
 
-VERSION, MAX_DATAGRAM = 2, 1452
+VERSION, MAX_DATAGRAM = 3, 1432
 # The id of a relay map is added to the first two kinds, and an ancestor's age to the third.
 TREE, BARE, ANCESTOR = 0x00, 0x08, 0x40
 ANSWER, HALF_PROOF, PUSHED, MESSAGE = 0x10, 0x11, 0x12, 0x20

@@ -1,6 +1,6 @@
 //! Verifying a folder from outside.
 
-use kestrel_shred::{SecretKey, Set, Slot};
+use kestrel_shred::{SecretKey, Set, SignedHeader, Slot};
 use kestrel_store::{Error, Flaw, Reader};
 
 use crate::blocks::{SET, chain, leader};
@@ -27,6 +27,17 @@ fn data_that_was_wrong_before_its_checksum_was_taken_is_found() {
     let folder = folder_with(&blocks);
     let flaws = Reader::open(folder.path()).unwrap().verify(&|_| None).flaws;
     assert!(matches!(flaws[..], [Flaw::WrongData(_, 1)]), "{flaws:?}");
+}
+
+#[test]
+fn a_wrong_signature_is_found_without_knowing_the_leader() {
+    let mut blocks = chain(0..1, None, SET + 1);
+    let set = &mut blocks[0].sets[1];
+    let header = SignedHeader::new(**set.header(), [1; 64]);
+    *set = Set::from_storage_unchecked(header, set.data().clone()).unwrap();
+    let folder = folder_with(&blocks);
+    let flaws = Reader::open(folder.path()).unwrap().verify(&|_| None).flaws;
+    assert!(matches!(flaws[..], [Flaw::WrongSigner(_, 1)]), "{flaws:?}");
 }
 
 #[test]
