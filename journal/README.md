@@ -16,6 +16,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [hostile-relays](hostile-relays.md) | How does duty move away from relays that fail, when the reports may be lies? |
 | [overload](overload.md) | How does a node that can take half of the stream still complete blocks, and what are leaders told? |
 | [shreds-and-authentication](shreds-and-authentication.md) | What does a shred carry, and how is a stranger's packet dropped cheaply? |
+| [ids-and-signers](ids-and-signers.md) | Why does a header name its signer, why does an id end in its slot, and are the shorter hashes safe? |
 | [trade-offs](trade-offs.md) | Version 1: what do the code rate, the fanout and the caps on relay duty cost and gain? |
 | [dead-relays](dead-relays.md) | Version 1: how does a block get through when the validators with the most stake die? |
 | [first-hop](first-hop.md) | Version 1: what protects the hop from the leader when packets are lost in long runs? |
