@@ -26,7 +26,7 @@ groups:
         expr: kestrel_history_local_bytes > kestrel_history_limit_bytes or kestrel_archive_fault == 1
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "The archive is slow, down or full, so blocks pile up on the local disk." }
+        annotations: { summary: "The archive is slow, down, full or not the right one, so blocks pile up on the local disk. See kestrel status." }
       - alert: KestrelArchiveDamaged
         expr: increase(kestrel_archive_damaged_blocks_total[1h]) > 0
         labels: { severity: critical }

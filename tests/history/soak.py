@@ -263,6 +263,7 @@ def main(options, stack):
     (folder / "archive").mkdir()
     server = start_s3(stack) if options.s3 else None
     archive = "s3://ledger/blocks" if server else str(folder / "archive")
+    subprocess.run([KESTREL, "archive", "init", archive], check=True, stdout=subprocess.DEVNULL)
     nodes = []
     for index in range(NODES):
         nodes.append(Node(folder / f"net/node-{index}", archive, options.limit_bytes))

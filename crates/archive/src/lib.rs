@@ -7,26 +7,29 @@
 //! # let folder = tempfile::tempdir()?;
 //! # let location = folder.path().to_str().unwrap();
 //! let archive = kestrel_archive::open(location)?; // or "s3://bucket/prefix"
-//! archive.put("a/name", "some bytes".into())?;
-//! assert_eq!(archive.get("a/name", 1000)?, Some("some bytes".into()));
-//! # Ok::<(), std::io::Error>(())
+//! // An operator does this once, for a new archive. A node never does.
+//! let id = kestrel_archive::init_archive(&*archive)?;
+//! assert_eq!(kestrel_archive::archive_id(&*archive)?, id);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-use std::fs::File;
+mod folder;
+
 use std::io;
-use std::path::PathBuf;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use kestrel_store::Archive;
+pub use kestrel_store::{Archive, archive_id, init_archive};
 pub use object_store;
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
+
+use crate::folder::Folder;
 
 /// A call to a remote store that takes longer than this fails.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -50,10 +53,10 @@ pub fn open(location: &str) -> io::Result<Arc<dyn Archive>> {
     }
 }
 
-/// An archive in a folder. The folder is never created: while it is absent, as it is when its file
-/// system is not mounted, the archive counts as down.
+/// An archive in a folder. The folder is never created, and a write that has begun stays on the
+/// folder's file system even if that is unmounted meanwhile.
 pub fn folder(path: impl AsRef<std::path::Path>) -> io::Result<Arc<dyn Archive>> {
-    Ok(Arc::new(Folder { path: std::path::absolute(path)? }))
+    Ok(Arc::new(Folder(std::path::absolute(path)?)))
 }
 
 /// An archive under `prefix` in an S3 bucket.
@@ -81,19 +84,31 @@ struct Remote {
 }
 
 impl Remote {
-    fn wait<T>(&self, call: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
         let runtime = self.runtime.as_ref().expect("the archive has not been dropped");
-        runtime.block_on(async { tokio::time::timeout(CALL_TIMEOUT, call).await })?
+        let result = runtime.block_on(async { tokio::time::timeout(CALL_TIMEOUT, call).await })?;
+        result.map_err(io::Error::other)
     }
 }
 
 impl Archive for Remote {
     fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
-        self.wait(put(&*self.store, name, object))
+        self.wait(self.store.put(&Path::from(name), object.into())).map(drop)
     }
 
-    fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
-        self.wait(get(&*self.store, name, max_bytes))
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        let path = Path::from(name);
+        self.wait(async {
+            match self.store.get_range(&path, range.clone()).await {
+                Ok(bytes) => Ok(Some(bytes)),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                // A range that begins past the end is refused, with no error of its own kind.
+                Err(error) => match self.store.head(&path).await {
+                    Ok(object) if object.size <= range.start => Ok(Some(Bytes::new())),
+                    _ => Err(error),
+                },
+            }
+        })
     }
 }
 
@@ -106,63 +121,38 @@ impl Drop for Remote {
     }
 }
 
-/// Outside a runtime, `object_store` does a folder's I/O on the calling thread. A runtime would use
-/// a pool of threads, for each of which the allocator would come to keep a few blocks' memory.
-#[derive(Debug)]
-struct Folder {
-    path: PathBuf,
-}
-
-impl Folder {
-    /// Fails if the folder is absent.
-    fn store(&self) -> io::Result<LocalFileSystem> {
-        Ok(LocalFileSystem::new_with_prefix(&self.path).map_err(io::Error::other)?.with_fsync(true))
-    }
-}
-
-impl Archive for Folder {
-    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
-        pollster::block_on(put(&self.store()?, name, object))
-    }
-
-    fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
-        let object = pollster::block_on(get(&self.store()?, name, max_bytes))?;
-        if object.is_some() {
-            // The node that wrote the object may have been killed before it synced the name.
-            let file = self.path.join(name);
-            let mut dirs = file.ancestors().skip(1).take_while(|dir| dir.starts_with(&self.path));
-            dirs.try_for_each(|dir| File::open(dir)?.sync_all())?;
-        }
-        Ok(object)
-    }
-}
-
-async fn put(store: &dyn ObjectStore, name: &str, object: Bytes) -> io::Result<()> {
-    store.put(&Path::from(name), object.into()).await.map(drop).map_err(io::Error::other)
-}
-
-async fn get(store: &dyn ObjectStore, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
-    let object = match store.get(&Path::from(name)).await {
-        Ok(found) if found.meta.size <= max_bytes => found.bytes().await.map(Some),
-        Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(None),
-        Err(error) => Err(error),
-    };
-    object.map_err(io::Error::other)
-}
-
 #[cfg(test)]
 mod tests {
+    use object_store::memory::InMemory;
+
     use super::*;
 
     #[test]
-    fn a_folder_replaces_objects_and_has_none_that_is_absent_or_too_long() -> io::Result<()> {
+    fn an_archive_replaces_objects_and_gives_as_much_of_a_range_as_it_has() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
-        let archive = folder(dir.path())?;
-        assert_eq!(archive.get("a/b", 10)?, None);
-        archive.put("a/b", "first".into())?;
-        archive.put("a/b", "second".into())?;
-        assert_eq!(archive.get("a/b", 6)?, Some("second".into()));
-        assert_eq!(archive.get("a/b", 5)?, None);
+        for archive in [folder(dir.path())?, from_store(Arc::new(InMemory::new()))?] {
+            assert_eq!(archive.get("a/b", 0..10)?, None);
+            archive.put("a/b", "first".into())?;
+            archive.put("a/b", "second".into())?;
+            for (range, part) in [(0..u64::MAX, "second"), (1..3, "ec"), (6..7, ""), (8..9, "")] {
+                assert_eq!(archive.get("a/b", range)?, Some(part.into()));
+            }
+            assert_eq!(archive.get("a/c", 0..10)?, None);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_pinned_folder_writes_nothing_into_a_folder_that_takes_its_place() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let [path, moved] = ["mount-point", "moved"].map(|name| dir.path().join(name));
+        std::fs::create_dir(&path)?;
+        let pinned = folder(&path)?.pinned()?.expect("a folder can be pinned");
+        std::fs::rename(&path, &moved)?;
+        std::fs::create_dir(&path)?;
+        pinned.put("a/b/c", "bytes".into())?;
+        assert_eq!(std::fs::read_dir(&path)?.count(), 0);
+        assert_eq!(folder(&moved)?.get("a/b/c", 0..10)?, Some("bytes".into()));
         Ok(())
     }
 
@@ -171,7 +161,7 @@ mod tests {
         let dir = tempfile::tempdir()?;
         let path = dir.path().join("unmounted");
         let archive = folder(&path)?;
-        assert!(archive.put("a/b", "bytes".into()).is_err() && archive.get("a/b", 10).is_err());
+        assert!(archive.put("a/b", "bytes".into()).is_err() && archive.get("a/b", 0..10).is_err());
         assert!(!path.exists());
         std::fs::create_dir(&path)?;
         archive.put("a/b", "bytes".into())

@@ -4,6 +4,7 @@
 //! a promise was broken, a check failed, or the node refused. It exits with 2 if its input or
 //! set-up is at fault.
 
+mod archive;
 mod client;
 mod config;
 mod doctor;
@@ -38,6 +39,8 @@ enum Command {
     Keygen(keygen::Args),
     Doctor(doctor::Args),
     Node(node::Args),
+    #[command(subcommand)]
+    Archive(archive::Command),
     #[command(flatten)]
     Client(client::Command),
     VerifyProof(verify_proof::Args),
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         Command::Keygen(args) => keygen::run(args),
         Command::Doctor(args) => on_runtime(doctor::run(args)),
         Command::Node(args) => node::run(args),
+        Command::Archive(command) => archive::run(command),
         Command::Client(command) => on_runtime(client::run(command)),
         Command::VerifyProof(args) => verify_proof::run(args),
         Command::Inspect(args) => inspect::run(args),

@@ -16,12 +16,13 @@ use crate::hook::Hook;
 /// A limit for the blocks on the local disk, and the archive to which older blocks move.
 ///
 /// The node then relies on the archive to keep the root's ancestors. It removes a local copy only
-/// after it has read the block back from the archive and verified it. While the archive is slow,
-/// down or full, the node goes over the limit.
+/// after it has read the same bytes back from the archive. While the archive is slow, down, full
+/// or wrong, the node goes over the limit.
 #[derive(Clone, Debug)]
 pub struct History {
     /// The archive, which other nodes may share. The crate `kestrel-archive` opens a folder or an
-    /// S3 bucket as one.
+    /// S3 bucket as one. It must have been made with [`init_archive`](kestrel_store::init_archive).
+    /// Once blocks have moved, the node refuses any archive but that one, or a full copy of it.
     pub archive: Arc<dyn Archive>,
     /// The most bytes of block files to keep locally. The root and the blocks above it always stay.
     pub local_limit_bytes: u64,

@@ -77,6 +77,7 @@ impl From<kestrel_store::Error> for Error {
             kestrel_store::Error::NotHeld(block) => Self::NotFound(block.slot),
             kestrel_store::Error::Damaged(block) => Self::Damaged(block),
             kestrel_store::Error::Archive(cause) => Self::ArchiveDown(cause.to_string()),
+            kestrel_store::Error::WrongArchive(why) => Self::ArchiveDown(why.to_string()),
             other => Self::Store(other.to_string()),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_protocol::{Counters, FirstWaveSummary};
 use kestrel_shred::Slot;
-use kestrel_store::ArchiveCounts;
+use kestrel_store::{ArchiveCounts, WrongArchive};
 
 /// A snapshot of a node's statistics. Every count starts at zero when the node starts.
 #[derive(Clone, Debug, Default)]
@@ -99,8 +99,10 @@ pub struct HistoryStats {
     pub local_bytes: u64,
     /// Every rooted block before this slot has moved to the archive.
     pub archived_before: Slot,
-    /// Whether the last attempt to move blocks to the archive failed.
+    /// Whether the last attempt to reach the archive, or to move blocks to it, failed.
     pub archive_fault: bool,
+    /// Why the node refuses its archive, if it is not the one that holds this node's chain.
+    pub wrong_archive: Option<WrongArchive>,
     /// What has been done with the archive.
     pub archive: ArchiveCounts,
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use kestrel_shred::{BlockRef, ClusterId, Slot};
 
+use crate::archive_id::WrongArchive;
 use crate::version::FORMAT;
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
@@ -58,6 +59,9 @@ pub enum Error {
     /// The archive refused or failed.
     #[error("the archive failed: {0}")]
     Archive(Arc<io::Error>),
+    /// The archive answers, but is not the one that holds this folder's chain.
+    #[error(transparent)]
+    WrongArchive(#[from] WrongArchive),
     /// The block cannot be the next root.
     #[error("block {0} does not extend the rooted chain")]
     OffChain(BlockRef),

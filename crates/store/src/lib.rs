@@ -39,6 +39,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod archive_id;
 mod error;
 mod format;
 mod io;
@@ -46,7 +47,9 @@ mod read;
 mod version;
 mod write;
 
+pub use archive_id::{ArchiveId, WrongArchive};
 pub use error::Error;
+pub use format::archive_identity::{archive_id, init_archive};
 pub use io::archive::Archive;
 pub use io::disk::{Access, Disk, DiskFile, OsDisk};
 pub use read::reader::{BlockSets, Reader};

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_store::Archive;
+use kestrel_store::{Archive, ArchiveId};
 use parking_lot::{Mutex, MutexGuard};
 
 /// A way in which an archive goes wrong.
@@ -30,13 +31,23 @@ pub struct Shelf {
     pub fault: Option<ArchiveFault>,
     /// How many reads have been tried.
     pub gets: usize,
+    /// How many bytes they have returned.
+    pub bytes_read: usize,
 }
 
-/// An archive in memory. Its clones share its objects.
+/// An archive in memory. Its clones share its objects. The default has no identity, like an empty
+/// mount point.
 #[derive(Clone, Debug, Default)]
 pub struct FrailArchive(Arc<Mutex<Shelf>>);
 
 impl FrailArchive {
+    /// An archive that has this identity, and no blocks.
+    pub fn new(id: u128) -> Self {
+        let (archive, (name, object)) = (Self::default(), ArchiveId(id).to_object());
+        archive.shelf().objects.insert(name.into(), object);
+        archive
+    }
+
     /// Its state. Every read and write waits while this is held.
     pub fn shelf(&self) -> MutexGuard<'_, Shelf> {
         self.0.lock()
@@ -58,13 +69,16 @@ impl Archive for FrailArchive {
         Ok(())
     }
 
-    fn get(&self, name: &str, _max_bytes: u64) -> io::Result<Option<Bytes>> {
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
         let mut shelf = self.shelf();
         shelf.gets += 1;
-        match shelf.fault {
-            Some(ArchiveFault::Down) => Err(io::Error::other("refused")),
-            _ => Ok(shelf.objects.get(name).cloned()),
+        if shelf.fault == Some(ArchiveFault::Down) {
+            return Err(io::Error::other("refused"));
         }
+        let Some(object) = shelf.objects.get(name).cloned() else { return Ok(None) };
+        let [start, end] = [range.start, range.end].map(|at| object.len().min(at as usize));
+        shelf.bytes_read += end - start;
+        Ok(Some(object.slice(start..end)))
     }
 }
 

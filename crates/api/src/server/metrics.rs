@@ -177,7 +177,7 @@ fn archive_gauges(history: &HistoryStats) -> [(&'static str, &'static str, f64);
         ("archived_before_slot", "Older rooted blocks are in the archive.", archived_before),
         (
             "archive_fault",
-            "1 while blocks fail to move to the archive.",
+            "1 while the archive fails, or is refused.",
             history.archive_fault.into(),
         ),
     ]

@@ -226,6 +226,7 @@ impl Turbine for Service {
                 limit_bytes,
                 archived_before: stats.history.archived_before.0,
                 fault: stats.history.archive_fault,
+                refusal: stats.history.wrong_archive.map(|why| why.to_string()).unwrap_or_default(),
             }),
             root: status.root.map(Into::into),
             start: status.start.map(Into::into),

@@ -94,9 +94,13 @@ fn as_text(status: &NodeStatus) -> String {
 fn disk_as_text(status: &NodeStatus) -> String {
     let mb = |bytes: u64| bytes / 1_000_000;
     let filling = if status.disk_filling { ", and filling up" } else { "" };
-    let history = status.archive.map_or("it keeps every rooted block".into(), |archive| {
+    let history = status.archive.as_ref().map_or("it keeps every rooted block".into(), |archive| {
         let (local, limit) = (mb(archive.local_bytes), mb(archive.limit_bytes));
-        let fault = if archive.fault { ", which is failing" } else { "" };
+        let fault = match archive.refusal.as_str() {
+            "" if archive.fault => ", which is failing".into(),
+            "" => String::new(),
+            refusal => format!(", which is refused: {refusal}"),
+        };
         let before = archive.archived_before;
         format!("blocks take {local} of {limit} MB; before slot {before} in the archive{fault}")
     });
@@ -110,11 +114,12 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "disk_fault": status.disk_fault,
         "disk_free_bytes": status.disk_free_bytes,
         "disk_filling": status.disk_filling,
-        "archive": status.archive.map(|archive| json!({
+        "archive": status.archive.as_ref().map(|archive| json!({
             "local_bytes": archive.local_bytes,
             "limit_bytes": archive.limit_bytes,
             "archived_before": archive.archived_before,
             "fault": archive.fault,
+            "refusal": Some(&archive.refusal).filter(|it| !it.is_empty()),
         })),
         "overloaded": status.overloaded,
         "capacity_bytes_per_second": status.capacity_bytes_per_second,

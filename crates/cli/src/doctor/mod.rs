@@ -8,10 +8,12 @@ mod peers;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use kestrel_node::History;
 use kestrel_protocol::Time;
+use kestrel_store::{Error, Reader, archive_id};
 
 use crate::Outcome;
 use crate::config::{NodeFile, with_epochs};
@@ -76,6 +78,7 @@ pub async fn run(args: Args) -> Outcome {
                 .tell("clock"),
         },
         machine::disk(&config).tell("disk"),
+        config.history.as_ref().is_none_or(|it| archive(&config.data_dir, it).tell("archive")),
         peers.tell("peers"),
     ];
     Ok(if well.contains(&false) { ExitCode::FAILURE } else { ExitCode::SUCCESS })
@@ -83,6 +86,29 @@ pub async fn run(args: Args) -> Outcome {
 
 fn now() -> Time {
     Time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64)
+}
+
+fn archive(data_dir: &Path, history: &History) -> Finding {
+    let check = || {
+        let id = archive_id(&*history.archive)?;
+        match Reader::open(data_dir) {
+            Err(Error::NoIdentity(_)) => Ok(id),
+            reader => reader?.check_archive(history.archive.clone()).map(|()| id),
+        }
+    };
+    // A call to S3 waits on a runtime of its own, which this thread's runtime does not allow.
+    let checked = std::thread::scope(|scope| scope.spawn(check).join());
+    match checked.expect("the check does not panic") {
+        Ok(id) => Finding::Good(format!("archive {id} answers, and this node will use it")),
+        Err(error @ Error::WrongArchive(_)) => Finding::Failure(
+            error.to_string(),
+            "correct [history] archive, or mount it; see also `kestrel archive --help`".into(),
+        ),
+        Err(error) => {
+            let fix = "check [history] archive, its mount, and this user's access to it";
+            Finding::Failure(error.to_string(), fix.into())
+        }
+    }
 }
 
 fn secrets(file: &NodeFile) -> Finding {

@@ -1,11 +1,9 @@
 //! Reading a completed block from the store, a set at a time. Each set is checked against its
-//! checksum before it is returned. A block that has moved to the archive is read from there whole.
-
-use std::sync::Arc;
+//! checksum before it is returned. A block that has moved to the archive is read from there.
 
 use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockId, Set, Slot};
+use kestrel_shred::{BlockId, BlockRef, Set, Slot};
 use kestrel_store::{BlockSets, Error as StoreError, Reader};
 
 use crate::disk::reads::Reads;
@@ -19,8 +17,7 @@ pub struct BlockReader {
     /// Whether the node knew, before the block was looked for, that an absent one does not exist.
     can_deny: bool,
     reads: Reads,
-    /// The sets that have been read from disk and not yet returned: at most 1 MiB, or the rest of
-    /// an archived block.
+    /// The sets that have been read from disk and not yet returned: at most 1 MiB.
     run: std::vec::IntoIter<Set>,
     /// How many sets have been returned.
     returned: usize,
@@ -31,7 +28,7 @@ pub struct BlockReader {
 enum Ahead {
     /// The reply is `None` if the block has moved to the archive meanwhile.
     Local(Reply<Option<(Vec<Set>, BlockSets)>>),
-    Archived(Reply<Arc<[Set]>>),
+    Archived(Reply<Vec<Set>>),
     Finished,
     Failed(Error),
 }
@@ -47,7 +44,10 @@ impl BlockReader {
         let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
         let (run, ahead) = match sets {
             Some(sets) => (Vec::new(), read_next(reads, sets)),
-            None => (reads.start_archived(info.block).await?.to_vec(), Ahead::Finished),
+            None => {
+                let run = reads.start_archived(info.block, 0).await?;
+                follow_archived(reads, info.block, run)
+            }
         };
         let (run, reads) = (run.into_iter(), reads.clone());
         Ok(Self { info, rooted, can_deny, reads, run, returned: 0, ahead })
@@ -68,6 +68,7 @@ impl BlockReader {
     ///
     /// # Errors
     /// [`Error::Damaged`] if a part is damaged on disk; the node then fetches the block again.
+    /// [`Error::ArchiveDown`] if the part is in an archive that cannot be read now.
     /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block is pruned during the read. After
     /// an error, every later call returns the same error.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
@@ -81,11 +82,12 @@ impl BlockReader {
                     Some((run, _)) if run.is_empty() => (run, Ahead::Finished),
                     Some((run, sets)) => (run, read_next(&self.reads, sets)),
                     None => {
-                        (Vec::new(), Ahead::Archived(self.reads.start_archived(self.info.block)))
+                        let rest = self.reads.start_archived(self.info.block, self.returned);
+                        (Vec::new(), Ahead::Archived(rest))
                     }
                 }),
                 Ahead::Archived(reply) => {
-                    reply.await.map(|sets| (sets[self.returned..].to_vec(), Ahead::Finished))
+                    reply.await.map(|run| follow_archived(&self.reads, self.info.block, run))
                 }
                 Ahead::Finished => return Ok(None),
                 Ahead::Failed(error) => return Err(error.clone()),
@@ -141,6 +143,13 @@ fn find(
 
 fn read_next(reads: &Reads, mut sets: BlockSets) -> Ahead {
     Ahead::Local(reads.start(move |_| Ok(if_local(sets.next_run())?.map(|run| (run, sets)))))
+}
+
+/// Gives back a run from the archive, with the read of the run after it.
+fn follow_archived(reads: &Reads, block: BlockRef, run: Vec<Set>) -> (Vec<Set>, Ahead) {
+    let unfinished = run.last().map(Set::header).filter(|header| !header.last);
+    let next = unfinished.map(|header| reads.start_archived(block, usize::from(header.number) + 1));
+    (run, next.map_or(Ahead::Finished, Ahead::Archived))
 }
 
 /// Turns "moved to the archive" into `None`.

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use kestrel_store::{Archiver, Reader};
+use kestrel_store::{Archiver, Error, Reader};
 
 use crate::disk::reporter::{DiskResult, Reporter};
 use crate::stats::HistoryStats;
@@ -22,6 +22,8 @@ const PERIOD: Duration = Duration::from_millis(250);
 const PERIOD_WITHOUT_ARCHIVE: Duration = Duration::from_secs(10);
 /// After each failure the archiver rests for twice as long, up to this.
 const LONGEST_REST: Duration = Duration::from_secs(5);
+/// An archiver that has nothing to move checks its archive after resting for this long.
+const CHECK_GAP: Duration = Duration::from_secs(10);
 /// A warning is logged when its cause begins, and then this often while the cause lasts.
 const REMINDER: Duration = Duration::from_secs(600);
 
@@ -105,6 +107,8 @@ pub(crate) struct Mover {
     reader: Reader,
     stats: Arc<Mutex<HistoryStats>>,
     pause: Duration,
+    /// How much longer it may rest before it checks the archive.
+    until_check: Duration,
     failing: Warning,
 }
 
@@ -114,14 +118,21 @@ impl Mover {
         reader: Reader,
         stats: Arc<Mutex<HistoryStats>>,
     ) -> Self {
-        Self { archiver, reader, stats, pause: Duration::ZERO, failing: Warning::default() }
+        let (pause, until_check, failing) = Default::default();
+        Self { archiver, reader, stats, pause, until_check, failing }
     }
 
     /// Moves a few blocks, if any need to go, and returns how long to rest.
     pub(crate) fn step(&mut self, reporter: &Reporter) -> Duration {
-        let step = self.archiver.step();
+        let step = self.move_or_check();
         reporter.report_damage(&self.reader);
-        update(&self.stats, |stats| stats.archive_fault = step.is_err());
+        update(&self.stats, |stats| {
+            stats.archive_fault = step.is_err();
+            stats.wrong_archive = match step {
+                Err(Error::WrongArchive(why)) => Some(why),
+                _ => None,
+            };
+        });
         let is_due = self.failing.is_due(step.is_err());
         self.pause = match step {
             Ok(true) => Duration::ZERO,
@@ -137,6 +148,17 @@ impl Mover {
             }
         };
         self.pause
+    }
+
+    /// The check shows a wrong archive at once, and not only when the node reaches its limit.
+    fn move_or_check(&mut self) -> Result<bool, Error> {
+        let until_check = std::mem::take(&mut self.until_check).saturating_sub(self.pause);
+        let has_moved = self.archiver.step()?;
+        if !has_moved && until_check.is_zero() {
+            self.archiver.check()?;
+        }
+        self.until_check = if has_moved || until_check.is_zero() { CHECK_GAP } else { until_check };
+        Ok(has_moved)
     }
 }
 

@@ -1,7 +1,5 @@
 //! The queue of the reads that clients are waiting for.
 
-use std::sync::Arc;
-
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_shred::{BlockRef, Set};
 use kestrel_store::Reader;
@@ -39,9 +37,9 @@ impl Reads {
         Self::enqueue(&self.local, read)
     }
 
-    /// Queues the read of a block that has moved to the archive.
-    pub(crate) fn start_archived(&self, block: BlockRef) -> Reply<Arc<[Set]>> {
-        Self::enqueue(&self.archived, move |reader| Ok(reader.read_archived(block)?))
+    /// Queues the read of a run of a block that has moved to the archive, from set number `first`.
+    pub(crate) fn start_archived(&self, block: BlockRef, first: usize) -> Reply<Vec<Set>> {
+        Self::enqueue(&self.archived, move |reader| Ok(reader.read_archived_run(block, first)?))
     }
 
     fn enqueue<T: Send + 'static>(

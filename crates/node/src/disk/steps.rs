@@ -65,8 +65,7 @@ pub(crate) fn serve_archived(
     query: Query,
     reporter: &Reporter,
 ) {
-    let slot = query.block_slot().expect("only queries about blocks wait for the archive");
-    reporter.report(DiskResult::Answered(query.answer(&mut reader.with_archived(slot), compute)));
+    reporter.report(DiskResult::Answered(query.answer(&mut reader.with_archived(), compute)));
     reporter.report_damage(reader);
 }
 

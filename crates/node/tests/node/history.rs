@@ -1,13 +1,14 @@
 //! A node with a limit on its local blocks, and an archive for the rest.
 
-use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex};
 
-use kestrel_node::store::Archive;
+use kestrel_node::store::{Archive, WrongArchive};
 use kestrel_node::{
     BlockRef, Bytes, Error, Event, History, HistoryStats, Node, Slot, Start, StartError,
 };
+use kestrel_testkit::FrailArchive;
 
 use crate::rig::{Rig, contents, pause, publish, read, run, told};
 
@@ -19,11 +20,17 @@ enum Health {
     Hung,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct MemoryArchive {
-    objects: Mutex<BTreeMap<String, Bytes>>,
+    inner: FrailArchive,
     health: Mutex<Health>,
     changed: Condvar,
+}
+
+impl Default for MemoryArchive {
+    fn default() -> Self {
+        Self { inner: FrailArchive::new(1), health: Mutex::default(), changed: Condvar::new() }
+    }
 }
 
 impl MemoryArchive {
@@ -40,11 +47,11 @@ impl MemoryArchive {
 
 impl Archive for MemoryArchive {
     fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
-        self.reach().map(|()| _ = self.objects.lock().unwrap().insert(name.into(), object))
+        self.reach().and_then(|()| self.inner.put(name, object))
     }
 
-    fn get(&self, name: &str, _max_bytes: u64) -> io::Result<Option<Bytes>> {
-        self.reach().map(|()| self.objects.lock().unwrap().get(name).cloned())
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        self.reach().and_then(|()| self.inner.get(name, range))
     }
 }
 
@@ -145,11 +152,11 @@ fn a_block_that_is_damaged_in_the_archive_is_fetched_from_a_peer_and_archived_ag
             grow(&nodes, &mut chain, LEN).await?;
         }
         wait_for(&nodes[1], |history| history.archive.moved_blocks == 1).await?;
-        let good = archive.objects.lock().unwrap().clone();
-        archive.objects.lock().unwrap().values_mut().for_each(|object| object.truncate(1000));
+        let good = archive.inner.shelf().objects.clone();
+        archive.inner.shelf().objects.values_mut().for_each(|object| object.truncate(1000));
         assert_eq!(read(&nodes[1], chain[0]).await, Err(Error::Damaged(chain[0])));
         wait_for(&nodes[1], |history| history.archive.moved_blocks == 2).await?;
-        assert!(*archive.objects.lock().unwrap() == good);
+        assert!(archive.inner.shelf().objects == good);
         assert!(read(&nodes[1], chain[0]).await? == contents(LEN, 0));
         Ok(())
     });
@@ -169,7 +176,7 @@ fn filling_in_waits_for_the_archive_and_does_not_pile_up_on_the_disk() {
         config.history = Some(History { archive: archive.clone(), local_limit_bytes: 0 });
         config.start = Some(Start { block: chain[13], epoch: None, fill_from: Some(Slot(0)) });
         let joiner = Node::start(config).unwrap();
-        wait_for(&joiner, |history| history.archive.errors >= 16).await?;
+        wait_for(&joiner, |history| history.archive.errors >= 4).await?;
         assert!(joiner.status().await?.start >= Some(chain[5]), "it went on filling in");
 
         archive.set(Health::Up);
@@ -190,6 +197,36 @@ fn a_block_that_moves_while_it_is_being_read_is_read_to_its_end() {
         grow(&nodes, &mut chain, 10).await?;
         wait_for(&nodes[0], |history| history.archive.moved_blocks == 1).await?;
         assert!([first.to_vec(), reader.read_to_end().await?].concat() == contents(3_500_000, 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_refuses_an_archive_that_is_not_mounted_keeps_its_blocks_and_calls_none_lost() {
+    run(async {
+        let (rig, archive) = (Rig::new(1), Arc::<MemoryArchive>::default());
+        let mounted = std::mem::take(&mut archive.inner.shelf().objects);
+        let (nodes, mut chain) = ([start(&rig, 0, &archive)], Vec::new());
+        let (node, refusal) = (&nodes[0], Some(WrongArchive::NoIdentity));
+        wait_for(node, |history| history.archive_fault && history.wrong_archive == refusal).await?;
+
+        archive.inner.shelf().objects = mounted;
+        for _ in 0..2 {
+            grow(&nodes, &mut chain, LEN).await?;
+        }
+        wait_for(node, |history| history.archive.moved_blocks == 1).await?;
+        let mounted = std::mem::take(&mut archive.inner.shelf().objects);
+        grow(&nodes, &mut chain, LEN).await?;
+        wait_for(node, |history| history.is_over_limit() && history.wrong_archive == refusal)
+            .await?;
+        assert!(matches!(read(node, chain[0]).await, Err(Error::ArchiveDown(_))));
+        assert!(read(node, chain[1]).await? == contents(LEN, 1));
+        assert!(archive.inner.shelf().objects.is_empty());
+
+        archive.inner.shelf().objects = mounted;
+        wait_for(node, |history| !history.is_over_limit() && !history.archive_fault).await?;
+        assert!(read(node, chain[0]).await? == contents(LEN, 0));
+        assert_eq!(node.stats().await?.disk.damaged_blocks, 0);
         Ok(())
     });
 }

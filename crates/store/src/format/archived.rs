@@ -1,96 +1,122 @@
-//! A block as one object in an archive, and the record of how far a folder has moved its blocks.
+//! A block as one object in an archive: all its signed headers, and then its sets' data.
 //!
 //! An object holds nothing that is particular to one node, so several nodes can share an archive.
+//! The headers come first so that they, or any one set, can be read and verified without the rest.
+//! The block's id commits to every header, each header names its signer and commits to its set's
+//! data, so no byte is taken on trust and the object needs no checksum.
 
-use std::path::PathBuf;
+use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
-use kestrel_shred::{BlockRef, ClusterId, CodedSet, Header, Set, SignedHeader, Slot};
+use bytes::{Buf, BufMut, Bytes};
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{BlockRef, ClusterId, CodedSet, Header, Set, SetId, SignedHeader};
 
-use crate::error::{At, Error, Result};
-use crate::format::folder::{BUCKET_SLOTS, Folder};
-use crate::io::files::Files;
-use crate::io::page::{self, PAGE, Pages};
+use crate::format::folder::BUCKET_SLOTS;
 
 const MAGIC: &[u8; 8] = b"kestrel3";
 
-/// The record has a directory to itself, so that replacing it never shares a scratch file with the
-/// store's writer.
-const ARCHIVED_BEFORE: &str = "archive/before";
+/// The magic and the number of sets.
+const PREAMBLE_BYTES: usize = MAGIC.len() + 4;
+const SIGNED_HEADER_BYTES: usize = Header::BYTES + 64;
+const MAX_SETS: usize = 1 << u16::BITS;
+
+/// More than any object takes beyond its block's bytes.
+pub const MAX_OVERHEAD_BYTES: u64 = header_offset(MAX_SETS + 1) as u64;
 
 pub fn object_name(cluster: ClusterId, block: BlockRef) -> String {
     let slot = block.slot.0;
     format!("{cluster}/{}/{slot}-{}", slot - slot % BUCKET_SLOTS, block.id)
 }
 
-pub fn encode(sets: &[Set]) -> Bytes {
-    let len: usize = sets.iter().map(|set| Header::BYTES + 64 + set.data().len()).sum();
-    let mut bytes = Vec::with_capacity(MAGIC.len() + len + 4);
-    bytes.put_slice(MAGIC);
-    for set in sets {
-        bytes.put_slice(&set.header().to_bytes());
-        bytes.put_slice(set.header().signature());
-        bytes.put_slice(set.data());
-    }
-    bytes.put_u32_le(page::checksum(&bytes));
-    bytes.into()
+const fn header_offset(number: usize) -> usize {
+    PREAMBLE_BYTES + number * SIGNED_HEADER_BYTES
 }
 
-/// The sets in an object, if they are exactly those of `block`.
-///
-/// The block's id commits to every header, and each header to its set's data, so the archive is not
-/// trusted for either. The id leaves out the signatures, so each is checked against its signer.
-pub fn decode(cluster: ClusterId, block: BlockRef, object: &Bytes) -> Option<Vec<Set>> {
-    let (body, checksum) = object.split_last_chunk()?;
-    (page::checksum(body) == u32::from_le_bytes(*checksum)).then_some(())?;
-    let mut rest = body.strip_prefix(MAGIC)?;
-    let mut sets = Vec::new();
-    let mut previous: Option<SignedHeader> = None;
-    while !rest.is_empty() {
-        let (header, after_header) = rest.split_first_chunk()?;
-        let (signature, after_signature) = after_header.split_first_chunk()?;
-        let header = SignedHeader::new(Header::from_bytes(header).ok()?, *signature);
-        let (data, after_data) = after_signature.split_at_checked(header.len as usize)?;
-        let follows =
-            previous.is_none_or(|it| it.id() == header.previous && it.signer == header.signer);
-        (follows && usize::from(header.number) == sets.len()).then_some(())?;
-        sets.push(Set::from_storage_unchecked(header, object.slice_ref(data)).ok()?);
-        (previous, rest) = (Some(header), after_data);
+/// Builds an object from its sets, which come in order.
+pub struct ObjectWriter(Vec<u8>);
+
+impl ObjectWriter {
+    pub fn new(info: BlockInfo, sets: usize) -> Self {
+        let mut bytes = Vec::with_capacity(header_offset(sets) + info.len as usize);
+        bytes.put_slice(MAGIC);
+        bytes.put_u32_le(sets as u32);
+        bytes.resize(header_offset(sets), 0);
+        Self(bytes)
     }
-    (sets.last()?.header().block() == Some(block)).then_some(())?;
-    let is_sound =
-        |set: &Set| set.header().verify(cluster).is_ok() && CodedSet::encode(set).is_ok();
-    sets.iter().all(is_sound).then_some(sets)
+
+    pub fn push(&mut self, set: &Set) {
+        let mut place = &mut self.0[header_offset(set.header().number.into())..];
+        place.put_slice(&set.header().to_bytes());
+        place.put_slice(set.header().signature());
+        self.0.put_slice(set.data());
+    }
+
+    pub fn finish(self) -> Bytes {
+        self.0.into()
+    }
 }
 
-fn record_path(folder: &Folder) -> PathBuf {
-    folder.path.join(ARCHIVED_BEFORE)
+/// The verified headers of an archived block, which also say where each set's data is.
+#[derive(Debug)]
+pub struct Headers(Vec<SignedHeader>);
+
+impl Headers {
+    /// How many bytes the headers take in an object that begins with `start`.
+    pub fn end(start: &[u8]) -> Option<usize> {
+        let sets = start.strip_prefix(MAGIC)?.try_get_u32_le().ok()? as usize;
+        (sets <= MAX_SETS).then(|| header_offset(sets))
+    }
+
+    /// The headers at the start of an object, if they are those of `block` and are rightly signed.
+    pub fn decode(cluster: ClusterId, block: BlockRef, start: &[u8]) -> Option<Self> {
+        let mut headers = Vec::<SignedHeader>::new();
+        for bytes in start.get(PREAMBLE_BYTES..Self::end(start)?)?.chunks(SIGNED_HEADER_BYTES) {
+            let (header, signature) = bytes.split_first_chunk()?;
+            let header = Header::from_bytes(header).ok()?;
+            let follows =
+                |it: &SignedHeader| it.id() == header.previous && it.signer == header.signer;
+            let is_next = usize::from(header.number) == headers.len();
+            (is_next && headers.last().is_none_or(follows)).then_some(())?;
+            headers.push(SignedHeader::new(header, signature.try_into().ok()?));
+        }
+        (headers.last()?.block() == Some(block)).then_some(())?;
+        headers.iter().all(|header| header.verify(cluster).is_ok()).then_some(Self(headers))
+    }
+
+    pub fn all(&self) -> &[SignedHeader] {
+        &self.0
+    }
+
+    pub fn info(&self) -> BlockInfo {
+        let block = self.0.last().and_then(|last| last.block()).expect("they end a block");
+        let len = self.0.iter().map(|header| header.len).sum();
+        BlockInfo { block, parent: self.0[0].parent(), len, signer: self.0[0].signer }
+    }
+
+    pub fn number_of(&self, id: SetId) -> Option<usize> {
+        self.0.iter().position(|header| header.id() == id)
+    }
+
+    /// The part of the object that is the data of these sets.
+    pub fn place(&self, sets: Range<usize>) -> Range<u64> {
+        let len = |sets: &[SignedHeader]| sets.iter().map(|it| u64::from(it.len)).sum::<u64>();
+        let start = header_offset(self.0.len()) as u64 + len(&self.0[..sets.start]);
+        start..start + len(&self.0[sets])
+    }
+
+    /// A set, out of the `part` of the object that begins at `offset`, if the set's data codes to
+    /// the Merkle root in its header.
+    pub fn set(&self, number: usize, part: &Bytes, offset: u64) -> Option<Set> {
+        let Range { start, end } = self.place(number..number + 1);
+        let data = part.get((start - offset) as usize..(end - offset) as usize)?;
+        let set = Set::from_storage_unchecked(self.0[number], part.slice_ref(data)).ok()?;
+        CodedSet::encode(&set).is_ok().then_some(set)
+    }
 }
 
-/// The slot before which every rooted block has been verified in the archive; 0 if none has.
-pub fn load_archived_before(folder: &Folder) -> Result<Slot> {
-    let path = record_path(folder);
-    let Some(file) = folder.file(&path)? else { return Ok(Slot(0)) };
-    let mut highest = None;
-    let mut end = file.size().at(&path)?;
-    while let Some(record) = page::last_record(&*file, folder.salt, 0..end).at(&path)? {
-        highest = highest.max(record.payload[..].try_into().ok().map(u64::from_le_bytes));
-        end = record.extent.start;
-    }
-    highest.map(Slot).ok_or(Error::DamagedFile(path))
-}
-
-/// Durably records `slot`. Once the file exists this needs no free space, so that a disk which has
-/// filled during an outage of the archive can still be emptied. The two copies are overwritten in
-/// turn, so a crash tears at most one.
-pub fn save_archived_before(folder: &Folder, files: &mut Files, slot: Slot) -> Result<()> {
-    let (path, payload) = (record_path(folder), slot.0.to_le_bytes());
-    if folder.file(&path)?.is_none() {
-        return files.replace(&path, &Pages::twice(folder.salt, &payload));
-    }
-    // An earlier process may have been killed before it synced the file's name.
-    files.adopt(path.parent().expect("the record has a directory"));
-    let mut copy = Pages::default();
-    copy.push_record(folder.salt, &payload);
-    [0, PAGE as u64].into_iter().try_for_each(|offset| files.overwrite(&path, &copy, offset))
+/// Whether an object holds all of `block`.
+pub fn is_sound(cluster: ClusterId, block: BlockRef, object: &Bytes) -> bool {
+    Headers::decode(cluster, block, object).is_some_and(|headers| {
+        (0..headers.all().len()).all(|number| headers.set(number, object, 0).is_some())
+    })
 }

@@ -1,5 +1,7 @@
 //! What a data folder holds, and how each part is encoded. `docs/storage.md` specifies it.
 
+pub(crate) mod archive_identity;
+pub(crate) mod archive_record;
 pub(crate) mod archived;
 pub(crate) mod chain;
 pub(crate) mod dropped;

@@ -2,6 +2,8 @@
 
 use std::fmt::Debug;
 use std::io;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -14,9 +16,16 @@ pub trait Archive: Debug + Send + Sync {
     /// relative path.
     fn put(&self, name: &str, object: Bytes) -> io::Result<()>;
 
-    /// Reads an object that is durably stored. Returns `None` if the archive works and has no such
-    /// object, or if the object is longer than `max_bytes`.
-    fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>>;
+    /// Reads as much of `range` as a durably stored object has, which may be nothing. Returns `None`
+    /// if the archive works and has no such object. The range is not empty.
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>>;
+
+    /// If the archive's location can come to lead elsewhere, as a mount point can, this returns a
+    /// handle that stays with whatever is there now. The store makes a series of calls through the
+    /// handle, so that the archive whose identity it checks is the one that took the blocks.
+    fn pinned(&self) -> io::Result<Option<Arc<dyn Archive>>> {
+        Ok(None)
+    }
 
     /// Whether the archiver should move several blocks at once, each in a thread of its own. Only a
     /// test that must be repeatable says no.

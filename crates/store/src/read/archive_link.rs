@@ -1,73 +1,131 @@
-//! A data folder's link to its archive, with a cache of the blocks that were read last.
+//! A data folder's link to its archive: the calls to it, the check that it is the folder's own, and
+//! what has lately been read from it.
 
 use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, Set};
+use kestrel_shred::{BlockRef, ClusterId};
 use parking_lot::Mutex;
 
+use crate::archive_id::{ArchiveId, WrongArchive};
 use crate::error::{Error, Result};
+use crate::format::archive_identity::archive_id;
+use crate::format::archive_record::ArchiveRecord;
+use crate::format::archived::{self, Headers};
 use crate::io::archive::Archive;
 
-/// A peer asks for a block a set at a time, so the last few blocks are kept for a short while. They
-/// expire so that the cache cannot hide damage in the archive.
-const CACHED_BLOCKS: usize = 4;
+/// The blocks whose headers are kept. Those of an 8 MB block take 13 kB.
+const CACHED_HEADERS: usize = 128;
+
+/// A peer asks for a set at a time, from several blocks at once, so this many runs are kept.
+const CACHED_RUNS: usize = 16;
+
+/// What is kept expires, so that it cannot hide damage in the archive.
 const CACHE_LIFETIME: Duration = Duration::from_secs(5);
 
-/// An object is its block's bytes, and 185 more for each of at most 65,536 sets.
-const MAX_OVERHEAD_BYTES: u64 = 12 << 20;
-
-#[derive(Debug)]
-struct Cached {
-    block: BlockRef,
-    sets: Arc<[Set]>,
-    stale_at: Instant,
-}
-
-/// The archive of a data folder, with its cache and its counts.
+/// The archive of a data folder, with its caches and its counts.
 #[derive(Debug)]
 pub struct ArchiveLink {
-    pub archive: Arc<dyn Archive>,
-    /// The blocks that were read last, oldest first.
-    cache: Mutex<VecDeque<Cached>>,
+    archive: Arc<dyn Archive>,
+    cluster: ClusterId,
+    pub(super) headers: Cache<BlockRef, Arc<Headers>, CACHED_HEADERS>,
+    /// Runs that have not been verified, by their block and their offset in its object.
+    pub(super) runs: Cache<(BlockRef, u64), Bytes, CACHED_RUNS>,
     pub reads: AtomicU64,
     pub errors: AtomicU64,
     pub damaged: AtomicU64,
 }
 
 impl ArchiveLink {
-    pub fn new(archive: Arc<dyn Archive>) -> Self {
-        let (cache, reads, errors, damaged) = Default::default();
-        Self { archive, cache, reads, errors, damaged }
+    pub fn new(archive: Arc<dyn Archive>, cluster: ClusterId) -> Self {
+        let (headers, runs) = (Cache(Mutex::default()), Cache(Mutex::default()));
+        let (reads, errors, damaged) = Default::default();
+        Self { archive, cluster, headers, runs, reads, errors, damaged }
     }
 
-    /// The object of a block, unchecked.
-    pub fn get(&self, name: &str, info: BlockInfo) -> Result<Option<Bytes>> {
-        let max_bytes = u64::from(info.len) + MAX_OVERHEAD_BYTES;
-        self.archive.get(name, max_bytes).map_err(|cause| self.failed(cause))
+    pub fn visit(&self) -> Result<Visit<'_>> {
+        let pinned = self.archive.pinned().map_err(|cause| self.failed(cause))?;
+        Ok(Visit { link: self, archive: pinned.unwrap_or_else(|| self.archive.clone()) })
     }
 
     /// Counts a call that failed, and gives its error.
-    pub fn failed(&self, cause: std::io::Error) -> Error {
+    pub fn failed(&self, cause: io::Error) -> Error {
         self.errors.fetch_add(1, Ordering::Relaxed);
         Error::Archive(cause.into())
     }
+}
 
-    pub(super) fn cached(&self, now: Instant, block: BlockRef) -> Option<Arc<[Set]>> {
-        let mut cache = self.cache.lock();
-        cache.retain(|cached| now < cached.stale_at);
-        cache.iter().find(|cached| cached.block == block).map(|cached| cached.sets.clone())
+/// A series of calls that all reach one archive, even if something else is mounted in its place
+/// meanwhile.
+pub struct Visit<'a> {
+    link: &'a ArchiveLink,
+    archive: Arc<dyn Archive>,
+}
+
+impl Visit<'_> {
+    pub fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        self.archive.get(name, range).map_err(|cause| self.link.failed(cause))
     }
 
-    pub(super) fn keep(&self, now: Instant, block: BlockRef, sets: Arc<[Set]>) {
-        let mut cache = self.cache.lock();
-        if cache.len() == CACHED_BLOCKS {
-            cache.pop_front();
+    pub fn put(&self, name: &str, object: Bytes) -> Result<()> {
+        self.archive.put(name, object).map_err(|cause| self.link.failed(cause))
+    }
+
+    pub fn wants_threads(&self) -> bool {
+        self.archive.wants_threads()
+    }
+
+    /// Returns the archive's identity, if it is the archive that `record` describes. The identity
+    /// alone would not show that the archive has been emptied, or is an old copy.
+    pub fn check(&self, record: &ArchiveRecord) -> Result<ArchiveId> {
+        let found = archive_id(&*self.archive).inspect_err(|error| {
+            self.link
+                .errors
+                .fetch_add(matches!(error, Error::Archive(_)).into(), Ordering::Relaxed);
+        })?;
+        if let Some(expected) = record.archive.filter(|&expected| expected != found) {
+            return Err(WrongArchive::OtherIdentity { found, expected }.into());
         }
-        cache.push_back(Cached { block, sets, stale_at: now + CACHE_LIFETIME });
+        for &block in &record.last_moved {
+            if self.get(&archived::object_name(self.link.cluster, block), 0..1)?.is_some() {
+                return Ok(found);
+            }
+        }
+        record
+            .last_moved
+            .first()
+            .map_or(Ok(found), |&last| Err(WrongArchive::Incomplete(last).into()))
+    }
+}
+
+/// The last `MOST` values that were read, oldest first, each with the time at which it expires.
+#[derive(Debug)]
+pub(super) struct Cache<K, V, const MOST: usize>(Mutex<VecDeque<(Instant, K, V)>>);
+
+impl<K: PartialEq, V: Clone, const MOST: usize> Cache<K, V, MOST> {
+    /// The value for `key`, which is read if it is not kept. No lock is held during the read.
+    pub fn get_or_read(&self, now: Instant, key: K, read: impl FnOnce() -> Result<V>) -> Result<V> {
+        let mut kept = self.0.lock();
+        kept.retain(|(stale_at, ..)| now < *stale_at);
+        if let Some((.., value)) = kept.iter().find(|(_, known, _)| *known == key) {
+            return Ok(value.clone());
+        }
+        drop(kept);
+        let value = read()?;
+        let mut kept = self.0.lock();
+        if kept.len() == MOST {
+            kept.pop_front();
+        }
+        kept.push_back((now + CACHE_LIFETIME, key, value.clone()));
+        Ok(value)
+    }
+
+    pub fn forget(&self, doomed: impl Fn(&K) -> bool) {
+        self.0.lock().retain(|(_, key, _)| !doomed(key));
     }
 }

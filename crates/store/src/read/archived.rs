@@ -1,47 +1,129 @@
-//! Reading blocks that have moved to the archive. Each is fetched whole, and is checked against its
-//! id, its signatures and its Merkle roots before any of it is returned.
+//! Reading blocks that have moved to the archive. A block's headers are read first, and are checked
+//! against its id and their signatures. Its sets follow a *run* at a time, and each is checked
+//! against its Merkle root before it is returned. So no reader ever needs a whole block in memory.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use kestrel_protocol::{BlockInfo, StoreReader};
+use bytes::Bytes;
+use kestrel_protocol::StoreReader;
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
 
 use crate::error::{Error, Result};
-use crate::format::archived;
+use crate::format::archive_record::ArchiveRecord;
+use crate::format::archived::{self, Headers};
 use crate::io::archive::Archive;
-use crate::read::archive_link::ArchiveLink;
-use crate::read::index::Index;
+use crate::read::archive_link::{ArchiveLink, Visit};
+use crate::read::index::{Index, RUN_BYTES};
 use crate::read::reader::Reader;
+
+/// The first read of an object is this long, which covers the headers of a 12 MB block.
+const FIRST_READ_BYTES: u64 = 16 << 10;
+
+/// The most archived blocks whose headers one query of a peer reads. Each is a call to the archive,
+/// and the peer waits only so long for its answer.
+const BLOCKS_PER_QUERY: usize = 8;
 
 impl Index {
     pub fn link_to(&self, archive: Arc<dyn Archive>) -> Arc<ArchiveLink> {
-        self.archive.get_or_init(|| Arc::new(ArchiveLink::new(archive))).clone()
+        let link = || Arc::new(ArchiveLink::new(archive, self.folder.cluster));
+        self.archive.get_or_init(link).clone()
+    }
+
+    pub fn archive_record(&self) -> ArchiveRecord {
+        self.lock().archived.clone()
     }
 
     /// Whether the archive has been given this slot's rooted block, if the slot has one.
     pub fn is_archived(&self, slot: Slot) -> bool {
-        slot < self.lock().archived_before
+        slot < self.lock().archived.before
     }
 
-    /// Reads a rooted block of at most `info.len` bytes from the archive. If it is absent or
-    /// damaged there, it is reported, so that it is fetched from peers.
-    pub fn read_archived(&self, info: BlockInfo) -> Result<Arc<[Set]>> {
-        let (cluster, block) = (self.folder.cluster, info.block);
-        let link = self.archive.get().ok_or(Error::Archived(block))?;
-        if let Some(sets) = link.cached(self.folder.disk.now(), block) {
-            return Ok(sets);
-        }
-        let object = link.get(&archived::object_name(cluster, block), info)?;
-        let Some(sets) = object.and_then(|object| archived::decode(cluster, block, &object)) else {
-            link.damaged.fetch_add(1, Ordering::Relaxed);
-            return Err(self.report(block));
-        };
-        link.reads.fetch_add(1, Ordering::Relaxed);
-        let sets = Arc::<[Set]>::from(sets);
-        link.keep(self.folder.disk.now(), block, sets.clone());
-        Ok(sets)
+    /// Reads the headers of a rooted block from the archive.
+    pub fn archived_headers(&self, block: BlockRef) -> Result<Arc<Headers>> {
+        self.object(block)?.headers()
     }
+
+    fn object(&self, block: BlockRef) -> Result<Object<'_>> {
+        let link = self.archive.get().ok_or(Error::Archived(block))?;
+        Ok(Object { index: self, link, visit: link.visit()?, block })
+    }
+}
+
+/// The object of one rooted block.
+struct Object<'a> {
+    index: &'a Index,
+    link: &'a ArchiveLink,
+    visit: Visit<'a>,
+    block: BlockRef,
+}
+
+impl Object<'_> {
+    fn headers(&self) -> Result<Arc<Headers>> {
+        self.link.headers.get_or_read(self.index.folder.disk.now(), self.block, || {
+            let mut start = self.read(0..FIRST_READ_BYTES)?;
+            if let Some(end) = Headers::end(&start).filter(|&end| end > start.len()) {
+                start = self.read(0..end as u64)?;
+            }
+            let headers = Headers::decode(self.index.folder.cluster, self.block, &start);
+            headers.map(Arc::new).ok_or_else(|| self.lost())
+        })
+    }
+
+    /// The sets from `first` to the end of its run.
+    fn sets_from(&self, first: usize) -> Result<Vec<Set>> {
+        let headers = self.headers()?;
+        if first >= headers.all().len() {
+            return Ok(Vec::new());
+        }
+        let numbers = first..run_of(&headers, first).end;
+        let place = headers.place(numbers.clone());
+        let run = self.read_run(&numbers, place.clone())?;
+        numbers.map(|it| headers.set(it, &run, place.start).ok_or_else(|| self.lost())).collect()
+    }
+
+    /// One set, whose run is kept for the requests that follow.
+    fn set(&self, id: SetId) -> Result<Option<Set>> {
+        let headers = self.headers()?;
+        let Some(number) = headers.number_of(id) else { return Ok(None) };
+        let numbers = run_of(&headers, number);
+        let place = headers.place(numbers.clone());
+        let (now, key) = (self.index.folder.disk.now(), (self.block, place.start));
+        let run =
+            self.link.runs.get_or_read(now, key, || self.read_run(&numbers, place.clone()))?;
+        headers.set(number, &run, place.start).map(Some).ok_or_else(|| self.lost())
+    }
+
+    fn read_run(&self, numbers: &Range<usize>, place: Range<u64>) -> Result<Bytes> {
+        let run = if place.is_empty() { Bytes::new() } else { self.read(place)? };
+        self.link.reads.fetch_add((numbers.start == 0).into(), Ordering::Relaxed);
+        Ok(run)
+    }
+
+    fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        let name = archived::object_name(self.index.folder.cluster, self.block);
+        self.visit.get(&name, range)?.ok_or_else(|| self.lost())
+    }
+
+    /// The error for an object that is absent or wrong. Only if this is the folder's own archive is
+    /// the block reported as damaged, so that it is fetched from peers.
+    fn lost(&self) -> Error {
+        self.link.runs.forget(|&(block, _)| block == self.block);
+        if let Err(error) = self.visit.check(&self.index.archive_record()) {
+            return error;
+        }
+        self.link.damaged.fetch_add(1, Ordering::Relaxed);
+        self.index.report(self.block)
+    }
+}
+
+/// The numbers of the sets that are read together with set `number`.
+fn run_of(headers: &Headers, number: usize) -> Range<usize> {
+    let longest = headers.all().iter().map(|header| u64::from(header.len)).fold(1, u64::max);
+    let sets = (RUN_BYTES / longest).max(1) as usize;
+    let first = number - number % sets;
+    first..headers.all().len().min(first + sets)
 }
 
 impl Reader {
@@ -53,53 +135,81 @@ impl Reader {
 
     /// Every rooted block before this slot has moved to the archive. It is 0 if none has.
     pub fn archived_before(&self) -> Slot {
-        self.index.lock().archived_before
+        self.index.lock().archived.before
+    }
+
+    /// Checks that `archive` is the one to which this folder's blocks have moved. If none has, any
+    /// archive with an identity passes.
+    pub fn check_archive(&self, archive: Arc<dyn Archive>) -> Result<()> {
+        let link = ArchiveLink::new(archive, self.cluster());
+        link.visit()?.check(&self.index.archive_record()).map(drop)
     }
 
     /// Reads a block for which another call has returned [`Error::Archived`]. This waits for the
     /// archive, which may be slow, so call it on a thread that nothing urgent depends on.
-    pub fn read_archived(&self, block: BlockRef) -> Result<Arc<[Set]>> {
-        let rooted = self.rooted(block.slot)?.filter(|info| info.block == block);
-        self.index.read_archived(rooted.ok_or(Error::NotHeld(block))?)
+    pub fn read_archived(&self, block: BlockRef) -> Result<Vec<Set>> {
+        let mut sets = Vec::new();
+        while let run @ [_, ..] = &self.read_archived_run(block, sets.len())?[..] {
+            sets.extend_from_slice(run);
+        }
+        Ok(sets)
     }
 
-    /// A reader for one query about `slot`, which finds that slot's rooted block in the archive if
-    /// it is not on the local disk. It reads no other block from the archive, so that one small
-    /// request cannot make the node download many blocks.
-    pub fn with_archived(&self, slot: Slot) -> impl StoreReader + use<> {
-        let rooted = self.rooted(slot).ok().flatten();
-        let moved =
-            rooted.filter(|info| matches!(self.block_sets(info.block), Err(Error::Archived(_))));
-        let sets = moved.and_then(|info| self.index.read_archived(info).ok());
-        WithArchived { local: self.clone(), sets: sets.unwrap_or_default() }
+    /// Like [`Self::read_archived`], but reads at most 1 MiB of sets, from set number `first` on.
+    /// The result is empty after the last set.
+    pub fn read_archived_run(&self, block: BlockRef, first: usize) -> Result<Vec<Set>> {
+        if !self.index.is_rooted(block)? {
+            return Err(Error::NotHeld(block));
+        }
+        self.index.object(block)?.sets_from(first)
+    }
+
+    /// A reader for one query of a peer, which finds rooted blocks in the archive if they are not on
+    /// the local disk. It looks at only a few, so that a small request cannot cause many downloads.
+    pub fn with_archived(&self) -> impl StoreReader + use<> {
+        WithArchived { local: self.clone(), found: Vec::new() }
     }
 }
 
 struct WithArchived {
     local: Reader,
-    sets: Arc<[Set]>,
+    /// The slots that have been looked up, each with the headers of its archived block.
+    found: Vec<(Slot, Option<Arc<Headers>>)>,
 }
 
 impl WithArchived {
-    fn archived(&self, slot: Slot) -> impl Iterator<Item = &Set> {
-        self.sets.iter().filter(move |set| set.header().slot == slot)
+    fn archived(&mut self, slot: Slot) -> Option<Arc<Headers>> {
+        if let Some((_, headers)) = self.found.iter().find(|&&(known, _)| known == slot) {
+            return headers.clone();
+        }
+        (self.found.len() < BLOCKS_PER_QUERY).then_some(())?;
+        let rooted = self.local.rooted(slot).ok().flatten().map(|info| info.block);
+        let moved =
+            rooted.filter(|&it| matches!(self.local.block_sets(it), Err(Error::Archived(_))));
+        let headers = moved.and_then(|block| self.local.index.archived_headers(block).ok());
+        self.found.push((slot, headers.clone()));
+        headers
     }
 }
 
 impl StoreReader for WithArchived {
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
-        let archived = self.archived(slot).find(|set| set.header().id() == id).cloned();
-        archived.or_else(|| self.local.set(slot, id))
+        self.local.set(slot, id).or_else(|| {
+            let block = self.archived(slot)?.info().block;
+            self.local.index.object(block).and_then(|object| object.set(id)).ok()?
+        })
     }
 
     fn header(&mut self, slot: Slot, id: SetId) -> Option<SignedHeader> {
-        let archived = self.archived(slot).map(|set| *set.header()).find(|it| it.id() == id);
-        archived.or_else(|| self.local.header(slot, id))
+        self.local.header(slot, id).or_else(|| {
+            let headers = self.archived(slot)?;
+            headers.number_of(id).map(|number| headers.all()[number])
+        })
     }
 
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
         let mut blocks = self.local.blocks(slot);
-        blocks.extend(self.archived(slot).find_map(|set| Some(set.header().block()?.id)));
+        blocks.extend(self.archived(slot).map(|headers| headers.info().block.id));
         blocks
     }
 

@@ -3,7 +3,7 @@
 use std::ops::{Bound, RangeBounds};
 
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::chain::{Chain, PAGE_BLOCKS, encode_page, page_place, read_page};
@@ -131,14 +131,7 @@ fn rebuild_page(index: &Index, number: i64, mut child: BlockInfo) -> Result<Vec<
 fn describe(index: &Index, block: BlockRef) -> Result<BlockInfo> {
     match index.manifest(block.slot)?.block(block) {
         Some((info, _)) => Ok(info),
-        None if index.is_archived(block.slot) => {
-            let unknown =
-                BlockInfo { block, parent: None, len: u32::MAX, signer: PublicKey::default() };
-            let sets = index.read_archived(unknown)?;
-            let len = sets.iter().map(|set| set.header().len).sum();
-            let first = sets[0].header();
-            Ok(BlockInfo { block, parent: first.parent(), len, signer: first.signer })
-        }
+        None if index.is_archived(block.slot) => Ok(index.archived_headers(block)?.info()),
         None => Err(index.report(block)),
     }
 }

@@ -12,6 +12,7 @@ use kestrel_shred::{BlockRef, PublicKey, Set, SetId, SignedHeader, Slot};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::error::{Error, Result};
+use crate::format::archive_record::ArchiveRecord;
 use crate::format::chain::Chain;
 use crate::format::dropped::DropLog;
 use crate::format::folder::Folder;
@@ -30,7 +31,7 @@ const MAX_DAMAGED: usize = 1024;
 
 /// The most bytes in a *run*: consecutive sets that are read with one system call. Each call costs
 /// more CPU time than copying a set does.
-const RUN_BYTES: u64 = 1 << 20;
+pub const RUN_BYTES: u64 = 1 << 20;
 
 /// The most sets in a run that comes from the cache of recent sets.
 const MAX_CACHED_RUN: usize = 4;
@@ -73,8 +74,8 @@ pub struct Tables {
     /// Damaged pages of the chain file that a read-only process has rebuilt, and may not write
     /// back.
     pub rebuilt_pages: BTreeMap<i64, Vec<BlockInfo>>,
-    /// Every rooted block before this slot has been verified in the archive, and need not be local.
-    pub archived_before: Slot,
+    /// Which archive has the old blocks, and how far they have moved.
+    pub archived: ArchiveRecord,
     /// Whether a local rooted block has been mended or filled in since the archiver last counted
     /// the files' sizes.
     pub was_mended: bool,

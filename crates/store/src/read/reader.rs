@@ -243,4 +243,10 @@ impl Iterator for BlockSets {
         let set = self.reader.index.set(block.slot, self.ids.next()?);
         Some(set.and_then(|set| set.ok_or_else(|| self.reader.explain_loss(block))))
     }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.ids.size_hint()
+    }
 }
+
+impl ExactSizeIterator for BlockSets {}

@@ -8,10 +8,11 @@ use kestrel_protocol::Recovered;
 use kestrel_shred::Slot;
 
 use crate::error::Result;
+use crate::format::archive_record::ArchiveRecord;
 use crate::format::dropped::DropLog;
+use crate::format::epochs;
 use crate::format::folder::Folder;
 use crate::format::state::State;
-use crate::format::{archived, epochs};
 use crate::io::disk::Access;
 use crate::read::index::Index;
 
@@ -30,7 +31,7 @@ impl FolderScan {
         let state = State::load(&folder)?;
         let above = folder.slots_after(state.chain.root().map(|root| root.slot))?;
         let index = Arc::new(Index::new(folder, access, state.chain.clone()));
-        index.lock().archived_before = archived::load_archived_before(&index.folder)?;
+        index.lock().archived = ArchiveRecord::load(&index.folder)?;
         index.lock().proofs = index.folder.proofs()?.into_iter().collect();
         *index.dropped.lock() = DropLog::load(&index.folder)?;
         let mut slots = Vec::new();

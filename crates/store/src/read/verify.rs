@@ -86,7 +86,7 @@ impl Reader {
         let check = || {
             let sets =
                 match self.block_sets(block).and_then(Iterator::collect::<Result<Vec<Set>, _>>) {
-                    Err(Error::Archived(_)) => self.read_archived(block)?.to_vec(),
+                    Err(Error::Archived(_)) => self.read_archived(block)?,
                     local => local?,
                 };
             let len: u32 = sets.iter().map(|set| set.header().len).sum();

@@ -1,24 +1,28 @@
 //! Moving old rooted blocks to an archive, so that the rest fit a limit on the local disk.
 //!
-//! A block moves in three steps, and a crash between any two of them loses nothing. Its object is
-//! put in the archive, read back, and checked against the signed Merkle roots. Then the folder
-//! durably records that the chain is archived up to that block. Only then is the slot's file
-//! removed. A file that is found before the recorded slot, because of a crash or because the block
-//! was fetched again, goes through the same steps again.
+//! A block moves in three steps, and a crash between any two of them loses nothing. First the
+//! archive must give back the very bytes of the local copy, and must be this folder's own archive
+//! both before and after it does so. Then the folder durably records that archive, and that the
+//! chain has moved to it up to that block. Only then is the slot's file removed. A file that is
+//! found before the recorded slot, because of a crash or because the block was fetched again, goes
+//! through the same steps again.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use blake3::hash;
+use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{Set, Slot};
+use kestrel_shred::{BlockRef, Slot};
 use parking_lot::Mutex;
 
+use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
-use crate::format::archived;
+use crate::format::archived::{self, ObjectWriter};
 use crate::format::folder::BLOCKS;
 use crate::io::files::Files;
-use crate::read::archive_link::ArchiveLink;
+use crate::read::archive_link::{ArchiveLink, Visit};
 use crate::read::index::Index;
 use crate::read::reader::Reader;
 
@@ -76,10 +80,11 @@ pub struct Archiver {
 
 impl Archiver {
     pub(crate) fn new(index: Arc<Index>, link: Arc<ArchiveLink>, limit_bytes: u64) -> Self {
-        let counted = Mutex::new(Counted { end: index.lock().archived_before, bytes: 0 });
+        let record = index.archive_record();
+        let counted = Mutex::new(Counted { end: record.before, bytes: 0 });
         let mut files = Files::new(index.folder.disk.clone());
         // This creates the record while the disk has room. If it fails, the first move tries again.
-        let _ = archived::save_archived_before(&index.folder, &mut files, counted.lock().end);
+        let _ = record.save(&index.folder, &mut files);
         let files = Mutex::new(files);
         let (moved_blocks, uploads) = Default::default();
         Self {
@@ -125,6 +130,12 @@ impl Archiver {
         let leftovers = self.leftovers().and_then(|blocks| self.move_blocks(&mut files, &blocks));
         let oldest = self.move_blocks(&mut files, &self.oldest_over_limit()?)?;
         Ok(oldest || leftovers?)
+    }
+
+    /// Checks that the archive answers, and is this folder's own. A step does so only if it has
+    /// blocks to move.
+    pub fn check(&self) -> Result<()> {
+        self.link.visit()?.check(&self.index().archive_record()).map(drop)
     }
 
     /// What has been done since the store was opened.
@@ -182,21 +193,28 @@ impl Archiver {
 
     /// Archives `blocks`, and removes the local copies of those before the first that fails.
     fn move_blocks(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
-        let results = self.archive_all(blocks);
+        if blocks.is_empty() {
+            return Ok(false);
+        }
+        let (visit, mut record) = (self.link.visit()?, self.index().archive_record());
+        let archive = visit.check(&record)?;
+        record.archive = Some(archive);
+        let results = self.archive_all(&visit, blocks);
+        // No result is believed before this, since the archive may have been swapped or emptied.
+        visit.check(&record)?;
         let safe = &blocks[..results.iter().take_while(|result| result.is_ok()).count()];
-        let removed_any = self.remove_local(files, safe)?;
+        let removed_any = self.remove_local(files, archive, safe)?;
         results.into_iter().collect::<Result<()>>().map(|()| removed_any)
     }
 
-    fn archive_all(&self, blocks: &[BlockInfo]) -> Vec<Result<()>> {
-        let Some((&first, others)) =
-            blocks.split_first().filter(|_| self.link.archive.wants_threads())
-        else {
-            return blocks.iter().map(|&info| self.archive(info)).collect();
+    fn archive_all(&self, visit: &Visit<'_>, blocks: &[BlockInfo]) -> Vec<Result<()>> {
+        let Some((&first, others)) = blocks.split_first().filter(|_| visit.wants_threads()) else {
+            return blocks.iter().map(|&info| self.archive(visit, info)).collect();
         };
         std::thread::scope(|scope| {
-            let start =
-                |&info| std::thread::Builder::new().spawn_scoped(scope, move || self.archive(info));
+            let start = |&info| {
+                std::thread::Builder::new().spawn_scoped(scope, move || self.archive(visit, info))
+            };
             let threads = Vec::from_iter(others.iter().map(start));
             let joined = threads.into_iter().map(|thread| match thread {
                 Ok(thread) => {
@@ -204,48 +222,71 @@ impl Archiver {
                 }
                 Err(cause) => Err(self.link.failed(cause)),
             });
-            Vec::from_iter([self.archive(first)].into_iter().chain(joined))
+            Vec::from_iter([self.archive(visit, first)].into_iter().chain(joined))
         })
     }
 
-    /// Returns `Ok` only after the archive has given back the whole block, and it has been verified.
-    fn archive(&self, info: BlockInfo) -> Result<()> {
+    /// Returns `Ok` only after the archive has given back every byte of the local copy, signatures
+    /// included. If the local copy is damaged, the archive's must pass every check instead.
+    ///
+    /// The copies are compared by their hashes, so that only one is in memory at a time.
+    fn archive(&self, visit: &Visit<'_>, info: BlockInfo) -> Result<()> {
         let (cluster, block) = (self.reader.cluster(), info.block);
         let name = archived::object_name(cluster, block);
-        let stored = self.link.get(&name, info)?;
-        if stored.is_some_and(|object| archived::decode(cluster, block, &object).is_some()) {
-            return Ok(());
+        let stored = || visit.get(&name, 0..u64::from(info.len) + archived::MAX_OVERHEAD_BYTES);
+        let is_sound = |object: &Bytes| archived::is_sound(cluster, block, object);
+        let found = stored()?.as_deref().map(hash);
+        if let Ok(object) = self.local_object(block) {
+            let local = Some(hash(&object));
+            if found == local {
+                return Ok(());
+            }
+            // Another node may store a good copy at any moment, so a bad one must never be written.
+            if is_sound(&object) {
+                visit.put(&name, object)?;
+                self.uploads.fetch_add(1, Ordering::Relaxed);
+                if stored()?.as_deref().map(hash) == local {
+                    return Ok(());
+                }
+                let cause = format!("block {block} came back changed, or not at all");
+                return Err(self.link.failed(io::Error::other(cause)));
+            }
         }
-        // A leftover whose local copy is unreadable is damaged, since the archive lacks it too.
-        let sets = self.reader.block_sets(block).and_then(Iterator::collect::<Result<Vec<Set>>>);
-        let object = archived::encode(&sets.map_err(|_| self.index().report(block))?);
-        // Another node may store a good copy at any moment, so a bad one must never be written.
-        archived::decode(cluster, block, &object).ok_or_else(|| self.index().report(block))?;
-        self.link.archive.put(&name, object.clone()).map_err(|cause| self.link.failed(cause))?;
-        self.uploads.fetch_add(1, Ordering::Relaxed);
-        if self.link.get(&name, info)? != Some(object) {
-            let cause = io::Error::other(format!("block {block} came back changed, or not at all"));
-            return Err(self.link.failed(cause));
-        }
-        Ok(())
+        stored()?.filter(is_sound).map(drop).ok_or_else(|| self.index().report(block))
     }
 
-    /// Records that `blocks` are archived, and then removes their files. They are either the oldest
-    /// blocks that were not archived yet, in order, or leftovers.
-    fn remove_local(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
+    /// The local copy of a block, as an object.
+    fn local_object(&self, block: BlockRef) -> Result<Bytes> {
+        let mut sets = self.reader.block_sets(block)?;
+        let mut object = ObjectWriter::new(sets.info(), sets.len());
+        while let run @ [_, ..] = &sets.next_run()?[..] {
+            run.iter().for_each(|set| object.push(set));
+        }
+        Ok(object.finish())
+    }
+
+    /// Records that `blocks` are in `archive`, and then removes their files. They are either the
+    /// oldest blocks that were not archived yet, in order, or leftovers.
+    fn remove_local(
+        &self,
+        files: &mut Files,
+        archive: ArchiveId,
+        blocks: &[BlockInfo],
+    ) -> Result<bool> {
         let (index, is_open) = (self.index(), self.index().is_open.lock());
         let Some(last) = blocks.last().filter(|_| *is_open) else { return Ok(false) };
         if !index.is_archived(last.block.slot) {
-            let before = last.block.slot.next();
-            archived::save_archived_before(&index.folder, files, before)?;
+            let mut record = index.archive_record();
+            blocks.iter().for_each(|info| record.advance(archive, info.block));
+            record.save(&index.folder, files)?;
             let mut counted = self.counted.lock();
             let slots = blocks.iter().map(|info| info.block.slot).filter(|&it| it < counted.end);
             let bytes = slots.map(|slot| self.file_bytes(slot)).sum::<Result<u64>>()?;
             *counted = Counted {
-                end: counted.end.max(before),
+                end: counted.end.max(record.before),
                 bytes: counted.bytes.saturating_sub(bytes),
             };
-            index.lock().archived_before = before;
+            index.lock().archived = record;
         }
         let mut removed_any = false;
         for slot in blocks.iter().map(|info| info.block.slot) {

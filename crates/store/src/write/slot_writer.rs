@@ -184,7 +184,7 @@ impl SlotWriter {
         let mut tables = self.index.lock();
         if is_fork {
             tables.forks.insert(info.block, info);
-        } else if slot >= tables.archived_before {
+        } else if slot >= tables.archived.before {
             tables.was_mended = true;
         }
         if is_done {

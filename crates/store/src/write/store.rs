@@ -8,7 +8,10 @@ use std::sync::Arc;
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Handover, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, Slot};
 
+use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
+use crate::format::archive_identity::archive_id;
+use crate::format::archive_record::ArchiveRecord;
 use crate::format::epochs;
 use crate::format::folder::{EPOCHS, Folder};
 use crate::format::state::State;
@@ -102,6 +105,18 @@ impl Store {
     /// `limit_bytes`. Blocks move only when the caller runs the archiver. Call this once.
     pub fn archive_to(&mut self, archive: Arc<dyn Archive>, limit_bytes: u64) -> Archiver {
         Archiver::new(self.index.clone(), self.index.link_to(archive), limit_bytes)
+    }
+
+    /// Makes `archive` this folder's archive, whatever it holds, and returns its identity. This is an
+    /// operator's way to go on when the folder's own archive is lost for good. A block that has
+    /// moved and is absent from `archive` then counts as damaged, and is fetched when it is read.
+    pub fn adopt_archive(&mut self, archive: &dyn Archive) -> Result<ArchiveId> {
+        let id = archive_id(archive)?;
+        let before = self.index.lock().archived.before;
+        let record = ArchiveRecord { before, archive: Some(id), last_moved: Vec::new() };
+        record.save(&self.index.folder, &mut self.slots.files)?;
+        self.index.lock().archived = record;
+        Ok(id)
     }
 
     /// A reader, which other threads can use while this store writes.
@@ -286,7 +301,7 @@ impl Store {
         tables.forks.retain(|block, _| !rooted.contains(block));
         let old_start = self.state.chain.start.map(|start| start.block.slot);
         let mut filled_in = newly_rooted.iter().filter(|block| Some(block.slot) < old_start);
-        tables.was_mended |= filled_in.any(|block| block.slot >= tables.archived_before);
+        tables.was_mended |= filled_in.any(|block| block.slot >= tables.archived.before);
         tables.chain = Arc::new(state.chain.clone());
         self.state = state;
         Ok(())

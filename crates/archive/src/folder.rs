@@ -1,0 +1,100 @@
+//! An archive in a folder, which is usually on a file system that can be unmounted at any moment.
+//!
+//! The folder's path is looked up once for a series of calls, and all else is done relative to the
+//! open folder. So no part of a write can land in the empty directory that an unmount leaves behind.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_store::Archive;
+use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
+use rustix::io::Errno;
+
+/// The folder is open only while it is in use, so that it can be unmounted between uses.
+#[derive(Debug)]
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    fn open(&self) -> io::Result<OpenFolder> {
+        let named =
+            |it: io::Error| io::Error::new(it.kind(), format!("{}: {it}", self.0.display()));
+        File::open(&self.0).map(OpenFolder).map_err(named)
+    }
+}
+
+impl Archive for Folder {
+    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        self.open()?.put(name, object)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        self.open()?.get(name, range)
+    }
+
+    fn pinned(&self) -> io::Result<Option<Arc<dyn Archive>>> {
+        Ok(Some(Arc::new(self.open()?)))
+    }
+}
+
+#[derive(Debug)]
+struct OpenFolder(File);
+
+impl OpenFolder {
+    fn open(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        Ok(openat(&self.0, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
+    }
+
+    fn write_and_rename(&self, scratch: &str, name: &str, object: &[u8]) -> io::Result<()> {
+        let mut file = self.open(scratch, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        file.write_all(object)?;
+        file.sync_all()?;
+        Ok(renameat(&self.0, scratch, &self.0, name)?)
+    }
+
+    /// Makes an object's name durable, and the names of the directories that lead to it.
+    fn sync_names(&self, name: &str) -> io::Result<()> {
+        directories(name).try_for_each(|dir| self.open(dir, OFlags::RDONLY)?.sync_all())?;
+        self.0.sync_all()
+    }
+}
+
+impl Archive for OpenFolder {
+    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        for dir in directories(name) {
+            match mkdirat(&self.0, dir, Mode::from_raw_mode(0o777)) {
+                Ok(()) | Err(Errno::EXIST) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        // Other nodes may be writing the same object.
+        let scratch = format!("{name}#{:016x}", getrandom::u64().map_err(io::Error::other)?);
+        self.write_and_rename(&scratch, name, &object).inspect_err(|_| {
+            // If this fails too, the file only wastes space.
+            let _ = unlinkat(&self.0, &scratch, AtFlags::empty());
+        })?;
+        self.sync_names(name)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        let file = match self.open(name, OFlags::RDONLY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let len = file.metadata()?.len().min(range.end).saturating_sub(range.start);
+        let mut bytes = vec![0; len as usize];
+        file.read_exact_at(&mut bytes, range.start)?;
+        // The node that wrote the object may have been killed before it synced the name.
+        self.sync_names(name)?;
+        Ok(Some(bytes.into()))
+    }
+}
+
+/// The directories that lead to an object, outermost first.
+fn directories(name: &str) -> impl Iterator<Item = &str> {
+    name.match_indices('/').map(|(end, _)| &name[..end])
+}
