@@ -134,6 +134,8 @@ impl Actor<'_> {
             self.read(end, block, ReadReason::Final);
         }
         self.note(end, RecordEvent::Status { ready: true, tip: self.script.chain.last().copied() });
+        let verified = self.script.chain.len() as u64;
+        self.note(end, RecordEvent::Signatures { verified, forged: Vec::new() });
         let bytes: u64 = self.script.slots.iter().map(|slot| slot.len as u64).sum();
         let counters = Counters {
             bytes_sent: bytes * if self.node == 0 { 10 } else { 2 },

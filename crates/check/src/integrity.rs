@@ -17,7 +17,37 @@ use crate::report::Concern;
 
 /// Returns the number of wrong blocks. A block counts once for each node at which it is wrong.
 pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
-    run.histories().map(|(node, history)| check_node(run.script, node, history, findings)).sum()
+    let wrong_at = |(node, history)| {
+        check_node(run.script, node, history, findings)
+            + check_signatures(run.script, node, history, findings)
+    };
+    run.histories().map(wrong_at).sum()
+}
+
+/// A set under a forged signature may have the right bytes, but no peer would take it from the node.
+fn check_signatures(
+    script: &Script,
+    node: usize,
+    history: &History,
+    findings: &mut Findings,
+) -> usize {
+    let (mut all_verified, mut all_forged) = (0, BTreeSet::new());
+    for (_, event) in &history.entries {
+        if let RecordEvent::Signatures { verified, forged } = event {
+            all_verified += verified;
+            all_forged.extend(forged.iter().copied());
+        }
+    }
+    for &slot in &all_forged {
+        findings.add(Concern::Integrity, node, slot, "stored a set under a forged signature");
+    }
+    let holds_a_block = history.entries.iter().any(|(_, event)| {
+        matches!(event, RecordEvent::Read { hash: Some(_), occasion: ReadReason::Final, .. })
+    });
+    if all_verified == 0 && holds_a_block && script.must_catch_up(node) {
+        findings.add(Concern::Run, node, None, "the signatures that it stored were never verified");
+    }
+    all_forged.len()
 }
 
 fn check_node(script: &Script, node: usize, history: &History, findings: &mut Findings) -> usize {

@@ -6,7 +6,7 @@ use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, Script, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 
-use crate::history::{History, Run};
+use crate::history::{Completion, History, Run};
 use crate::report::{BlockReport, Percentiles};
 
 /// The highest loss, and the largest share of faulty nodes, that the timeliness promise covers.
@@ -92,11 +92,7 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
                 repaired: done.is_some_and(|done| done.repaired),
                 later_wave: done.is_some_and(|done| done.later_wave),
                 reported_missing: history.in_slot(slot.slot).missing.is_some_and(|at| {
-                    // A node that has lost its disk since is right to say that it lacks the block.
-                    done.is_none_or(|done| {
-                        at < done.at
-                            || !history.touched_by(Span::new(done.at, at), FaultKind::loses_data)
-                    })
+                    done.is_none_or(|done| at < done.at || !has_forgotten(history, done, at))
                 }),
             }
         })
@@ -104,6 +100,15 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
     let within_bounds = is_within_bounds(run, until(ON_TIME))
         && were_relays_open(run, slot, until(LATEST_OPENING).until);
     (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs })
+}
+
+/// Whether a node that completed a block is right, by `at`, to say that it lacks it: it has lost its
+/// disk since, or it has pruned the block as a losing fork, and then restarted.
+fn has_forgotten(history: &History, done: Completion, at: Micros) -> bool {
+    let pruned = history.first(done.at, &RecordEvent::Pruned { block: done.block });
+    let restarted = pruned.and_then(|pruned| history.first(pruned, &RecordEvent::Up));
+    restarted.is_some_and(|restarted| restarted <= at)
+        || history.touched_by(Span::new(done.at, at), FaultKind::loses_data)
 }
 
 /// How long after the last byte the leader's link needs to send one bare copy of the block. That is
@@ -115,8 +120,8 @@ fn least_backlog(script: &Script, slot: &ScriptedSlot) -> Micros {
 }
 
 /// Whether the leader's block should be measured. A leader is excused only if a fault set it back
-/// and the record shows that it is still behind. It is never excused once the script has allowed it
-/// the time to catch up.
+/// and the record shows that it is still behind, or that it was not allowed to sign. It is never
+/// excused once the script has allowed it the time to catch up.
 fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
     let start = run.script.span_of(slot.slot).from;
     if leader.in_slot(slot.slot).sent.is_some() || run.script.on_chain(slot.block()) {
@@ -126,10 +131,11 @@ fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
     let mut rooted = run.script.chain.iter().take_while(|&&block| Some(block) <= root);
     let holds_root = rooted.all(|&block| leader.completion(block).is_some_and(|it| it.at <= start));
     leader.touches.iter().filter(|touch| touch.span.from < start).all(|touch| match touch.kind {
-        FaultKind::Crash { .. } => touch
-            .restarted
-            .and_then(|at| leader.first(at, &RecordEvent::Ready))
-            .is_some_and(|at| at <= start),
+        FaultKind::Crash { .. } => touch.restarted.is_some_and(|restarted| {
+            let up = leader.first(restarted, &RecordEvent::Up).unwrap_or(restarted);
+            leader.first(restarted, &RecordEvent::Ready).is_some_and(|at| at <= start)
+                && !run.script.is_barred(slot, Span::new(restarted, up))
+        }),
         FaultKind::Clock { .. } if start < touch.span.until + CLOCK_RECOVERY => {
             holds_root
                 && leader.first(touch.span.until, &RecordEvent::Ready).is_some_and(|at| at <= start)

@@ -84,6 +84,55 @@ fn expect(record: &Record, broken: &[Concern]) -> Report {
 }
 
 #[test]
+fn a_stored_signature_that_is_forged_or_never_verified_fails_the_run() {
+    let mut record = quiet();
+    add(&mut record, SECOND, RecordEvent::Signatures { verified: 1, forged: vec![Slot(2)] });
+    assert_eq!(expect(&record, &[Concern::Integrity]).wrong_blocks, 1);
+    let mut record = quiet();
+    erase(&mut record, |event| matches!(event, RecordEvent::Signatures { .. }));
+    expect(&record, &[Concern::Run]);
+}
+
+#[test]
+fn a_leader_is_excused_only_from_the_slots_that_a_fast_clock_at_its_start_bars() {
+    let leader = quiet().script.slots[15].leader;
+    // Slot 15 begins 2.8 s after the restart.
+    for (step_ms, is_barred) in [(3_000, true), (2_000, false), (20_000, false)] {
+        let both = format!("pick = 'nodes:{leader}', from_slot = 7");
+        let clock = format!("kind = 'clock', step_ms = {step_ms}, until_slot = 9");
+        let mut record =
+            with_fault(&format!("{{ {both}, until_slot = 8 }}, {{ {both}, {clock} }}"));
+        let entries = &mut record.parts[0].entries;
+        entries.retain(|it| it.event != RecordEvent::Sent { slot: Slot(15) });
+        entries.push(Entry { at: 4 * SECOND, node: leader, event: RecordEvent::Ready });
+        // The leader has fetched what it missed.
+        let completions =
+            entries.iter().filter(|it| matches!(it.event, RecordEvent::Complete { .. }));
+        let fetched = completions.map(|it| Entry { node: leader, ..it.clone() });
+        entries.extend(Vec::from_iter(fetched));
+        let is_measured = check(&record).per_block.iter().any(|block| block.slot == Slot(15));
+        assert_eq!(is_measured, !is_barred, "{step_ms}");
+    }
+}
+
+#[test]
+fn a_fork_that_came_on_time_may_be_called_missing_only_once_it_is_pruned_and_forgotten() {
+    let fork = "{ kind = 'fork', forks = 2, from_slot = 2, until_slot = 4 }";
+    let crash = format!("pick = 'nodes:{}', from_slot = 20, until_slot = 21", bystander(&quiet()));
+    for (is_pruned, called_at, broken) in
+        [(true, 9, &[][..]), (false, 9, &[Concern::Timeliness]), (true, 7, &[Concern::Timeliness])]
+    {
+        let mut record = with_fault(&format!("{fork}, {{ {crash} }}"));
+        if is_pruned {
+            let block = block(&record, 2);
+            add(&mut record, 6 * SECOND, RecordEvent::Pruned { block });
+        }
+        add(&mut record, called_at * SECOND, RecordEvent::Missing { slot: Slot(2) });
+        expect(&record, broken);
+    }
+}
+
+#[test]
 fn the_floor_includes_a_whole_blocks_time_on_the_leaders_link() {
     // A block of 1 kB takes 8 ms at 1 Mbit/s.
     for (feed, floor) in [("stream", 40.0), ("burst", 48.0)] {

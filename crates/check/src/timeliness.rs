@@ -77,9 +77,8 @@ fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
     let history = &run.nodes[node];
     let step = history.touches.iter().find(|it| it.kind.steps_clock() && it.span.overlaps(waiting));
     let since = step.map_or(waiting.from, |step| step.span.from.min(waiting.from));
-    let is_crash = |kind| matches!(kind, FaultKind::Crash { .. });
     run.script.must_catch_up(node)
-        && !history.touched_by(Span::new(since, NEVER), is_crash)
+        && !history.touched_by(Span::new(since, NEVER), FaultKind::is_crash)
         // A report that a fast clock made before the slot began is not timely, but it is an answer.
         && history.first(-NEVER, &RecordEvent::Missing { slot }).is_none()
         && (step.is_none() || run.script.chain.last().is_some_and(|root| slot <= root.slot))

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Protocol, StoreReader, Time};
+use kestrel_protocol::{Event, Protocol, StoreReader, Time, Write};
 use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::script::ScriptedSlot;
 use kestrel_scenario::time::{MILLI, Micros, NEVER};
@@ -53,6 +53,9 @@ pub(crate) struct Client {
     waiting_root: Option<BlockRef>,
     /// The usurped slots whose blocks or proofs this client has already found in the store.
     found_usurped: BTreeSet<Slot>,
+    /// How many sets the node has written, and the slots of those whose signatures were forged.
+    written_sets: u64,
+    forged: BTreeSet<Slot>,
     pub notes: Vec<(Micros, RecordItem)>,
 }
 
@@ -67,6 +70,8 @@ impl Client {
             unopened: 0..0,
             waiting_root: None,
             found_usurped: BTreeSet::new(),
+            written_sets: 0,
+            forged: BTreeSet::new(),
             notes: Vec::new(),
         }
     }
@@ -310,6 +315,20 @@ impl Client {
     /// them.
     pub fn forget_completed(&mut self) {
         self.completed.clear();
+    }
+
+    /// Verifies the signature of a set that the node writes, whether or not it becomes part of a block.
+    pub fn check_signature(&mut self, write: &Write) {
+        let Write::Set(set) = write else { return };
+        self.written_sets += 1;
+        if !self.shared.memo.is_signed(set.header(), self.shared.script.cluster) {
+            self.forged.insert(set.header().slot);
+        }
+    }
+
+    pub fn note_signatures(&mut self, at: Micros) {
+        let forged = Vec::from_iter(self.forged.iter().copied());
+        self.note(at, RecordEvent::Signatures { verified: self.written_sets, forged });
     }
 
     pub fn read_chain(&mut self, at: Micros, store: &mut ModelStore) {

@@ -260,6 +260,7 @@ impl Machine {
         if self.shared.script.must_catch_up(*node) && self.process.is_some() {
             client.read_chain(end, &mut disk.store);
         }
+        client.note_signatures(end);
         let on_link = Counters { bytes_addressed: addressed[*node], ..link.counters() };
         client.note(end, RecordEvent::Counters(on_link));
         let counters = self.process.as_ref().map(|process| process.counters().clone());

@@ -62,9 +62,17 @@ pub(crate) struct Memo {
     trees: Table<(Slot, Slot, PublicKey, usize, RelayMap), Arc<WaveTrees>>,
     pair_keys: Table<usize, Arc<[PairKey]>>,
     digests: Table<Vec<Address>, (Arc<[Bytes]>, Digest)>,
+    /// Whether each header that a node has stored is rightly signed.
+    stored: Table<(SetId, Signature), bool>,
 }
 
 impl Memo {
+    /// Whether a header that a node stores is rightly signed. This relies on nothing that any node
+    /// has worked out.
+    pub fn is_signed(&self, header: &SignedHeader, cluster: ClusterId) -> bool {
+        self.stored.get((header.id(), *header.signature()), || header.verify(cluster).is_ok())
+    }
+
     /// The hash of `pieces`, end to end. Nodes that hold the very same buffers share the work.
     pub fn digest(&self, pieces: &[&Bytes]) -> Digest {
         let hash = || {

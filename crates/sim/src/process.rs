@@ -266,7 +266,10 @@ impl Process {
                 Action::Event(event) => {
                     with.client.handle_event(self.now(), event, &mut with.disk.store)
                 }
-                Action::Write(write) => with.disk.write(self.thread, write),
+                Action::Write(write) => {
+                    with.client.check_signature(&write);
+                    with.disk.write(self.thread, write)
+                }
                 Action::Query(query) => with.disk.query(self.thread, query, &self.meter),
             }
         }

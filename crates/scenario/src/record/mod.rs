@@ -154,6 +154,10 @@ pub enum RecordEvent {
     Died { error: String },
     /// A leader with a [`Cheat`](crate::script::Cheat) has sent the last shred of its last version.
     Cheated { slot: Slot },
+    /// The runner has itself verified the signatures of this many sets that the node stored, and
+    /// found a `forged` one in each of these slots. The simulator takes every set that was ever
+    /// written, and a cluster takes the blocks that are in the node's folder at the end.
+    Signatures { verified: u64, forged: Vec<Slot> },
     /// Measurements. All of a node's entries of this kind are added up, whichever host recorded
     /// them.
     Counters(Counters),

@@ -292,6 +292,11 @@ impl FaultKind {
         matches!(self, Self::Withhold { lie: true, .. } | Self::Garble { lie: true })
     }
 
+    /// Whether the picked nodes' processes are killed.
+    pub fn is_crash(self) -> bool {
+        matches!(self, Self::Crash { .. })
+    }
+
     /// Whether the picked nodes do not run at all.
     pub fn stops_node(self) -> bool {
         matches!(self, Self::Crash { .. } | Self::Pause {})

@@ -12,11 +12,15 @@ use kestrel_shred::{BlockRef, Slot};
 use super::{ANSWER_TIME, Cheat, ON_TIME, Script, ScriptedFault, ScriptedSlot};
 use crate::rng;
 use crate::scenario::{FaultKind, Finalize};
-use crate::time::{Micros, NEVER, Span};
+use crate::time::{Micros, NEVER, SECOND, Span};
 
 /// The rate at which the script assumes that a node catches up. This is less than the 320 Mbit/s
 /// that the protocol allows it.
 const CATCH_UP_MBIT: u32 = 200;
+
+/// After most nodes have restarted together, few may hold any one block, and a node has to search for
+/// each. The script allows it this long for each block.
+const SEARCH_TIME: Micros = SECOND;
 
 /// The link of a leader that jams, unless it has a larger one.
 const JAMMER_LINK_MBIT: u32 = 10_000;
@@ -153,53 +157,78 @@ fn is_inherited(script: &Script, slot: &ScriptedSlot, leaders: &[usize]) -> bool
         && is_obtainable(script, &script_slot(script, next, leaders, Some(slot.block())))
 }
 
-/// Whether the leader of `slot` has certainly fetched the blocks that `fault` made it miss.
+/// Whether the leader of `slot` has certainly fetched the blocks that `fault` made it miss, and will
+/// lead again.
 fn has_recovered(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) -> bool {
     let (reach, now) = (fault.reach(), script.publish_at(slot));
     if now < reach.from {
         return true;
     }
+    let needed = recovery_time(script, slot, fault);
+    let recovering = Span::new(now - needed, now);
+    let just_back = Span::new(reach.until, reach.until + needed);
+    // A restarted node does not lead until it has heard from enough of the others. Once will do.
+    let will_lead = || {
+        !script.is_barred(slot, Span::new(fault.span.until, reach.until))
+            && [recovering, just_back].iter().any(|&it| could_hear(script, slot.leader, fault, it))
+    };
+    script.settings.repair
+        && reach.until <= recovering.from
+        && (!fault.kind.is_crash() || will_lead())
+}
+
+/// How long the leader of `slot` is given, after `fault`, to fetch what it missed.
+fn recovery_time(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) -> Micros {
+    let (reach, now) = (fault.reach(), script.publish_at(slot));
     let missed = |block: &BlockRef| {
         fault.kind.loses_data() || script.span_of(block.slot).until + ANSWER_TIME > reach.from
     };
     let backlog = ancestry(script, slot.parent).take_while(missed);
-    let bytes: usize =
-        backlog.filter_map(|block| script.slot(block.slot)).map(|slot| slot.len).sum();
+    let lengths = Vec::from_iter(backlog.filter_map(|block| Some(script.slot(block.slot)?.len)));
     let link_mbit = match script.world.nodes[slot.leader].link_mbit {
         0 => CATCH_UP_MBIT,
         link_mbit => CATCH_UP_MBIT.min(link_mbit.div_ceil(4)),
     };
     let mbit =
         f64::from(link_mbit) * (1.0 - script.worst_loss(Span::new(reach.until.min(now), now + 1)));
-    let fetching = (8.0 * bytes as f64 / mbit).min(NEVER as f64) as Micros;
-    let recovering = Span::new(now - ANSWER_TIME - fetching, now);
-    // A restarted node does not lead until it has heard from enough of the others. Once will do.
+    let fetching = (8.0 * lengths.iter().sum::<usize>() as f64 / mbit).min(NEVER as f64) as Micros;
+    // With no ready majority to vouch for it, a node also waits for any tip that a few report.
+    let searching = match survivors_of_mass_restart(script, fault) {
+        Some(_) => ANSWER_TIME + lengths.len() as Micros * SEARCH_TIME,
+        None => 0,
+    };
+    ANSWER_TIME + fetching + searching
+}
+
+/// If `fault` is a crash, and most nodes were crashed at some time during it, the other nodes.
+fn survivors_of_mass_restart(script: &Script, fault: &ScriptedFault) -> Option<Vec<usize>> {
     let nodes = script.world.nodes.len();
-    let could_hear = |span: Span| {
-        let untouched = |&node: &usize| is_untouched(script, node, span);
-        let heard = (0..nodes).filter(untouched).count();
-        // A bare majority is enough only if the nodes that never stopped can vouch for the chain.
-        let never_crashed = |node| {
-            let is_crash = |fault: &ScriptedFault| matches!(fault.kind, FaultKind::Crash { .. });
-            !script
-                .faults_of(node)
-                .any(|(_, fault)| is_crash(fault) && fault.reach().from < span.until)
-        };
-        let epoch = script.epoch_at(span.from);
-        let is_vouched_for = || {
-            let vouching = epoch.stake_share(|node| untouched(&node) && never_crashed(node));
-            3.0 * vouching > epoch.stake_share(|node| untouched(&node))
-        };
-        untouched(&slot.leader)
-            && (3 * heard >= 2 * nodes || (2 * heard > nodes && is_vouched_for()))
+    let survivors =
+        Vec::from_iter((0..nodes).filter(|&it| !has_crashed(script, it, fault.reach())));
+    (fault.kind.is_crash() && 2 * survivors.len() < nodes).then_some(survivors)
+}
+
+fn has_crashed(script: &Script, node: usize, span: Span) -> bool {
+    script.faults_of(node).any(|(_, fault)| fault.kind.is_crash() && fault.reach().overlaps(span))
+}
+
+/// Whether `node`, back from `crash`, could hear from enough of the others throughout `span`.
+fn could_hear(script: &Script, node: usize, crash: &ScriptedFault, span: Span) -> bool {
+    let nodes = script.world.nodes.len();
+    let untouched = |&node: &usize| is_untouched(script, node, span);
+    let heard = (0..nodes).filter(untouched).count();
+    // A bare majority is enough only if the nodes that never stopped can vouch for the chain.
+    let never_crashed = |node| !has_crashed(script, node, Span::new(-NEVER, span.until));
+    let epoch = script.epoch_at(span.from);
+    let is_vouched_for = || {
+        let vouching = epoch.stake_share(|node| untouched(&node) && never_crashed(node));
+        3.0 * vouching > epoch.stake_share(|node| untouched(&node))
     };
-    let just_back = Span::new(reach.until, reach.until + ANSWER_TIME + fetching);
-    let is_ready = || {
-        !matches!(fault.kind, FaultKind::Crash { .. })
-            || could_hear(recovering)
-            || could_hear(just_back)
-    };
-    script.settings.repair && reach.until <= recovering.from && is_ready()
+    // Only the survivors of a mass restart have the blocks that were sent meanwhile.
+    let survivors = survivors_of_mass_restart(script, crash).unwrap_or_default();
+    untouched(&node)
+        && (3 * heard >= 2 * nodes || (2 * heard > nodes && is_vouched_for()))
+        && (survivors.is_empty() || survivors.iter().any(untouched))
 }
 
 /// `tip` and its ancestors, newest first.

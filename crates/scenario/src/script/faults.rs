@@ -4,11 +4,14 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{RESTART_TIME, Script};
+use super::{RESTART_TIME, Script, ScriptedSlot};
 use crate::rng;
 use crate::scenario::{Amount, Fault, FaultKind, Pick, ScenarioError};
-use crate::time::{self, Micros, NEVER, Span};
+use crate::time::{self, MILLI, Micros, NEVER, Span};
 use crate::world::World;
+
+/// A clock that is set back by more than this bars no slot that is still to come (L1).
+const LARGEST_BARRING_STEP_MS: i64 = 4_000;
 
 /// A fault with its nodes and times.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +37,7 @@ impl ScriptedFault {
     /// time of a restart.
     pub fn reach(&self) -> Span {
         let margin = self.external_margin.unwrap_or(0);
-        let restart = if matches!(self.kind, FaultKind::Crash { .. }) { RESTART_TIME } else { 0 };
+        let restart = if self.kind.is_crash() { RESTART_TIME } else { 0 };
         Span::new(self.span.from - margin, (self.span.until + margin + restart).min(NEVER))
     }
 }
@@ -52,6 +55,16 @@ impl Script {
             _ => 0,
         });
         steps.sum()
+    }
+
+    /// Whether the leader of `slot` must refuse to sign it, if its process was `starting` on a fast
+    /// clock by which the slot had begun. It cannot know that no earlier process signed the slot (L1).
+    pub fn is_barred(&self, slot: &ScriptedSlot, starting: Span) -> bool {
+        let step_ms = self.clock_step_ms(slot.leader, starting.from);
+        let ahead = step_ms * MILLI + self.world.nodes[slot.leader].clock_skew;
+        self.scenario.consensus.is_none()
+            && (1..=LARGEST_BARRING_STEP_MS).contains(&step_ms)
+            && self.span_of(slot.slot).from <= starting.until + ahead
     }
 
     /// The share of its usual speed at which the injected `slow` faults let the packet thread of
@@ -103,7 +116,7 @@ pub(super) fn pick(
                 let kinds = [earlier, fault.kind];
                 named
                     && kinds.iter().any(|kind| kind.steps_clock())
-                    && kinds.iter().any(|kind| matches!(kind, FaultKind::Crash { .. }))
+                    && kinds.iter().any(|kind| kind.is_crash())
             };
             let in_force = scripted.iter().filter(|earlier| earlier.span.contains(span.from));
             for earlier in in_force.filter(|earlier| !boots_on_wrong_clock(earlier.kind)) {

@@ -1,4 +1,5 @@
-//! Changes a crashed node's data folder as the scenario says, before the node is started again.
+//! Changes a crashed node's data folder as the scenario says, before the node is started again, and
+//! verifies the signatures in a folder when the run ends.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -8,6 +9,8 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use kestrel_node::store::Reader;
+use kestrel_protocol::StoreReader;
+use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::scenario::Disk;
 
@@ -33,6 +36,23 @@ pub(super) fn apply_disk_fault(
         Disk::Old => set_aside().and(fs::rename(layout.old_data(node), &data)),
         Disk::Corrupt => flip_bits(&data, rng),
     }
+}
+
+/// Verifies the signature of every set of every block in the folder `data`. It reads headers only, and
+/// passes over a block that the node prunes meanwhile.
+pub(super) fn verify_signatures(data: &Path) -> io::Result<RecordEvent> {
+    let mut reader = Reader::open(data).map_err(io::Error::other)?;
+    let rooted = reader.chain(.., usize::MAX).map_err(io::Error::other)?;
+    let (cluster, mut verified, mut forged) = (reader.cluster(), 0, BTreeSet::new());
+    for block in rooted.into_iter().chain(reader.forks()).map(|info| info.block) {
+        let mut next = Some(block.id.into());
+        while let Some(header) = next.and_then(|id| reader.header(block.slot, id)) {
+            verified += 1;
+            forged.extend(header.verify(cluster).is_err().then_some(block.slot));
+            next = (header.number > 0).then_some(header.previous);
+        }
+    }
+    Ok(RecordEvent::Signatures { verified, forged: forged.into_iter().collect() })
 }
 
 /// Flips a few bits of one block, a rooted one if there is any.

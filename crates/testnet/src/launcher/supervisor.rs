@@ -83,6 +83,11 @@ impl NodeSupervisor {
             self.idle(caught_up).await;
         }
         self.read_last(must_catch_up).await;
+        let data = self.run.layout.data(self.node);
+        // If the folder cannot be read, the checker finds that the record lacks this entry.
+        if let Ok(signatures) = spawn_blocking(move || disks::verify_signatures(&data)).await? {
+            self.run.note(self.node, signatures);
+        }
         Ok(())
     }
 
@@ -165,7 +170,7 @@ impl NodeSupervisor {
 
     fn crashes(&self) -> impl Iterator<Item = &ScriptedFault> {
         let faults = self.run.script.faults_of(self.node).map(|(_, fault)| fault);
-        faults.filter(|fault| matches!(fault.kind, FaultKind::Crash { .. }))
+        faults.filter(|fault| fault.kind.is_crash())
     }
 
     async fn take(&mut self, step: Step) -> io::Result<()> {
