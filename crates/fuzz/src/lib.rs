@@ -6,7 +6,7 @@
 
 mod cast;
 mod files;
-mod memory_disk;
+mod folder;
 mod node;
 mod recovery;
 mod trees;

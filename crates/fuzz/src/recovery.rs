@@ -2,14 +2,15 @@
 //! It must never give a wrong answer, and it must accept whatever it lost when that is written
 //! again.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{BlockInfo, Write};
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
-use kestrel_store::{DiskFile, Error, Store};
+use kestrel_store::{Disk, Error, Store};
+use kestrel_testkit::Image;
 
-use crate::memory_disk::MemoryDisk;
+use crate::folder::Folder;
 use crate::{cast, pick, script};
 
 const PAGE: usize = 4096;
@@ -54,14 +55,14 @@ static PROOF: LazyLock<EquivocationProof> = LazyLock::new(|| {
     EquivocationProof::new(half(b"one"), half(b"two")).unwrap()
 });
 
-static FOLDER: LazyLock<MemoryDisk> = LazyLock::new(|| {
-    let disk = Arc::new(MemoryDisk::default());
-    let (mut store, _) = disk.open_store().unwrap();
+static FOLDER: LazyLock<Image> = LazyLock::new(|| {
+    let folder = Folder::default();
+    let (mut store, _) = folder.open_store().unwrap();
     let epoch = Write::Epoch(cast::epoch(Slot(500), cast::STAKES));
     let blocks = BLOCKS.iter().flat_map(|block| block.writes.clone());
     let others = [root(), Write::Lead(Slot(4)), Write::Proof(PROOF.clone()), epoch];
     assert!(store.apply(&Vec::from_iter(blocks.chain(others))).iter().all(Result::is_ok));
-    disk.copy()
+    folder.disk.machine().image.clone()
 });
 
 fn root() -> Write {
@@ -91,37 +92,47 @@ enum Harm {
 }
 
 impl Harm {
-    fn apply(self, disk: &Arc<MemoryDisk>, file: u8) {
-        let files = Vec::from_iter(disk.0.lock().files.clone());
-        let Some((path, file)) = pick(&files, file) else { return };
-        let page_at = |page: u8| (usize::from(page % 8) * PAGE) as u64;
-        _ = match self {
-            Self::Overwrite { at, bytes } => file.write_at(&bytes, at.into()),
-            Self::ZeroPage(page) => file.write_at(&[0; PAGE], page_at(page)),
-            Self::Resize(len) => file.truncate(len.into()),
-            Self::Remove => return drop(disk.0.lock().files.remove(path)),
+    fn apply(self, folder: &Folder, file: u8) {
+        let files = Vec::from_iter(folder.disk.machine().image.files().into_keys());
+        let Some(path) = pick(&files, file) else { return };
+        let page_at = |page: u8| usize::from(page % 8) * PAGE;
+        let write = |at: usize, bytes: &[u8]| {
+            folder.disk.machine().image.edit(path, |file| {
+                file.resize(file.len().max(at + bytes.len()), 0);
+                file[at..][..bytes.len()].copy_from_slice(bytes);
+            });
+        };
+        match self {
+            Self::Overwrite { at, bytes } => write(at.into(), &bytes),
+            Self::ZeroPage(page) => write(page_at(page), &[0; PAGE]),
+            Self::Resize(len) => {
+                folder.disk.machine().image.edit(path, |file| file.resize(len.into(), 0));
+            }
+            Self::Remove => folder.disk.remove(path).unwrap(),
             Self::CopyPage { from_file, from_page, to_page } => {
-                let (mut page, (_, source)) = ([0; PAGE], pick(&files, from_file).unwrap());
-                let read = source.read_at(&mut page, page_at(from_page));
-                read.and_then(|()| file.write_at(&page, page_at(to_page)))
+                let source = pick(&files, from_file).unwrap();
+                let source = folder.disk.machine().image.read(source).to_vec();
+                if let Some(page) = source.get(page_at(from_page)..page_at(from_page) + PAGE) {
+                    write(page_at(to_page), page);
+                }
             }
             Self::Open { full } => {
-                disk.0.lock().full = full;
-                _ = disk.open_store();
-                return disk.0.lock().full = false;
+                folder.set_full(full);
+                _ = folder.open_store();
+                folder.set_full(false);
             }
-        };
+        }
     }
 }
 
 /// Damages a good folder as `input` says, opens it, reads everything, and writes the lost blocks
 /// again.
 pub fn store(input: &[u8]) {
-    let disk = Arc::new(FOLDER.copy());
+    let folder = Folder::new(FOLDER.clone());
     for (file, harm) in script::<(u8, Harm)>(input, 32) {
-        harm.apply(&disk, file);
+        harm.apply(&folder, file);
     }
-    let (mut store, recovered) = match disk.open_store() {
+    let (mut store, recovered) = match folder.open_store() {
         Ok(opened) => opened,
         Err(Error::DamagedFile(_) | Error::NoIdentity(_)) => return,
         Err(error) => panic!("{error}"),
@@ -136,7 +147,7 @@ pub fn store(input: &[u8]) {
     let writes = Vec::from_iter(mending.flat_map(|block| block.writes.clone()).chain([root()]));
     store.apply(&writes).into_iter().for_each(Result::unwrap);
     drop(store);
-    let (store, _) = disk.open_store().unwrap();
+    let (store, _) = folder.open_store().unwrap();
     let chain = store.reader().chain(.., usize::MAX).unwrap();
     assert!(chain.iter().eq(BLOCKS[..ROOTED].iter().map(|block| &block.info)));
     assert!(!BLOCKS[..ROOTED].iter().any(|block| is_lost(&store, block)));

@@ -94,6 +94,26 @@ impl Image {
         files.collect()
     }
 
+    /// The bytes of a file, which must exist.
+    pub fn read(&self, path: &Path) -> &[u8] {
+        &self.inodes[self.inode(path)].visible
+    }
+
+    /// Durably changes a file, which must exist, as damage does.
+    pub fn edit(&mut self, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+        let inode = self.inode(path);
+        let mut bytes = std::mem::take(&mut self.inodes[inode]).visible;
+        edit(Arc::make_mut(&mut bytes));
+        self.inodes[inode] = Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new() };
+    }
+
+    fn inode(&self, path: &Path) -> usize {
+        match self.find(path) {
+            Ok(Name::File(inode)) => inode,
+            _ => panic!("{} is not a file", path.display()),
+        }
+    }
+
     fn name(&mut self, path: &Path, name: Option<Name>) {
         set_name(&mut self.visible, path, name);
         self.unsynced.push((path.into(), name));
@@ -131,6 +151,8 @@ pub struct Machine {
     pub steps: usize,
     /// The steps that fail.
     pub failing: Range<usize>,
+    /// While this is set, no file can be created or grow. Files can still be overwritten.
+    pub is_full: bool,
     /// If present, gets the image before each step.
     pub history: Option<Vec<Image>>,
     /// How many syncs of files and directories have been made.
@@ -154,6 +176,10 @@ impl FrailDisk {
         self.0.lock()
     }
 
+    fn has_room(&self) -> io::Result<()> {
+        if self.machine().is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
     fn step(&self) -> io::Result<MutexGuard<'_, Machine>> {
         let mut machine = self.machine();
         let Machine { image, steps, failing, history, .. } = &mut *machine;
@@ -167,6 +193,7 @@ impl FrailDisk {
 impl Disk for FrailDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         if access == Access::Write && self.machine().image.find(path).is_err() {
+            self.has_room()?;
             let image = &mut self.step()?.image;
             image.find(path.parent().unwrap())?;
             image.name(path, Some(Name::File(image.inodes.len())));
@@ -247,6 +274,9 @@ impl DiskFile for FrailFile {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         assert_aligned(bytes, offset);
+        if offset + bytes.len() as u64 > self.size()? {
+            self.disk.has_room()?;
+        }
         let result = self.disk.step().map(drop);
         let written = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
         let change = Change::Write(offset as usize, written.into());

@@ -1,11 +1,13 @@
 //! What the tests of several crates share: stand-ins for a store, a disk and an archive, which are
 //! kept in memory and fail on demand, and the contract that every store must keep.
 
+mod filling_disk;
 mod frail_archive;
 mod frail_disk;
 mod model_store;
 pub mod store_contract;
 
+pub use filling_disk::FillingDisk;
 pub use frail_archive::{ArchiveFault, FrailArchive, Shelf, flipped};
 pub use frail_disk::{FrailDisk, Image, Machine};
 pub use model_store::ModelStore;

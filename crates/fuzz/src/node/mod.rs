@@ -101,7 +101,7 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
         }
         Step::SlowDisk(slow) => rig.slow_disk = slow,
         Step::OneWrite => rig.write(1),
-        Step::FullDisk(full) => rig.disk.0.lock().full = full,
+        Step::FullDisk(full) => rig.folder.set_full(full),
         Step::Damage(block) => _ = rig.judge.block(block).map(|block| rig.damage(block)),
         Step::Wait(hundredths) => rig.run_until(now + ms(10 * u64::from(hundredths))),
         Step::Pause(millis) => rig.now = now + ms(millis.into()),

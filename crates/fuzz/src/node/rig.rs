@@ -13,7 +13,7 @@ use kestrel_store::Store;
 use super::judge::Judge;
 use super::ms;
 use crate::cast::{self, AUTHENTICATORS, CLUSTER, KEYS};
-use crate::memory_disk::MemoryDisk;
+use crate::folder::Folder;
 
 /// The most packets and actions that one input or one tick may cause.
 const MAX_OUTPUTS: usize = 2000;
@@ -36,7 +36,7 @@ pub struct Rig {
     pub now: Time,
     pub node: Protocol,
     pub judge: Judge,
-    pub disk: Arc<MemoryDisk>,
+    pub folder: Folder,
     pub slow_disk: bool,
     pub heard: Vec<(ValidatorIndex, Message)>,
     store: Store,
@@ -46,27 +46,27 @@ pub struct Rig {
 
 impl Rig {
     pub fn new() -> Self {
-        Self::boot(CLUSTER.clock().genesis - ms(1), Arc::default(), Judge::default())
+        Self::boot(CLUSTER.clock().genesis - ms(1), Folder::default(), Judge::default())
     }
 
-    fn boot(now: Time, disk: Arc<MemoryDisk>, mut judge: Judge) -> Self {
-        let (store, recovered) = disk.open_store().unwrap();
+    fn boot(now: Time, folder: Folder, mut judge: Judge) -> Self {
+        let (store, recovered) = folder.open_store().unwrap();
         judge.started(&recovered);
         let identity = Identity { key: KEYS[0].clone(), seed: 0 };
         let node =
             Protocol::new(CLUSTER.clone(), identity, recovered, Arc::new(CachedPairKeys), now);
         let (heard, writes, queries) = Default::default();
         let node = node.unwrap();
-        Self { now, node, judge, disk, slow_disk: false, heard, store, writes, queries }
+        Self { now, node, judge, folder, slow_disk: false, heard, store, writes, queries }
     }
 
     /// Kills the node, which loses the writes that were still queued, and starts it again.
     pub fn restart(&mut self, empty_disk: bool) {
         if empty_disk {
-            self.disk = Arc::default();
+            self.folder = Folder::default();
             self.judge.lost_disk();
         }
-        *self = Self::boot(self.now, self.disk.clone(), std::mem::take(&mut self.judge));
+        *self = Self::boot(self.now, self.folder.clone(), std::mem::take(&mut self.judge));
     }
 
     pub fn deliver(&mut self, from: ValidatorIndex, body: Body) {
@@ -97,7 +97,7 @@ impl Rig {
     pub fn damage(&mut self, block: BlockRef) {
         let Ok((path, ranges)) = self.store.reader().locate(block) else { return };
         if let Some(range) = ranges.first().filter(|range| !range.is_empty()) {
-            self.disk.0.lock().files[&path].0.lock()[range.start as usize] ^= 1;
+            self.folder.disk.machine().image.edit(&path, |file| file[range.start as usize] ^= 1);
             self.judge.damaged(block.slot);
             _ = self.store.reader().read_block(block);
         }

@@ -1,6 +1,5 @@
 use std::collections::VecDeque;
 use std::fs::OpenOptions;
-use std::io;
 use std::net::UdpSocket;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -12,8 +11,9 @@ use kestrel_node::protocol::{
     Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex, WIRE_VERSION,
 };
 use kestrel_node::shred::Shredder;
-use kestrel_node::store::{Access, Disk, DiskFile, OsDisk, Reader};
+use kestrel_node::store::{OsDisk, Reader};
 use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
+use kestrel_testkit::FillingDisk;
 
 use crate::rig::{Rig, contents, pause, publish, read, run, told, until};
 
@@ -214,47 +214,17 @@ fn the_scrub_finds_damage_that_nobody_reads() {
     });
 }
 
-/// The real file system, unless it is set to be full.
-#[derive(Debug, Default)]
-struct Fillable(AtomicBool);
-
-impl Disk for Fillable {
-    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
-        if access == Access::Write && self.0.load(SeqCst) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        OsDisk.open(path, access)
-    }
-    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        OsDisk.list(dir)
-    }
-    fn create_dir(&self, dir: &Path) -> io::Result<()> {
-        OsDisk.create_dir(dir)
-    }
-    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        OsDisk.sync_dir(dir)
-    }
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        OsDisk.rename(from, to)
-    }
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        OsDisk.remove(path)
-    }
-    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
-        OsDisk.lock(dir)
-    }
-}
-
 #[test]
 fn on_a_full_disk_a_call_fails_rather_than_hangs_and_the_node_recovers() {
     let rig = Rig::new(3);
-    let (disk, mut config) = (Arc::new(Fillable::default()), rig.config(1));
-    config.disk = Some(disk.clone());
+    static IS_FULL: AtomicBool = AtomicBool::new(false);
+    let mut config = rig.config(1);
+    config.disk = Some(Arc::new(FillingDisk::new(OsDisk, || IS_FULL.load(SeqCst))));
     let (leader, node, _peer) = (rig.start(0), Node::start(config).unwrap(), rig.start(2));
     run(async {
         let first = publish(&leader, None, b"first").await?;
         told(&node, Event::Connected(first)).await?;
-        disk.0.store(true, SeqCst);
+        IS_FULL.store(true, SeqCst);
         assert_eq!(node.set_root(first).await, Err(Error::DiskFault));
         let second = publish(&leader, Some(first), b"second").await?;
         assert!(node.status().await?.disk_fault);
@@ -262,7 +232,7 @@ fn on_a_full_disk_a_call_fails_rather_than_hangs_and_the_node_recovers() {
 
         // The recovery is not replayed, so the subscription must be open before it.
         let mut events = node.subscribe(None).await?;
-        disk.0.store(false, SeqCst);
+        IS_FULL.store(false, SeqCst);
         until(&mut events, &Event::DiskRecovered).await?;
         told(&node, Event::Connected(second)).await?;
         assert_eq!(read(&node, second).await?, b"second");

@@ -131,13 +131,17 @@ fn a_block_whose_drop_failed_and_which_was_then_rooted_is_not_listed_as_dropped(
 }
 
 #[test]
-fn dropping_a_block_makes_no_file_grow() {
+fn a_full_disk_can_still_prune_and_record_what_it_pruned() {
     let (disk, mut store, _) = open(Image::default());
-    let before = disk.machine().image.files();
     let blocks = chain(0..200, None, 10);
     apply(&mut store, &Vec::from_iter(blocks.iter().flat_map(Block::writes)));
-    apply(&mut store, &[prune(&blocks)]);
-    assert_eq!(disk.machine().image.files(), before);
+    disk.machine().is_full = true;
+    drop(store);
+    let (mut store, _) = try_open(&disk).unwrap();
+    assert!(store.apply(&Block::new(200, None, 10).writes()).iter().any(Result::is_err));
+    apply(&mut store, &[prune(&blocks), Write::Lead(Slot(300))]);
+    let recovered = open(disk.machine().image.after_power_cut(0)).2;
+    assert_eq!((recovered.blocks.len(), recovered.dropped.len()), (0, 200));
 }
 
 #[test]

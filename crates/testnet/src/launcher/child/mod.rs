@@ -23,7 +23,6 @@ use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
-use self::disk::FillingDisk;
 use self::link_hook::LinkHook;
 use super::clock::Clock;
 use crate::process;
@@ -70,7 +69,7 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     let link_hook = LinkHook::new(&script, &cluster, node, clock.now(), tally.clone(), notes);
     let mut config = Config::new(cluster, script.test_key(node), layout.data(node));
     config.hook = Some(Box::new(link_hook));
-    config.disk = Some(Arc::new(FillingDisk::new(&script, node, clock)));
+    config.disk = Some(Arc::new(disk::scripted(&script, node, clock)));
     let steps = script.clone();
     config.clock_offset = Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
     config.turn = config.turn.max(crowded_turn(&script, node));
