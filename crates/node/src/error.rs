@@ -43,8 +43,8 @@ pub enum Error {
     Root(#[from] RootError),
     #[error(transparent)]
     Open(#[from] OpenError),
-    #[error("the node holds no block with the id {0}")]
-    UnknownId(BlockId),
+    #[error("block {0} cannot exist, because its id is that of a block of another slot")]
+    WrongSlot(BlockRef),
     #[error("block {0} does not descend from the root")]
     RootRefused(BlockRef),
     #[error(transparent)]

@@ -1,5 +1,6 @@
 //! The handle through which a client starts a node and calls it.
 
+use kestrel_protocol::{Dropped, RootError};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
@@ -10,12 +11,12 @@ use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
-use crate::client::by_id;
+
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::Command;
 use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
 use crate::client::publisher::Publisher;
-use crate::client::searches::Goal;
+
 use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::Config;
@@ -68,10 +69,10 @@ impl Node {
         let key = config.key.public();
         let mut clock = Clock::new(config.clock_offset.take());
         let (seed, compute) = (u64::from_le_bytes(files::random()), Arc::new(Uncached));
-        let Opened { store, protocol, listed } =
+        let Opened { store, protocol } =
             open(&config, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
 
-        let bind = config.bind.or_else(|| default_bind(&listed, &key, clock.now()));
+        let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
         let bind = bind.ok_or(StartError::Unlisted(key))?;
         let options = SocketOptions {
             buffer_bytes: config.socket_buffer_bytes,
@@ -155,7 +156,9 @@ impl Node {
         self.mailer().call(|reply| Command::OpenSlot(slot, leader, reply)).await
     }
 
-    /// Promises that this validator has never signed `lowest` or any later slot.
+    /// Promises that this validator has never signed `lowest` or any later slot. The node then signs no
+    /// earlier slot, ever. The call returns once that is on disk, and a lower value than an earlier
+    /// call gave changes nothing.
     ///
     /// If slots follow consensus, a node whose disk records no signed slot does not lead until it
     /// has been told this. Give 0 at the cluster's launch. After a disk has been lost or restored
@@ -195,7 +198,8 @@ impl Node {
     /// ones, with no gap before the live events. The latest 2,048 events are replayed exactly.
     /// Older events are reconstructed from the store, slot by slot: each held block as complete,
     /// connected and rooted, as far as it is; each proof; and each decided slot without a block as
-    /// missing.
+    /// missing. Last come the blocks and proofs that were pruned or voided while the root was at or after
+    /// `from`, out of the latest 4,096.
     ///
     /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
     /// before `from`, because those can be reported after a later root. A proof or a missing slot
@@ -226,37 +230,40 @@ impl Node {
     /// and may be readable later. [`Error::BeforeStart`] means that the node joined late, and has not
     /// filled in that slot.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
+        if let Some(id) = id {
+            consistent(BlockRef { slot, id })?;
+        }
         // This is asked first: a block that was absent before the root moved may be rooted after.
-        let can_deny = self.mailer().call(|reply| Command::CanDeny(slot, id, reply)).await?;
-        BlockReader::open(&self.reads, slot, id, can_deny).await
+        let standing = self.mailer().call(|reply| Command::GetStanding(slot, id, reply)).await?;
+        BlockReader::open(&self.reads, slot, id, standing).await
     }
 
-    /// Opens the completed block with this id for reading, or fails with [`Error::UnknownId`].
-    ///
-    /// If the id is not that of a recent block, this searches the whole rooted chain. Use
-    /// [`Self::block`] to read old blocks quickly, and [`Self::await_block`] to wait for new ones.
+    /// Like [`Self::block`], for a caller that has only the block's id. An id includes its slot.
     pub async fn block_by_id(&self, id: BlockId) -> Result<BlockReader, Error> {
-        let block = by_id::find_locally(self.mailer(), &self.reads, id).await?;
-        self.block(block.ok_or(Error::UnknownId(id))?.slot, Some(id)).await
+        self.block(id.slot(), Some(id)).await
     }
 
     /// Waits until the block with this id is complete, and opens it for reading. If the trees do
     /// not bring the block, the node fetches it from its peers.
     ///
-    /// Nothing shows that an id was made up, so this waits until it is dropped. It fails with
-    /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block has lost to the root. The block may
-    /// be of any slot, so check [`BlockReader::info`] before voting for it.
+    /// Nothing shows that an id was made up, so this waits until it is dropped, or until the root has
+    /// reached the id's slot. It then fails as [`Self::block`] does. A block that the slot's leader did
+    /// not sign never completes; but if the slot has not been opened, the id stands in for the leader. So
+    /// check the slot, the parent and the signer in [`BlockReader::info`] before voting.
     pub async fn await_block(&self, id: BlockId) -> Result<BlockReader, Error> {
-        let block = by_id::search(self.mailer(), &self.reads, id, Goal::Complete).await?;
-        self.block(block.slot, Some(id)).await
+        self.mailer().call(|reply| Command::AwaitBlock(id.into(), reply)).await?;
+        self.block_by_id(id).await
     }
 
-    /// Like [`Self::set_root`], after waiting to learn the block's slot, from peers if need be.
+    /// Like [`Self::set_root`], for a caller that has only the block's id.
     pub async fn set_root_by_id(&self, id: BlockId) -> Result<RootOutcome, Error> {
-        self.set_root(by_id::search(self.mailer(), &self.reads, id, Goal::SlotKnown).await?).await
+        self.set_root(id.into()).await
     }
 
     /// Makes `block` final. Once that is durable, the forks that lost are dropped.
+    ///
+    /// The node is not ready until it holds the block and its ancestors. Naming a block that is on the
+    /// rooted chain already succeeds, and changes nothing.
     pub async fn set_root(&self, block: BlockRef) -> Result<RootOutcome, Error> {
         self.root(block, false).await
     }
@@ -266,36 +273,45 @@ impl Node {
     ///
     /// The node trusts the caller that `block` is final. It is not ready until it has fetched that
     /// block and the later ones, so name a recent block. On a node that already has a root, this is
-    /// the same as [`Self::set_root`].
+    /// the same as [`Self::set_root`]. Until the start is held, it survives a restart, and another call
+    /// replaces it.
     pub async fn start_from(&self, block: BlockRef) -> Result<RootOutcome, Error> {
         self.root(block, true).await
     }
 
     /// Makes a node that joined late fetch the rooted blocks from `slot` on that are before its
-    /// start. Add the epochs of those slots first, since their leaders' signatures are checked.
+    /// start. Their ids vouch for them, so no earlier epoch is needed.
     ///
-    /// This returns at once. The blocks come newest first and cause no events; [`Status::start`]
-    /// moves back with each. A restart forgets the request, and keeps what has been filled in.
+    /// This returns once the request is on disk. The blocks come newest first and cause no events;
+    /// [`Status::start`] moves back with each.
     pub async fn fill_from(&self, slot: Slot) -> Result<(), Error> {
         self.mailer().call(|reply| Command::FillFrom(slot, reply)).await
     }
 
     async fn root(&self, block: BlockRef, is_start: bool) -> Result<RootOutcome, Error> {
         let (written, durable) = Reply::new();
-        match self
-            .mailer()
-            .call(|status| Command::SetRoot { block, is_start, status, written })
-            .await?
-        {
-            RootStatus::Rooted => Ok(RootOutcome::Rooted),
-            RootStatus::Fetching => Ok(RootOutcome::Fetching),
-            RootStatus::Writing => durable.await.map(|()| RootOutcome::Rooted),
+        let call = |status| Command::SetRoot { block, is_start, status, written };
+        match self.mailer().call(call).await {
+            Ok(RootStatus::Rooted | RootStatus::Writing) => {
+                durable.await.map(|()| RootOutcome::Rooted)
+            }
+            Ok(RootStatus::Fetching) => durable.await.map(|()| RootOutcome::Fetching),
+            // The protocol remembers only the end of the chain, and the store has the rest.
+            Err(refusal @ Error::Root(RootError::Backwards { .. })) => {
+                let rooted = self.reads.start(move |reader| Ok(reader.rooted(block.slot)?)).await?;
+                rooted
+                    .filter(|info| info.block == block)
+                    .map(|_| RootOutcome::Rooted)
+                    .ok_or(refusal)
+            }
+            Err(error) => Err(error),
         }
     }
 
     /// Makes the node fetch this version of a slot from its peers, without rooting it. This returns
     /// at once, and [`Event::Complete`](crate::Event::Complete) follows if the block is found.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Error> {
+        consistent(block)?;
         self.mailer().call(|reply| Command::Fetch(block, reply)).await
     }
 
@@ -306,8 +322,11 @@ impl Node {
 
     /// Up to `limit` proofs of equivocation, for the slot `from` and later ones, in order.
     pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<EquivocationProof>, Error> {
+        let voided = self.mailer().call(Command::GetVoided).await?;
+        let counts =
+            move |&slot: &Slot| slot >= from && !voided.contains(&Dropped::ProofVoided(slot));
         let read = self.reads.start(move |reader| {
-            let slots = reader.proof_slots()?.into_iter().filter(|&slot| slot >= from);
+            let slots = reader.proof_slots()?.into_iter().filter(counts);
             Ok(slots.filter_map(|slot| reader.read_proof(slot)).take(limit).collect())
         });
         read.await
@@ -317,7 +336,7 @@ impl Node {
     ///
     /// Give each epoch to every node some seconds before its first slot. An epoch that comes late
     /// voids the blocks and proofs that its leaders did not sign, with an event for each. It is
-    /// refused only if it changes who led a rooted block. After [`Error::DiskFault`], the node goes
+    /// refused only if the first rooted block in its slots contradicts it. After [`Error::DiskFault`], the node goes
     /// on trying to store the epoch.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
@@ -344,4 +363,8 @@ impl Node {
     fn mailer(&self) -> &Mailer {
         &self.stop_on_drop.0
     }
+}
+
+fn consistent(block: BlockRef) -> Result<(), Error> {
+    if block.is_consistent() { Ok(()) } else { Err(Error::WrongSlot(block)) }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{Cluster, Compute, EpochSpec, Identity, Protocol, Time, WallOffset};
+use kestrel_protocol::{Compute, DiskRoom, EpochSpec, Identity, Protocol, Time, WallOffset};
 use kestrel_shred::Slot;
 use kestrel_store::{OsDisk, Store};
 
@@ -13,8 +13,6 @@ use crate::error::{Error, StartError};
 pub(crate) struct Opened {
     pub(crate) store: Store,
     pub(crate) protocol: Protocol,
-    /// The cluster as it will be once the epoch of [`Config::start`] has been stored.
-    pub(crate) listed: Arc<Cluster>,
 }
 
 /// Opens the node that `config` describes. `read_clock` gives the monotonic time and the wall
@@ -43,22 +41,21 @@ pub(crate) fn open(
         tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
     }
 
-    if config.history.is_some() {
-        protocol.set_room_to_fill(now, 0);
+    if let Some(history) = &config.history {
+        // No old block is fetched until the room has been measured.
+        let limit_bytes = history.local_limit_bytes;
+        protocol.set_disk_room(now, DiskRoom { limit_bytes, free_bytes: 0, is_freeing: true });
     }
-    let listed = match config.start.clone() {
-        Some(start) => join_late(&mut protocol, now, start).map_err(StartError::Start)?,
-        None => protocol.cluster().clone(),
-    };
-    Ok(Opened { store, protocol, listed })
+    if let Some(start) = config.start.clone() {
+        join_late(&mut protocol, now, start).map_err(StartError::Start)?;
+    }
+    Ok(Opened { store, protocol })
 }
 
-/// Gives the protocol its start, and returns the cluster as it will be with the start's epoch.
-fn join_late(protocol: &mut Protocol, now: Time, start: Start) -> Result<Arc<Cluster>, Error> {
-    let mut cluster = protocol.cluster().clone();
+fn join_late(protocol: &mut Protocol, now: Time, start: Start) -> Result<(), Error> {
     if let Some(epoch) = start.epoch {
         warn_of_bad_entries(&epoch);
-        cluster = Arc::new(cluster.with_epoch(epoch.clone())?);
+
         protocol.add_epoch(now, epoch)?;
     }
     if protocol.root().is_none() {
@@ -67,7 +64,7 @@ fn join_late(protocol: &mut Protocol, now: Time, start: Start) -> Result<Arc<Clu
     if let Some(slot) = start.fill_from {
         protocol.fill_from(now, slot);
     }
-    Ok(cluster)
+    Ok(())
 }
 
 pub(crate) fn warn_of_bad_entries(spec: &EpochSpec) {

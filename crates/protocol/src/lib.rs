@@ -45,11 +45,11 @@ mod time;
 mod tree;
 mod wire;
 
+pub use chain::write_queue::DiskRoom;
 pub use cluster::auth::{Authenticator, PairKey, pair_key};
 pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
 };
-pub use cluster::handover::Handover;
 pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
 pub use feedback::landmarks::LANDMARK_CHALLENGE;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochDigest, EpochSpec, Handover, Instructions, LedSlots, Recovered,
-    StoreReader, Write, WriteFailed,
+    BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, LedSlots, Recovered, StoreReader,
+    Write, WriteFailed,
 };
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
@@ -44,7 +44,7 @@ impl ModelStore {
         match write {
             Write::Drop(entries) => self.drop_all(&entries)?,
             Write::Discard(slot) => self.discard(slot),
-            Write::Void(handover) => self.void(&handover),
+
             _ if self.full => return Err(WriteFailed),
             Write::Set(set) => self.put(set),
             Write::Block(info, sets) => self.claim(info, sets)?,
@@ -98,15 +98,6 @@ impl ModelStore {
             }
         }
         Ok(())
-    }
-
-    fn void(&mut self, handover: &Handover) {
-        let is_voided = |block: &BlockRef| !self.is_rooted(*block) && handover.changes(block.slot);
-        let voided = Vec::from_iter(self.blocks.keys().copied().filter(is_voided));
-        voided.into_iter().for_each(|block| self.remove(block));
-        let slots = Vec::from_iter(self.loose.keys().copied().filter(|&it| handover.changes(it)));
-        slots.into_iter().for_each(|slot| self.discard(slot));
-        self.proofs.retain(|&slot, _| !handover.changes(slot));
     }
 
     fn remove(&mut self, block: BlockRef) {

@@ -4,11 +4,9 @@
 //! real one.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, Dropped, EpochSpec, Handover, Instructions, Recovered, StoreReader,
-    Validator, ValidatorFile, Write,
+    BlockInfo, Dropped, EpochSpec, Instructions, Recovered, StoreReader, Validator, Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shredder, Slot,
@@ -74,7 +72,6 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         what_is_held_again_is_not_listed_as_dropped,
         only_the_latest_drops_are_remembered,
         a_proof_replaces_that_of_another_signer,
-        voiding_drops_only_what_changes_hands_off_the_rooted_chain,
     ];
     for rule in rules {
         let mut store = new();
@@ -141,28 +138,6 @@ fn any_write_may_be_repeated(store: &mut dyn Subject) {
     // This is how a damaged block is replaced. It must stay on the rooted chain.
     apply(store, history.rooted[0].writes());
     history.check(store);
-}
-
-fn voiding_drops_only_what_changes_hands_off_the_rooted_chain(store: &mut dyn Subject) {
-    let (earlier, rooted) = (Block::new(2, None, b"end"), Block::new(3, None, b"one"));
-    let (rival, fork) = (Block::new(3, None, b"two"), Block::new(4, None, b"end"));
-    let unfinished = Block::new(5, None, b"end");
-    apply(store, [&earlier, &rooted, &rival, &fork].map(Block::writes).concat());
-    apply(store, unfinished.set_writes());
-    apply(store, [Write::Root(vec![rooted.id()]), Write::Proof(proof(2)), Write::Proof(proof(4))]);
-
-    let before = Cluster::new(ValidatorFile::new(CLUSTER, 0, epoch(0, 1).validators)).unwrap();
-    let after = before.with_epoch(epoch(3, 2)).unwrap();
-    apply(store, [Write::Void(Handover::new(Slot(3), Arc::new(before), Arc::new(after)))]);
-
-    let held = [&earlier, &rooted, &rival, &fork].map(|block| block.is_held(store));
-    assert_eq!(held, [true, true, false, false]);
-    assert_eq!(unfinished.sets_held(store), [false, false]);
-    let recovered = store.reopen();
-    assert_eq!(
-        (recovered.blocks, recovered.proofs),
-        (vec![earlier.info], vec![(Slot(2), key(1).public())])
-    );
 }
 
 fn the_latest_instructions_replace_the_earlier(store: &mut dyn Subject) {

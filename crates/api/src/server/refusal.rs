@@ -1,6 +1,7 @@
 //! The gRPC status code for each of the node's errors, as the .proto lists them.
 
 use kestrel_node::Error;
+use kestrel_node::protocol::RootError;
 use kestrel_protocol::{BadCluster, PublishError};
 use tonic::{Code, Status};
 
@@ -14,6 +15,7 @@ fn code(error: &Error) -> Code {
         Error::Stopped | Error::DiskFault | Error::NotYetKnown(_) | Error::ArchiveDown(_) => {
             Code::Unavailable
         }
+        Error::WrongSlot(_) | Error::Root(RootError::WrongSlot(_)) => Code::InvalidArgument,
         Error::Root(_) | Error::RootRefused(_) | Error::Ambiguous(..) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::EpochTaken(_) | BadCluster::EpochTooLate(_)) => {
             Code::FailedPrecondition
@@ -21,7 +23,7 @@ fn code(error: &Error) -> Code {
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) => Code::InvalidArgument,
         Error::Open(_) => Code::FailedPrecondition,
-        Error::UnknownId(_) => Code::Unavailable,
+
         Error::NotFound(_) => Code::NotFound,
         Error::BeforeStart { .. } => Code::OutOfRange,
         Error::Damaged(_) => Code::DataLoss,

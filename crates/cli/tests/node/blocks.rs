@@ -56,7 +56,9 @@ async fn setting_the_root_prunes_the_losing_fork_and_outlives_a_crash() {
     let gone = clients[1].block(loser.slot, None).await.unwrap_err();
     assert_eq!(gone.code(), Code::NotFound);
     assert_eq!(clients[1].set_root(loser).await.unwrap_err().code(), Code::FailedPrecondition);
-    net.at(1, &format!("set-root {}", base.slot)).says(1, "cannot go back");
+    net.at(1, &format!("set-root {}", base.slot)).says(0, "rooted");
+    let earlier = kestrel_node::BlockRef::made_up(base.slot, 1);
+    net.at(1, &format!("set-root {}", earlier.id)).says(1, "cannot go back");
 
     net.signal(1, Signal::KILL);
     net.start(1);

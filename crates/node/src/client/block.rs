@@ -2,13 +2,28 @@
 //! checksum before it is returned. A block that has moved to the archive is read from there.
 
 use bytes::Bytes;
-use kestrel_protocol::BlockInfo;
+use kestrel_protocol::{BlockInfo, Dropped, Protocol, Time};
 use kestrel_shred::{BlockId, BlockRef, Set, Slot};
 use kestrel_store::{BlockSets, Error as StoreError, Reader};
 
 use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::reply::Reply;
+
+/// What the protocol knows that the store does not, at the moment before a block is looked for.
+pub(crate) struct Standing {
+    /// Whether a block that the store lacks is known not to exist.
+    can_deny: bool,
+    /// The blocks that no longer count, although the store may still have them.
+    voided: Vec<BlockRef>,
+}
+
+impl Standing {
+    pub(crate) fn of(protocol: &Protocol, now: Time, slot: Slot, id: Option<BlockId>) -> Self {
+        let voided = protocol.voided().iter().filter_map(Dropped::block).collect();
+        Self { can_deny: protocol.can_deny(now, slot, id), voided }
+    }
+}
 
 /// The bytes of a completed block. See [`Node::block`](crate::Node::block).
 pub struct BlockReader {
@@ -38,9 +53,9 @@ impl BlockReader {
         reads: &Reads,
         slot: Slot,
         id: Option<BlockId>,
-        can_deny: bool,
+        Standing { can_deny, voided }: Standing,
     ) -> Result<Self, Error> {
-        let found = reads.start(move |reader| find(reader, slot, id)).await;
+        let found = reads.start(move |reader| find(reader, slot, id, &voided)).await;
         let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
         let (run, ahead) = match sets {
             Some(sets) => (Vec::new(), read_next(reads, sets)),
@@ -122,17 +137,19 @@ fn find(
     reader: &Reader,
     slot: Slot,
     id: Option<BlockId>,
+    voided: &[BlockRef],
 ) -> Result<(BlockInfo, Option<BlockSets>, bool), Error> {
     // This is asked first, since a block that is absent below may be filled in just afterwards.
-    if let Some(BlockInfo { block: start, parent: Some(lacking), .. }) = reader.start()
-        && slot <= lacking.slot
-    {
-        return Err(Error::BeforeStart { slot, start });
-    }
+    let later_start = reader.start().filter(|start| start.parent.is_some_and(|it| slot <= it.slot));
     let rooted = reader.rooted(slot)?.map(|info| info.block);
     let mut held = reader.blocks_at(slot)?;
+    held.retain(|info| !voided.contains(&info.block));
     if let Some(id) = id.or(rooted.map(|block| block.id)) {
         held.retain(|info| info.block.id == id);
+    }
+    // Any block before the start may be a loser, so it is returned only to a caller who names it.
+    if let Some(start) = later_start.filter(|_| id.is_none() || held.is_empty()) {
+        return Err(Error::BeforeStart { slot, start: start.block });
     }
     match held[..] {
         [] => Err(Error::NotFound(slot)),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, EpochSpec, RootStatus};
+use kestrel_protocol::{Cluster, Dropped, EpochSpec, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
+use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
-use crate::client::searches::Search;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::Attempt;
 use crate::reply::Replier;
@@ -32,10 +32,10 @@ pub(crate) enum Command {
     AbandonBlock(Attempt),
     Subscribe(Option<Slot>, Replier<Subscription>),
     FollowBytes(Replier<ByteStream>),
-    /// Asks whether a block that the store lacks may be reported as not existing.
-    CanDeny(Slot, Option<BlockId>, Replier<bool>),
+    /// Asks how to interpret what the store has for a slot, or for one version of it.
+    GetStanding(Slot, Option<BlockId>, Replier<Standing>),
     /// `status` is answered at once. If that is [`RootStatus::Writing`], `written` is answered when
-    /// the root is durable.
+    /// the root is durable. For a start that must be fetched, it is answered when the request is.
     SetRoot {
         block: BlockRef,
         /// Whether a node without a root is to leave out the block's ancestors.
@@ -45,12 +45,13 @@ pub(crate) enum Command {
     },
     Fetch(BlockRef, Replier<()>),
     OpenSlot(Slot, PublicKey, Replier<()>),
+    /// Answered when the block is complete, or can no longer be rooted.
+    AwaitBlock(BlockRef, Replier<()>),
+    /// These two are answered when the instruction is on disk.
     AllowSigningFrom(Slot, Replier<()>),
-    /// Looks a block up by its id, among those that the protocol remembers.
-    FindBlock(BlockId, Replier<Option<BlockRef>>),
-    /// Answered when the search has reached its goal, or has run out of time.
-    SearchForBlock(Search, Replier<Option<BlockRef>>),
     FillFrom(Slot, Replier<()>),
+    /// Asks what has been voided, and may still be in the store.
+    GetVoided(Replier<Vec<Dropped>>),
     /// Answered when the epoch is on disk.
     AddEpoch(EpochSpec, Replier<()>),
     GetCluster(Replier<Arc<Cluster>>),

@@ -5,13 +5,13 @@
 //! a later event, it waits among the [`waiters`]. Events go out through the [`subscribers`]' queues.
 
 pub(crate) mod block;
-pub(crate) mod by_id;
+
 pub(crate) mod byte_stream;
 pub(crate) mod command;
 pub(crate) mod mailbox;
 pub(crate) mod publisher;
 pub(crate) mod replay;
-pub(crate) mod searches;
+
 pub(crate) mod subscribers;
 pub(crate) mod subscription;
 pub(crate) mod waiters;

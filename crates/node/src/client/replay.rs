@@ -5,15 +5,19 @@
 //! by slot, the events that the node no longer remembers. Then it gives the remembered events, all
 //! of which happened later.
 //!
-//! A subscriber resumes from the last root that it saw. Two things about earlier slots can have
-//! happened since: a proof can come at any time, and a slot that had not ended when that root was
-//! set is reported missing only later. The replay includes both.
+//! A subscriber resumes from the last root that it saw. Three things about earlier slots can have
+//! happened since: a proof can come at any time, a slot that had not ended when that root was set is
+//! reported missing only later, and blocks are pruned and voided. The replay includes them all.
+//!
+//! Slots may be numbered with gaps of any size, so a page is made of the blocks, proofs and judged
+//! slots that exist, and never by counting through slots.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
+
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Event, Protocol, Time};
+use kestrel_protocol::{BlockInfo, Dropped, Event, Protocol, Schedule, Time};
 use kestrel_shred::{BlockRef, Slot};
 use kestrel_store::Reader;
 
@@ -23,17 +27,20 @@ use crate::error::Error;
 use crate::reply::Reply;
 use crate::status::{Fork, Forks};
 
-/// The slots, or the older proofs, that are read from the store at a time.
-const PAGE: u64 = 256;
+/// The most rooted blocks, proofs and judged slots, of each, that are read from the store at a time.
+const PAGE: usize = 256;
 
-/// Events that were read from the store, and the first slot that is still unread.
-type Page = (VecDeque<TimedEvent>, Slot);
+/// Events that were read from the store, and the first slot that is still unread, if any is.
+type Page = (VecDeque<TimedEvent>, Option<Slot>);
 
 /// The node's state at the instant that a subscription began.
 pub(crate) struct Snapshot {
     /// The slot that the subscriber asked for.
     from: Slot,
     forks: Forks,
+    schedule: Schedule,
+    /// The slots that may be replayed as missing.
+    judged: Range<Slot>,
     /// The slots that had begun or were about to, and whose verdicts were still to come. Those
     /// reach the subscriber as live events.
     undecided: BTreeSet<Slot>,
@@ -51,6 +58,7 @@ enum Fact {
     Proof(Slot),
     /// The slot was completed, or reported missing or invalid.
     Verdict(Slot),
+    Dropped(Dropped),
 }
 
 fn facts(event: &Event) -> Vec<Fact> {
@@ -64,6 +72,9 @@ fn facts(event: &Event) -> Vec<Fact> {
         Event::Missing(slot) | Event::Invalid(slot) => {
             vec![Fact::Verdict(slot)]
         }
+        Event::Pruned(block) => vec![Fact::Dropped(Dropped::Pruned(block))],
+        Event::Voided(block) => vec![Fact::Dropped(Dropped::Voided(block))],
+        Event::ProofVoided(slot) => vec![Fact::Dropped(Dropped::ProofVoided(slot))],
         _ => Vec::new(),
     }
 }
@@ -90,44 +101,61 @@ fn slot_of(event: &Event) -> Option<Slot> {
 }
 
 impl Snapshot {
-    /// Reconstructs the events of `slots` from the store, leaving out those that are remembered.
-    fn page(&self, reader: &Reader, slots: Range<Slot>) -> Result<VecDeque<TimedEvent>, Error> {
+    /// Reconstructs the events of some slots from `first` on, leaving out those that are remembered.
+    fn page(&self, reader: &Reader, first: Slot) -> Result<Page, Error> {
         let root = self.forks.root.map(|root| root.slot);
-        let mut chain = reader.chain(slots.clone(), PAGE as usize)?;
+        let mut chain = reader.chain(first.max(self.from).., PAGE + 1)?;
         chain.retain(|info| Some(info.block.slot) <= root);
-        let proofs = reader.proof_slots()?;
-        let mut events = Vec::new();
+        // A slot just before `from` is not missing if it has a rooted block, though that is not replayed.
+        let earlier =
+            reader.chain(self.judged.start..self.from.max(self.judged.start), usize::MAX)?;
+        let proofs = Vec::from_iter(
+            reader.proof_slots()?.into_iter().filter(|&slot| slot >= first).take(PAGE + 1),
+        );
+        let judged = self.schedule.judged_from(first.max(self.judged.start));
+        let judged =
+            Vec::from_iter(judged.take_while(|slot| self.judged.contains(slot)).take(PAGE + 1));
+        let rooted = Vec::from_iter(chain.iter().map(|info| info.block.slot));
+        let next = [&rooted, &proofs, &judged]
+            .into_iter()
+            .filter_map(|slots| slots.get(PAGE))
+            .min()
+            .copied();
+        let is_on_page = |slot: &Slot| *slot >= first && next.is_none_or(|next| *slot < next);
+
+        let mut events = BTreeMap::<Slot, Vec<Event>>::new();
+        for info in chain {
+            let told = [complete(info), Event::Connected(info.block), Event::Rooted(info.block)];
+            events.entry(info.block.slot).or_default().extend(told);
+        }
+        for fork in self.forks.blocks.iter().filter(|fork| is_on_page(&fork.info.block.slot)) {
+            let told = events.entry(fork.info.block.slot).or_default();
+            told.extend(fork_events(fork).filter(|_| fork.info.block.slot >= self.from));
+        }
+        events.extend(earlier.iter().map(|info| (info.block.slot, Vec::new())));
+        for slot in judged.into_iter().filter(|slot| !self.undecided.contains(slot)) {
+            events.entry(slot).or_insert_with(|| vec![Event::Missing(slot)]);
+        }
+        for proof in
+            proofs.into_iter().filter(is_on_page).filter_map(|slot| reader.read_proof(slot))
+        {
+            events.entry(proof.slot()).or_default().push(Event::Equivocation(proof));
+        }
         // The slot that was asked for comes first. The few before it come next, so that a
         // subscriber has had them before it sees a later root.
-        let mut slots = Vec::from_iter((slots.start.0..slots.end.0).map(Slot));
-        slots.sort_by_key(|&slot| (slot != self.from, slot));
-        for slot in slots {
-            let before = events.len();
-            for &info in chain.iter().filter(|info| info.block.slot == slot) {
-                events.extend([complete(info), Event::Connected(info.block)]);
-                events.push(Event::Rooted(info.block));
-            }
-            let forks = self.forks.blocks.iter().filter(|fork| fork.info.block.slot == slot);
-            events.extend(forks.flat_map(fork_events));
-            if events.len() == before && !self.undecided.contains(&slot) {
-                events.push(Event::Missing(slot));
-            }
-            if proofs.contains(&slot) {
-                events.extend(reader.read_proof(slot).map(Event::Equivocation));
-            }
-        }
-        events.retain(|event| {
-            matches!(event, Event::Missing(_)) || slot_of(event).is_none_or(|it| it >= self.from)
-        });
-        Ok(self.unremembered(events))
+        let mut events = Vec::from_iter(events.into_iter().filter(|(slot, _)| is_on_page(slot)));
+        events.sort_by_key(|&(slot, _)| (slot >= self.judged.start, slot != self.from));
+        Ok((self.unremembered(events.into_iter().flat_map(|(_, events)| events).collect()), next))
     }
 
-    /// A page of the proofs for `slots` that are not remembered, and the slot to go on from.
-    fn proof_page(&self, reader: &Reader, slots: Range<Slot>) -> Result<Page, Error> {
-        let mut proven = reader.proof_slots()?.into_iter().filter(|slot| slots.contains(slot));
-        let proofs = proven.by_ref().take(PAGE as usize).filter_map(|slot| reader.read_proof(slot));
-        let events = self.unremembered(proofs.map(Event::Equivocation).collect());
-        Ok((events, proven.next().unwrap_or(slots.end)))
+    /// What has been pruned or voided since the subscriber's root, and is not remembered. A block that was
+    /// still held when the subscription began is left to the live events.
+    fn dropped(&self, reader: &Reader) -> VecDeque<TimedEvent> {
+        let was_held = |block| self.forks.blocks.iter().any(|fork| fork.info.block == block);
+        let dropped = reader.dropped_since(self.from).into_iter();
+        self.unremembered(
+            dropped.filter(|it| !it.block().is_some_and(was_held)).map(Event::from).collect(),
+        )
     }
 
     fn unremembered(&self, mut events: Vec<Event>) -> VecDeque<TimedEvent> {
@@ -149,15 +177,13 @@ fn fork_events(fork: &Fork) -> impl Iterator<Item = Event> + use<> {
 pub(crate) struct Replay {
     reads: Reads,
     snapshot: Arc<Snapshot>,
-    /// Of the slots before this one, only the proofs are replayed.
-    first: Slot,
-    /// Of the slots from this one on, too. Their blocks are at the front of `recent`.
-    end: Slot,
-    /// The slots that are yet to be read from the store.
-    unread: Range<Slot>,
+    /// The first slot that is yet to be read from the store.
+    unread: Option<Slot>,
     reading: Option<Reply<Page>>,
     page: VecDeque<TimedEvent>,
     recent: VecDeque<TimedEvent>,
+    /// The read of what has been dropped, until its events have joined `recent`.
+    dropped: Option<Reply<VecDeque<TimedEvent>>>,
 }
 
 impl Replay {
@@ -171,9 +197,7 @@ impl Replay {
         from: Slot,
     ) -> Self {
         // A node that joined late knows nothing of the slots before its start.
-        let lacking = protocol.start().and_then(|start| start.parent);
-        let known = lacking.map_or(Slot(0), |block| block.slot.next());
-        let from = from.max(known);
+        let from = from.max(protocol.first_slot());
         let wanted = |timed: &&TimedEvent| slot_of(&timed.event).is_none_or(|slot| slot >= from);
         let recent: VecDeque<_> = recent.iter().filter(wanted).cloned().collect();
         let schedule = protocol.reporting_schedule();
@@ -181,49 +205,42 @@ impl Replay {
         // A wrong clock can put years between the running slot and the root, or the latest block.
         // So the slots are walked only as far as the root, or as the node takes shreds.
         let after_root = forks.root.map_or(Slot(0), |root| root.slot.next());
-        let end = schedule.latest_live(now).map_or(Slot(0), Slot::next).max(after_root);
-        // An overdue slot counts as decided, even if its report is still on its way.
-        let undue = (schedule.first_undue(now).max(after_root).0..end.0).map(Slot);
-        let snapshot = Snapshot {
+        let end = schedule.latest_possible(now).map_or(Slot(0), Slot::next).max(after_root);
+        let snapshot = Arc::new(Snapshot {
             from,
             forks,
-            undecided: undue.filter(|&slot| protocol.owes_verdict(slot)).collect(),
+            judged: schedule.earliest_overlapping(from).max(protocol.first_slot())..end,
+            schedule,
+            undecided: protocol.undecided_slots(now).collect(),
             remembered: recent.iter().flat_map(|timed| facts(&timed.event)).collect(),
-        };
-        let beyond =
-            (snapshot.forks.blocks.iter()).filter(|it| it.info.block.slot >= end.max(from));
-        let mut last_events = snapshot.unremembered(beyond.flat_map(fork_events).collect());
-        last_events.extend(recent);
+        });
+        let shared = snapshot.clone();
+        let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader))));
         Self {
             reads,
-            snapshot: Arc::new(snapshot),
-            first: schedule.earliest_overlapping(from).max(known),
-            end,
-            unread: Slot(0)..Slot(u64::MAX),
+            snapshot,
+            unread: Some(Slot(0)),
             reading: None,
             page: VecDeque::new(),
-            recent: last_events,
+            recent,
+            dropped,
         }
     }
 
     /// The next event, or `None` after the last. After an error, the next call tries the same read
     /// again.
     pub(crate) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
-        while self.page.is_empty() && !self.unread.is_empty() {
-            let (snapshot, unread) = (self.snapshot.clone(), self.unread.clone());
-            let (start, first, end) = (unread.start, self.first, self.end);
-            let read = move |reader: &Reader| {
-                if start < first {
-                    return snapshot.proof_page(reader, start..first);
-                } else if start >= end {
-                    return snapshot.proof_page(reader, unread);
-                }
-                let end = Slot(start.0.saturating_add(PAGE)).min(end);
-                Ok((snapshot.page(reader, start..end)?, end))
-            };
+        while let Some(first) = self.unread.filter(|_| self.page.is_empty()) {
+            let snapshot = self.snapshot.clone();
+            let read = move |reader: &Reader| snapshot.page(reader, first);
             let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
             self.reading = None;
-            (self.page, self.unread.start) = page?;
+            (self.page, self.unread) = page?;
+        }
+        if let Some(reading) = &mut self.dropped {
+            let dropped = reading.await;
+            self.dropped = None;
+            self.recent.extend(dropped?);
         }
         Ok(self.page.pop_front().or_else(|| self.recent.pop_front()))
     }

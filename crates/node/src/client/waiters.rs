@@ -1,11 +1,11 @@
 //! The calls that are waiting for an event, and how each is answered.
 //!
 //! There is one entry for each call in progress. Entries whose callers have stopped waiting are
-//! removed whenever another is added.
+//! removed in the next turn.
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::{Event, PublishError};
+use kestrel_protocol::{Event, Protocol, PublishError, Time};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::error::Error;
@@ -17,6 +17,10 @@ pub(crate) enum Awaited {
     Ready,
     Rooted(BlockRef),
     EpochAdded(Slot),
+    /// The client's instructions are on disk.
+    InstructionsSaved,
+    /// The block is complete, or can no longer be rooted.
+    Block(BlockRef),
 }
 
 /// One attempt at publishing a slot. A slot may be begun again if nothing was signed, so a late
@@ -47,7 +51,6 @@ pub(crate) struct Waiters {
 
 impl Waiters {
     pub(crate) fn add(&mut self, awaited: Awaited, replier: Replier<()>) {
-        self.calls.retain(|(_, replier)| !replier.is_closed());
         self.calls.push((awaited, replier));
     }
 
@@ -87,23 +90,43 @@ impl Waiters {
             Event::Complete { info, .. } => {
                 self.advance(info.block.slot, |own| own.stored.push(info.block));
             }
-            Event::Voided(BlockRef { slot, .. }) => {
-                self.end_block(slot, Err(PublishError::Deposed(slot).into()));
+            Event::Voided(block)
+                if self.blocks.get(&block.slot).is_some_and(|own| own.sent == Some(block)) =>
+            {
+                self.end_block(block.slot, Err(PublishError::Deposed(block.slot).into()));
             }
             Event::PublishFailed(slot, ref why) => self.end_block(slot, Err(why.clone().into())),
             _ => {}
         }
     }
 
+    /// Answers the calls that wait for a state of the protocol rather than for an event. The protocol
+    /// fetches an awaited block for as long as this goes on asking about it.
+    pub(crate) fn poll(&mut self, protocol: &mut Protocol, now: Time) {
+        self.calls.retain(|(_, replier)| !replier.is_closed());
+        let is_over = |call| match call {
+            Awaited::InstructionsSaved => protocol.has_saved_instructions(),
+            Awaited::Block(block) => protocol.await_block(now, block),
+            _ => false,
+        };
+        self.answer(is_over, Ok(()));
+        if protocol.has_disk_fault() {
+            self.fail_for_disk();
+        }
+    }
+
     /// Fails the calls that are waiting only for a write, because the disk is failing.
-    pub(crate) fn fail_for_disk(&mut self) {
-        self.answer(|call| call != Awaited::Ready, Err(Error::DiskFault));
+    fn fail_for_disk(&mut self) {
+        self.answer(
+            |call| !matches!(call, Awaited::Ready | Awaited::Block(_)),
+            Err(Error::DiskFault),
+        );
         for (_, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {
             let _ = block.replier.send(Err(Error::DiskFault));
         }
     }
 
-    fn answer(&mut self, which: impl Fn(Awaited) -> bool, result: Result<(), Error>) {
+    fn answer(&mut self, mut which: impl FnMut(Awaited) -> bool, result: Result<(), Error>) {
         for (_, replier) in self.calls.extract_if(.., |&mut (call, _)| which(call)) {
             let _ = replier.send(result.clone());
         }

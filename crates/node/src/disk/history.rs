@@ -3,6 +3,7 @@
 //!
 //! They are two threads so that an archive which hangs cannot hide that the node is over its limit.
 
+use kestrel_protocol::DiskRoom;
 use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
@@ -26,9 +27,6 @@ const LONGEST_REST: Duration = Duration::from_secs(5);
 const CHECK_GAP: Duration = Duration::from_secs(10);
 /// A warning is logged when its cause begins, and then this often while the cause lasts.
 const REMINDER: Duration = Duration::from_secs(600);
-
-/// How many earlier blocks a node that joined late may fill in before they have been dealt with.
-const FILL_AHEAD_BLOCKS: u32 = 4;
 
 /// The disk counts as filling once less than `1 / LOW_SHARE` of it is free, or if it will be full
 /// within `NOTICE`.
@@ -133,13 +131,17 @@ impl Mover {
                 _ => None,
             };
         });
+        if let (Ok(local_bytes), Some(limit_bytes)) =
+            (self.archiver.local_bytes(), update(&self.stats, |_| ()).limit_bytes)
+        {
+            let (free_bytes, is_freeing) =
+                (limit_bytes.saturating_sub(local_bytes), !matches!(step, Ok(false)));
+            reporter.report(DiskResult::Room(DiskRoom { limit_bytes, free_bytes, is_freeing }));
+        }
         let is_due = self.failing.is_due(step.is_err());
         self.pause = match step {
             Ok(true) => Duration::ZERO,
-            Ok(false) => {
-                reporter.report(DiskResult::RoomToFill(FILL_AHEAD_BLOCKS));
-                PERIOD
-            }
+            Ok(false) => PERIOD,
             Err(error) => {
                 if is_due {
                     tracing::warn!(%error, "cannot move old blocks to the archive; keeping them");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::{Answer, Write};
+use kestrel_protocol::{Answer, DiskRoom, Write};
 use kestrel_shred::BlockRef;
 use kestrel_store::Reader;
 
@@ -17,8 +17,8 @@ pub(crate) enum DiskResult {
     Scrubbed { bytes: u64 },
     /// A read has found a block damaged.
     Damaged(BlockRef),
-    /// The local blocks are within their limit, so this many more may be filled in.
-    RoomToFill(u32),
+    /// The room on a disk with a limit has been measured.
+    Room(DiskRoom),
     /// A thread has ended, perhaps by a panic. The node cannot go on without it.
     ThreadEnded,
 }

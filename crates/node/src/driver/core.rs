@@ -7,9 +7,9 @@ use std::net::SocketAddr;
 
 use kestrel_protocol::{Action, Event, Protocol, Query, Time, Transmit, WallOffset, Write};
 
-use super::log;
+use super::log::EventLog;
 use crate::client::mailbox::Mail;
-use crate::client::searches::BlockSearches;
+
 use crate::client::subscribers::{Subscribers, TimedEvent};
 use crate::client::waiters::Waiters;
 use crate::disk::reads::Reads;
@@ -41,7 +41,8 @@ pub(crate) struct Core<H> {
     wall: WallOffset,
     pub(super) subscribers: Subscribers,
     pub(super) waiters: Waiters,
-    pub(super) block_searches: BlockSearches,
+    log: EventLog,
+
     /// The statistics that the packet thread counts itself. [`Self::snapshot_stats`] adds the rest.
     pub(super) stats: Stats,
     pub(crate) host: H,
@@ -56,7 +57,8 @@ impl<H: Host> Core<H> {
             wall: WallOffset(0),
             subscribers: Subscribers::default(),
             waiters: Waiters::default(),
-            block_searches: BlockSearches::default(),
+            log: EventLog::default(),
+
             stats: Stats::default(),
             host,
             running: true,
@@ -99,10 +101,7 @@ impl<H: Host> Core<H> {
                 None => break,
             }
         }
-        self.block_searches.poll(&mut self.protocol, self.now);
-        if self.protocol.has_disk_fault() {
-            self.waiters.fail_for_disk();
-        }
+        self.waiters.poll(&mut self.protocol, self.now);
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -110,7 +109,7 @@ impl<H: Host> Core<H> {
             let slot_end = self.protocol.cluster().schedule().end(info.block.slot);
             self.stats.completion_delay.record(self.now - slot_end);
         }
-        log::event(&event);
+        self.log.note(self.now, &event);
         self.host.observe(self.now, &mut self.protocol, &event);
         self.waiters.observe(&event);
         self.subscribers.deliver(TimedEvent { at: self.wall_time(), event, replayed: false });

@@ -1,10 +1,41 @@
 //! The log lines for events.
 
-use kestrel_protocol::Event;
+use std::time::Duration;
+
+use kestrel_protocol::{Event, NotReady, Time};
+
+/// A root that comes a moment before its block ends readiness for that moment, which may happen in
+/// every slot. So falling behind is logged at most this often.
+const BEHIND_LOG_PERIOD: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct EventLog {
+    next_behind: Time,
+    /// Whether the latest loss of readiness was left out, so that its end is left out too.
+    is_muted: bool,
+}
+
+impl EventLog {
+    pub(super) fn note(&mut self, now: Time, event: &Event) {
+        let is_muted = match event {
+            Event::NotReady(NotReady::Behind) if now < self.next_behind => {
+                self.is_muted = true;
+                true
+            }
+            Event::NotReady(_) => {
+                (self.next_behind, self.is_muted) = (now + BEHIND_LOG_PERIOD, false);
+                false
+            }
+            Event::Ready => self.is_muted,
+            _ => false,
+        };
+        if is_muted { tracing::debug!(?event) } else { log(event) }
+    }
+}
 
 /// Logs an event. Only rare events are logged above `debug`, because an embedder's logger may
 /// block, and that would hold up the packet thread.
-pub(super) fn event(event: &Event) {
+fn log(event: &Event) {
     match event {
         Event::SetAvailable { .. } => {}
         Event::Equivocation(proof) => {
@@ -14,9 +45,11 @@ pub(super) fn event(event: &Event) {
         Event::PublishFailed(slot, error) => {
             tracing::warn!(slot = slot.0, %error, "publishing failed");
         }
-        Event::Ready => tracing::info!("ready: caught up with the peers"),
+        Event::Ready => tracing::info!("ready: caught up"),
         Event::NotReady(why) => tracing::warn!("not ready: {why}"),
-        Event::Voided(block) => tracing::warn!(%block, "a late epoch voids a block"),
+        Event::Voided(block) => {
+            tracing::warn!(%block, "a block is void: its slot has another leader")
+        }
         Event::ProofVoided(slot) => tracing::warn!(slot = slot.0, "a late epoch voids a proof"),
         Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),
         Event::DiskRecovered => tracing::info!("the disk works again"),

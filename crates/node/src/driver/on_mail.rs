@@ -6,6 +6,7 @@ use kestrel_protocol::{Protocol, PublishError, RootStatus, Write, WriteFailed};
 use kestrel_shred::{BlockRef, Slot};
 
 use super::core::{Core, Host};
+use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::Command;
 use crate::client::mailbox::Mail;
@@ -51,14 +52,21 @@ impl<H: Host> Core<H> {
             Command::AbandonBlock(attempt) => self.abandon_block(attempt, Error::Stopped),
             Command::Subscribe(from, reply) => answer(reply, self.subscribe(from)),
             Command::FollowBytes(reply) => answer(reply, self.follow_bytes()),
-            Command::CanDeny(slot, id, reply) => {
-                answer(reply, Ok(self.protocol.can_deny(now, slot, id)));
+            Command::GetStanding(slot, id, reply) => {
+                answer(reply, Ok(Standing::of(&self.protocol, now, slot, id)))
             }
+            Command::GetVoided(reply) => answer(reply, Ok(self.protocol.voided().to_vec())),
             Command::SetRoot { block, is_start, status, written } => {
+                // An event that answers an earlier call must not be taken for this one's.
+                self.drain();
                 let call = if is_start { Protocol::start_from } else { Protocol::set_root };
                 let result = call(&mut self.protocol, now, block);
-                if result == Ok(RootStatus::Writing) {
-                    self.waiters.add(Awaited::Rooted(block), written);
+                match result {
+                    Ok(RootStatus::Writing) => self.waiters.add(Awaited::Rooted(block), written),
+                    Ok(RootStatus::Fetching) if is_start => {
+                        self.waiters.add(Awaited::InstructionsSaved, written)
+                    }
+                    _ => answer(written, Ok(())),
                 }
                 answer(status, result.map_err(Error::from));
             }
@@ -71,13 +79,12 @@ impl<H: Host> Core<H> {
             }
             Command::AllowSigningFrom(lowest, reply) => {
                 self.protocol.allow_signing_from(lowest);
-                answer(reply, Ok(()));
+                self.waiters.add(Awaited::InstructionsSaved, reply);
             }
-            Command::FindBlock(id, reply) => answer(reply, Ok(self.protocol.find_block(id))),
-            Command::SearchForBlock(search, reply) => self.block_searches.add(now, search, reply),
+            Command::AwaitBlock(block, reply) => self.waiters.add(Awaited::Block(block), reply),
             Command::FillFrom(slot, reply) => {
                 self.protocol.fill_from(now, slot);
-                answer(reply, Ok(()));
+                self.waiters.add(Awaited::InstructionsSaved, reply);
             }
             Command::AddEpoch(spec, reply) => {
                 let added = Awaited::EpochAdded(spec.first_slot);
@@ -158,7 +165,7 @@ impl<H: Host> Core<H> {
                     self.host.wake_archiver();
                 }
             }
-            DiskResult::RoomToFill(blocks) => self.protocol.set_room_to_fill(self.now, blocks),
+            DiskResult::Room(room) => self.protocol.set_disk_room(self.now, room),
             DiskResult::Answered(answer) => self.protocol.handle_answer(self.now, answer),
             DiskResult::Scrubbed { bytes } => self.stats.disk.scrubbed_bytes += bytes,
             DiskResult::Damaged(block) => {

@@ -2,10 +2,10 @@
 
 use std::net::UdpSocket;
 
-use kestrel_node::protocol::{BadCluster, Handover, Write};
-use kestrel_node::shred::Shredder;
-use kestrel_node::store::{self, Reader, Store};
-use kestrel_node::{EpochSpec, EquivocationProof, Error, Event, Slot};
+use kestrel_node::protocol::BadCluster;
+
+use kestrel_node::store::{self, Reader};
+use kestrel_node::{EpochSpec, Error, Event, Slot};
 
 use crate::rig::{Rig, free_address, pause, publish, run, told};
 
@@ -31,30 +31,6 @@ fn a_block_that_a_late_epoch_voids_stays_gone_after_a_restart() {
         assert_eq!(rig.start(1).status().await?.tip, Some(kept));
         Ok(())
     });
-}
-
-#[test]
-fn the_store_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
-    let rig = Rig::new(2);
-    let config = rig.config(1);
-    let (id, rule) = (config.cluster.id(), config.cluster.settings().coding);
-    let set = |slot, data: &[u8]| {
-        Shredder::new(id, rig.keys[0].clone(), rule, Slot(slot), None).next_set(data)
-    };
-    let proof = |slot| {
-        let [a, b] = [b"a", b"b"].map(|data| set(slot, data).shred(0).into());
-        Write::Proof(EquivocationProof::new(a, b).unwrap())
-    };
-    let after = config.cluster.with_epoch(epoch(&rig, Slot(5))).unwrap();
-    let void = Write::Void(Handover::new(Slot(5), config.cluster.into(), after.into()));
-    let loose = set(6, b"loose").set();
-
-    let (mut store, _) = Store::open(&config.data_dir, id).unwrap();
-    let writes = [proof(4), proof(5), Write::Set(loose.clone()), void];
-    assert!(store.apply(&writes).iter().all(Result::is_ok));
-    assert_eq!(store.reader().read_set(Slot(6), loose.header().id()), None);
-    drop(store);
-    assert!(matches!(Store::open(&config.data_dir, id).unwrap().1.proofs[..], [(Slot(4), _)]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Reports a slot as missing if it is not *settled* (complete or invalid) by its deadline (T1).
-//! Reports go by the schedule alone, so they also cover skipped slots, and a node that hears
-//! nothing.
+//! Reports go by the schedule alone, so they also cover a node that hears nothing. On the clock every
+//! slot has a deadline. If slots follow consensus, only those that the client has opened have one.
 //!
 //! A report cannot be taken back, so a step of the wall clock is not believed at once. A clock is
 //! *confirmed* by a broadcast block that arrives when that clock says it should. The new clock is
@@ -8,7 +8,7 @@
 //! Until then, reports go by the old clock if recent blocks confirmed that clock, and otherwise
 //! they wait.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -47,8 +47,11 @@ pub(crate) struct Deadlines {
     confirmed_until: Time,
     /// When the wall clock last stepped, for as long as it disagrees with `clock`.
     stepped_at: Option<Time>,
-    /// The first slot whose deadline has not passed.
+    /// The first slot whose deadline on the clock has not passed; the last of all slots if they follow
+    /// consensus.
     next: Slot,
+    /// The slots that the client has opened and whose deadlines have not passed, with those deadlines.
+    opened: VecDeque<(Time, Slot)>,
     /// The slots that forward steps jumped over without a report. The clock may have been wrong, so
     /// they are reported only when the root shows that they have passed.
     jumped: Range<Slot>,
@@ -66,12 +69,14 @@ impl Deadlines {
         let (clock, schedule) = (*env.cluster.clock(), env.schedule());
         // A root from the future shows that the clock is slow, and that its slots have been judged.
         let future_root = recovered.root.filter(|root| schedule.is_premature(root.slot, env.now));
-        let next = future_root.map_or(schedule.first_undue(env.now), |root| root.slot.next());
+        let next = future_root.map_or(clock.first_undue(env.now), |root| root.slot.next());
+        let next = if schedule.kind().is_clock() { next } else { Slot(u64::MAX) };
         Self {
             clock,
             confirmed_until: Time(0),
             stepped_at: None,
             next,
+            opened: VecDeque::new(),
             jumped: next..next,
             settled,
         }
@@ -82,9 +87,27 @@ impl Deadlines {
         self.settled.insert(slot)
     }
 
-    /// Takes back the verdicts on the slots that `voided` picks.
-    pub(crate) fn unsettle(&mut self, voided: impl Fn(Slot) -> bool) {
-        self.settled.retain(|&slot| !voided(slot));
+    /// Takes back the verdict on `slot`, whose block has been voided.
+    pub(crate) fn unsettle(&mut self, slot: Slot) {
+        self.settled.remove(&slot);
+    }
+
+    /// Sets the deadline of a slot that the client has just opened. If the root has already passed the
+    /// slot, the rooted chain gives the verdict.
+    pub(crate) fn note_opened(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
+        if !forks.is_final(slot) {
+            self.opened.push_back((env.schedule().missing_at(slot), slot));
+            self.settled.extend((forks.versions(slot) > 0).then_some(slot));
+        } else if forks.first_rooted_from(slot).is_some_and(|info| info.block.slot != slot) {
+            self.report(out, forks, slot);
+        }
+    }
+
+    /// Reports `slot` missing, unless it is settled, or is before the start of a node that joins late.
+    fn report(&self, out: &mut Outputs, forks: &Forks, slot: Slot) {
+        if !self.is_settled(slot) && slot >= forks.first_slot() {
+            out.emit(Event::Missing(slot));
+        }
     }
 
     /// Reports the unsettled slots below a new `root` at once, since none of them can complete any
@@ -96,28 +119,29 @@ impl Deadlines {
             self.adopt_wall_clock(env, forks, UNCONFIRMED_LOOKBACK);
         }
         let end = env.schedule().running(env.now).unwrap_or_default().min(root);
-        self.report_jumped(out, root);
+        self.report_jumped(out, forks, root);
+        let passed = self.opened.iter().filter(|&&(_, slot)| slot < root);
+        passed.for_each(|&(_, slot)| self.report(out, forks, slot));
+        self.opened.retain(|&(_, slot)| slot > root);
         // Only a wrong clock leaves the reports further behind a root than this.
         let first = self.next.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
-        let skipped = (first..end.0)
-            .map(Slot)
-            .filter(|&slot| !self.is_settled(slot) && env.schedule().first_judged(slot) == slot);
-        skipped.for_each(|slot| out.emit(Event::Missing(slot)));
+        (first..end.0).for_each(|slot| self.report(out, forks, Slot(slot)));
         self.next = self.next.max(end);
     }
 
     /// Reports the slots before `root` that a step jumped over; the latest, if they are very many.
-    fn report_jumped(&mut self, out: &mut Outputs, root: Slot) {
+    fn report_jumped(&mut self, out: &mut Outputs, forks: &Forks, root: Slot) {
         let end = self.jumped.end.min(root);
         let first = self.jumped.start.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
-        let unsettled = (first..end.0).map(Slot).filter(|&slot| !self.is_settled(slot));
-        unsettled.for_each(|slot| out.emit(Event::Missing(slot)));
+        (first..end.0).for_each(|slot| self.report(out, forks, Slot(slot)));
         self.jumped.start = self.jumped.start.max(root);
     }
 
-    /// Whether `slot` may yet be reported missing.
-    pub(crate) fn is_pending(&self, slot: Slot) -> bool {
-        (slot >= self.next || self.jumped.contains(&slot)) && !self.is_settled(slot)
+    /// The slots up to `last` that may yet be reported missing, apart from any that are overdue at `now`.
+    pub(crate) fn pending(&self, now: Time, last: Slot) -> impl Iterator<Item = Slot> {
+        let on_the_clock = (self.clock.first_undue(now).max(self.next).0..last.next().0).map(Slot);
+        let opened = self.opened.iter().map(|&(_, slot)| slot);
+        on_the_clock.chain(opened).filter(|&slot| !self.is_settled(slot))
     }
 
     pub(crate) fn is_settled(&self, slot: Slot) -> bool {
@@ -143,7 +167,7 @@ impl Deadlines {
     pub(crate) fn note_broadcast(&mut self, env: &Env, forks: &Forks, slot: Slot) {
         let expected =
             env.schedule().start(slot) - CLOCK_TOLERANCE..env.schedule().end(slot) + BLOCK_DELAY;
-        if expected.contains(&env.now) {
+        if env.schedule().kind().is_clock() && expected.contains(&env.now) {
             self.adopt_wall_clock(env, forks, CONFIRMED_LOOKBACK);
             self.confirmed_until = env.now + CONFIRMATION_LIFETIME;
         }
@@ -179,13 +203,14 @@ impl Deadlines {
         self.stepped_at.is_some_and(|at| at >= self.confirmed_until)
     }
 
-    /// When the next slot is to be reported.
-    fn report_at(&self, schedule: &Schedule) -> Time {
-        if self.is_in_doubt() { Time::NEVER } else { schedule.missing_at(self.next) }
+    /// When the next slot on the clock is to be reported.
+    fn report_at(&self) -> Time {
+        if self.is_in_doubt() { Time::NEVER } else { self.clock.missing_at(self.next) }
     }
 
-    pub(crate) fn wake_at(&self, env: &Env) -> Time {
-        self.report_at(&self.schedule(env)).min(self.adopt_at())
+    pub(crate) fn wake_at(&self) -> Time {
+        let opened = self.opened.front().map_or(Time::NEVER, |&(due, _)| due);
+        self.report_at().min(self.adopt_at()).min(opened)
     }
 
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
@@ -193,19 +218,26 @@ impl Deadlines {
         if now >= self.adopt_at() {
             self.adopt_wall_clock(env, forks, UNCONFIRMED_LOOKBACK);
         }
-        let schedule = self.schedule(env);
         for _ in 0..REPORTS_PER_TICK {
-            self.next = schedule.first_judged(self.next);
-            if now < self.report_at(&schedule) {
+            if now < self.report_at() {
                 break;
             }
-            if !self.is_settled(self.next) {
-                out.emit(Event::Missing(self.next));
-            }
+            self.report(out, forks, self.next);
             self.next = self.next.next();
         }
+        while let Some((_, slot)) = self.opened.pop_front_if(|(due, _)| *due <= now) {
+            self.report(out, forks, slot);
+        }
+    }
+
+    /// Forgets the verdicts that can no longer matter.
+    pub(crate) fn sweep(&mut self, env: &Env) {
+        let (now, schedule) = (env.now, self.schedule(env));
+        let opened = BTreeSet::from_iter(self.opened.iter().map(|&(_, slot)| slot));
         self.settled.retain(|&slot| {
-            slot >= self.next || self.jumped.contains(&slot) || now < schedule.live(slot).end
+            let is_pending =
+                slot >= self.next || self.jumped.contains(&slot) || opened.contains(&slot);
+            is_pending || now < schedule.live(slot).end
         });
     }
 }

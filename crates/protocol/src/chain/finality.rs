@@ -1,27 +1,35 @@
 //! Moving the root. A new root must descend from the current one (D1). It is made durable first,
 //! and only then are the losing forks pruned (D2).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::pruning::Pruning;
+use crate::chain::trail::{NamedRoot, Trail};
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::errors::{RootError, RootStatus};
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
-use crate::time::Time;
+use crate::time::{Time, ms};
 
 /// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
 /// forgotten, since writing a later root makes its ancestors durable too.
 const MAX_WAITING: usize = 256;
+/// Repair is promised to bring a block within this time, so a root of which no peer has shown even a
+/// header by then may be the client's mistake.
+const DOUBTFUL_AFTER: Duration = ms(3000);
 
 #[derive(Default)]
 pub(crate) struct Finality {
-    /// The roots that consensus has asked for, and that are not durable yet.
-    waiting: BTreeSet<BlockRef>,
+    /// The roots that the client has named and that are not durable yet, and when it named each.
+    waiting: BTreeMap<BlockRef, Time>,
+    /// The root that the client named most recently.
+    last_named: Option<BlockRef>,
+    pub(crate) trail: Trail,
     /// The root that the store is writing. Only one is written at a time.
     writing: Option<BlockRef>,
     /// The slot of a root that was refused because the clock says that it has not started. Either
@@ -36,29 +44,39 @@ impl Finality {
         self.writing.is_some_and(|root| slot <= root.slot)
     }
 
-    /// Whether consensus has named a root that is not connected, and is not simply still on its way.
-    ///
-    /// The earliest such root counts. Where the root follows the running slot closely, the latest
-    /// is never overdue.
-    pub(crate) fn lacks_root(&self, env: &Env, forks: &Forks) -> bool {
-        let unconnected = self.unconnected_roots(forks);
-        unconnected.is_some_and(|(earliest, _)| env.now >= env.schedule().missing_at(earliest))
+    /// Whether the client has named a root that is not connected.
+    pub(crate) fn lacks_root(&self, forks: &Forks) -> bool {
+        self.waiting.keys().any(|&root| !forks.is_connected(Some(root)))
             || forks.awaited_start().is_some()
             || self.premature.is_some_and(|slot| Some(slot) > forks.tip().map(|tip| tip.slot))
     }
 
-    /// The slots of the earliest and the latest root that consensus has named and that are not
-    /// connected, whether or not they are overdue.
-    pub(crate) fn unconnected_roots(&self, forks: &Forks) -> Option<(Slot, Slot)> {
-        let mut roots = self.waiting.iter().filter(|&&root| !forks.is_connected(Some(root)));
-        let earliest = roots.next()?;
-        Some((earliest.slot, roots.next_back().unwrap_or(earliest).slot))
+    /// The slot of the latest root that the client has named and that is not durable yet.
+    pub(crate) fn latest_waiting(&self) -> Option<Slot> {
+        self.waiting.keys().next_back().map(|root| root.slot)
     }
 
-    /// The latest pending root whose blocks are all held, and which is therefore certain to be
-    /// written.
+    /// The held blocks that are known to be ancestors of a named root, or to be one.
+    pub(crate) fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
+        let mut covered = BTreeSet::new();
+        for block in self.trail.blocks().chain(self.waiting.keys().copied()) {
+            // Where one ancestry joins another, the rest of it has been counted.
+            _ = forks.ancestry(block).all(|ancestor| covered.insert(ancestor));
+        }
+        covered
+    }
+
+    /// The blocks that are known to be final and are connected, oldest first. The root waits for a start.
+    fn rootable(&self, forks: &Forks) -> BTreeSet<BlockRef> {
+        let known = self.waiting.keys().copied().chain(self.trail.window());
+        let connected =
+            known.filter(|&block| forks.holds(block) && forks.is_connected(Some(block)));
+        connected.filter(|_| forks.awaited_start().is_none()).collect()
+    }
+
+    /// The latest block that is certain to become the root, though it is not durable yet.
     pub(crate) fn promised(&self, forks: &Forks) -> Option<BlockRef> {
-        self.waiting.iter().copied().rfind(|&root| forks.is_connected(Some(root))).or(self.writing)
+        self.rootable(forks).last().copied().max(self.writing)
     }
 
     /// Accepts `asked` as the next root, unless it conflicts with the root or with a pending one.
@@ -70,30 +88,37 @@ impl Finality {
         asked: BlockRef,
     ) -> Result<RootStatus, RootError> {
         let promised = self.promised(forks);
-        match promised.or(forks.root()) {
-            _ if forks.root() == Some(asked) && promised.is_none() => {
-                return Ok(RootStatus::Rooted);
+        let descends = |block, ancestor| forks.ancestry(block).any(|it| it == ancestor);
+        let is_rooted = forks.root() == Some(asked)
+            || forks.first_rooted_from(asked.slot).is_some_and(|it| it.block == asked);
+        let status = match promised.or(forks.awaited_start()).or(forks.root()) {
+            _ if is_rooted => return Ok(RootStatus::Rooted),
+            Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
+                if forks.holds(start) { RootStatus::Writing } else { RootStatus::Fetching }
             }
-            Some(root) if root == asked => return Ok(RootStatus::Writing),
+            Some(root) if forks.awaited_start().is_none() && descends(root, asked) => {
+                return Ok(RootStatus::Writing);
+            }
             Some(root) if root.slot > asked.slot => {
                 return Err(RootError::Backwards { root, asked });
             }
             Some(root) if root.slot == asked.slot => return Err(RootError::OffChain(asked)),
-            _ if env.schedule().is_premature(asked.slot, env.now) => {
-                self.premature = Some(asked.slot);
-                return Err(RootError::Future(asked.slot));
-            }
-            _ => {}
-        }
-        let status = match forks.trace(asked) {
-            Trace::Lacks(_) => RootStatus::Fetching,
-            Trace::Connected if promised.is_none_or(|p| forks.path_to(asked).contains(&p)) => {
-                RootStatus::Writing
-            }
-            _ => return Err(RootError::OffChain(asked)),
+            _ if forks.awaited_start().is_some() => RootStatus::Fetching,
+            _ => match forks.trace(asked) {
+                Trace::Lacks(_) => RootStatus::Fetching,
+                Trace::Connected if promised.is_none_or(|it| descends(asked, it)) => {
+                    RootStatus::Writing
+                }
+                _ => return Err(RootError::OffChain(asked)),
+            },
         };
-        self.premature = None;
-        self.waiting.insert(asked);
+        if env.schedule().is_premature(asked.slot, env.now) {
+            self.premature = Some(asked.slot);
+            return Err(RootError::Future(asked.slot));
+        }
+        (self.premature, self.last_named) = (None, Some(asked));
+        let at = *self.waiting.entry(asked).or_insert(env.now);
+        self.trail.add(asked, NamedRoot { block: asked, at });
         if self.waiting.len() > MAX_WAITING {
             self.waiting.pop_first();
         }
@@ -109,15 +134,15 @@ impl Finality {
         if let Some(start) = forks.awaited_start() {
             if forks.holds(start) {
                 self.writing = Some(start);
-                out.write(Write::Start(forks.path_to(start)));
+                out.write(Write::Start(vec![start]));
             }
             return;
         }
         // The earliest pending root decides which fork wins. Write the latest that descends from
         // it.
-        let ready = self.waiting.iter().filter(|&&root| forks.is_connected(Some(root)));
-        let Some(earliest) = ready.clone().next() else { return };
-        let mut paths = ready.rev().map(|&root| forks.path_to(root));
+        let rootable = self.rootable(forks);
+        let Some(earliest) = rootable.first() else { return };
+        let mut paths = rootable.iter().rev().map(|&root| forks.path_to(root));
         if let Some(path) = paths.find(|path| path.contains(earliest)) {
             self.writing = path.last().copied();
             out.write(Write::Root(path));
@@ -139,25 +164,55 @@ impl Finality {
             out.emit(Event::Rooted(*block));
         }
         self.pruning.add(env, out, forks.advance(path));
+        if let Some(root) = path.last() {
+            self.trail.pass(root.slot);
+        }
         self.refuse_lost(out, forks);
         self.write_next(out, forks);
     }
 
     /// Gives up on the waiting roots that have turned out not to descend from the root.
     pub(crate) fn refuse_lost(&mut self, out: &mut Outputs, forks: &Forks) {
-        for root in self.waiting.extract_if(.., |&root| forks.trace(root) == Trace::Lost) {
+        let has_lost = |root: &BlockRef| forks.trace(*root) == Trace::Lost;
+        let lost = Vec::from_iter(self.waiting.keys().copied().filter(has_lost));
+        lost.into_iter().for_each(|root| self.refuse(out, root));
+    }
+
+    /// The same for the roots whose headers have shown that. Returns whether there were any.
+    pub(crate) fn refuse_traced_as_lost(&mut self, out: &mut Outputs) -> bool {
+        let lost = self.trail.take_lost();
+        lost.iter().for_each(|&root| self.refuse(out, root));
+        !lost.is_empty()
+    }
+
+    /// Gives up on the roots that no peer has shown, if the client has since rooted an earlier block.
+    /// Without this, one mistyped id would leave the node catching up for ever.
+    pub(crate) fn refuse_doubtful(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
+        let is_doubtful = |(&root, &named_at): (&BlockRef, &Time)| {
+            let is_unseen = !forks.holds(root) && !self.trail.is_traced(root);
+            (is_unseen && env.now >= named_at + DOUBTFUL_AFTER).then_some(root)
+        };
+        if self.last_named.is_some() && self.last_named == forks.root() {
+            let doubtful = Vec::from_iter(self.waiting.iter().filter_map(is_doubtful));
+            doubtful.into_iter().for_each(|root| self.refuse(out, root));
+        }
+    }
+
+    /// Gives up on a root that the client has named.
+    pub(crate) fn refuse(&mut self, out: &mut Outputs, root: BlockRef) {
+        self.trail.forget(root);
+        if self.waiting.remove(&root).is_some() {
             out.emit(Event::RootRefused(root));
+        }
+        // Another named root may have joined the trail as an ancestor of this one.
+        for (&block, &at) in &self.waiting {
+            self.trail.add(block, NamedRoot { block, at });
         }
     }
 
     /// Notes that the store failed to write the root. The next sweep tries again.
     pub(crate) fn root_failed(&mut self) {
         self.writing = None;
-    }
-
-    /// Whether any loser is still to be dropped from the store.
-    pub(crate) fn is_pruning(&self) -> bool {
-        self.pruning.is_pending()
     }
 
     /// When the next batch of losers is due to be pruned.
@@ -169,16 +224,16 @@ impl Finality {
         self.pruning.tick(env, out);
     }
 
-    /// Prunes a loser that the store was given again after the root had passed it.
-    pub(crate) fn prune_again(
+    /// Prunes blocks that have been found to be losers after the root had passed them.
+    pub(crate) fn prune(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         forks: &Forks,
-        loser: BlockRef,
+        losers: Vec<BlockRef>,
     ) {
-        assert!(!forks.keeps(loser), "D2: {loser} has not lost, and must not be pruned");
-        self.pruning.add(env, out, vec![loser]);
+        assert!(losers.iter().all(|&it| !forks.keeps(it)), "D2: only losers may be pruned");
+        self.pruning.add(env, out, losers);
     }
 
     pub(crate) fn handle_prune_result(

@@ -2,18 +2,23 @@
 //!
 //! A block is *connected* if all its ancestors back to the root are held. It is a *loser* if the
 //! root has moved to a chain that does not include it.
+//!
+//! The chain of a node that joined late begins at its *start* (D7). The node cannot tell whether an
+//! earlier block is an ancestor or a loser until the chain has been filled in that far, so it keeps
+//! the earlier blocks that it holds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
-use crate::io::storage::BlockInfo;
+use crate::io::storage::{BlockInfo, Dropped, Recovered};
 
 /// How many losers are remembered after the root has passed their slots. A read or write that was
 /// under way may still name one, and it must not be mistaken for a rooted block.
 const REMEMBERED_LOSERS: usize = 1024;
 
-/// How many of the latest rooted blocks can be found by their ids.
+/// How many of the latest rooted blocks are remembered.
 const REMEMBERED_ROOTS: usize = 4096;
 
 /// Where following a block's parents leads.
@@ -40,18 +45,32 @@ pub(crate) struct Forks {
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
     /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
-    rooted: VecDeque<BlockRef>,
+    rooted: VecDeque<BlockInfo>,
+    /// The first block of the rooted chain, unless its parent is genesis.
+    start: Option<BlockInfo>,
+    /// The held blocks that are too early to be judged. None is added once there is a root.
+    before_start: BTreeMap<BlockRef, BlockInfo>,
     /// The block that consensus has named as this node's first root, until it is durably rooted.
     /// Nothing before that block is wanted.
     awaited_start: Option<BlockRef>,
 }
 
 impl Forks {
-    pub(crate) fn new(root: Option<BlockRef>, blocks: &[BlockInfo]) -> Self {
-        let entries = blocks.iter().map(|&info| (info.block, Entry { info, connected: false }));
-        let (losers, rooted) = (BTreeSet::new(), VecDeque::from_iter(root));
-        let mut forks =
-            Self { root, blocks: entries.collect(), losers, rooted, awaited_start: None };
+    pub(crate) fn new(recovered: &Recovered) -> Self {
+        let entry = |&info: &BlockInfo| (info.block, Entry { info, connected: false });
+        let loser = |dropped: &Dropped| match *dropped {
+            Dropped::Pruned(block) => Some(block),
+            _ => None,
+        };
+        let mut forks = Self {
+            root: recovered.root,
+            blocks: recovered.blocks.iter().map(entry).collect(),
+            losers: recovered.dropped.iter().filter_map(loser).collect(),
+            rooted: recovered.recently_rooted.iter().copied().collect(),
+            start: recovered.start,
+            before_start: BTreeMap::new(),
+            awaited_start: None,
+        };
         forks.connect_from(Slot(0));
         forks
     }
@@ -69,17 +88,48 @@ impl Forks {
         std::mem::replace(&mut self.awaited_start, start)
     }
 
-    /// Treats the parent of the held block `first` as the root, so that the root can advance from
-    /// there. Returns `first`, and the blocks that have become connected.
-    pub(crate) fn start_at(&mut self, first: BlockRef) -> (BlockInfo, Vec<BlockRef>) {
-        let first = self.blocks[&first].info;
-        (self.root, self.awaited_start) = (first.parent, None);
-        (first, self.connect_from(first.block.slot))
+    pub(crate) fn start(&self) -> Option<BlockInfo> {
+        self.start
     }
 
-    /// Notes that a block before the start, which may have been taken for a loser, is rooted.
-    pub(crate) fn reinstate(&mut self, block: BlockRef) {
-        self.losers.remove(&block);
+    /// The latest ancestor of the root that is not on this node's rooted chain.
+    pub(crate) fn parent_of_start(&self) -> Option<BlockRef> {
+        self.start?.parent
+    }
+
+    /// The first slot of which this node can tell whether it has a block.
+    pub(crate) fn first_slot(&self) -> Slot {
+        let after_parent = self.parent_of_start().map(|parent| parent.slot.next());
+        self.awaited_start.map(|start| start.slot).or(after_parent).unwrap_or_default()
+    }
+
+    /// Treats the parent of the held block `first` as the root, so that the root can advance from
+    /// there. Returns the blocks that have become connected.
+    pub(crate) fn start_at(&mut self, first: BlockRef) -> Vec<BlockRef> {
+        let first = self.blocks[&first].info;
+        (self.root, self.awaited_start) = (first.parent, None);
+        self.start = first.parent.map(|_| first);
+        self.connect_from(first.block.slot)
+    }
+
+    /// The block before the start with this name, if it is held.
+    pub(crate) fn held_before_start(&self, block: BlockRef) -> Option<BlockInfo> {
+        self.before_start.get(&block).copied()
+    }
+
+    /// Begins the rooted chain with the start's parent. Removes and returns the earlier blocks which
+    /// that shows to be losers.
+    pub(crate) fn extend_backwards(&mut self, parent: BlockInfo) -> Vec<BlockRef> {
+        assert_eq!(self.parent_of_start(), Some(parent.block), "D7: a chain has no gaps");
+        self.before_start.remove(&parent.block);
+        self.start = parent.parent.map(|_| parent);
+        if self.rooted.len() < REMEMBERED_ROOTS {
+            self.rooted.push_front(parent);
+        }
+        let losers =
+            Vec::from_iter(self.before_start.split_off(&first_of(self.first_slot())).into_keys());
+        self.losers.extend(&losers);
+        losers
     }
 
     /// Whether the root has reached `slot`, so that no further block of it can matter.
@@ -126,20 +176,24 @@ impl Forks {
         self.blocks.values().map(|entry| (entry.info, entry.connected))
     }
 
-    /// The block with this id, if it is above the root or was lately rooted.
-    pub(crate) fn find(&self, id: BlockId) -> Option<BlockRef> {
-        self.rooted.iter().chain(self.blocks.keys()).copied().rfind(|block| block.id == id)
+    /// The first block of the rooted chain that is in `slot` or later, if it is remembered that far back.
+    pub(crate) fn first_rooted_from(&self, slot: Slot) -> Option<BlockInfo> {
+        let first = *self.rooted.get(self.rooted.partition_point(|it| it.block.slot < slot))?;
+        (first.parent.map(|parent| parent.slot) < Some(slot)).then_some(first)
     }
 
     pub(crate) fn holds(&self, block: BlockRef) -> bool {
         self.blocks.contains_key(&block)
     }
 
+    /// Whether the root has neither reached the slot of `block` nor ruled the block out.
+    pub(crate) fn may_be_rooted(&self, block: BlockRef) -> bool {
+        !self.is_final(block.slot) && !self.losers.contains(&block)
+    }
+
     /// Whether `block` is not held, and might yet be rooted.
     pub(crate) fn lacks(&self, block: BlockRef) -> bool {
-        let is_before = |start: BlockRef| block.slot <= start.slot && block != start;
-        let is_passed = self.is_final(block.slot) || self.awaited_start.is_some_and(is_before);
-        !(self.holds(block) || is_passed || self.losers.contains(&block))
+        !self.holds(block) && self.may_be_rooted(block)
     }
 
     /// Whether the store should go on holding `block`, which it is known to have held lately. Such
@@ -150,7 +204,26 @@ impl Forks {
 
     /// How many versions of `slot` are held.
     pub(crate) fn versions(&self, slot: Slot) -> usize {
-        self.blocks.range(first_of(slot)..).take_while(|(block, _)| block.slot == slot).count()
+        self.in_slots(slot..=slot).count()
+    }
+
+    /// The blocks of these slots.
+    pub(crate) fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = BlockInfo> {
+        let from_first = self.blocks.range(first_of(*slots.start())..).map(|(_, entry)| entry.info);
+        from_first.take_while(move |info| info.block.slot <= *slots.end())
+    }
+
+    /// Whether `slot` is the root's, or has a connected block. `None` stands for genesis.
+    pub(crate) fn is_slot_connected(&self, slot: Option<Slot>) -> bool {
+        let has_connected =
+            |slot| self.in_slots(slot..=slot).any(|it| self.is_connected(Some(it.block)));
+        slot == self.root.map(|root| root.slot) || slot.is_some_and(has_connected)
+    }
+
+    /// The held `block` and its ancestors, backwards, as far as they are held.
+    pub(crate) fn ancestry(&self, block: BlockRef) -> impl Iterator<Item = BlockRef> {
+        let parent = |entry: &&Entry| self.blocks.get(&entry.info.parent?);
+        std::iter::successors(self.blocks.get(&block), parent).map(|entry| entry.info.block)
     }
 
     /// Whether `block` is the root or is connected to it. `None` stands for genesis.
@@ -164,7 +237,6 @@ impl Forks {
         while !self.is_connected(reached) {
             let Some(block) = reached else { return Trace::Lost };
             match self.blocks.get(&block) {
-                _ if self.awaited_start == Some(block) => return Trace::Lacks(block),
                 Some(entry) => reached = entry.info.parent,
                 None if self.lacks(block) => return Trace::Lacks(block),
                 None => return Trace::Lost,
@@ -184,15 +256,11 @@ impl Forks {
         parent.map_or(self.root.is_some(), |parent| self.trace(parent) == Trace::Lost)
     }
 
-    /// The blocks from just above the root up to a connected `block`. For the awaited start, the
-    /// path begins with its earliest ancestor that is held.
+    /// The blocks from just above the root up to a connected `block`.
     pub(crate) fn path_to(&self, block: BlockRef) -> Vec<BlockRef> {
-        let parent = |entry: &&Entry| self.blocks.get(&entry.info.parent?);
-        let entries = std::iter::successors(self.blocks.get(&block), parent);
-        let mut path = Vec::from_iter(entries.map(|entry| entry.info.block));
+        debug_assert!(self.is_connected(Some(block)));
+        let mut path = Vec::from_iter(self.ancestry(block));
         path.reverse();
-        let follows_root = |first: &BlockRef| self.blocks[first].info.parent == self.root;
-        debug_assert!(self.awaited_start == Some(block) || path.first().is_none_or(follows_root));
         path
     }
 
@@ -204,15 +272,11 @@ impl Forks {
         if self.is_connected(info.parent) { self.connect_from(info.block.slot) } else { Vec::new() }
     }
 
-    /// Removes and returns the blocks of the slots that `voided` picks. Their descendants stay.
-    pub(crate) fn void(&mut self, voided: impl Fn(Slot) -> bool) -> Vec<BlockRef> {
-        let gone = self.blocks.extract_if(.., |block, _| voided(block.slot));
-        let gone = Vec::from_iter(gone.map(|(block, _)| block));
-        if !gone.is_empty() {
-            self.blocks.values_mut().for_each(|entry| entry.connected = false);
-            self.connect_from(Slot(0));
-        }
-        gone
+    /// Removes these blocks. Their descendants stay, and are no longer connected.
+    pub(crate) fn void(&mut self, voided: &[BlockRef]) {
+        voided.iter().for_each(|block| _ = self.blocks.remove(block));
+        self.blocks.values_mut().for_each(|entry| entry.connected = false);
+        self.connect_from(Slot(0));
     }
 
     /// Connects whatever can be connected from `slot` on, and returns those blocks, parents first.
@@ -230,18 +294,15 @@ impl Forks {
     /// Moves the root along `path`, which may be empty, and removes and returns the losers.
     pub(crate) fn advance(&mut self, path: &[BlockRef]) -> Vec<BlockRef> {
         for block in path {
-            let entry = self.blocks.remove(block);
-            let parent = entry.map(|entry| entry.info.parent);
-            debug_assert_eq!(
-                parent,
-                Some(self.root),
-                "D1: {block} is not a held child of the root"
-            );
+            let info = self.blocks.remove(block).expect("a root is held").info;
+            assert_eq!(info.parent, self.root, "D1: {block} is not a child of the root");
             self.root = Some(*block);
+            self.rooted.push_back(info);
         }
-        self.rooted.extend(path);
         self.rooted.drain(..self.rooted.len().saturating_sub(REMEMBERED_ROOTS));
         let Some(root) = self.root else { return Vec::new() };
+        let early = self.blocks.extract_if(..first_of(self.first_slot()), |_, _| true);
+        self.before_start.extend(early.map(|(block, entry)| (block, entry.info)));
         let mut pruned = Vec::new();
         self.blocks.retain(|&block, entry| {
             let viable =

@@ -1,9 +1,10 @@
-//! The completed blocks: the tree of forks, the root, pruning, the reports of missing slots, and
-//! the state of the store that holds them.
+//! The completed blocks: the tree of forks, the root and the way to it, pruning, the reports of
+//! missing slots, and the state of the store that holds them.
 
-pub(crate) mod backfill;
 pub(crate) mod deadlines;
 pub(crate) mod finality;
 pub(crate) mod forks;
 mod pruning;
+pub(crate) mod records;
+pub(crate) mod trail;
 pub(crate) mod write_queue;

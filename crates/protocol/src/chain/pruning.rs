@@ -37,10 +37,6 @@ impl Pruning {
         self.tick(env, out);
     }
 
-    pub(crate) fn is_pending(&self) -> bool {
-        !self.losers.is_empty() || self.began.is_some()
-    }
-
     pub(crate) fn wake_at(&self) -> Time {
         if self.losers.is_empty() || self.began.is_some() { Time::NEVER } else { self.rest_until }
     }

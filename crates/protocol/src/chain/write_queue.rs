@@ -1,5 +1,5 @@
-//! Tracks the writes that wait for the store: whether the store keeps up, and whether its writes
-//! succeed.
+//! Tracks the writes that wait for the store: whether the store keeps up, whether its writes
+//! succeed, and how much room it has.
 
 use std::time::Duration;
 
@@ -19,8 +19,24 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// that a nearly full disk does not make it come and go with every write.
 const FAILURE_BACKOFF: Duration = ms(500);
 
+/// About what a block takes on disk beyond its bytes: its manifest, and padding to whole pages.
+pub(crate) const BLOCK_OVERHEAD_BYTES: u64 = 8192;
+
+/// The room for blocks on a disk that has a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskRoom {
+    /// The most bytes of blocks that the disk should hold.
+    pub limit_bytes: u64,
+    /// How far below the limit it is.
+    pub free_bytes: u64,
+    /// Whether more room is going to be freed, even if nothing more is written.
+    pub is_freeing: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct WriteQueue {
+    /// The room as it was last measured, less what has been queued; `None` if there is no limit.
+    room: Option<DiskRoom>,
     queued_bytes: usize,
     /// When the latest write failed; `None` unless there is a disk fault.
     failed_at: Option<Time>,
@@ -40,11 +56,33 @@ impl WriteQueue {
             && self.failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
     }
 
+    pub(crate) fn set_room(&mut self, room: DiskRoom) {
+        let free_bytes = room.free_bytes.saturating_sub(self.queued_bytes as u64);
+        self.room = Some(DiskRoom { free_bytes, ..room });
+    }
+
+    pub(crate) fn limit_bytes(&self) -> Option<u64> {
+        Some(self.room?.limit_bytes)
+    }
+
+    /// How many bytes of old blocks may be fetched now (D8). Room is left for the next new block. If no
+    /// more is going to be freed, waiting would not help, so one block is always allowed.
+    pub(crate) fn catch_up_bytes(&self, env: &Env) -> u64 {
+        let Some(DiskRoom { free_bytes, is_freeing, .. }) = self.room else { return u64::MAX };
+        let largest_block = env.cluster.max_block_bytes() as u64 + BLOCK_OVERHEAD_BYTES;
+        free_bytes.saturating_sub(largest_block).max(if is_freeing { 0 } else { largest_block })
+    }
+
     /// Hands a set to the store, unless the store is too far behind. Returns whether it did.
     pub(crate) fn offer(&mut self, out: &mut Outputs, set: Set) -> bool {
         let taken = self.queued_bytes < MAX_QUEUED_BYTES;
         if taken {
             self.queued_bytes += set.data().len();
+            if let Some(room) = &mut self.room {
+                let overhead = if set.header().last { BLOCK_OVERHEAD_BYTES } else { 0 };
+                room.free_bytes =
+                    room.free_bytes.saturating_sub(set.data().len() as u64 + overhead);
+            }
             out.write(Write::Set(set));
         }
         taken
@@ -61,7 +99,7 @@ impl WriteQueue {
             debug_assert!(self.queued_bytes >= set.data().len(), "the set was never queued");
             self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len());
         }
-        let took_space = !matches!(write, Write::Drop(_) | Write::Discard(_) | Write::Void(_));
+        let took_space = !matches!(write, Write::Drop(_) | Write::Discard(_));
         if result.is_err() {
             self.has_written_since = false;
             if self.failed_at.replace(env.now).is_none() {

@@ -2,7 +2,7 @@
 
 pub(crate) mod auth;
 pub(crate) mod epoch;
-pub(crate) mod handover;
+
 pub(crate) mod settings;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +19,7 @@ use crate::schedule::{Schedule, ScheduleKind};
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::packet::KeyPrefix;
 
-/// The most epochs that may wait for the disk. Each holds a copy of the cluster's keys.
+/// The most epochs that may wait for the disk.
 pub(crate) const MAX_WAITING_EPOCHS: usize = 64;
 
 /// The largest block that any cluster may allow.
@@ -313,7 +313,7 @@ impl Cluster {
     }
 
     /// The leader that the client named, unless an epoch that came later contradicts that.
-    fn named_leader(&self, slot: Slot) -> Option<ValidatorIndex> {
+    pub(crate) fn named_leader(&self, slot: Slot) -> Option<ValidatorIndex> {
         let named = self.schedule.named_leader(slot)?;
         self.staked_index(slot, named).filter(|_| self.listed_leader(slot).is_none())
     }

@@ -5,9 +5,10 @@
 //! shreds, which do not fit one datagram, so it travels as two *halves*.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_shred::{EquivocationProof, Shred, Slot};
+use kestrel_shred::{EquivocationProof, PublicKey, Shred, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
@@ -57,8 +58,8 @@ const MAX_UNSAVED: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Equivocations {
-    /// Every slot that has a proof. The proofs themselves are on disk.
-    proven: BTreeSet<Slot>,
+    /// Every slot that has a proof, and who signed it twice. The proofs themselves are on disk.
+    proven: BTreeMap<Slot, PublicKey>,
     /// The slots whose proofs the client has not been told of yet, because their first write has
     /// not finished.
     untold: BTreeSet<Slot>,
@@ -78,17 +79,17 @@ pub(crate) struct Equivocations {
 }
 
 impl Equivocations {
-    pub(crate) fn new(proven: Vec<Slot>) -> Self {
+    pub(crate) fn new(proven: Vec<(Slot, PublicKey)>) -> Self {
         Self { proven: proven.into_iter().collect(), ..Self::default() }
     }
 
     pub(crate) fn has(&self, slot: Slot) -> bool {
-        self.proven.contains(&slot)
+        self.proven.contains_key(&slot)
     }
 
     /// The slots from `from` on that have a proof, as many as a status request holds.
     pub(crate) fn page(&self, from: Slot) -> Vec<Slot> {
-        self.proven.range(from..).take(PROOF_SLOTS_PER_MESSAGE).copied().collect()
+        self.proven.range(from..).take(PROOF_SLOTS_PER_MESSAGE).map(|(&slot, _)| slot).collect()
     }
 
     /// The slots, latest first, that have a proof here and are missing from a peer's `page` (E3). A
@@ -96,7 +97,11 @@ impl Equivocations {
     pub(crate) fn absent_from(&self, from: Slot, page: &[Slot]) -> impl Iterator<Item = Slot> {
         let end =
             page.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(u64::MAX), |&end| end.max(from));
-        self.proven.range(from..=end).rev().copied().filter(|slot| !page.contains(slot))
+        self.proven
+            .range(from..=end)
+            .rev()
+            .map(|(&slot, _)| slot)
+            .filter(|slot| !page.contains(slot))
     }
 
     /// Sends a few peers a shred from the last set of a block that has just been completed (E4).
@@ -158,6 +163,9 @@ impl Equivocations {
         if proof.slot() < env.first_known_slot {
             return Err(DropReason::NoEpoch);
         }
+        if env.signer(proof.slot())? != proof.signer() {
+            return Err(DropReason::NotLeader);
+        }
         let is_old = env.now >= env.schedule().live(proof.slot()).end + OLD_AFTER;
         let leader = env.cluster.leader(proof.slot());
         if is_old && !self.has_room_for_old_proof(env.now, leader) {
@@ -166,7 +174,7 @@ impl Equivocations {
         for shred in proof.shreds() {
             signatures.verify_header(env, out, from, shred.signed_header())?;
         }
-        self.proven.insert(proof.slot());
+        self.proven.insert(proof.slot(), proof.signer());
         self.untold.insert(proof.slot());
         push(env, out, &proof);
         if is_old {
@@ -210,6 +218,10 @@ impl Equivocations {
         proof: EquivocationProof,
         result: Result<(), WriteFailed>,
     ) {
+        if self.proven.get(&proof.slot()) != Some(&proof.signer()) {
+            // The proof was voided while it was being written.
+            return;
+        }
         if self.untold.remove(&proof.slot()) {
             out.emit(Event::Equivocation(proof.clone()));
         }
@@ -223,20 +235,21 @@ impl Equivocations {
         self.write_next(out);
     }
 
-    /// Forgets the proofs of the slots that `voided` picks. Returns the slots whose proofs the
-    /// client had been told of.
-    pub(crate) fn void(&mut self, voided: impl Fn(Slot) -> bool) -> Vec<Slot> {
-        self.waiting.retain(|proof| !voided(proof.slot()));
-        self.failed.retain(|proof| !voided(proof.slot()));
+    /// Forgets the proofs of these slots that are not against their leaders, and returns their slots.
+    pub(crate) fn void(&mut self, env: &Env, slots: RangeInclusive<Slot>) -> Vec<Slot> {
+        let voided = self.proven.extract_if(slots, |&slot, signer| env.is_usurper(slot, *signer));
+        let voided = Vec::from_iter(voided.map(|(slot, _)| slot));
+        self.waiting.retain(|proof| !voided.contains(&proof.slot()));
+        self.failed.retain(|proof| !voided.contains(&proof.slot()));
+        self.untold.retain(|slot| !voided.contains(slot));
         // The result of a voided proof's write is ignored, so nothing may wait for it.
-        self.writing.take_if(|slot| voided(*slot));
-        let gone = self.proven.extract_if(.., |&slot| voided(slot));
-        gone.filter(|slot| !self.untold.remove(slot)).collect()
+        self.writing.take_if(|slot| voided.contains(slot));
+        voided
     }
 
     /// Tries the failed writes again, and drops the halves whose second half never came.
     pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
-        debug_assert!(self.unsaved() <= MAX_UNSAVED && self.untold.is_subset(&self.proven));
+        debug_assert!(self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.has(it)));
         self.waiting.extend(self.failed.drain(..));
         self.write_next(out);
         self.halves.retain(|_, waiting| {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, Header, Place, SetId, Shred, SignedHeader, Slot, Unhashed,
-    VerifiedHeader, VerifiedShred,
+    BlockRef, CodedSet, Header, Place, SetId, Shred, SignedHeader, Slot, Unhashed, VerifiedHeader,
+    VerifiedShred,
 };
 
 use crate::ingest::partial_set::{InsertOutcome, PartialSet};
@@ -273,10 +273,12 @@ impl Assembly {
         }
     }
 
-    /// The block with this id, if its last set is the latest known of its slot.
-    pub(crate) fn find_block(&self, id: BlockId) -> Option<BlockRef> {
-        let ends = self.slots.values().rev().filter_map(|state| state.places.last()).flatten();
-        ends.filter_map(|set| set.header.block()).find(|block| block.id == id)
+    /// The bytes of the sets that have been stored, and that belong to no block yet.
+    pub(crate) fn unclaimed_bytes(&self) -> u64 {
+        let sets = self.slots.values().flat_map(SlotState::sets);
+        sets.filter(|set| set.stage.is_whole() && !set.claimed)
+            .map(|set| u64::from(set.header.len))
+            .sum()
     }
 
     /// The checked shreds of a set that is known and not yet rebuilt.
@@ -497,8 +499,9 @@ impl Assembly {
                 state.sets().all(|set| set.claimed) && now > state.touched + FINISHED_SLOT_TIMEOUT
             };
             let is_writing = |set: &SetState| set.claimed && set.header.block().is_some_and(&lacks);
-            let is_over =
-                now > schedule.live(slot).end && !refetching(slot) && !state.sets().any(is_writing);
+            let is_over = !schedule.live(slot).contains(&now)
+                && !refetching(slot)
+                && !state.sets().any(is_writing);
             is_over && (now > state.touched + UNFINISHED_BLOCK_TIMEOUT || finished())
         };
         for (slot, state) in self.slots.extract_if(.., over) {

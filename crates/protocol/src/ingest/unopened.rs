@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use kestrel_shred::{PAYLOAD_BYTES, Slot};
+use kestrel_shred::{PAYLOAD_BYTES, SetId, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::epoch::ValidatorIndex;
@@ -45,27 +45,41 @@ impl Unopened {
         is_full
     }
 
-    /// Takes out the packets that `picked` picks. Relay maps come first and bare shreds
-    /// last, so that none has to wait again.
-    pub(crate) fn release(&mut self, picked: impl Fn(Slot, &Packet) -> bool) -> Vec<Packet> {
+    /// Takes out the packets of the slots that `picked` picks, in the order in which to handle them.
+    pub(crate) fn release(
+        &mut self,
+        picked: impl Fn(Slot) -> bool,
+    ) -> Vec<(ValidatorIndex, Packet)> {
         let mut released = Vec::new();
         for (_, sender) in self.lengths.clone() {
             self.change(sender, |queue| {
-                if queue.iter().any(|(slot, packet)| picked(*slot, packet)) {
+                if queue.iter().any(|(slot, _)| picked(*slot)) {
                     let (taken, kept): (VecDeque<_>, _) =
-                        queue.drain(..).partition(|(slot, packet)| picked(*slot, packet));
-                    released.extend(taken);
+                        queue.drain(..).partition(|(slot, _)| picked(*slot));
+                    released.extend(taken.into_iter().map(|(slot, packet)| (sender, slot, packet)));
                     *queue = kept;
                 }
             });
         }
-        released.sort_by_key(|(slot, packet)| match &packet.body {
-            Body::Message(_) => (*slot, 0, false),
-            Body::Shred(_, shred) => (*slot, shred.signed_header().number, false),
-            Body::Bare(_, shred) => (*slot, shred.place().number, true),
+        in_order(released)
+    }
+
+    /// Copies of the shreds of the sets that `picked` picks. The shreds themselves stay, because this
+    /// node may owe them to others once their slot is opened.
+    pub(crate) fn copy_sets(
+        &self,
+        picked: impl Fn(SetId) -> bool,
+    ) -> Vec<(ValidatorIndex, Packet)> {
+        let is_picked = |packet: &Packet| match &packet.body {
+            Body::Shred(_, shred) => picked(shred.signed_header().id()),
+            Body::Bare(_, shred) => picked(shred.place().set),
+            Body::Message(_) => false,
+        };
+        let copies = self.lengths.iter().flat_map(|&(_, sender)| {
+            let packets = self.queues[&sender].iter().filter(|(_, packet)| is_picked(packet));
+            packets.map(move |(slot, packet)| (sender, *slot, packet.clone()))
         });
-        released.sort_by_key(|(_, packet)| !matches!(packet.body, Body::Message(_)));
-        released.into_iter().map(|(_, packet)| packet).collect()
+        in_order(copies.collect())
     }
 
     fn change(&mut self, sender: ValidatorIndex, edit: impl FnOnce(&mut VecDeque<(Slot, Packet)>)) {
@@ -82,4 +96,14 @@ impl Unopened {
             self.lengths.insert((queue.len(), sender));
         }
     }
+}
+
+/// Puts relay maps first, and each set's whole shreds before its bare ones, so that none has to wait again.
+fn in_order(mut packets: Vec<(ValidatorIndex, Slot, Packet)>) -> Vec<(ValidatorIndex, Packet)> {
+    packets.sort_by_key(|(_, slot, packet)| match &packet.body {
+        Body::Message(_) => None,
+        Body::Shred(_, shred) => Some((*slot, shred.signed_header().number, false)),
+        Body::Bare(_, shred) => Some((*slot, shred.place().number, true)),
+    });
+    packets.into_iter().map(|(sender, _, packet)| (sender, packet)).collect()
 }

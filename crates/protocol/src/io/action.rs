@@ -5,7 +5,7 @@ use kestrel_shred::{BlockRef, EquivocationProof, SetId, Slot};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::errors::{NotReady, PublishError};
 use crate::io::query::Query;
-use crate::io::storage::{BlockInfo, Write};
+use crate::io::storage::{BlockInfo, Dropped, Write};
 use crate::tree::summary::FirstWaveSummary;
 use crate::wire::packet::Packet;
 
@@ -73,7 +73,7 @@ pub enum Event {
     /// The block is durably on the rooted chain. This is reported for each block, oldest first.
     Rooted(BlockRef),
     /// A root that the client asked for, and that had to be fetched first, turned out not to
-    /// descend from the current root.
+    /// descend from the current root, or was replaced by the client before any peer had shown it.
     RootRefused(BlockRef),
     /// The block is on a fork that lost to the root, and is gone from memory and disk.
     Pruned(BlockRef),
@@ -87,8 +87,8 @@ pub enum Event {
     Ready,
     /// The node is no longer ready, or is still not ready but for another reason.
     NotReady(NotReady),
-    /// A late epoch shows that the slot's leader did not sign this block, and it is gone from
-    /// memory and disk. Its descendants stay, but are no longer connected.
+    /// A late epoch or opening shows that the slot's leader did not sign this block, and it is gone
+    /// from memory and disk. Its descendants stay, but are no longer connected.
     Voided(BlockRef),
     /// A late epoch shows that the proof for this slot is not against the slot's leader, and it is
     /// gone from memory and disk.
@@ -100,4 +100,14 @@ pub enum Event {
     DiskFault,
     /// Writes work again.
     DiskRecovered,
+}
+
+impl From<Dropped> for Event {
+    fn from(dropped: Dropped) -> Self {
+        match dropped {
+            Dropped::Pruned(block) => Self::Pruned(block),
+            Dropped::Voided(block) => Self::Voided(block),
+            Dropped::ProofVoided(slot) => Self::ProofVoided(slot),
+        }
+    }
 }

@@ -46,7 +46,9 @@ pub enum Counter {
     PacketReplayed,
     /// The sender had spent its budget.
     PacketOverBudget,
-    /// A signature was not the leader's, or was for another cluster.
+    /// A shred named a signer who does not lead its slot.
+    PacketNotLeader,
+    /// A signature was not its signer's, or was for another cluster.
     PacketBadSignature,
     /// The sender is no validator, or the MAC was wrong.
     PacketUnauthenticated,

@@ -11,7 +11,7 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
 use crate::io::compute::Compute;
 use crate::io::outcome::DropReason;
-use crate::io::succession::Succession;
+
 use crate::rate_limiter::Rate;
 use crate::schedule::Schedule;
 use crate::schedule::openings::Openings;
@@ -31,12 +31,10 @@ pub(crate) struct Env {
     pub(crate) now: Time,
     /// When this process started.
     pub(crate) started: Time,
-    /// The validator file, with every epoch that is on disk.
+    /// The validator file, with every epoch that has been added.
     pub(crate) cluster: Arc<Cluster>,
-    /// The epochs that will be added to `cluster` once they are on disk.
-    pub(crate) succession: Succession,
-    /// A node that joined late may lack the epochs of the slots before this one, so it takes no
-    /// proofs of those slots, and only the shreds that it has asked for in order to fill them in.
+    /// A node that joined late may lack the epochs of the slots before this one, so it takes no proofs of
+    /// those slots.
     pub(crate) first_known_slot: Slot,
     /// This node's key.
     pub(crate) public_key: PublicKey,
@@ -64,7 +62,7 @@ impl Env {
             idle_at: now.max(cluster.schedule().genesis()) + FIRST_BLOCK_TIMEOUT,
             me: cluster.index_of(&public_key),
             cluster,
-            succession: Succession::default(),
+
             first_known_slot: Slot(0),
             public_key,
             compute,
@@ -92,11 +90,7 @@ impl Env {
 
     /// Whether the packets of `slot` cannot be used now, but may be once the client opens it.
     pub(crate) fn awaits_opening(&self, slot: Slot) -> bool {
-        if self.schedule().follows_wall_clock() {
-            return false;
-        }
-        let live = self.schedule().live(slot);
-        self.now < live.end && (self.now < live.start || self.signer(slot).is_err())
+        self.schedule().awaits_opening(slot, self.now, || self.signer(slot).is_ok())
     }
 
     /// What the wall clock shows.
@@ -104,11 +98,14 @@ impl Env {
         self.cluster.clock().wall.to_wall(self.now)
     }
 
-    /// The key that must have signed anything of `slot`. Nothing is accepted for a slot that no
-    /// known epoch governs, or whose leader a pending epoch is about to change.
+    /// The key of the leader of `slot`, if that is known.
     pub(crate) fn signer(&self, slot: Slot) -> Result<PublicKey, DropReason> {
-        let key = self.cluster.signer(slot).filter(|_| !self.succession.is_changing_hands(slot));
-        key.copied().ok_or(DropReason::NoEpoch)
+        self.cluster.signer(slot).copied().ok_or(DropReason::NoEpoch)
+    }
+
+    /// Whether `slot` is known to have another leader than `signer`.
+    pub(crate) fn is_usurper(&self, slot: Slot, signer: PublicKey) -> bool {
+        self.signer(slot).is_ok_and(|leader| leader != signer)
     }
 
     /// Whether nobody seems to be publishing blocks. An idle node does not probe the validators
@@ -125,10 +122,7 @@ impl Env {
     /// Switches to the same cluster with more epochs.
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.me = cluster.index_of(&self.public_key);
-        // The wall clock may have stepped since `cluster` was made, or slots may have been opened.
-        let schedule = self.schedule().clone();
         self.cluster = cluster;
-        *Arc::make_mut(&mut self.cluster).schedule_mut() = schedule;
     }
 
     /// Places the slots by a wall clock that stands at `wall`.

@@ -74,7 +74,7 @@ pub enum OpenError {
 /// How far a new root has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RootStatus {
-    /// The block is the root already.
+    /// The block is on the rooted chain already.
     Rooted,
     /// The root is being written, and [`Event::Rooted`](crate::Event::Rooted) follows. A write that
     /// fails is tried again until it succeeds.
@@ -95,6 +95,8 @@ pub enum RootError {
     OffChain(BlockRef),
     #[error("slot {0} has not started")]
     Future(Slot),
+    #[error("{0} cannot exist, because its id is that of a block of another slot")]
+    WrongSlot(BlockRef),
 }
 
 /// Why a node is not ready.
@@ -106,7 +108,7 @@ pub enum NotReady {
     Starting,
     #[error("the node was paused, and is asking its peers what it has missed")]
     Paused,
-    #[error("the node is behind its peers, and is catching up")]
+    #[error("the node is behind its peers or its consensus, and is catching up")]
     Behind,
     #[error("the node hears too few peers to know what it has missed")]
     Isolated,

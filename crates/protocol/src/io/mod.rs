@@ -12,4 +12,3 @@ pub(crate) mod outputs;
 pub(crate) mod query;
 pub(crate) mod signature_budget;
 pub(crate) mod storage;
-mod succession;

@@ -27,7 +27,8 @@ pub(crate) struct SignatureBudget {
 }
 
 impl SignatureBudget {
-    /// Checks that the slot's leader signed a header that `from` sent (I2).
+    /// Checks the signature of a header that `from` sent. Whether its signer had the right to sign it is
+    /// for the caller to decide (I2).
     pub(crate) fn verify_header(
         &mut self,
         env: &Env,
@@ -35,8 +36,7 @@ impl SignatureBudget {
         from: ValidatorIndex,
         header: &SignedHeader,
     ) -> Result<VerifiedHeader, DropReason> {
-        let leader = env.signer(header.slot)?;
-        self.check(env, out, from, || env.compute.verify(header, env.cluster.id(), &leader))
+        self.check(env, out, from, || env.compute.verify(header, env.cluster.id(), &header.signer))
     }
 
     /// Runs `verify` unless `from` has sent too many forgeries, and charges `from` for a failure.

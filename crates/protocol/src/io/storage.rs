@@ -6,7 +6,7 @@ use kestrel_shred::{
 };
 
 use crate::cluster::epoch::{EpochDigest, EpochSpec};
-use crate::cluster::handover::Handover;
+
 use crate::io::led_slots::LedSlots;
 
 /// A completed block, without its bytes.
@@ -34,7 +34,7 @@ pub struct Instructions {
 }
 
 /// Something that is taken out of the store, and why.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Dropped {
     /// A block that has lost to the root.
     Pruned(BlockRef),
@@ -88,9 +88,6 @@ pub enum Write {
     Lead(Slot),
     /// Replace the client's instructions. A crash may leave some fields old and others new.
     Instructions(Instructions),
-    /// For each slot whose leader the handover changes, drop the proof, and every set and block
-    /// that is not on the rooted chain. If the write fails, some of them may be gone.
-    Void(Handover),
     /// Keep a validator set, for ever.
     Epoch(EpochSpec),
 }

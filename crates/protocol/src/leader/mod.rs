@@ -169,16 +169,6 @@ impl Leader {
         }
     }
 
-    /// Signs no more for the slots that `lost` picks, since an epoch takes them from this node.
-    pub(crate) fn resign(&mut self, out: &mut Outputs, lost: impl Fn(Slot) -> bool) {
-        self.broadcasts.retain(|&slot, _| !lost(slot));
-        for (&slot, publication) in self.publications.iter_mut().filter(|(slot, _)| lost(**slot)) {
-            if publication.give_up() {
-                out.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
-            }
-        }
-    }
-
     /// Where the answers to this node's probes go.
     pub(crate) fn probes(&mut self) -> &mut Probes {
         &mut self.liveness.probes
@@ -210,11 +200,18 @@ impl Leader {
         self.recent_block_bytes.push_front(bytes);
     }
 
-    /// A new epoch governs the slots from `first` on, so their relay maps no longer fit. A block that
-    /// is under way goes on down its old trees, and its later waves will follow the new epoch.
-    pub(crate) fn reschedule(&mut self, env: &Env, first: Slot) {
+    /// A new epoch governs the slots from `first` on. This node signs no more for those that it no longer
+    /// leads, and the relay maps of the others no longer fit. A block that is under way goes on down its
+    /// old trees, and its later waves will follow the new epoch.
+    pub(crate) fn reschedule(&mut self, env: &Env, out: &mut Outputs, first: Slot) {
+        let is_lost = |slot| env.signer(slot) != Ok(env.public_key);
+        for (&slot, publication) in self.publications.range_mut(first..) {
+            if is_lost(slot) && publication.give_up() {
+                out.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
+            }
+        }
         let has_begun = |slot| self.publications.get(&slot).is_some_and(Publication::has_signed);
-        self.broadcasts.retain(|&slot, _| slot < first || has_begun(slot));
+        self.broadcasts.retain(|&slot, _| slot < first || (has_begun(slot) && !is_lost(slot)));
         self.liveness.reschedule(env.now, first);
     }
 

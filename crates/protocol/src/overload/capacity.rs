@@ -63,7 +63,7 @@ impl CapacityEstimate {
     }
 
     pub(crate) fn bytes_per_second(&self, env: &Env, now: Time) -> u64 {
-        let link = pace::common_link(&env.cluster, env.schedule().first_unended(now));
+        let link = pace::common_link(&env.cluster, env.schedule().running(now).unwrap_or_default());
         let declared = link.times(USABLE_SHARE).0 as f64 / 8.0 / WIRE_BYTES_PER_BLOCK_BYTE;
         let measured = self.measured.map_or(declared, |(rate, at)| {
             let doublings = (now - at).div_duration_f64(DOUBLING_TIME);

@@ -1,19 +1,17 @@
 //! The whole protocol as one state machine. [`Protocol`] owns the parts, hands each input to them,
 //! and passes on what one part must tell another.
 //!
-//! This file has the client's calls. [`on_packet`] follows a packet, [`on_write`] the result of a
-//! write, [`on_epoch`] a new validator set, and [`on_clock`] a step of the wall clock. [`timers`]
-//! lists what happens as time passes. [`on_opening`] has the calls by which consensus opens slots,
-//! and [`on_block_id`] those that name a block by its id alone. [`on_start`] has the calls of a node that
-//! joins late.
+//! This file has the calls for publishing and for reading the node's state. [`on_packet`] follows a
+//! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
+//! those that say who leads a slot, and [`on_clock`] a step of the wall clock. [`timers`] lists what
+//! happens as time passes.
 
-mod on_block_id;
 mod on_clock;
-mod on_epoch;
+mod on_leaders;
 mod on_message;
-mod on_opening;
+
 mod on_packet;
-mod on_start;
+mod on_root;
 mod on_write;
 mod timers;
 
@@ -23,10 +21,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_shred::{BlockId, BlockRef, SecretKey, Slot};
 
-use crate::chain::backfill::Backfill;
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
 use crate::chain::forks::{Forks, Trace};
+use crate::chain::records::Records;
 use crate::chain::write_queue::WriteQueue;
 use crate::cluster::Cluster;
 use crate::cluster::auth::Authenticator;
@@ -43,11 +41,11 @@ use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
 use crate::io::counters::Counters;
 use crate::io::env::Env;
-use crate::io::errors::{NotReady, PublishError, RootError, RootStatus, StartError};
+use crate::io::errors::{NotReady, PublishError, StartError};
 use crate::io::led_slots::LedSlots;
 use crate::io::outputs::Outputs;
 use crate::io::signature_budget::SignatureBudget;
-use crate::io::storage::{BlockInfo, Recovered};
+use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
 use crate::overload::Overload;
 use crate::readiness::{Observed, Readiness};
@@ -57,6 +55,7 @@ use crate::repair::Repair;
 use crate::repair::server::Server;
 use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
+use crate::schedule::ScheduleKind;
 use crate::time::{SlotClock, Time};
 use crate::tree::summary::FirstWaveSummary;
 use crate::wire::packet::Packet;
@@ -84,8 +83,7 @@ pub struct Protocol {
     leader: Leader,
     /// The slots that this process has signed, and those that an earlier one may have.
     led: LedSlots,
-    /// The lowest slot that the client has said this node may sign.
-    signing_floor: Option<Slot>,
+
     /// The slot clock as it stood when this process started.
     clock_at_start: SlotClock,
     relay_maps: RelayMaps,
@@ -101,7 +99,9 @@ pub struct Protocol {
     deadlines: Deadlines,
     forks: Forks,
     finality: Finality,
-    backfill: Backfill,
+    records: Records,
+    /// Whether the store is extending the chain backwards by a block that it holds.
+    is_extending: bool,
     equivocations: Equivocations,
     overload: Overload,
     repair: Repair,
@@ -131,18 +131,13 @@ impl Protocol {
         let Identity { key, seed } = identity;
         let pair_keys = compute.pair_keys(cluster.id(), &key, cluster.keys());
         let mut out = Outputs::new(now, Authenticator::with_keys(&key.public(), pair_keys), seed);
-        let mut env = Env::new(now, cluster, key.public(), compute);
-        let root = recovered.root.map(|root| root.slot);
-        let rooted = recovered.recently_rooted.iter().map(|info| info.block.slot);
-        env.succession.extend_chain(rooted.chain(root));
-        let latest_stored = recovered.blocks.iter().map(|info| info.block.slot).max();
-        env.change_openings(|openings| openings.resume(root, latest_stored));
+        let env = Env::new(now, cluster, key.public(), compute);
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
             server: Server::new(&key),
             leader: Leader::new(&env, &mut out, key),
             led: recovered.led.clone(),
-            signing_floor: None,
+
             clock_at_start: *env.cluster.clock(),
             relay_maps: RelayMaps::default(),
             relay: Relay::default(),
@@ -155,10 +150,11 @@ impl Protocol {
             assembly: Assembly::default(),
             write_queue: WriteQueue::default(),
             deadlines: Deadlines::new(&env, &recovered),
-            forks: Forks::new(recovered.root, &recovered.blocks),
+            forks: Forks::new(&recovered),
             finality: Finality::default(),
-            backfill: Backfill::new(recovered.start),
-            equivocations: Equivocations::new(recovered.proofs.iter().map(|it| it.0).collect()),
+            records: Records::new(recovered.instructions),
+            is_extending: false,
+            equivocations: Equivocations::new(recovered.proofs),
             overload: Overload::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
@@ -169,24 +165,37 @@ impl Protocol {
             env,
             out,
         };
-        this.update_first_known_slot();
-        // A crash may have come between moving the root and dropping the losers.
-        this.finality.rooted(&this.env, &mut this.out, &mut this.forks, &[]);
-        for (info, _) in this.forks.iter() {
-            if let Some(parent) = info.parent.filter(|&parent| this.forks.lacks(parent)) {
-                this.repair.want(parent, Reason::Ancestor);
-            }
-        }
+        this.resume();
         Ok(this)
     }
 
+    /// Finishes whatever a crash may have interrupted.
+    fn resume(&mut self) {
+        self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
+        self.void_usurpers(Slot(0)..=Slot(u64::MAX));
+        self.want_lacking_parents();
+        if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
+            // Only a clock that has been set back can refuse the start, and the client then names it again.
+            _ = self.start_from(self.env.now, start);
+        }
+        self.follow_roots();
+    }
+
+    fn want_lacking_parents(&mut self) {
+        for parent in self.forks.iter().filter_map(|(info, _)| info.parent) {
+            if self.forks.lacks(parent) {
+                self.repair.want(parent, Reason::Ancestor);
+            }
+        }
+    }
+
     fn update_readiness(&mut self) {
-        let tip = self.forks.tip_up_to(self.env.schedule().latest_live(self.env.now));
+        let tip = self.forks.tip_up_to(self.env.schedule().latest_possible(self.env.now));
         let tip = tip.map(|block| block.slot);
-        let lacks_root = self.finality.lacks_root(&self.env, &self.forks);
+        let lacks_root = self.finality.lacks_root(&self.forks);
         let silences = self.status_poller.silences(self.env.now);
-        let unconnected_roots = self.finality.unconnected_roots(&self.forks);
-        let observed = Observed { tip, lacks_root, unconnected_roots, silences };
+
+        let observed = Observed { tip, lacks_root, silences };
         self.readiness.update(&self.env, &mut self.out, observed);
     }
 
@@ -220,12 +229,14 @@ impl Protocol {
         } else if !self.readiness.may_lead() {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot)
-            || !parent.is_none_or(BlockRef::is_consistent)
+            || parent.is_some_and(|it| !it.is_consistent())
         {
             Err(PublishError::BadParent)
         } else if self.led.contains(slot) {
             Err(PublishError::AlreadySigned(slot))
-        } else if self.assembly.sets(slot).next().is_some() || self.forks.versions(slot) > 0 {
+        } else if self.assembly.sets(slot).any(|set| set.header.signer == leader)
+            || self.forks.in_slots(slot..=slot).any(|info| info.signer == leader)
+        {
             // Another process with this key, such as a hot spare, may have signed the slot.
             Err(PublishError::AlreadySigned(slot))
         } else if self.may_precede_start(slot) {
@@ -261,27 +272,32 @@ impl Protocol {
         self.leader.abort(slot);
     }
 
-    /// Finalizes `block`, after fetching it and its ancestors if need be.
-    pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
-        self.env.now = now;
-        let status = self.finality.set_root(&self.env, &mut self.out, &self.forks, block);
-        if status.is_ok() {
-            // Consensus has evidently reached the root's slot, whether or not it has opened it.
-            self.advance_to(block.slot);
-        }
-        if status == Ok(RootStatus::Fetching) {
-            self.fetch(now, block);
-        }
-        if matches!(status, Ok(RootStatus::Fetching) | Err(RootError::Future(_))) {
-            self.update_readiness();
-        }
-        status
+    /// Takes the client's word that this validator has never signed `lowest` or any later slot, and may
+    /// have signed any earlier one. A lower value than an earlier call gave changes nothing.
+    pub fn allow_signing_from(&mut self, lowest: Slot) {
+        let floor = &mut self.records.instructions.signing_floor;
+        *floor = (*floor).max(Some(lowest));
+        self.records.write_next(&mut self.out);
     }
 
-    /// Fetches this version and its ancestors, however many other versions of their slots are held.
-    pub fn fetch(&mut self, now: Time, block: BlockRef) {
-        self.repair.want_chain(&self.forks, block, Reason::Asked);
-        self.repair.schedule_round(now);
+    /// Without a clock to rule out that an earlier process signed `slot`, a node signs only rising slots,
+    /// and needs its disk's record or its client's word to begin from (S3).
+    fn check_signing_floor(&self, slot: Slot) -> Result<(), PublishError> {
+        let floor = self.records.instructions.signing_floor;
+        let lowest = match self.env.schedule().kind() {
+            ScheduleKind::Clock => floor.unwrap_or_default(),
+            ScheduleKind::Consensus => {
+                let after_led = self.led.ranges().last().map(|led| led.end().next());
+                after_led.max(floor).ok_or(PublishError::NoSigningFloor)?
+            }
+        };
+        if slot < lowest { Err(PublishError::BelowSigningFloor { slot, lowest }) } else { Ok(()) }
+    }
+
+    /// Whether everything is on disk that [`allow_signing_from`](Self::allow_signing_from),
+    /// [`start_from`](Self::start_from) and [`fill_from`](Self::fill_from) have been told.
+    pub fn has_saved_instructions(&self) -> bool {
+        self.records.has_saved_instructions()
     }
 
     /// The validator file, with every epoch that has been added.
@@ -321,10 +337,16 @@ impl Protocol {
         self.readiness(now).is_ok() && (self.forks.is_final(slot) || id.is_some_and(has_lost))
     }
 
-    /// Whether the client is still to be told that `slot` is complete, invalid or missing. The
-    /// root itself is the verdict on the slots up to it.
-    pub fn owes_verdict(&self, slot: Slot) -> bool {
-        self.deadlines.is_pending(slot) && !self.forks.is_final(slot)
+    /// The slots that have begun or are about to, and that the client is still to be told are complete,
+    /// invalid or missing. The root itself is the verdict on the slots up to it.
+    pub fn undecided_slots(&self, now: Time) -> impl Iterator<Item = Slot> {
+        let last = self.reporting_schedule().clock().latest_live(now).unwrap_or_default();
+        self.deadlines.pending(now, last).filter(|&slot| !self.forks.is_final(slot))
+    }
+
+    /// What has been voided and no longer counts, although the store still has it.
+    pub fn voided(&self) -> &[Dropped] {
+        self.records.voided()
     }
 
     /// How many bytes of blocks a second the network is thought to carry (O3). A leader's client

@@ -67,6 +67,9 @@ impl Protocol {
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(env, from, nonce, headers)?
             }
+            Message::Tip(_, Some(tip), _) if !tip.is_consistent() => {
+                return Err(DropReason::Malformed);
+            }
             Message::Tip(nonce, tip, is_ready) => self.handle_tip(from, nonce, tip, is_ready)?,
         }
         Ok(())
@@ -91,12 +94,12 @@ impl Protocol {
         is_ready: bool,
     ) -> Result<(), DropReason> {
         let (now, schedule) = (self.env.now, self.env.schedule().clone());
-        let own = self.forks.tip_up_to(schedule.latest_live(now));
+        let own = self.forks.tip_up_to(schedule.latest_possible(now));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
         let has_lost = tip.is_some_and(|tip| self.forks.trace(tip) == Trace::Lost);
         let tip_slot = if has_lost { tip_slot.min(own_slot) } else { tip_slot };
-        if self.status_poller.answered(from, nonce) {
+        if self.status_poller.answered(now, from, nonce, tip_slot) {
             self.readiness.note_poll(&mut self.out, now, tip_slot, own_slot);
             self.repair.timed(from, now - nonce.time());
         } else {
@@ -117,8 +120,7 @@ impl Protocol {
             self.server.show_rival(&mut self.out, from, tip);
         }
         let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
-        let can_check =
-            |slot| now >= schedule.live(slot).start && self.env.cluster.knows_leader(slot);
+        let can_check = |slot| now >= schedule.live(slot).start && self.env.signer(slot).is_ok();
         if let Some(tip) = tip.filter(|tip| ahead(tip) && can_check(tip.slot)) {
             self.repair.want_chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
             self.repair.schedule_round(now);

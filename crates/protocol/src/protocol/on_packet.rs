@@ -17,6 +17,7 @@ use crate::io::counters::Counter;
 use crate::io::outcome::{Accepted, DropReason};
 use crate::protocol::Protocol;
 use crate::relay::UnknownMap;
+use crate::repair::walk::{Cover, MAX_VERSIONS};
 use crate::repair::wants::Reason;
 use crate::time::Time;
 use crate::wire::message::Message;
@@ -78,9 +79,50 @@ impl Protocol {
         }
         let from = self.out.authenticator().open(&self.env.cluster, self.env.now, &packet);
         let from = from.ok_or(DropReason::Unauthenticated)?;
-        if broadcast_slot(&packet.body).is_some_and(|it| self.keep_if_unopened(from, it, &packet)) {
-            return Ok(Accepted::Unopened);
+        let Some(slot) = broadcast_slot(&packet.body).filter(|&it| self.env.awaits_opening(it))
+        else {
+            return self.handle_authentic(from, packet);
+        };
+        if self.unopened.keep(&self.env, from, slot, packet.clone()) {
+            self.out.count(Counter::UnopenedPacketsDropped);
         }
+        let is_covered = |shred: &Shred| {
+            self.repair.cover(shred.signed_header().id()).is_some()
+                || self.assembly.header_of(shred).is_some()
+        };
+        match &packet.body {
+            Body::Shred(route, shred) if *route != Route::Evidence && is_covered(shred) => {
+                self.handle_authentic(from, packet)
+            }
+            _ => Ok(Accepted::Unopened),
+        }
+    }
+
+    /// Handles the packets that no longer have to wait for their slots to be opened (S2).
+    pub(super) fn release_unopened(&mut self) {
+        let packets = self.unopened.release(|slot| !self.env.awaits_opening(slot));
+        self.handle_kept(packets);
+    }
+
+    /// Uses the waiting shreds of the sets that an id from the client has just covered. An engine may
+    /// finalize a block without ever opening its slot.
+    pub(super) fn use_covered_sets(&mut self) {
+        if self.repair.has_covered_sets() {
+            let packets = self.unopened.copy_sets(|set| self.repair.cover(set).is_some());
+            self.handle_kept(packets);
+        }
+    }
+
+    fn handle_kept(&mut self, packets: Vec<(ValidatorIndex, Packet)>) {
+        for (from, packet) in packets {
+            _ = self
+                .handle_unhashed(&UnhashedPacket::of(&packet))
+                .unwrap_or_else(|| self.handle_authentic(from, packet));
+            self.handle_packets_again();
+        }
+    }
+
+    fn handle_authentic(&mut self, from: ValidatorIndex, packet: Packet) -> Outcome {
         match &packet.body {
             Body::Message(bytes) => self.handle_message(from, bytes).map(|()| Accepted::Message),
             Body::Shred(Route::Evidence, half) => {
@@ -211,7 +253,7 @@ impl Protocol {
         let Body::Shred(_, shred) = &packet.body else { return };
         let header = shred.signed_header();
         let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
-        if !self.env.cluster.knows_leader(slot) {
+        if self.env.signer(slot).is_err() || self.env.is_usurper(header.slot, header.signer) {
             return;
         }
         match self.relay.owes(
@@ -279,7 +321,7 @@ impl Protocol {
         }
     }
 
-    /// Decides on the first shred of a set. Unasked, a node takes only sets of live slots that fit
+    /// Decides on the first shred of a set (I2). Unasked, a node takes only sets of live slots that fit
     /// with those it has, which bounds both its memory and its signature checks.
     fn admit_new_set(
         &mut self,
@@ -288,37 +330,30 @@ impl Protocol {
         shred: Shred,
     ) -> Result<VerifiedShred, DropReason> {
         let header = *shred.signed_header();
-        let (slot, cluster) = (header.slot, &self.env.cluster);
-        let live = cluster.schedule().live(slot);
-        if self.env.now < live.start {
+        let (slot, cover) = (header.slot, self.repair.cover(header.id()));
+        let live = self.env.schedule().live(slot);
+        if cover.is_none() && self.env.now < live.start {
             return Err(DropReason::Early);
+        } else if !Cover::admits(cover, &self.env, &header) {
+            return Err(self.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
         // A set outside the rule can still convict its leader, so look for a conflict first.
-        let allowed = cluster.settings().coding.allows(&header, cluster.max_block_bytes());
-        let has_rival = self.look_for_conflict(from, &shred)?;
-        let under_way = !self.is_stored(slot) || self.assembly.sets(slot).next().is_some();
-        if !allowed {
+        let has_rival = self.look_for_conflict(from, &shred);
+        let (cluster, under_way) =
+            (&self.env.cluster, !self.is_stored(slot) || self.assembly.sets(slot).next().is_some());
+        let is_expected = (self.repair.is_fetching(&header)
+            || self.is_lacking_ancestor(route, &header))
+            && self.assembly.versions(slot, header.number) < MAX_VERSIONS;
+        if !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
             return Err(DropReason::ShredOutsideRule);
-        } else if (self.repair.is_fetching(&header) || self.is_lacking_ancestor(route, &header))
-            && self.repair.has_room_for(&header, &self.assembly)
-        {
+        } else if cover.is_some() || is_expected {
             // Its id was known beforehand.
-        } else if has_rival {
+        } else if has_rival? {
             return Err(DropReason::ShredOtherVersion);
         } else if self.env.now >= live.end || !under_way || slot < self.env.first_known_slot {
             return Err(DropReason::ShredLate);
         }
-        let is_filling = self.backfill.lacking().is_some_and(|block| block.slot == slot);
-        let budget = if is_filling { &mut self.backfill.signatures } else { &mut self.signatures };
-        let (env, out) = (&self.env, &mut self.out);
-        let verified =
-            if !env.cluster.knows_leader(slot) && self.repair.is_named_by_consensus(&header) {
-                // Nobody has told this node who led the slot, so the id vouches for the signer (S4).
-                let verify = || env.compute.verify(&header, env.cluster.id(), &header.signer);
-                budget.check(env, out, from, verify)?
-            } else {
-                budget.verify_header(env, out, from, &header)?
-            };
+        let verified = self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
         if !route.is_repair() {
             self.note_block_begun(slot, false);
         }
@@ -339,7 +374,8 @@ impl Protocol {
     /// The blocks of `slot` that this node wants for more than a peer's word.
     fn wanted_ancestors(&self, slot: Slot) -> impl Iterator<Item = BlockRef> {
         let wants = self.repair.wants().iter().filter(|&(_, reason)| reason >= Reason::Ancestor);
-        wants.map(|(block, _)| block).filter(move |block| block.slot == slot)
+        let known = wants.map(|(block, _)| block).chain(self.finality.trail.window());
+        known.chain(self.repair.wants().awaited()).filter(move |block| block.slot == slot)
     }
 
     /// Whether the store may hold a block of `slot`.
@@ -355,6 +391,9 @@ impl Protocol {
         shred: &Shred,
     ) -> Result<bool, DropReason> {
         let header = shred.signed_header();
+        if self.env.signer(header.slot) != Ok(header.signer) {
+            return Ok(false);
+        }
         let rival = self.assembly.conflict(header).cloned();
         if let Some(proof) =
             rival.and_then(|rival| EquivocationProof::new(rival.into(), shred.clone()))

@@ -1,7 +1,7 @@
 //! Handing sets and blocks to the store, and handling the results. The client is told of nothing
 //! until the store has confirmed it (I5).
 
-use kestrel_shred::{BlockRef, CodedSet};
+use kestrel_shred::{BlockRef, CodedSet, Header};
 
 use crate::chain::forks::Trace;
 use crate::io::action::Event;
@@ -15,14 +15,26 @@ impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
         let header = coded.header();
-        if !self.write_queue.offer(&mut self.out, coded.set()) {
+        if !self.has_room_for(header) || !self.write_queue.offer(&mut self.out, coded.set()) {
             self.out.count(Counter::UnstoredSets);
             return self.assembly.reset_set(header.slot, header.number, header.id());
         }
         self.assembly.commit(&mut self.out, header.slot, |block| {
             let needed = self.forks.lacks(block) && !self.finality.is_closing(block.slot);
-            needed || self.repair.wants().reason(block) == Some(Reason::Damaged)
+            (needed && !self.records.is_voiding(block))
+                || self.repair.wants().reason(block) >= Some(Reason::Fill)
         });
+    }
+
+    /// Whether the disk's limit allows a set to be stored. Blocks that may not connect to the root for a
+    /// long time must not take the room that the node needs to catch up (D8).
+    fn has_room_for(&self, header: &Header) -> bool {
+        self.write_queue.limit_bytes().is_none()
+            || self.forks.is_slot_connected(header.parent_slot)
+            || header.signer == self.env.public_key
+            || self.repair.wants().is_asked(header.slot)
+            || self.finality.trail.window().any(|block| block.slot == header.slot)
+            || !self.is_disk_crowded()
     }
 
     /// Handles the result of an [`Action::Write`](crate::Action::Write).
@@ -43,12 +55,6 @@ impl Protocol {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
         match (write, result) {
-            // These writes were already queued when an epoch voided their slots. The store drops
-            // them next.
-            (Write::Block(info, _), _) if env.succession.is_changing_hands(info.block.slot) => {
-                self.env.succession.void_too(info.block.slot, Event::Voided(info.block));
-            }
-            (Write::Proof(proof), _) if env.succession.is_changing_hands(proof.slot()) => {}
             (Write::Set(set), Ok(())) if self.repair.wants().is_refetching(set.header().slot) => {}
             (Write::Set(set), Ok(())) => self.assembly.stored(out, set.header(), set.header().id()),
             (Write::Set(set), Err(_)) => {
@@ -62,13 +68,9 @@ impl Protocol {
                 self.repair.want_chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => self.rooted(&path),
-            (Write::Start(path), Ok(())) => {
-                self.started(&path);
-                self.rooted(&path);
-                self.update_readiness();
-            }
+            (Write::Start(start), Ok(())) => self.started(start[0]),
             (Write::Root(_) | Write::Start(_), Err(_)) => self.finality.root_failed(),
-            (Write::Drop(dropped), _) => {
+            (Write::Drop(dropped), _) if matches!(dropped[..], [Dropped::Pruned(_), ..]) => {
                 let losers = Vec::from_iter(dropped.iter().filter_map(Dropped::block));
                 self.finality.handle_prune_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
@@ -81,39 +83,43 @@ impl Protocol {
                 self.repair.schedule_round(now);
             }
             (Write::Lead(slot), _) => self.leader.recorded(env, out, slot, result),
-            (Write::Void(_), Ok(())) => self.tell_voided(),
-            (Write::Epoch(spec), Ok(())) => self.enter_epoch(spec.first_slot),
-            (Write::Void(_) | Write::Epoch(_), Err(_)) => self.env.succession.write_failed(),
+            (Write::Extend(parent), _) => {
+                self.is_extending = false;
+                if let Some(info) = self.forks.held_before_start(parent).filter(|_| result.is_ok())
+                {
+                    self.filled(info);
+                }
+            }
+            (record @ (Write::Drop(_) | Write::Instructions(_) | Write::Epoch(_)), _) => {
+                self.records.handle_write_result(out, record, result);
+            }
             // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
-            (Write::Extend(_) | Write::Instructions(_), _) => {}
         }
-    }
-
-    /// Moves the root along a path that the store has made durable.
-    fn rooted(&mut self, path: &[BlockRef]) {
-        self.env.succession.extend_chain(path.iter().map(|block| block.slot));
-        if let Some(root) = path.last() {
-            self.deadlines.pass_root(&self.env, &mut self.out, &self.forks, root.slot);
-        }
-        self.finality.rooted(&self.env, &mut self.out, &mut self.forks, path);
     }
 
     /// Adds a block that the store has made durable to the forks, and tells the client.
     fn completed(&mut self, info: BlockInfo) {
         let reason = self.repair.cancel_want(info.block);
-        if self.filled(info) {
-            return;
+        if self.forks.parent_of_start() == Some(info.block) {
+            return self.filled(info);
         }
         let (block, env, out) = (info.block, &self.env, &mut self.out);
         // A block can be written more than once, and may have been rooted between the writes (D2,
         // I6).
-        if reason == Some(Reason::Damaged) || self.forks.keeps(block) {
+        if reason >= Some(Reason::Fill) || self.forks.keeps(block) {
             return;
         }
         if !self.forks.lacks(block) {
             // The block lost to the root while a damaged copy of it was being fetched again.
-            return self.finality.prune_again(env, out, &self.forks, block);
+            return self.finality.prune(env, out, &self.forks, vec![block]);
+        }
+        if env.is_usurper(block.slot, info.signer)
+            && !self.finality.trail.blocks().any(|it| it == block)
+        {
+            // The slot's leader became known while the block was being written.
+            self.records.add_voided([Dropped::Voided(block)]);
+            return self.records.write_next(out);
         }
         self.deadlines.settle(block.slot);
         if !self.assembly.was_repaired(block) && Some(env.cluster.leader(block.slot)) != env.me {
@@ -133,16 +139,12 @@ impl Protocol {
 
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
         match self.repair.want_chain(&self.forks, block, inherited) {
-            Trace::Connected => {
-                self.finality.write_next(out, &self.forks);
-                self.update_readiness();
-            }
-            Trace::Lacks(_) if self.forks.awaited_start() == Some(block) => {
-                self.finality.write_next(out, &self.forks);
-            }
-            Trace::Lacks(_) => self.repair.schedule_round(env.now),
+            Trace::Connected if self.finality.latest_waiting().is_none() => {}
+            Trace::Connected | Trace::Lacks(_) => self.repair.schedule_round(env.now),
             Trace::Lost => self.finality.refuse_lost(out, &self.forks),
         }
+        self.finality.write_next(out, &self.forks);
+        self.update_readiness();
     }
 
     /// Fetches a held block again, since the store has found it damaged (D3). The client is not

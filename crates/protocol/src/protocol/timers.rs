@@ -54,7 +54,7 @@ impl Protocol {
             Timer::Parked => self.parked.wake_at(),
             Timer::Landmarks => self.landmarks.wake_at(),
             Timer::Deliveries => self.deliveries.wake_at(&self.env),
-            Timer::Deadlines => self.deadlines.wake_at(&self.env),
+            Timer::Deadlines => self.deadlines.wake_at(),
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
             Timer::Overload => self.overload.wake_at(),
@@ -105,15 +105,24 @@ impl Protocol {
 
     fn repair_round(&mut self) {
         if self.env.cluster.settings().repair && self.write_queue.has_room(self.env.now) {
-            let Self { assembly, forks, deadlines, equivocations, .. } = self;
-            self.repair.tick(
-                &self.env,
-                &mut self.out,
-                Holdings { assembly, forks, deadlines, equivocations },
-            );
-            if self.repair.has_named_sets() {
-                self.handle_named_sets();
+            let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
+            let held = Holdings {
+                assembly: &self.assembly,
+                forks: &self.forks,
+                deadlines: &self.deadlines,
+                equivocations: &self.equivocations,
+                long_over: self.status_poller.reached_by(self.env.now - delay),
+                catch_up_bytes: self.write_queue.catch_up_bytes(&self.env),
+                is_crowded: self.is_disk_crowded(),
+                left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
+            };
+            self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
+            if self.finality.refuse_traced_as_lost(&mut self.out) {
+                self.follow_roots();
+                self.update_readiness();
             }
+            self.finality.write_next(&mut self.out, &self.forks);
+            self.use_covered_sets();
         } else {
             self.repair.skip_round(self.env.now, &self.forks);
         }
@@ -133,7 +142,10 @@ impl Protocol {
         self.env.update_link_rate(self.overload.measured_link());
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
-        self.handle_unopened();
+        self.release_unopened();
+        self.deadlines.sweep(&self.env);
+        self.finality.refuse_doubtful(&self.env, &mut self.out, &self.forks);
+        self.follow_roots();
         self.parked.sweep(now);
         self.write_queue.end_fault_if_over(&self.env, &mut self.out);
         self.vetting.sweep(now);
@@ -146,8 +158,8 @@ impl Protocol {
         self.equivocations.sweep(&self.env, &mut self.out);
         self.server.sweep(&self.env);
         self.fill_next();
-        // The last write of a root or of an epoch may have failed.
+        // The last write of a root or of a record may have failed.
         self.finality.write_next(&mut self.out, &self.forks);
-        self.write_next_epoch();
+        self.records.write_next(&mut self.out);
     }
 }

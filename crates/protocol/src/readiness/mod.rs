@@ -1,12 +1,16 @@
-//! Whether this node is *ready*: in touch with the cluster, and holding the chain that it holds.
+//! Whether this node is *ready*: caught up, as far as it can tell.
+//!
+//! A node is never ready while a root that its client has named is not connected, or while it lacks
+//! the epoch of the running slot. If slots follow consensus, that is all, because the engine knows
+//! best how far the chain has got. On the clock, the node must also be in touch with the cluster, and
+//! hold the chain that the cluster holds:
 //!
 //! ```text
 //!   Starting ──────────────┐         ┌── did not run for 2 s ───────────────► Paused
 //!                          ▼         ├── the wall clock stepped ────────────► ClockStepped
 //!   any state ─ survey ─► Ready ─────┼── no epoch governs the running slot ─► NoEpoch
 //!                                    ├── an epoch came after its start ─────► LateEpoch
-//!                                    ├── most stake stays ahead for 3 s, or
-//!                                    │   consensus finalized what it lacks ─► Behind
+//!                                    ├── most stake stays ahead for 3 s ────► Behind
 //!                                    └── too few peers answer for 3 s ──────► Isolated
 //! ```
 //!
@@ -67,16 +71,20 @@ const MINORITY_TIP_TIMEOUT: Duration = ms(60_000);
 pub(crate) struct Observed {
     /// The slot of this node's latest connected block, among the slots that have become live.
     pub(crate) tip: Option<Slot>,
-    /// Whether consensus has named a root that this node should have connected, and has not.
+    /// Whether the client has named a root that is not connected.
     pub(crate) lacks_root: bool,
-    /// The slots of the earliest and the latest named root that is not connected, overdue or not.
-    pub(crate) unconnected_roots: Option<(Slot, Slot)>,
     /// How many of the last eight status polls are unanswered.
     pub(crate) silences: usize,
 }
 
 pub(crate) struct Readiness {
+    /// Whether peers are surveyed, which they are only on the clock.
+    uses_surveys: bool,
+    /// The state apart from the named roots.
     state: Result<(), NotReady>,
+    lacks_root: bool,
+    /// What the client was last told.
+    told: Result<(), NotReady>,
     /// Whether a survey has ever found the node ready. Before that, only its clock can have said so.
     is_confirmed: bool,
     may_lead: bool,
@@ -93,8 +101,6 @@ pub(crate) struct Readiness {
     unreached: Option<(Slot, Time)>,
     /// Since when only a minority's tip has kept this node from being ready.
     chasing_since: Option<Time>,
-    /// The slot up to which this node must connect the named roots before it becomes ready.
-    root_to_reach: Option<Slot>,
     /// When repair last completed a block.
     repaired_at: Time,
 }
@@ -108,17 +114,21 @@ impl Readiness {
         let has_peers =
             env.cluster.epoch_at(env.now).staked().iter().any(|it| Some(it.index) != env.me);
         let awaits_first_poll = is_early && has_peers;
+        let uses_surveys = env.schedule().kind().is_clock();
         Self {
+            uses_surveys,
             state: Err(NotReady::Starting),
+            lacks_root: false,
+            told: Err(NotReady::Starting),
             is_confirmed: false,
-            may_lead: is_early,
+            may_lead: is_early || !uses_surveys,
             awaits_first_poll,
             updated_at: env.now,
             survey: None,
             resting_since: awaits_first_poll.then_some(genesis),
             unreached: None,
             chasing_since: None,
-            root_to_reach: None,
+
             repaired_at: env.now,
         }
     }
@@ -132,19 +142,21 @@ impl Readiness {
     /// An epoch has come after its start. The node may have refused true blocks, taken a false one
     /// for its tip, and asked the wrong validators.
     pub(crate) fn note_late_epoch(&mut self, out: &mut Outputs) {
-        self.start_over(out, Err(NotReady::LateEpoch));
+        if self.uses_surveys {
+            self.start_over(out, Err(NotReady::LateEpoch));
+        }
     }
 
     /// Enters `state`, and discards what peers have said so far.
     fn start_over(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
         (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
-        self.root_to_reach = None;
+
         self.enter(out, state);
     }
 
     /// The state at `now`. It allows for a pause that [`Self::update`] has yet to notice.
     pub(crate) fn state(&self, now: Time) -> Result<(), NotReady> {
-        if self.state.is_ok() && self.was_paused(now) { Err(NotReady::Paused) } else { self.state }
+        if self.state.is_ok() && self.was_paused(now) { Err(NotReady::Paused) } else { self.told }
     }
 
     /// Whether the node started before genesis, or has been ready at any time since it started.
@@ -198,9 +210,9 @@ impl Readiness {
         let now = env.now;
         if self.was_paused(now) {
             // Whatever peers said before the pause is out of date, even if it is read only now.
-            self.start_over(out, self.state(now));
+            self.start_over(out, self.state.and(Err(NotReady::Paused)));
         }
-        self.updated_at = now;
+        (self.updated_at, self.lacks_root) = (now, own.lacks_root);
         let is_early = now < env.schedule().genesis();
         self.awaits_first_poll &= is_early && self.resting_since.is_some() && !own.lacks_root;
         self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
@@ -210,9 +222,11 @@ impl Readiness {
             self.resting_since = Some(now);
             return self.enter(out, Err(NotReady::NoEpoch));
         }
-        if own.lacks_root && self.state.is_ok() {
-            self.enter(out, Err(NotReady::Behind));
+        if !self.uses_surveys {
+            self.resting_since = Some(now);
+            return self.enter(out, Ok(()));
         }
+        self.enter(out, self.state);
         if self.is_survey_due(env, own) {
             (self.survey, self.resting_since) = (Some(Survey::draw(env, out)), None);
         }
@@ -222,15 +236,11 @@ impl Readiness {
             Ok(()) => judge_ready_node(&tally, age),
             Err(_) => self.judge_unready_node(now, &tally, age),
         };
-        match verdict {
-            Some(Ok(())) if own.lacks_root || self.must_reach_root(own) => {
-                self.enter(out, Err(NotReady::Behind))
-            }
-            Some(state) => self.enter(out, state),
-            None => {}
+        if let Some(state) = verdict {
+            self.enter(out, state);
         }
         if verdict.is_some() && self.state.is_ok() {
-            (self.is_confirmed, self.root_to_reach) = (true, None);
+            self.is_confirmed = true;
             (self.resting_since, self.unreached, self.chasing_since) = (Some(now), None, None);
         } else if let Some(survey) = &mut self.survey {
             if age >= SURVEY_DURATION {
@@ -240,19 +250,8 @@ impl Readiness {
         }
     }
 
-    /// Whether a node that a survey would make ready must first connect a root.
-    ///
-    /// It does not wait for the root to be overdue. Where consensus opens the slots, that counts
-    /// from this node's own opening, so after a restart or a pause an old root looks new. The target
-    /// is fixed at the first call, or roots that keep coming ahead of their blocks would hold the
-    /// node back for ever.
-    fn must_reach_root(&mut self, own: Observed) -> bool {
-        let Some((earliest, latest)) = own.unconnected_roots else { return false };
-        self.state.is_err() && earliest <= *self.root_to_reach.get_or_insert(latest)
-    }
-
     fn was_paused(&self, now: Time) -> bool {
-        now - self.updated_at >= PAUSE_THRESHOLD
+        self.uses_surveys && now - self.updated_at >= PAUSE_THRESHOLD
     }
 
     fn is_survey_due(&self, env: &Env, own: Observed) -> bool {
@@ -305,8 +304,10 @@ impl Readiness {
     }
 
     fn enter(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
+        self.state = state;
+        let state = state.and(if self.lacks_root { Err(NotReady::Behind) } else { Ok(()) });
         self.may_lead |= state.is_ok();
-        if std::mem::replace(&mut self.state, state) != state {
+        if std::mem::replace(&mut self.told, state) != state {
             out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }
     }

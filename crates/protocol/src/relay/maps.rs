@@ -89,7 +89,8 @@ impl RelayMaps {
         id: RelayMapId,
     ) -> Option<&Arc<WaveTrees>> {
         let is_default = id == RelayMapId::DEFAULT;
-        let known = match is_default && env.schedule().live(slot).contains(&env.now) {
+        let is_live = || env.schedule().live(slot).contains(&env.now) && env.signer(slot).is_ok();
+        let known = match is_default && !self.maps.contains_key(&(slot, id)) && is_live() {
             true => self.maps.entry((slot, id)).or_default(),
             false => self.maps.get_mut(&(slot, id)).filter(|map| map.is_whole())?,
         };

@@ -14,20 +14,21 @@ pub(crate) mod status;
 pub(crate) mod walk;
 pub(crate) mod wants;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::collections::{BTreeMap, VecDeque};
+
 use std::time::Duration;
 
-use kestrel_shred::{BlockId, BlockRef, Header, SetId, SignedHeader};
+use kestrel_shred::{BlockRef, Header, SetId, SignedHeader};
 
 use crate::chain::forks::{Forks, Trace};
+use crate::chain::trail::Trail;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::ingest::assembly::Assembly;
+
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::repair::requests::{RequestKey, Requests};
-use crate::repair::walk::{Holdings, MAX_VERSIONS, Round};
+use crate::repair::walk::{Cover, Holdings, Round};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
 use crate::wire::nonce::Nonce;
@@ -41,13 +42,6 @@ const ROUND_DELAY: Duration = ms(3);
 /// How long after a skipped round the next is tried.
 const SKIPPED_ROUND_DELAY: Duration = ms(100);
 
-/// A block's slot is asked for only after this long, since its shreds are usually on their way.
-const SEARCH_DELAY: Duration = ms(50);
-
-/// A search for a block's slot ends this long after the client last showed interest.
-const SEARCH_LIFETIME: Duration = ms(2000);
-const MAX_SEARCHES: usize = 256;
-
 #[derive(Default)]
 pub(crate) struct Repair {
     wake_at: Time,
@@ -58,11 +52,9 @@ pub(crate) struct Repair {
     catalogue: BTreeMap<SetId, Header>,
     /// The keys of `catalogue`, oldest first.
     catalogue_order: VecDeque<SetId>,
-    /// The unseen sets that the last round wanted for consensus or the store, which are exempt from
-    /// `MAX_VERSIONS`. `STEPS_PER_ROUND` bounds it.
-    exempt: BTreeSet<SetId>,
-    /// The blocks that are known only by their ids, and when peers are to be asked for their slots.
-    searches: BTreeMap<BlockId, Range<Time>>,
+    /// The unseen sets whose ids the last round traced from an id that the client gave, or from the rooted
+    /// chain. The steps of a round bound it.
+    covered: BTreeMap<SetId, Cover>,
     /// The most shreds that may be awaited at once, while the node is overloaded.
     shred_window: Option<usize>,
 }
@@ -91,39 +83,20 @@ impl Repair {
         self.wants.remove(block)
     }
 
-    /// Has peers asked for the last header of the block with this id, which gives its slot.
-    pub(crate) fn search(&mut self, now: Time, id: BlockId) {
-        if let Some(search) = self.searches.get_mut(&id) {
-            search.end = now + SEARCH_LIFETIME;
-        } else if self.searches.len() < MAX_SEARCHES {
-            self.searches.insert(id, now + SEARCH_DELAY..now + SEARCH_LIFETIME);
-            self.wake_at = self.wake_at.min(now + SEARCH_DELAY);
+    /// How an id that the client gave vouches for this unseen set, if one does.
+    pub(crate) fn cover(&self, set: SetId) -> Option<Cover> {
+        self.covered.get(&set).copied()
+    }
+
+    pub(crate) fn has_covered_sets(&self) -> bool {
+        !self.covered.is_empty()
+    }
+
+    /// Notes that the client is still waiting for `block`.
+    pub(crate) fn wait_for(&mut self, now: Time, block: BlockRef) {
+        if self.wants.wait_for(now, block) {
+            self.schedule_round(now);
         }
-    }
-
-    pub(crate) fn end_search(&mut self, id: BlockId) {
-        self.searches.remove(&id);
-    }
-
-    /// The block with this id, if a peer has lately sent its last header.
-    pub(crate) fn find_block(&self, id: BlockId) -> Option<BlockRef> {
-        let header = self.catalogue.get(&id.into()).filter(|header| header.last)?;
-        Some(BlockRef { slot: header.slot, id })
-    }
-
-    /// Whether this unseen set's id follows from an id that consensus gave.
-    pub(crate) fn is_named(&self, set: SetId) -> bool {
-        self.exempt.contains(&set)
-    }
-
-    /// Whether there is any such set.
-    pub(crate) fn has_named_sets(&self) -> bool {
-        !self.exempt.is_empty()
-    }
-
-    /// Whether the id of `header` follows from an id that consensus gave.
-    pub(crate) fn is_named_by_consensus(&self, header: &SignedHeader) -> bool {
-        self.exempt.contains(&header.id())
     }
 
     /// Schedules a round for the near future, because something has changed.
@@ -147,13 +120,6 @@ impl Repair {
     /// Whether there is an open request for the shreds of this set.
     pub(crate) fn is_fetching(&self, header: &SignedHeader) -> bool {
         self.requests.is_open(RequestKey::Shreds(header.slot, header.id()))
-    }
-
-    /// Whether a set that is being fetched may be begun. Requests for several versions can be under
-    /// way at once, so the limit on versions is applied again when the first shred arrives.
-    pub(crate) fn has_room_for(&self, header: &SignedHeader, assembly: &Assembly) -> bool {
-        assembly.versions(header.slot, header.number) < MAX_VERSIONS
-            || self.exempt.contains(&header.id())
     }
 
     /// Whether a shred with this header could be the answer to an open request.
@@ -250,14 +216,11 @@ impl Repair {
 
     /// Runs one round: finds what is lacking, most important first, and sends the requests that are
     /// due.
-    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings) {
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings, trail: &mut Trail) {
         self.wants.sweep(env.now, held.forks);
         self.requests.sweep(env.now);
-        self.searches.retain(|_, search| env.now < search.end);
-        let mut round =
-            Round::new(env, out, held, &self.wants, &self.catalogue, &mut self.requests);
-        self.searches.iter().for_each(|(&id, search)| round.search(id, search.start));
-        let (wake_at, exempt) = round.run(self.shred_window);
-        (self.wake_at, self.exempt) = (wake_at.max(env.now + ROUND_DELAY), exempt);
+        let round = Round::new(env, out, held, &self.wants, &self.catalogue, &mut self.requests);
+        let (wake_at, covered) = round.run(trail, self.shred_window);
+        (self.wake_at, self.covered) = (wake_at.max(env.now + ROUND_DELAY), covered);
     }
 }

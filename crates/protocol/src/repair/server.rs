@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockId, BlockRef, Header, SecretKey, Shred, Slot};
+use kestrel_shred::{BlockRef, Header, SecretKey, Shred};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
@@ -203,14 +203,7 @@ impl Server {
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
             }
-            Request::Headers { mut slot, set, oldest } => {
-                if slot == Slot::UNKNOWN {
-                    let Some(block) = forks.find(BlockId(set.0)) else {
-                        out.send_message(env, peer, &Message::Nothing(nonce));
-                        return Ok(());
-                    };
-                    slot = block.slot;
-                }
+            Request::Headers { slot, set, oldest } => {
                 let allowed = (MAX_EXTRA_READS - self.extra_reads).min(SLOTS_PER_ANSWER - 1);
                 let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
@@ -239,10 +232,16 @@ impl Server {
             Request::Status { from, proofs } => {
                 // A starting peer waits until it has this tip, so do not name a block that cannot
                 // be served.
-                let tip = forks.undamaged_tip(env.schedule().latest_live(env.now), wants.damaged());
+                let tip =
+                    forks.undamaged_tip(env.schedule().latest_possible(env.now), wants.damaged());
                 out.send_message(env, peer, &Message::Tip(nonce, tip, is_ready));
-                let mut absent = equivocations.absent_from(from, &proofs).take(PROOFS_PER_STATUS);
-                return absent
+                // The latest proofs are the urgent ones, but the peer may be unable to check them. So half
+                // of the places go to proofs drawn at random.
+                let mut absent = equivocations.absent_from(from, &proofs);
+                let mut offered = Vec::from_iter(absent.by_ref().take(PROOFS_PER_STATUS / 2));
+                offered.extend(out.rng.choose_multiple(absent, PROOFS_PER_STATUS / 2));
+                return offered
+                    .into_iter()
                     .try_for_each(|slot| self.serve(env, out, peer, Lookup::Proof(slot), 0));
             }
         };

@@ -22,7 +22,12 @@ const MAX_OPEN: usize = 64;
 /// How many of the latest polls are looked at to tell whether peers have gone silent.
 const RECENT_POLLS: u32 = 8;
 
+/// How many peers' tips must agree that a slot is long over, if that many have answered.
+const AGREEING_TIPS: usize = 3;
+
 pub(crate) struct StatusPoller {
+    /// The slots of the tips in the latest [`RECENT_POLLS`] answers, and when each came; the latest first.
+    tips: VecDeque<(Time, Option<Slot>)>,
     wake_at: Time,
     open: VecDeque<(ValidatorIndex, Nonce)>,
     /// Where the next request's page of proofs starts.
@@ -37,7 +42,12 @@ impl StatusPoller {
         } else {
             Duration::ZERO
         };
-        Self { wake_at: env.now + delay, open: VecDeque::new(), page_from: Slot(0) }
+        Self {
+            tips: VecDeque::new(),
+            wake_at: env.now + delay,
+            open: VecDeque::new(),
+            page_from: Slot(0),
+        }
     }
 
     /// How many of the [`RECENT_POLLS`] are unanswered, not counting one that has just been sent.
@@ -68,11 +78,25 @@ impl StatusPoller {
     }
 
     /// Notes that a peer has sent its tip, and returns whether a poll had asked for it.
-    pub(crate) fn answered(&mut self, from: ValidatorIndex, nonce: Nonce) -> bool {
+    pub(crate) fn answered(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        tip: Option<Slot>,
+    ) -> bool {
         let Some(at) = self.open.iter().position(|&open| open == (from, nonce)) else {
             return false;
         };
         self.open.remove(at);
+        self.tips.truncate(RECENT_POLLS as usize - 1);
+        self.tips.push_front((now, tip));
         true
+    }
+
+    /// A slot that the peers' chains had all reached by `time`.
+    pub(crate) fn reached_by(&self, time: Time) -> Option<Slot> {
+        let tips = self.tips.iter().filter(|&&(came, _)| came <= time);
+        tips.take(AGREEING_TIPS).map(|&(_, tip)| tip).min()?
     }
 }

@@ -2,9 +2,9 @@
 //!
 //! Every set names the one before it, and a block's id names its last set. So repair is a *walk*
 //! backwards from a known id, which asks for the shreds of each set that is not whole, and for
-//! headers where it cannot see further. Walks start from wanted blocks, and from whatever is known
-//! of a recent slot that is overdue. Everything that comes back is checked against an id that was
-//! known beforehand, so a lying peer costs only time.
+//! headers where it cannot see further. Walks start from the trail to a named root, from wanted
+//! blocks, and from whatever is known of a recent slot that is overdue. Everything that comes back is
+//! checked against an id that was known beforehand, so a lying peer costs only time.
 //!
 //! A leader can name ancestors that do not exist, or begin a block and never finish it. So the sets
 //! behind a *hopeless* set, one that no peer seems to have, get only the capacity that other walks
@@ -13,13 +13,15 @@
 //! An overloaded node may await only a few shreds at a time (O1). It spends them on the oldest blocks
 //! first, because new ones come faster than it can finish them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_shred::{BlockId, BlockRef, Header, SetId, Slot};
+use kestrel_shred::{BlockRef, Header, SetId, Slot};
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
+use crate::chain::trail::{Traced, Trail};
+use crate::chain::write_queue::BLOCK_OVERHEAD_BYTES;
 use crate::equivocation::Equivocations;
 use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::env::Env;
@@ -48,7 +50,7 @@ const STEPS_AHEAD: usize = 24;
 const LACKING_FOR_ONE_EXTRA: usize = 50;
 
 /// The most versions of a slot that are fetched without consensus having asked for them.
-pub(super) const MAX_VERSIONS: usize = 4;
+pub(crate) const MAX_VERSIONS: usize = 4;
 
 /// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
 /// either.
@@ -59,6 +61,28 @@ const REFUSALS_FOR_SKIPPED: u32 = 6;
 const TREE_SILENCE: Duration = ms(150);
 const LONGEST_TREE_EXTENSION: Duration = ms(400);
 
+/// Blocks behind the root are fetched this many at a time. They take turns of this length, so that
+/// those which every node has lost keep out neither the others nor the new blocks.
+const OLD_BLOCKS_AT_ONCE: usize = 8;
+const OLD_BLOCKS_TURN: Duration = ms(1000);
+
+/// How an id from the client vouches for a set (I2).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cover {
+    /// The client awaits or fetches the set's block. That stands in for a leader who is not known.
+    Asked,
+    /// The set's block is final. It counts whoever this node takes for the slot's leader.
+    Final,
+}
+
+impl Cover {
+    /// Whether a set with this header counts, if this is what covers it.
+    pub(crate) fn admits(cover: Option<Self>, env: &Env, header: &Header) -> bool {
+        cover == Some(Self::Final)
+            || env.signer(header.slot).map_or(cover.is_some(), |leader| leader == header.signer)
+    }
+}
+
 /// What repair looks at to find out what is lacking.
 #[derive(Clone, Copy)]
 pub(crate) struct Holdings<'a> {
@@ -66,6 +90,14 @@ pub(crate) struct Holdings<'a> {
     pub(crate) forks: &'a Forks,
     pub(crate) deadlines: &'a Deadlines,
     pub(crate) equivocations: &'a Equivocations,
+    /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
+    pub(crate) long_over: Option<Slot>,
+    /// How many bytes of finalized blocks the disk has room for.
+    pub(crate) catch_up_bytes: u64,
+    /// Whether the disk has no more room for blocks that do not connect to the root.
+    pub(crate) is_crowded: bool,
+    /// On a disk with a limit, the blocks up to this slot are fetched only along the trail.
+    pub(crate) left_to_trail: Option<Slot>,
 }
 
 /// A set that a walk visits.
@@ -81,14 +113,24 @@ impl Step {
     fn last_set_of(block: BlockRef) -> Self {
         Self { slot: block.slot, number: None, set: block.id.into() }
     }
+
+    /// The set before this one in the same block.
+    fn before(header: &Header) -> Option<Self> {
+        Some(Self {
+            slot: header.slot,
+            number: Some(header.number.checked_sub(1)?),
+            set: header.previous,
+        })
+    }
 }
 
-/// The passes of a round, in order.
+/// The passes of a round.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Priority {
-    /// The blocks that consensus has asked for, and the damaged blocks that the store must get
-    /// again.
-    Asked,
+    /// The headers of the blocks on the trail, without their shreds.
+    Tracing,
+    /// The blocks that the client or the store has asked for.
+    Asked(Cover),
     /// All other wants, and the overdue slots. Each walk stops at its first hopeless set.
     Normal,
     /// The same walks again, going on past their hopeless sets with the capacity that is left.
@@ -104,8 +146,8 @@ pub(super) struct Round<'a> {
     wants: &'a Wants,
     catalogue: &'a BTreeMap<SetId, Header>,
     requests: &'a mut Requests,
-    /// The unseen sets that were visited at [`Priority::Asked`].
-    exempt: BTreeSet<SetId>,
+    /// The unseen sets that were visited for the client or the store.
+    covered: BTreeMap<SetId, Cover>,
     /// How many more sets may be requested, and how many more may be visited.
     window: usize,
     steps: usize,
@@ -134,96 +176,151 @@ impl<'a> Round<'a> {
             wants,
             catalogue,
             requests,
-            exempt: BTreeSet::new(),
+            covered: BTreeMap::new(),
             window: WINDOW,
             steps: STEPS_PER_ROUND,
             window_left: None,
-            priority: Priority::Asked,
+            priority: Priority::Tracing,
             held_back: false,
             wake_at: Time::NEVER,
         }
     }
 
-    /// Sends the requests that are due. Returns when the next round is needed, and the unseen sets
-    /// that are exempt from [`MAX_VERSIONS`]. `shred_window` is the most shreds to await at once.
-    pub(super) fn run(mut self, shred_window: Option<usize>) -> (Time, BTreeSet<SetId>) {
-        let schedule = self.env.schedule();
-        let running = schedule.first_unended(self.env.now - self.delay);
-        self.wake_at = self.wake_at.min(schedule.end(running) + self.delay);
-        let mut asked =
-            Vec::from_iter(self.wants.iter().filter(|(_, why)| *why >= Reason::Awaited));
+    /// Sends the requests that are due. Returns when the next round is needed, and the unseen sets that
+    /// ids cover. `shred_window` is the most shreds to await at once.
+    pub(super) fn run(
+        mut self,
+        trail: &mut Trail,
+        shred_window: Option<usize>,
+    ) -> (Time, BTreeMap<SetId, Cover>) {
         if let Some(window) = shred_window {
             let awaited = self.requests.awaited_shreds(self.env.now);
             self.window_left = Some(window.saturating_sub(awaited));
             self.wake_at = self.wake_at.min(self.requests.next_timeout(self.env.now));
-            asked.reverse();
         }
-        for (block, reason) in asked {
-            self.block(block, reason);
-        }
-        self.unasked(Priority::Normal, running);
+        let mending = self.wants.iter().filter(|&(_, reason)| reason >= Reason::Fill);
+        let root = self.held.forks.root().map(|root| root.slot);
+        let (old, recent): (Vec<_>, Vec<_>) =
+            mending.map(|(block, _)| block).partition(|block| Some(block.slot) < root);
+        self.mend(recent);
+        self.follow(trail);
+        self.priority = Priority::Asked(Cover::Asked);
+        self.wants.awaited().for_each(|block| self.block(block, None));
+        let asked = self.wants.iter().filter(|&(_, reason)| reason == Reason::Asked);
+        asked.for_each(|(block, reason)| self.block(block, Some(reason)));
+        self.unasked(Priority::Normal);
         if self.held_back {
             self.window = self.window.min(LEFTOVER_WINDOW);
-            self.unasked(Priority::Leftover, running);
+            self.unasked(Priority::Leftover);
         }
-        (self.wake_at, self.exempt)
+        let turn = (self.env.now - self.env.started).div_duration_f64(OLD_BLOCKS_TURN) as usize;
+        let turns = old.len().div_ceil(OLD_BLOCKS_AT_ONCE).max(1);
+        self.mend(old.into_iter().skip(turn % turns * OLD_BLOCKS_AT_ONCE).take(OLD_BLOCKS_AT_ONCE));
+        (self.wake_at, self.covered)
     }
 
-    /// Asks for the last header of a block whose slot is unknown, from the time `from` on.
-    pub(super) fn search(&mut self, id: BlockId, from: Time) {
-        let (slot, set) = (Slot::UNKNOWN, id.into());
-        if self.env.now < from {
-            self.wake_at = self.wake_at.min(from);
-        } else if !self.catalogue.contains_key(&set) {
-            self.pursue(
-                RequestKey::Headers(slot, set),
-                Request::Headers { slot, set, oldest: slot },
-            );
+    /// Fetches blocks that the store has asked for, or that fill in the chain.
+    fn mend(&mut self, blocks: impl IntoIterator<Item = BlockRef>) {
+        self.priority = Priority::Asked(Cover::Final);
+        for block in blocks {
+            self.walk(Step::last_set_of(block), block.slot, |_, _| false);
         }
     }
 
-    /// Repairs the live slots before `running`, and then the blocks that are wanted only because a
-    /// peer or a held block named them.
-    fn unasked(&mut self, priority: Priority, running: Slot) {
+    /// Traces the way to the named roots backwards, and fetches its oldest blocks (D8).
+    fn follow(&mut self, trail: &mut Trail) {
+        self.priority = Priority::Tracing;
+        let frontier = loop {
+            let frontier = trail.frontier(self.held.forks);
+            let mut traces = frontier
+                .to_trace
+                .iter()
+                .filter_map(|&(block, since)| Some((block, self.trace(block, since)?)));
+            match traces.next() {
+                Some((block, traced)) => trail.note_traced(block, traced),
+                None => break frontier,
+            }
+        };
+        self.priority = Priority::Asked(Cover::Final);
+        let mut room = self.held.catch_up_bytes;
+        for (block, since, bytes) in frontier.to_fetch {
+            let Some(left) =
+                room.checked_sub(bytes + BLOCK_OVERHEAD_BYTES).filter(|_| self.window > 0)
+            else {
+                break;
+            };
+            room = left;
+            if self.trees_are_done(block.slot, since) {
+                self.walk(Step::last_set_of(block), block.slot, |_, _| false);
+            }
+        }
+    }
+
+    /// Reads the parent and the length of a block from its headers, and asks for any that are lacking.
+    /// Shreds that wait for their slot to be opened can be used once this has covered their sets.
+    fn trace(&mut self, block: BlockRef, since: Time) -> Option<Traced> {
+        if !self.env.awaits_opening(block.slot) && !self.trees_are_done(block.slot, since) {
+            return None;
+        }
+        let (mut step, mut bytes) = (Step::last_set_of(block), 0);
+        loop {
+            let header = self.find_header(step, self.oldest_lacking_slot())?;
+            bytes += u64::from(header.len);
+            let Some(earlier) = Step::before(&header) else {
+                return Some(Traced { needs: header.parent(), bytes });
+            };
+            step = earlier;
+        }
+    }
+
+    fn oldest_lacking_slot(&self) -> Slot {
+        let after_root = self.held.forks.root().map(|root| root.slot.next());
+        after_root.unwrap_or(self.held.forks.first_slot())
+    }
+
+    /// Repairs the live slots, and then the blocks that are wanted only because a peer or a held block
+    /// named them.
+    fn unasked(&mut self, priority: Priority) {
         self.priority = priority;
         let (now, schedule) = (self.env.now, self.env.schedule());
-        let ended = (0..running.0).rev().map(Slot);
-        let live = Vec::from_iter(ended.take_while(|&slot| now < schedule.live(slot).end));
-        let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Awaited));
+        let next = schedule.running(now).map_or(Slot(0), Slot::next);
+        self.wake_at = self.wake_at.min((schedule.end(next) + self.delay).max(now + self.delay));
+        if self.held.is_crowded {
+            return;
+        }
+        let mut slots = schedule.live_slots(now);
+        let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
         if self.window_left.is_some() {
             // Slots stop being live and hints expire, so the blocks that were begun go first.
-            let begun = Vec::from_iter(self.held.assembly.slots().filter(|&slot| slot < running));
+            let begun = Vec::from_iter(self.held.assembly.slots());
             begun.iter().for_each(|&slot| self.slot(slot));
-            wants.into_iter().rev().for_each(|(block, reason)| self.block(block, reason));
-            let unseen = live.into_iter().rev().filter(|slot| !begun.contains(slot));
-            return unseen.for_each(|slot| self.slot(slot));
+            wants.into_iter().rev().for_each(|(block, reason)| self.block(block, Some(reason)));
+            slots.retain(|slot| !begun.contains(slot));
+            return slots.into_iter().rev().for_each(|slot| self.slot(slot));
         }
-        live.into_iter().for_each(|slot| self.slot(slot));
+        slots.into_iter().for_each(|slot| self.slot(slot));
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use
         // the limited request rate.
         self.out.rng.shuffle(&mut wants);
         for (block, reason) in wants {
-            self.block(block, reason);
+            self.block(block, Some(reason));
         }
     }
 
     /// Whether the trees of `slot` are unlikely to bring more shreds (T2). If they still may, this
-    /// schedules a round for when they will be done.
-    fn trees_are_done(&mut self, slot: Slot) -> bool {
-        if !self.env.cluster.knows_leader(slot) {
-            // What the trees bring cannot be checked until a walk has traced the sets' ids. In a slot
-            // that consensus has not reached, not even an id is believed (S4).
-            return Some(slot) <= self.env.schedule().running(self.env.now);
-        }
-        self.trees_are_quiet(slot)
-    }
-
-    fn trees_are_quiet(&mut self, slot: Slot) -> bool {
-        let due = self.env.schedule().end(slot) + self.delay;
+    /// schedules a round for when they will be done. A slot that is not opened is timed from when it
+    /// became final, if it has.
+    fn trees_are_done(&mut self, slot: Slot, final_since: Time) -> bool {
+        let schedule = self.env.schedule();
+        let due =
+            schedule.end(slot).min(final_since + self.env.cluster.clock().slot_len) + self.delay;
         let quiet = (self.held.assembly.fed_by_tree(slot) + TREE_SILENCE)
             .clamp(due, due + LONGEST_TREE_EXTENSION);
-        let before_start = self.env.schedule().start(slot) < self.env.started;
-        let done = self.env.now >= quiet || before_start || self.held.equivocations.has(slot);
+        let is_named = !matches!(self.priority, Priority::Normal | Priority::Leftover);
+        let done = self.env.now >= quiet
+            || schedule.start(slot) < self.env.started
+            || self.held.equivocations.has(slot)
+            || (is_named && Some(slot) <= self.held.long_over);
         if !done {
             self.wake_at = self.wake_at.min(quiet);
         }
@@ -234,11 +331,11 @@ impl<'a> Round<'a> {
     /// skipped, since only the version that the chain needs is worth fetching, and that is wanted
     /// by id.
     fn slot(&mut self, slot: Slot) {
-        let Holdings { assembly, forks, deadlines, equivocations } = self.held;
+        let Holdings { assembly, forks, deadlines, equivocations, .. } = self.held;
         let pointless =
             deadlines.is_settled(slot) || forks.is_final(slot) || equivocations.has(slot);
-        let is_known = self.env.cluster.knows_leader(slot) && slot >= self.env.first_known_slot;
-        if pointless || !is_known || self.steps == 0 || !self.trees_are_done(slot) {
+        let is_known = self.env.signer(slot).is_ok() && slot >= forks.first_slot();
+        if pointless || !is_known || self.steps == 0 || !self.trees_are_done(slot, Time::NEVER) {
             return;
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);
@@ -255,23 +352,35 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Repairs a wanted block (T3). The walk goes on into the block's lacking ancestors, so that
-    /// they do not cost a round trip each.
-    fn block(&mut self, block: BlockRef, reason: Reason) {
-        let forks = self.held.forks;
-        let room = |slot| reason >= Reason::Awaited || forks.versions(slot) < MAX_VERSIONS;
-        let start = Step::last_set_of(block);
-        if reason == Reason::Damaged {
-            self.walk(start, block.slot, |_, _| false);
-        } else if room(block.slot) && self.trees_are_done(block.slot) {
-            let oldest = forks.root().map_or(Slot(0), |root| root.slot.next());
-            self.walk(start, oldest, |round, parent| {
-                let is_new = forks.lacks(parent) && round.wants.reason(parent) < Some(reason);
-                is_new
-                    && reason != Reason::Awaited
-                    && room(parent.slot)
-                    && round.trees_are_done(parent.slot)
+    /// Repairs a wanted block (T3). If it is wanted for a `reason` that its ancestors share, the walk goes
+    /// on into those, so that they do not cost a round trip each.
+    fn block(&mut self, block: BlockRef, reason: Option<Reason>) {
+        let (env, forks, is_asked) =
+            (self.env, self.held.forks, self.priority == Priority::Asked(Cover::Asked));
+        // A block of a slot that consensus has not reached could stay on disk for ever.
+        let left_to_trail = self.held.left_to_trail;
+        let is_worth_fetching = |slot| {
+            let is_reached = Some(slot) <= env.schedule().running(env.now)
+                || env.schedule().live(slot).contains(&env.now);
+            let has_room = forks.versions(slot) < MAX_VERSIONS && Some(slot) > left_to_trail;
+            is_reached && slot >= forks.first_slot() && (is_asked || has_room)
+        };
+        if !is_worth_fetching(block.slot) {
+            return;
+        }
+        if self.trees_are_done(block.slot, Time::NEVER) {
+            let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
+            self.walk(Step::last_set_of(block), oldest, |round, parent| {
+                forks.lacks(parent)
+                    && round.wants.reason(parent) < reason
+                    && is_worth_fetching(parent.slot)
+                    && round.trees_are_done(parent.slot, Time::NEVER)
             });
+        } else if is_asked && env.awaits_opening(block.slot) {
+            let mut step = Some(Step::last_set_of(block));
+            while let Some(header) = step.and_then(|step| self.find_header(step, block.slot)) {
+                step = Step::before(&header);
+            }
         }
     }
 
@@ -285,8 +394,6 @@ impl<'a> Round<'a> {
     ) -> Option<u16> {
         let (mut step, mut reached) = (start, None);
         for _ in 0..STEPS_PER_WALK {
-            let Some(steps) = self.steps.checked_sub(1) else { break };
-            self.steps = steps;
             let Some(header) = self.visit(step, oldest) else { break };
             if self.priority == Priority::Normal
                 && self.requests.is_hopeless(RequestKey::Shreds(step.slot, step.set))
@@ -295,10 +402,8 @@ impl<'a> Round<'a> {
                 return None;
             }
             reached = Some(header.number);
-            step = match header.number.checked_sub(1) {
-                Some(number) => {
-                    Step { slot: header.slot, number: Some(number), set: header.previous }
-                }
+            step = match Step::before(&header) {
+                Some(earlier) => earlier,
                 None => match header.parent().filter(|&parent| enter(self, parent)) {
                     Some(parent) => Step::last_set_of(parent),
                     None => break,
@@ -308,31 +413,42 @@ impl<'a> Round<'a> {
         reached
     }
 
-    /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not
-    /// go on.
-    fn visit(&mut self, Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
-        if self.priority != Priority::Asked && !self.env.cluster.knows_leader(slot) {
-            return None;
-        }
-        let known = self.held.assembly.find(slot, number, set);
-        let Some(header) = known.map(|known| **known.header).or(self.catalogue.get(&set).copied())
-        else {
+    /// The header of a set, unless it must first be asked for, or the walk should not go on.
+    fn find_header(&mut self, Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
+        let cover = match self.priority {
+            Priority::Tracing => Some(Cover::Final),
+            Priority::Asked(cover) => Some(cover),
+            Priority::Normal | Priority::Leftover => None,
+        };
+        self.steps = self
+            .steps
+            .checked_sub(1)
+            .filter(|_| cover.is_some() || self.env.signer(slot).is_ok())?;
+        let known = self.held.assembly.find(slot, number, set).map(|known| **known.header);
+        let Some(header) = known.or(self.catalogue.get(&set).copied()) else {
             self.pursue(RequestKey::Headers(slot, set), Request::Headers { slot, set, oldest });
             return None;
         };
         let cluster = &self.env.cluster;
-        let in_place = header.slot == slot && number.map_or(header.last, |n| n == header.number);
-        if !in_place || !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
-            return None;
+        let is_sound = number.map_or(header.last, |number| number == header.number)
+            && cluster.settings().coding.allows(&header, cluster.max_block_bytes())
+            && Cover::admits(cover, self.env, &header);
+        let is_expected = self.priority != Priority::Tracing || self.env.awaits_opening(slot);
+        if let Some(cover) = cover.filter(|_| is_sound && is_expected && known.is_none()) {
+            self.covered.entry(set).or_insert(cover);
         }
-        if self.priority == Priority::Asked && known.is_none() {
-            self.exempt.insert(set);
-        }
+        is_sound.then_some(header)
+    }
+
+    /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not
+    /// go on.
+    fn visit(&mut self, step @ Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
+        let header = self.find_header(step, oldest)?;
         // Unfinished versions count towards the limit too, since they take memory and disk.
-        let crowded = self.priority != Priority::Asked
+        let has_too_many = !matches!(self.priority, Priority::Asked(_))
             && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
-        match known.map(|known| &known.stage) {
-            None if crowded => return None,
+        match self.held.assembly.find(slot, number, set).map(|known| &known.stage) {
+            None if has_too_many => return None,
             None => self.fetch(&header, set, ShredBitmap::default()),
             Some(Stage::PartialSet(partial_set)) => self.fetch(&header, set, partial_set.usable()),
             Some(Stage::Invalid) => return None,
@@ -342,9 +458,7 @@ impl<'a> Round<'a> {
     }
 
     fn fetch(&mut self, header: &Header, set: SetId, held: ShredBitmap) {
-        let is_only_tracing =
-            !self.env.cluster.knows_leader(header.slot) && !self.trees_are_quiet(header.slot);
-        if self.window == 0 || is_only_tracing {
+        if self.window == 0 {
             return;
         }
         if self.window_left == Some(0) {

@@ -1,17 +1,23 @@
-//! The blocks that are wanted by id (T3). Each entry is the latest block that is lacking on some
-//! chain. When that block arrives, the want moves on to its first lacking ancestor.
+//! The blocks that are wanted by id (T3), apart from those on the way to a named root, which are on
+//! the [trail](crate::chain::trail).
+//!
+//! Most entries are the latest block that is lacking on some chain. When that block arrives, the want
+//! moves on to its first lacking ancestor.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace, first_of};
-use crate::time::Time;
+use crate::time::{Time, ms};
 
-/// The most blocks that are wanted as hints, and for consensus. Beyond these limits the oldest is
-/// dropped.
+/// The most blocks that are wanted as hints, and for each other reason that nothing else bounds.
+/// Beyond these limits the oldest is dropped.
 const MAX_HINTS: usize = 8;
-const MAX_ASKED: usize = 1024;
+const MAX_ALIKE: usize = 1024;
+/// A wait for a block ends unless it is repeated within this time.
+const WAIT_LIFETIME: Duration = ms(5000);
 
 /// Why a block is wanted, from the weakest reason up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,16 +27,20 @@ pub(crate) enum Reason {
     Hint(Time),
     /// A held block descends from the block. There is at most one such want for each held block.
     Ancestor,
-    /// Consensus is waiting to vote on the block, which says nothing for its ancestors.
-    Awaited,
-    /// Consensus asked for the block, or for a descendant.
+    /// The client asked for the block, or for a descendant.
     Asked,
+    /// The block is the parent of the start, and the client asked for the chain to be filled in (D7).
+    Fill,
     /// The block is held, but the store has found it damaged (D3).
     Damaged,
 }
 
 #[derive(Default)]
-pub(crate) struct Wants(BTreeMap<BlockRef, Reason>);
+pub(crate) struct Wants {
+    reasons: BTreeMap<BlockRef, Reason>,
+    /// The blocks that the client is waiting for, without their ancestors, and when it last said so.
+    awaited: BTreeMap<BlockRef, Time>,
+}
 
 impl Wants {
     /// Wants the first block that is lacking on the way from `block` to the root.
@@ -46,27 +56,50 @@ impl Wants {
     pub(crate) fn add(&mut self, block: BlockRef, reason: Reason) -> bool {
         let (alike, most): (fn(&Reason) -> bool, _) = match reason {
             Reason::Hint(_) => (|reason| matches!(reason, Reason::Hint(_)), MAX_HINTS),
-            Reason::Asked => (|reason| *reason == Reason::Asked, MAX_ASKED),
-            Reason::Awaited => (|reason| *reason == Reason::Awaited, MAX_ASKED),
-            Reason::Ancestor | Reason::Damaged => (|_| false, usize::MAX),
+            Reason::Asked => (|reason| *reason == Reason::Asked, MAX_ALIKE),
+            Reason::Damaged => (|reason| *reason == Reason::Damaged, MAX_ALIKE),
+            Reason::Ancestor | Reason::Fill => (|_| false, usize::MAX),
         };
-        if self.0.get(&block).is_some_and(|known| *known >= reason) {
+        if self.reasons.get(&block).is_some_and(|known| *known >= reason) {
             return false;
         }
-        self.0.insert(block, reason);
+        self.reasons.insert(block, reason);
         // Hints are dropped in the order in which they came. If the lowest slot were dropped, a
         // liar could always push out true hints by naming later slots.
-        let rivals = || self.0.iter().filter(|(_, reason)| alike(reason));
+        let rivals = || self.reasons.iter().filter(|(_, reason)| alike(reason));
         if rivals().count() > most
             && let Some((&oldest, _)) = rivals().min_by_key(|&(block, reason)| (reason, block))
         {
-            self.0.remove(&oldest);
+            self.reasons.remove(&oldest);
         }
         true
     }
 
+    /// Notes that the client is still waiting for `block`. Returns whether the wait is new.
+    pub(crate) fn wait_for(&mut self, now: Time, block: BlockRef) -> bool {
+        let is_new = self.awaited.insert(block, now).is_none();
+        if self.awaited.len() > MAX_ALIKE
+            && let Some((&stalest, _)) = self.awaited.iter().min_by_key(|(_, at)| **at)
+        {
+            self.awaited.remove(&stalest);
+        }
+        is_new
+    }
+
+    /// The blocks that the client is waiting for, latest first.
+    pub(crate) fn awaited(&self) -> impl Iterator<Item = BlockRef> {
+        self.awaited.keys().rev().copied()
+    }
+
+    /// Whether the client or the store has asked for a block of `slot`.
+    pub(crate) fn is_asked(&self, slot: Slot) -> bool {
+        let of_slot = first_of(slot)..first_of(slot.next());
+        self.reasons.range(of_slot.clone()).any(|(_, reason)| *reason >= Reason::Asked)
+            || self.awaited.range(of_slot).next().is_some()
+    }
+
     pub(crate) fn reason(&self, block: BlockRef) -> Option<Reason> {
-        self.0.get(&block).copied()
+        self.reasons.get(&block).copied()
     }
 
     /// The held blocks that are being fetched again.
@@ -74,21 +107,23 @@ impl Wants {
         self.iter().filter(|&(_, reason)| reason == Reason::Damaged).map(|(block, _)| block)
     }
 
-    /// Whether a damaged block of `slot` is being fetched again.
+    /// Whether a block of `slot` is being mended or filled in, of which the client is told nothing.
     pub(crate) fn is_refetching(&self, slot: Slot) -> bool {
-        let mut of_slot = self.0.range(first_of(slot)..first_of(slot.next()));
-        of_slot.any(|(_, reason)| *reason == Reason::Damaged)
+        let mut of_slot = self.reasons.range(first_of(slot)..first_of(slot.next()));
+        of_slot.any(|(_, reason)| *reason >= Reason::Fill)
     }
 
     pub(crate) fn remove(&mut self, block: BlockRef) -> Option<Reason> {
-        self.0.remove(&block)
+        self.reasons.remove(&block)
     }
 
     /// Drops the hints that have expired, and the wants for blocks that are held or can no longer
     /// be rooted.
     pub(super) fn sweep(&mut self, now: Time, forks: &Forks) {
-        self.0.retain(|&block, reason| match *reason {
+        self.awaited.retain(|&block, at| now < *at + WAIT_LIFETIME && forks.lacks(block));
+        self.reasons.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
+            Reason::Fill => forks.parent_of_start() == Some(block),
             Reason::Damaged => true,
             _ => forks.lacks(block),
         });
@@ -96,6 +131,6 @@ impl Wants {
 
     /// The wants, latest first.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (BlockRef, Reason)> {
-        self.0.iter().rev().map(|(&block, &reason)| (block, reason))
+        self.reasons.iter().rev().map(|(&block, &reason)| (block, reason))
     }
 }

@@ -16,7 +16,7 @@ use kestrel_shred::{PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use self::openings::Openings;
-use crate::time::{LIVE_AFTER_END, SlotClock, Time};
+use crate::time::{SlotClock, Time};
 
 /// What opens the slots of a cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,8 +100,7 @@ impl Schedule {
     pub fn live(&self, slot: Slot) -> Range<Time> {
         match &self.openings {
             None => self.clock.live(slot),
-            Some(openings) if slot > openings.horizon() => Time::NEVER..Time::NEVER,
-            Some(openings) => Time(0)..openings.times(slot).passed + LIVE_AFTER_END,
+            Some(openings) => openings.live(slot),
         }
     }
 
@@ -122,34 +121,53 @@ impl Schedule {
         }
     }
 
-    /// The latest slot that has become [live](Self::live) by `now`.
-    pub fn latest_live(&self, now: Time) -> Option<Slot> {
+    /// The latest slot of which an honest node can have a block by `now`. Only a clock limits that.
+    pub fn latest_possible(&self, now: Time) -> Option<Slot> {
         match &self.openings {
             None => self.clock.latest_live(now),
-            Some(openings) => Some(openings.horizon()),
+            Some(_) => Some(Slot(u64::MAX)),
         }
     }
 
-    /// The first slot that has not ended at `time`.
-    pub(crate) fn first_unended(&self, time: Time) -> Slot {
+    /// The slots that have started and are live at `now`, the latest first.
+    pub(crate) fn live_slots(&self, now: Time) -> Vec<Slot> {
+        let is_live = |&slot: &Slot| now < self.live(slot).end;
         match &self.openings {
-            None => self.clock.slot_at(time).unwrap_or_default(),
-            Some(openings) => openings.after_last(|it| it.end(self.clock.slot_len) <= time),
+            None => (0..self.clock.next_after(now).0).rev().map(Slot).take_while(is_live).collect(),
+            Some(openings) => openings.recent().rev().filter(is_live).collect(),
         }
     }
 
-    /// The first slot that is not yet due to be reported missing at `time`.
-    pub fn first_undue(&self, time: Time) -> Slot {
+    /// The running slot, and those that may start within `notice`.
+    pub(crate) fn upcoming(&self, now: Time, notice: Duration) -> Range<Slot> {
         match &self.openings {
-            None => self.clock.first_undue(time),
-            Some(it) => it.after_last(|it| it.opened + self.clock.missing_after() <= time),
+            None => {
+                self.clock.slot_at(now).unwrap_or_default()..self.clock.next_after(now + notice)
+            }
+            Some(openings) => openings.upcoming(),
         }
     }
 
-    /// The first slot from `slot` on that this node owes its client a verdict on. It owes none for
-    /// the slots that consensus went through while the node was away.
-    pub(crate) fn first_judged(&self, slot: Slot) -> Slot {
-        self.openings.as_ref().map_or(slot, |openings| openings.first_timed(slot))
+    /// The slots from `first` on that get a verdict, in order: on the clock every slot, and otherwise
+    /// those that the client has opened.
+    pub fn judged_from(&self, first: Slot) -> Box<dyn Iterator<Item = Slot> + '_> {
+        match &self.openings {
+            None => Box::new((first.0..u64::MAX).map(Slot)),
+            Some(openings) => Box::new(openings.opened_from(first)),
+        }
+    }
+
+    /// Whether the packets of `slot` cannot be used at `now`, but may be once the client opens it.
+    pub(crate) fn awaits_opening(
+        &self,
+        slot: Slot,
+        now: Time,
+        knows_leader: impl FnOnce() -> bool,
+    ) -> bool {
+        self.openings.as_ref().is_some_and(|it| {
+            it.may_yet_open(slot)
+                && !(knows_leader() && (it.is_rooted(slot) || it.live(slot).contains(&now)))
+        })
     }
 
     /// The earliest slot that may still be running when a block of `slot` is rooted.
@@ -164,7 +182,7 @@ impl Schedule {
     pub(crate) fn is_near(&self, slot: Slot, now: Time, notice: Duration) -> bool {
         match &self.openings {
             None => now + notice >= self.clock.start(slot),
-            Some(openings) => slot <= openings.horizon(),
+            Some(_) => self.live(slot).contains(&now),
         }
     }
 

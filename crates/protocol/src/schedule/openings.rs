@@ -1,22 +1,23 @@
 //! The slots that the client has opened, in a cluster whose slots follow consensus (S1).
 //!
-//! Opening a slot *passes* all earlier ones. The latest slot stays live however long it lasts, since
-//! its leader may open it much later than this node did, or may wait out a halt in it.
+//! An engine may number its slots with gaps of any size, and may open them in any order. So only
+//! the opened slots are stored, and nothing here ever counts through a gap.
+//!
+//! Opening a slot *passes* the open slots below it. A slot that has not been passed stays live
+//! however long it lasts, since its leader may open it much later than this node did, or may wait
+//! out a halt in it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_shred::{PublicKey, Slot};
 
-use crate::time::Time;
+use crate::time::{LIVE_AFTER_END, Time};
 
-/// If their leaders are known ahead, this many slots after the latest are live already.
-const SLOTS_AHEAD: u64 = 16;
-
-/// When the client skips slots, this many of them are timed from that moment. Earlier ones count as
-/// long past.
-const MOST_SKIPPED_SLOTS: u64 = 256;
-
+/// If their leaders are known ahead, the slots within this distance of an opened slot or of the
+/// root are live without being opened.
+const NEARBY_SLOTS: u64 = 16;
 /// The most slots that are remembered: over two minutes' worth at 100 slots a second.
 const REMEMBERED_SLOTS: usize = 16_384;
 
@@ -26,13 +27,17 @@ pub(super) struct SlotTimes {
     pub(super) opened: Time,
     /// When the slot was opened, or when its block began to arrive if that was later.
     pub(super) start: Time,
-    /// When a later slot was opened.
-    pub(super) passed: Time,
+    /// When a later slot was opened or rooted.
+    passed: Time,
 }
 
 impl SlotTimes {
-    const LONG_PAST: Self = Self { opened: Time(0), start: Time(0), passed: Time(0) };
-    const UNOPENED: Self = Self { opened: Time::NEVER, start: Time::NEVER, passed: Time::NEVER };
+    const LONG_PAST: Self = Self::skipped_at(Time(0));
+    const UNOPENED: Self = Self::skipped_at(Time::NEVER);
+
+    const fn skipped_at(time: Time) -> Self {
+        Self { opened: time, start: time, passed: time }
+    }
 
     pub(super) fn end(self, slot_len: Duration) -> Time {
         self.passed.min(self.start + slot_len)
@@ -40,104 +45,131 @@ impl SlotTimes {
 }
 
 #[derive(Clone, Debug)]
-struct Entry {
+struct Opened {
     times: SlotTimes,
-    /// `None` if the client went past the slot without naming its leader.
-    leader: Option<PublicKey>,
+    leader: PublicKey,
+    has_block_begun: bool,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Openings {
-    /// At most [`REMEMBERED_SLOTS`]. The last entry is the running slot.
-    slots: BTreeMap<Slot, Entry>,
-    /// Whether the running slot's block has begun to arrive.
-    has_block_begun: bool,
-    /// The latest slot of which the store held a block when the node started.
-    latest_stored: Slot,
+    /// At most [`REMEMBERED_SLOTS`].
+    slots: BTreeMap<Slot, Opened>,
+    /// Those of them that were still live when a slot was last passed.
+    recent: BTreeSet<Slot>,
+    /// The slot of the durable root.
+    root: Option<Slot>,
+    /// The slot of the latest root that the client has named and that is not durable yet.
+    named_root: Option<Slot>,
 }
 
 impl Openings {
-    /// Goes on from what the store holds.
-    pub(crate) fn resume(&mut self, root: Option<Slot>, latest_stored: Option<Slot>) {
-        let past = Entry { times: SlotTimes::LONG_PAST, leader: None };
-        self.slots.extend(root.map(|root| (root, past)));
-        self.latest_stored = latest_stored.unwrap_or_default();
-        self.has_block_begun = true;
-    }
-
-    /// Makes `slot` the running slot, unless it or a later one is. Returns whether it did.
-    pub(crate) fn advance_to(&mut self, now: Time, slot: Slot) -> bool {
-        if self.latest() >= Some(slot) {
+    /// Opens `slot`, or changes its leader if it is open already. Returns whether it is new. A slot
+    /// that the root has reached is passed at once, and is live only so that this node can still relay the
+    /// shreds that it has kept.
+    pub(crate) fn open(&mut self, now: Time, slot: Slot, leader: PublicKey) -> bool {
+        if let Some(opened) = self.slots.get_mut(&slot) {
+            opened.leader = leader;
             return false;
         }
-        let after_latest = self.latest().map_or(Slot(0), Slot::next);
-        if let Some(latest) = self.slots.values_mut().next_back() {
-            latest.times.passed = latest.times.passed.min(now);
+        let passed = if self.is_rooted(slot) { now } else { Time::NEVER };
+        let times = SlotTimes { opened: now, start: now, passed };
+        self.pass(now, slot);
+        self.recent.insert(slot);
+        self.slots.insert(slot, Opened { times, leader, has_block_begun: false });
+        if self.slots.len() > REMEMBERED_SLOTS
+            && let Some((lowest, _)) = self.slots.pop_first()
+        {
+            self.recent.remove(&lowest);
         }
-        let times = SlotTimes { opened: now, start: now, passed: now };
-        let skipped = after_latest.0.max(slot.0.saturating_sub(MOST_SKIPPED_SLOTS))..slot.0;
-        self.slots.extend(skipped.map(|slot| (Slot(slot), Entry { times, leader: None })));
-        let times = SlotTimes { opened: now, start: now, passed: Time::NEVER };
-        self.slots.insert(slot, Entry { times, leader: None });
-        self.has_block_begun = false;
-        self.forget_oldest();
         true
     }
 
-    /// Names the leader of the running slot, or of an earlier one.
-    pub(crate) fn name_leader(&mut self, slot: Slot, leader: PublicKey) {
-        assert!(Some(slot) <= self.latest(), "a slot is opened before its leader is named");
-        let past = Entry { times: SlotTimes::LONG_PAST, leader: None };
-        self.slots.entry(slot).or_insert(past).leader = Some(leader);
-        self.forget_oldest();
+    /// Notes the slots of the durable root, and of the latest root that is still awaited.
+    pub(crate) fn follow_roots(&mut self, now: Time, root: Option<Slot>, named: Option<Slot>) {
+        (self.root, self.named_root) = (root, named);
+        self.pass(now, root.unwrap_or_default());
     }
 
-    /// Starts the timers of `slot` again if it is running, because its block has only now begun.
-    /// Peers can cause that once in each slot. Returns whether it did.
+    /// Passes the open slots below `slot`.
+    fn pass(&mut self, now: Time, slot: Slot) {
+        self.recent.retain(|recent| {
+            let times = &mut self.slots.get_mut(recent).expect("a recent slot is remembered").times;
+            if *recent < slot {
+                times.passed = times.passed.min(now);
+            }
+            now < times.passed + LIVE_AFTER_END
+        });
+    }
+
+    /// Starts the timers of `slot` again if it has not been passed, because its block has only now
+    /// begun. Peers can cause that once in each slot. Returns whether it did.
     pub(crate) fn note_block_begun(&mut self, now: Time, slot: Slot, is_own: bool) -> bool {
-        let running = self.slots.get_mut(&slot).filter(|it| it.times.passed == Time::NEVER);
-        let Some(entry) = running.filter(|_| is_own || !self.has_block_begun) else { return false };
-        (entry.times.start, self.has_block_begun) = (now, true);
+        let open = self.slots.get_mut(&slot).filter(|it| it.times.passed == Time::NEVER);
+        let Some(open) = open.filter(|it| is_own || !it.has_block_begun) else { return false };
+        (open.times.start, open.has_block_begun) = (now, true);
         true
     }
 
-    fn forget_oldest(&mut self) {
-        (REMEMBERED_SLOTS..self.slots.len()).for_each(|_| _ = self.slots.pop_first());
-    }
-
+    /// The latest slot that the client has opened, or has named a root in.
     pub(super) fn latest(&self) -> Option<Slot> {
-        self.slots.last_key_value().map(|(&slot, _)| slot)
+        self.slots.keys().next_back().copied().max(self.root).max(self.named_root)
     }
 
-    /// The last slot that is live.
-    pub(super) fn horizon(&self) -> Slot {
-        let reached = self.latest().unwrap_or_default().max(self.latest_stored);
-        Slot(reached.0.saturating_add(SLOTS_AHEAD).min(u64::MAX - 1))
+    /// The latest slot that has been opened or rooted, and the nearby slots after it.
+    pub(super) fn upcoming(&self) -> Range<Slot> {
+        let reached = self.slots.keys().next_back().copied().max(self.root).unwrap_or_default();
+        reached..Slot(reached.0.saturating_add(NEARBY_SLOTS + 1))
+    }
+
+    /// The opened slots that are live or have lately been, in order.
+    pub(super) fn recent(&self) -> impl DoubleEndedIterator<Item = Slot> {
+        self.recent.iter().copied()
+    }
+
+    /// The opened slots from `first` on, in order.
+    pub(super) fn opened_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        self.slots.range(first..).map(|(&slot, _)| slot)
     }
 
     pub(super) fn leader(&self, slot: Slot) -> Option<&PublicKey> {
-        self.slots.get(&slot)?.leader.as_ref()
+        Some(&self.slots.get(&slot)?.leader)
     }
 
+    /// Whether the client has not opened `slot`, and is still likely to. An engine's call to open a slot may
+    /// come just after its call to root it.
+    pub(super) fn may_yet_open(&self, slot: Slot) -> bool {
+        let is_recent = slot.0.saturating_add(NEARBY_SLOTS) >= self.root.unwrap_or_default().0;
+        is_recent && !self.slots.contains_key(&slot)
+    }
+
+    pub(super) fn is_rooted(&self, slot: Slot) -> bool {
+        Some(slot) <= self.root
+    }
+
+    /// A slot that was skipped starts and ends when the next one was opened.
     pub(super) fn times(&self, slot: Slot) -> SlotTimes {
-        match self.slots.get(&slot) {
-            Some(entry) => entry.times,
-            None if Some(slot) > self.latest() => SlotTimes::UNOPENED,
-            None => SlotTimes::LONG_PAST,
+        match self.slots.range(slot..).next() {
+            Some((&next, opened)) if next == slot => opened.times,
+            Some((_, next)) if Some(slot) > self.root || self.is_nearby(slot) => {
+                SlotTimes::skipped_at(next.times.opened)
+            }
+            _ if Some(slot) > self.root => SlotTimes::UNOPENED,
+            _ => SlotTimes::LONG_PAST,
         }
     }
 
-    /// The slot after the latest one for which `is_over` holds, or else the earliest that is known.
-    pub(super) fn after_last(&self, is_over: impl Fn(SlotTimes) -> bool) -> Slot {
-        let last = self.slots.iter().rfind(|(_, entry)| is_over(entry.times));
-        let after = last.map_or(Slot(0), |(slot, _)| slot.next());
-        self.first_timed(after)
+    pub(super) fn live(&self, slot: Slot) -> Range<Time> {
+        match self.times(slot).passed {
+            passed if self.is_nearby(slot) => Time(0)..passed + LIVE_AFTER_END,
+            Time::NEVER => Time::NEVER..Time::NEVER,
+            _ => Time(0)..Time(0),
+        }
     }
 
-    /// The first slot from `slot` on that is not long past.
-    pub(super) fn first_timed(&self, slot: Slot) -> Slot {
-        let timed = self.slots.range(slot..).find(|(_, it)| it.times != SlotTimes::LONG_PAST);
-        let unopened = self.latest().map_or(slot, |latest| latest.next().max(slot));
-        timed.map_or(unopened, |(&slot, _)| slot)
+    fn is_nearby(&self, slot: Slot) -> bool {
+        let nearby =
+            Slot(slot.0.saturating_sub(NEARBY_SLOTS))..=Slot(slot.0.saturating_add(NEARBY_SLOTS));
+        nearby.contains(&self.root.unwrap_or_default()) || self.slots.range(nearby).next().is_some()
     }
 }

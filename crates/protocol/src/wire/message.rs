@@ -63,7 +63,7 @@ pub enum Request {
     },
     /// A set's header and those before it, on into earlier blocks.
     Headers {
-        /// The set's slot; or [`Slot::UNKNOWN`], if the set ends a block of which only the id is known.
+        /// The set's slot.
         slot: Slot,
         /// The set.
         set: SetId,

@@ -62,13 +62,18 @@ fn a_root_that_goes_back_or_leaves_the_chain_is_refused() {
     set_root(&mut net, even[0]).unwrap();
     for durable in [false, true] {
         assert_eq!(set_root(&mut net, odd[1]), Err(RootError::OffChain(odd[1])));
-        assert!(matches!(set_root(&mut net, base), Err(RootError::Backwards { .. })));
+        let earlier = BlockRef::made_up(base.slot, 1);
+        assert!(matches!(set_root(&mut net, earlier), Err(RootError::Backwards { .. })));
+        let status = if durable { RootStatus::Rooted } else { RootStatus::Writing };
+        assert_eq!(set_root(&mut net, base), Ok(status), "an ancestor of the root is final too");
         if !durable {
             net.unstall(1);
         }
     }
     assert_eq!(set_root(&mut net, even[0]), Ok(RootStatus::Rooted));
-    let future = BlockRef { slot: Slot(1000), ..base };
+    let misnamed = BlockRef { slot: Slot(6), ..base };
+    assert_eq!(set_root(&mut net, misnamed), Err(RootError::WrongSlot(misnamed)));
+    let future = BlockRef::made_up(Slot(1000), 1);
     assert_eq!(set_root(&mut net, future), Err(RootError::Future(Slot(1000))));
 }
 

@@ -62,7 +62,7 @@ fn each_kind_of_bad_shred_is_dropped_and_counted() {
     let mut net = started(3);
     let (cluster, rule) = (net.cluster.id(), CodingRule::default());
     for (set, outcome) in [
-        (signed_by(key(2), cluster, rule, b"x"), Counter::PacketBadSignature),
+        (signed_by(key(2), cluster, rule, b"x"), Counter::PacketNotLeader),
         (signed_by(key(0), ClusterId([0; 32]), rule, b"x"), Counter::PacketBadSignature),
         (
             signed_by(key(0), cluster, "1:255".parse().unwrap(), b"x"),

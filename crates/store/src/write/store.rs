@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Handover, Recovered, Write};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, Slot};
 
 use crate::archive_id::ArchiveId;
@@ -144,7 +144,7 @@ impl Store {
                 Write::Drop(entries) => vec![self.drop_all(entries)],
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::Proof(proof) => vec![self.write_proof(proof)],
-                Write::Void(handover) => vec![self.void(handover)],
+
                 Write::Epoch(spec) => vec![self.write_epoch(spec)],
             };
             writes = &writes[group.len()..];
@@ -356,21 +356,6 @@ impl Store {
         let pruned = Vec::from_iter(slots.map(|forks| self.slots.prune(forks[0].slot, forks)));
         self.slots.files.sync_names()?;
         pruned.into_iter().collect()
-    }
-
-    /// Drops the forks, loose sets and proofs of the slots whose leader a late epoch changes.
-    fn void(&mut self, handover: &Handover) -> Result<()> {
-        let tables = self.index.lock();
-        let mut forks = Vec::from_iter(tables.forks.keys().copied());
-        let open = Vec::from_iter(tables.open.keys().copied());
-        drop(tables);
-        for slot in open.into_iter().filter(|&slot| handover.changes(slot)) {
-            self.slots.discard(slot)?;
-        }
-        self.remove_proofs(|slot| handover.changes(slot))?;
-        forks.retain(|block| handover.changes(block.slot));
-        // This also makes the removals above durable.
-        self.prune(forks)
     }
 
     fn write_proof(&mut self, proof: &EquivocationProof) -> Result<()> {

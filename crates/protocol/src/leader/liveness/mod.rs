@@ -79,15 +79,16 @@ impl LivenessMonitor {
         if env.is_idle() {
             self.watched.retain(|&slot| now + CLOSE_WATCH_BEFORE_SLOT >= schedule.start(slot));
         }
-        self.next = self.next.max(schedule.running(now).unwrap_or_default());
-        while schedule.is_near(self.next, now, WATCH_BEFORE_SLOT) {
+        let upcoming = schedule.upcoming(now, WATCH_BEFORE_SLOT);
+        self.next = self.next.max(upcoming.start);
+        while self.next < upcoming.end {
             if !env.is_idle() && env.signer(self.next) == Ok(env.public_key) {
                 self.watch(env, self.next);
             }
             self.next = self.next.next();
         }
         self.wake_at = match self.watched.is_empty() {
-            true => schedule.start(self.next) - WATCH_BEFORE_SLOT,
+            true => (schedule.start(self.next) - WATCH_BEFORE_SLOT).max(now + PERIOD),
             false => now + PERIOD,
         };
         let watched = Vec::from_iter(self.watched());

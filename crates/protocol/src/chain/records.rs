@@ -1,0 +1,103 @@
+//! What the client's calls have changed in memory and must also change on disk: the client's
+//! instructions, the epochs, and the blocks and proofs that those have voided.
+//!
+//! A change is in force at once, and is confirmed to the client only when it is durable. A write
+//! that fails is tried again until it succeeds.
+
+use std::collections::VecDeque;
+
+use kestrel_shred::BlockRef;
+
+use crate::cluster::MAX_WAITING_EPOCHS;
+use crate::cluster::epoch::EpochSpec;
+use crate::io::action::Event;
+use crate::io::outputs::Outputs;
+use crate::io::storage::{Dropped, Instructions, Write, WriteFailed};
+
+pub(crate) struct Records {
+    pub(crate) instructions: Instructions,
+    /// The instructions that the store has; `None` if a failed write has left that in doubt.
+    saved: Option<Instructions>,
+    /// What has been voided and is still on disk. It is no more than the node held.
+    voided: Vec<Dropped>,
+    /// At most [`MAX_WAITING_EPOCHS`], in the order in which they were given.
+    epochs: VecDeque<EpochSpec>,
+    /// Only one write is made at a time, which keeps the confirmations in order.
+    is_writing: bool,
+}
+
+impl Records {
+    pub(crate) fn new(instructions: Instructions) -> Self {
+        let (saved, voided, epochs) = (Some(instructions), Vec::new(), VecDeque::new());
+        Self { instructions, saved, voided, epochs, is_writing: false }
+    }
+
+    pub(crate) fn has_saved_instructions(&self) -> bool {
+        self.saved == Some(self.instructions)
+    }
+
+    pub(crate) fn has_room_for(&self, epoch: &EpochSpec) -> bool {
+        self.epochs.len() < MAX_WAITING_EPOCHS || self.epochs.contains(epoch)
+    }
+
+    pub(crate) fn add_epoch(&mut self, epoch: EpochSpec) {
+        if !self.epochs.contains(&epoch) {
+            self.epochs.push_back(epoch);
+        }
+    }
+
+    pub(crate) fn add_voided(&mut self, voided: impl IntoIterator<Item = Dropped>) {
+        self.voided.extend(voided);
+    }
+
+    /// What has been voided, and is still on disk.
+    pub(crate) fn voided(&self) -> &[Dropped] {
+        &self.voided
+    }
+
+    pub(crate) fn is_voiding(&self, block: BlockRef) -> bool {
+        self.voided.contains(&Dropped::Voided(block))
+    }
+
+    /// Makes the next write, unless one is under way. Voiding goes first, so that the client hears
+    /// of everything that an epoch has voided before it hears that the epoch was added.
+    pub(crate) fn write_next(&mut self, out: &mut Outputs) {
+        let write = if self.is_writing {
+            return;
+        } else if !self.voided.is_empty() {
+            Write::Drop(self.voided.clone())
+        } else if !self.has_saved_instructions() {
+            self.saved = None;
+            Write::Instructions(self.instructions)
+        } else if let Some(epoch) = self.epochs.front() {
+            Write::Epoch(epoch.clone())
+        } else {
+            return;
+        };
+        self.is_writing = true;
+        out.write(write);
+    }
+
+    /// Takes the result of the write that [`Self::write_next`] made.
+    pub(crate) fn handle_write_result(
+        &mut self,
+        out: &mut Outputs,
+        write: Write,
+        result: Result<(), WriteFailed>,
+    ) {
+        assert!(std::mem::take(&mut self.is_writing), "no record was being written");
+        match write {
+            _ if result.is_err() => return,
+            Write::Drop(dropped) => {
+                self.voided.drain(..dropped.len()).for_each(|dropped| out.emit(dropped.into()));
+            }
+            Write::Instructions(instructions) => self.saved = Some(instructions),
+            Write::Epoch(epoch) => {
+                self.epochs.pop_front();
+                out.emit(Event::EpochAdded(epoch.first_slot));
+            }
+            _ => unreachable!("it is no record"),
+        }
+        self.write_next(out);
+    }
+}

@@ -1,0 +1,166 @@
+//! The way from the durable root to the roots that the client has named (D8).
+//!
+//! A block's id proves its ancestors, but only backwards, and a disk with a limit can take a long
+//! chain only forwards: each block must be rooted before it can move to the archive. So the chain is
+//! first *traced* backwards by its headers alone, and then fetched and rooted from its oldest block.
+//!
+//! The trail holds the blocks that tracing has found. A chain may be longer than the trail, which
+//! then keeps a random sample of it. The gaps are traced again as the root comes near them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::chain::forks::{Forks, Trace, first_of};
+use crate::time::Time;
+
+/// The most blocks on the trail.
+const MAX_BLOCKS: usize = 4096;
+/// The oldest this many are never sampled, so that a gap which has been traced again stays whole.
+const UNSAMPLED_BLOCKS: usize = 1024;
+/// The oldest this many are traced and fetched at once.
+const WINDOW_BLOCKS: usize = 64;
+
+/// A root that the client has named, and when it did.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct NamedRoot {
+    pub(crate) block: BlockRef,
+    pub(crate) at: Time,
+}
+
+/// What tracing has shown of a block.
+#[derive(Clone, Copy)]
+pub(crate) struct Traced {
+    /// Its parent; or, if it is held, the first ancestor that was not.
+    pub(crate) needs: Option<BlockRef>,
+    pub(crate) bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The named root that this block is, or is an ancestor of.
+    leads_to: NamedRoot,
+    traced: Option<Traced>,
+}
+
+/// What is to be done next, oldest block first. Each block comes with the time since which it has
+/// been known to be final.
+#[derive(Default)]
+pub(crate) struct Frontier {
+    /// The blocks whose headers are needed.
+    pub(crate) to_trace: Vec<(BlockRef, Time)>,
+    /// The blocks that will connect to the root once they are fetched, with their lengths.
+    pub(crate) to_fetch: Vec<(BlockRef, Time, u64)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Trail {
+    blocks: BTreeMap<BlockRef, Entry>,
+    /// The named roots that have turned out not to descend from the root, until they are taken.
+    lost: Vec<BlockRef>,
+}
+
+impl Trail {
+    /// Adds `block`, which is the named root `leads_to` or one of its ancestors.
+    pub(crate) fn add(&mut self, block: BlockRef, leads_to: NamedRoot) {
+        self.blocks.entry(block).or_insert(Entry { leads_to, traced: None });
+        if self.blocks.len() > MAX_BLOCKS {
+            // Ids are hashes, so dropping the greatest leaves an even sample. The latest block
+            // stays, since all the others can be found again from it.
+            let sampled = self.blocks.keys().take(MAX_BLOCKS).skip(UNSAMPLED_BLOCKS);
+            let dropped = *sampled.max_by_key(|block| block.id).expect("the trail is full");
+            self.blocks.remove(&dropped);
+        }
+    }
+
+    pub(crate) fn note_traced(&mut self, block: BlockRef, traced: Traced) {
+        self.blocks.entry(block).and_modify(|entry| entry.traced = Some(traced));
+    }
+
+    pub(crate) fn is_traced(&self, block: BlockRef) -> bool {
+        self.blocks.get(&block).is_some_and(|entry| entry.traced.is_some())
+    }
+
+    /// Every block on the trail, oldest first.
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = BlockRef> {
+        self.blocks.keys().copied()
+    }
+
+    /// The oldest blocks, which are the ones being worked on.
+    pub(crate) fn window(&self) -> impl Iterator<Item = BlockRef> {
+        self.blocks().take(WINDOW_BLOCKS)
+    }
+
+    /// Follows the links that are known, and returns what it takes to go further.
+    pub(crate) fn frontier(&mut self, forks: &Forks) -> Frontier {
+        if let Some(start) = forks.awaited_start() {
+            let lacking = self.blocks.get(&start).filter(|_| !forks.holds(start));
+            let to_fetch = Vec::from_iter(lacking.map(|entry| (start, entry.leads_to.at, 0)));
+            return Frontier { to_trace: Vec::new(), to_fetch };
+        }
+        loop {
+            if let Some(frontier) = self.scan_window(forks) {
+                return frontier;
+            }
+        }
+    }
+
+    /// Returns `None` if it has changed the trail, so that the window must be scanned again.
+    fn scan_window(&mut self, forks: &Forks) -> Option<Frontier> {
+        let (mut frontier, mut will_connect) = (Frontier::default(), BTreeSet::new());
+        for block in Vec::from_iter(self.window().filter(|&it| !forks.is_connected(Some(it)))) {
+            let Entry { leads_to, traced } = self.blocks[&block];
+            let Traced { needs, bytes } = match traced {
+                Some(traced) => traced,
+                None => match forks.trace(block) {
+                    Trace::Lacks(lacking) if lacking == block => {
+                        frontier.to_trace.push((block, leads_to.at));
+                        continue;
+                    }
+                    Trace::Lacks(lacking) => Traced { needs: Some(lacking), bytes: 0 },
+                    Trace::Connected | Trace::Lost => Traced { needs: Some(block), bytes: 0 },
+                },
+            };
+            self.note_traced(block, Traced { needs, bytes });
+            if forks.is_connected(needs) || needs.is_some_and(|it| will_connect.contains(&it)) {
+                will_connect.insert(block);
+                frontier.to_fetch.extend((!forks.holds(block)).then_some((
+                    block,
+                    leads_to.at,
+                    bytes,
+                )));
+            } else if let Some(needed) = needs.filter(|&it| it != block && forks.may_be_rooted(it))
+            {
+                if !self.blocks.contains_key(&needed) {
+                    self.add(needed, leads_to);
+                    return None;
+                }
+            } else {
+                self.lost.push(leads_to.block);
+                self.forget(leads_to.block);
+                return None;
+            }
+        }
+        Some(frontier)
+    }
+
+    /// Takes the named roots that have turned out not to descend from the root.
+    pub(crate) fn take_lost(&mut self) -> Vec<BlockRef> {
+        std::mem::take(&mut self.lost)
+    }
+
+    /// Forgets a named root, and what has been traced from it.
+    pub(crate) fn forget(&mut self, named: BlockRef) {
+        self.blocks.retain(|_, entry| entry.leads_to.block != named);
+    }
+
+    /// Forgets what has been traced, since held blocks that it relied on have been voided.
+    pub(crate) fn retrace(&mut self) {
+        self.blocks.values_mut().for_each(|entry| entry.traced = None);
+    }
+
+    /// Forgets the blocks that the root has reached.
+    pub(crate) fn pass(&mut self, root: Slot) {
+        self.blocks = self.blocks.split_off(&first_of(root.next()));
+    }
+}

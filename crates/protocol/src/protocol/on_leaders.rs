@@ -1,0 +1,148 @@
+//! The calls that say who leads a slot: adding an epoch, and opening a slot (S1, S2).
+//!
+//! Either may come late, when the node already holds blocks and proofs that somebody else signed.
+//! Every header names its signer, so those are simply found and *voided* (I8).
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use kestrel_shred::{PublicKey, Slot};
+
+use crate::cluster::BadCluster;
+use crate::cluster::epoch::EpochSpec;
+use crate::io::errors::OpenError;
+use crate::io::storage::{BlockInfo, Dropped};
+use crate::protocol::Protocol;
+use crate::time::Time;
+
+impl Protocol {
+    /// Puts a validator set in force, unless the rooted chain contradicts it.
+    ///
+    /// [`Event::Voided`](crate::Event::Voided) and [`Event::ProofVoided`](crate::Event::ProofVoided) name
+    /// whatever the node held that the epoch's leaders did not sign. After those,
+    /// [`Event::EpochAdded`](crate::Event::EpochAdded) says that the epoch is on disk.
+    pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
+        self.env.now = now;
+        if !self.records.has_room_for(&spec) {
+            return Err(BadCluster::TooManyWaiting);
+        }
+        let (first, cluster) = (spec.first_slot, self.env.cluster.with_epoch(spec.clone())?);
+        if cluster.epochs().len() > self.env.cluster.epochs().len() {
+            // Only the first block is compared, since the later ones may belong to epochs still to come.
+            if let Some(info) = self.first_final_block_from(first)
+                && cluster.epoch(info.block.slot).spec().first_slot == first
+                && cluster.signer(info.block.slot).is_some_and(|&leader| leader != info.signer)
+            {
+                return Err(BadCluster::EpochTooLate(info.block.slot));
+            }
+            let joiners = &cluster.keys()[self.env.cluster.keys().len()..];
+            self.out.add_pair_keys(&self.env.compute.pair_keys(
+                cluster.id(),
+                self.leader.key(),
+                joiners,
+            ));
+            self.env.set_cluster(Arc::new(cluster));
+            self.enter_epoch(first);
+        }
+        self.records.add_epoch(spec);
+        self.records.write_next(&mut self.out);
+        Ok(())
+    }
+
+    /// The first block in `slot` or later that is rooted or about to be, if the node knows which that is.
+    fn first_final_block_from(&self, slot: Slot) -> Option<BlockInfo> {
+        if self.forks.is_final(slot) {
+            return self.forks.first_rooted_from(slot);
+        }
+        let ancestry = self.forks.ancestry(self.finality.promised(&self.forks)?);
+        let first = ancestry.take_while(|block| block.slot >= slot).last()?;
+        self.forks.in_slots(first.slot..=first.slot).find(|info| info.block == first)
+    }
+
+    /// Follows an epoch that has just been added, and that governs the slots from `first` on.
+    fn enter_epoch(&mut self, first: Slot) {
+        // The trees of these slots have changed, even where their leaders have not.
+        self.forget_waves(|slot| slot >= first);
+        self.leader.reschedule(&self.env, &mut self.out, first);
+        self.void_usurpers(first..=Slot(u64::MAX));
+        self.repair.schedule_round(self.env.now);
+        if self.env.now >= self.env.schedule().start(first) {
+            self.readiness.note_late_epoch(&mut self.out);
+        }
+        self.update_readiness();
+        self.release_unopened();
+    }
+
+    /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing.
+    pub fn open_slot(&mut self, now: Time, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
+        self.env.now = now;
+        let cluster = &self.env.cluster;
+        let known = cluster.signer(slot).copied();
+        if self.env.schedule().kind().is_clock() {
+            return Err(OpenError::FixedClock);
+        } else if slot == Slot(u64::MAX) || !cluster.governs(slot) {
+            return Err(OpenError::NoEpoch(slot));
+        } else if cluster.staked_index(slot, &leader).is_none() {
+            return Err(OpenError::NotValidator { slot, leader });
+        } else if let Some(leader) = known.filter(|&known| known != leader) {
+            return Err(OpenError::OtherLeader { slot, leader });
+        }
+        let is_new = self.env.change_openings(|it| it.open(now, slot, leader)) == Some(true);
+        if known.is_none() {
+            self.void_usurpers(slot..=slot);
+        }
+        if is_new {
+            self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot);
+            self.env.expect_blocks();
+        }
+        self.repair.schedule_round(now);
+        self.leader.follow_opening(&self.env, slot);
+        self.update_readiness();
+        self.release_unopened();
+        Ok(())
+    }
+
+    /// Times an open slot from now, if its block has only now begun.
+    pub(super) fn note_block_begun(&mut self, slot: Slot, is_own: bool) {
+        let now = self.env.now;
+        if self.env.change_openings(|it| it.note_block_begun(now, slot, is_own)) == Some(true) {
+            self.repair.schedule_round(now);
+        }
+    }
+
+    /// Drops whatever was signed for these slots by someone who is known not to lead them, except for the
+    /// blocks that a named root covers.
+    pub(super) fn void_usurpers(&mut self, slots: RangeInclusive<Slot>) {
+        let env = &self.env;
+        let is_usurped =
+            |slot| self.assembly.sets(slot).any(|set| env.is_usurper(slot, set.header.signer));
+        let unfinished = Vec::from_iter(
+            self.assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot)),
+        );
+        self.assembly.forget(&mut self.out, |slot| unfinished.contains(&slot));
+
+        let usurped = self
+            .forks
+            .in_slots(slots.clone())
+            .filter(|it| env.is_usurper(it.block.slot, it.signer));
+        let mut blocks = Vec::from_iter(usurped.map(|info| info.block));
+        if !blocks.is_empty() {
+            let covered = self.finality.covered(&self.forks);
+            blocks.retain(|block| !covered.contains(block));
+            self.forks.void(&blocks);
+            self.finality.trail.retrace();
+            blocks.iter().for_each(|&block| _ = self.repair.cancel_want(block));
+            self.want_lacking_parents();
+        }
+        for slot in unfinished.into_iter().chain(blocks.iter().map(|block| block.slot)) {
+            if self.forks.versions(slot) == 0 && !self.forks.is_final(slot) {
+                self.deadlines.unsettle(slot);
+            }
+        }
+
+        let proofs =
+            self.equivocations.void(&self.env, slots).into_iter().map(Dropped::ProofVoided);
+        self.records.add_voided(blocks.into_iter().map(Dropped::Voided).chain(proofs));
+        self.records.write_next(&mut self.out);
+    }
+}

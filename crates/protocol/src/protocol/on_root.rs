@@ -1,0 +1,153 @@
+//! The calls that name a block: rooting it, starting the chain at it, fetching it and waiting for it.
+//! Filling in the blocks before the start is here too (D7).
+
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, DiskRoom};
+use crate::io::action::Event;
+use crate::io::errors::{RootError, RootStatus};
+use crate::io::storage::{BlockInfo, Write};
+use crate::protocol::Protocol;
+use crate::repair::wants::Reason;
+use crate::time::Time;
+
+impl Protocol {
+    /// Finalizes `block`, after fetching it and its ancestors if need be.
+    pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
+        self.env.now = now;
+        if !block.is_consistent() {
+            return Err(RootError::WrongSlot(block));
+        }
+        let status = self.finality.set_root(&self.env, &mut self.out, &self.forks, block);
+        if status == Ok(RootStatus::Fetching) {
+            self.repair.schedule_round(now);
+        }
+        self.follow_roots();
+        self.update_readiness();
+        status
+    }
+
+    /// Makes `block` the first root, without fetching its ancestors, in place of any start that has not
+    /// come yet. On a node that already has a root, this is the same as [`set_root`](Self::set_root),
+    /// because a chain has no gaps.
+    pub fn start_from(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
+        let has_root = self.forks.root().or(self.finality.promised(&self.forks)).is_some();
+        if has_root || !block.is_consistent() || self.env.schedule().is_premature(block.slot, now) {
+            return self.set_root(now, block);
+        }
+        if let Some(replaced) = self.forks.await_start(Some(block)).filter(|&it| it != block) {
+            self.finality.refuse(&mut self.out, replaced);
+        }
+        self.records.instructions.start = Some(block);
+        self.records.write_next(&mut self.out);
+        self.set_root(now, block)
+    }
+
+    /// Fetches this version and its ancestors, however many other versions of their slots are held.
+    pub fn fetch(&mut self, now: Time, block: BlockRef) {
+        self.repair.want_chain(&self.forks, block, Reason::Asked);
+        self.repair.schedule_round(now);
+    }
+
+    /// Fetches this one block if the trees do not bring it, for as long as the call is repeated every few
+    /// seconds. Returns whether there is nothing more to wait for, because the block is held or can no
+    /// longer be rooted.
+    pub fn await_block(&mut self, now: Time, block: BlockRef) -> bool {
+        let is_lacking = self.forks.lacks(block);
+        if is_lacking {
+            self.repair.wait_for(now, block);
+        }
+        !is_lacking
+    }
+
+    /// Fetches the rooted blocks from `slot` on that are before this node's start, newest first.
+    pub fn fill_from(&mut self, now: Time, slot: Slot) {
+        self.env.now = now;
+        self.records.instructions.fill_from = Some(slot);
+        self.records.write_next(&mut self.out);
+        self.fill_next();
+    }
+
+    /// Tells the protocol how much room a disk with a limit has left. Until this is called, there is no limit.
+    pub fn set_disk_room(&mut self, now: Time, room: DiskRoom) {
+        self.env.now = now;
+        self.write_queue.set_room(room);
+        self.fill_next();
+        if self.finality.latest_waiting().is_some() {
+            self.repair.schedule_round(now);
+        }
+    }
+
+    /// The first block of the rooted chain; `None` if the node has the chain from genesis.
+    pub fn start(&self) -> Option<BlockInfo> {
+        self.forks.start()
+    }
+
+    /// The first slot of which this node can tell whether it has a block. It is 0 unless the node joins late.
+    pub fn first_slot(&self) -> Slot {
+        self.forks.first_slot()
+    }
+
+    /// Tells the schedule how far consensus has got, by its roots.
+    pub(super) fn follow_roots(&mut self) {
+        let (now, root) = (self.env.now, self.forks.root().map(|root| root.slot));
+        let named = self.finality.latest_waiting();
+        self.env.change_openings(|openings| openings.follow_roots(now, root, named));
+        self.env.first_known_slot = self.start().map_or(Slot(0), |start| start.block.slot);
+    }
+
+    /// Moves the root along a path that the store has made durable.
+    pub(super) fn rooted(&mut self, path: &[BlockRef]) {
+        let root = path.last().expect("a root was written").slot;
+        self.deadlines.pass_root(&self.env, &mut self.out, &self.forks, root);
+        self.finality.rooted(&self.env, &mut self.out, &mut self.forks, path);
+        if self.finality.latest_waiting().is_some() {
+            self.repair.schedule_round(self.env.now);
+        }
+        self.follow_roots();
+        self.leader.follow_opening(&self.env, root);
+        self.update_readiness();
+        self.fill_next();
+    }
+
+    /// Begins the rooted chain with `start`, which the store has made durable.
+    pub(super) fn started(&mut self, start: BlockRef) {
+        self.forks.start_at(start).into_iter().for_each(|it| self.out.emit(Event::Connected(it)));
+        self.rooted(&[start]);
+    }
+
+    /// Begins the rooted chain with the start's parent, which the store has made durable.
+    pub(super) fn filled(&mut self, parent: BlockInfo) {
+        let losers = self.forks.extend_backwards(parent);
+        self.finality.prune(&self.env, &mut self.out, &self.forks, losers);
+        self.follow_roots();
+        self.fill_next();
+    }
+
+    /// Adds the start's parent to the chain if it is held, and otherwise fetches it if the client has asked
+    /// for that. One block at a time bounds what filling in can take from the running slots.
+    pub(super) fn fill_next(&mut self) {
+        let Some(parent) = self.forks.parent_of_start() else { return };
+        let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= parent.slot);
+        let has_room =
+            self.write_queue.catch_up_bytes(&self.env) >= self.env.cluster.max_block_bytes() as u64;
+        if self.forks.held_before_start(parent).is_some() {
+            if !std::mem::replace(&mut self.is_extending, true) {
+                self.out.write(Write::Extend(parent));
+            }
+        } else if is_asked && has_room && self.repair.want(parent, Reason::Fill) {
+            self.assembly.forget(&mut self.out, |slot| slot == parent.slot);
+            self.repair.schedule_round(self.env.now);
+        }
+    }
+
+    /// Whether blocks that do not connect to the root have used up their half of a disk with a limit (D8).
+    pub(super) fn is_disk_crowded(&self) -> bool {
+        self.write_queue.limit_bytes().is_some_and(|limit| {
+            let loose = self.forks.iter().filter(|(_, is_connected)| !is_connected);
+            let bytes: u64 =
+                loose.map(|(info, _)| u64::from(info.len) + BLOCK_OVERHEAD_BYTES).sum();
+            bytes + self.assembly.unclaimed_bytes() > limit / 2
+        })
+    }
+}
