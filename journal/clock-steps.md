@@ -29,7 +29,7 @@ nonces by a fraction of a millisecond that depends on the offset brought it to 0
 **A step of over 400 ms ends readiness** until a survey of the peers has succeeded. Peers do not answer a node whose clock is
 over 30 s out, so such a node stays unready.
 
-**The slots led are a set** of at most 32 ranges. When it is full, a gap below the root is filled first, since nothing can
+**The slots led are a set** of at most 30 ranges. When it is full, a gap below the root is filled first, since nothing can
 be published there, and otherwise the narrowest gap. It errs only towards refusing. A slot counts from when it is recorded,
 so after a restart a slot that was begun but not signed is refused too.
 

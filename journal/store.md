@@ -99,6 +99,9 @@ aligned memory; larger writes would save more, at the cost of memory and of a lo
 
 Those are reopenings, with the directories still cached. Reading 8 MB back took 14 ms.
 
+Opening has since come to read the latest 4,096 links and the log of what was dropped. In the dev profile, at a load average of 30,
+it took 7, 14 and 21 ms for histories of 1,000, 5,000 and 10,000 blocks. A test checks that the bytes read stop growing at 4,096.
+
 ## Do the crash tests catch real mistakes?
 
 They run one script on a disk in memory, and at each of its writes, syncs and changes of name they cut the power
@@ -119,3 +122,31 @@ one full block in two million would hold a page that passes. A test that is give
 a block that nobody signed. A manifest now ends in a keyed BLAKE3 MAC, which makes this disk format 2. Replacing the
 CRCs in every record was the other choice, but no other record shares a file with block data, and `identity` must
 keep its form so that any version can name a folder's format.
+
+## A lost state file looked like a torn one
+
+Saves alternate between two files, and opening took the newest sound record in either. So deleting the newer file gave the save
+before it, without the slot that the node had just signed, and the node would have signed that slot again. A test that removes each
+file in turn showed it. The difficulty is that a torn save leaves the same evidence, and must not stop a node from leading.
+
+| option | syncs before a slot is signed | what is wrong with it |
+| --- | --- | --- |
+| write both files, one after the other | 2 | it doubles the wait at the start of every slot that the node leads |
+| doubt whenever a file has no sound record | 1 | an ordinary power cut can tear both copies, and the node then waits for its client |
+| **keep the slots led and the floor in one sector** | 1 | 30 ranges fit, not 32; losing the older file causes doubt too |
+
+A sector is old or new after a power cut, never unreadable, so an unreadable one means damage. On a drive that tears sectors the
+mistake is on the safe side. A test tears one save a thousand ways and never finds doubt.
+
+## The log of what was dropped
+
+A client that replays its events needs the prunes and voidings that it missed, and a prune is how a full disk gets room. So the log
+is a ring in a file of fixed size. Records would have needed two copies written in turn, since each write shares a page with earlier
+entries. Cells of 64 bytes with their own checksums need one write and one sync, and damage costs only the entries that it hits.
+
+A block that was dropped and is held again must not be replayed as dropped. Searching the rooted chain for each of 4,096 entries
+would take thousands of reads on opening, and perhaps the archive. Instead, rooting a block erases its entries, which is rare.
+
+Adding a drop to the crash tests' script found an older flaw. If a block's sync failed, and so did cutting its file back, the block
+was absent in memory and present on disk. A prune of it succeeded and did nothing, and a restart brought it back. Such a slot is now
+marked, and its file is rewritten before it is closed or pruned.
