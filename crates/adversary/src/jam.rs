@@ -60,7 +60,7 @@ impl Jammer {
         cluster: &Arc<Cluster>,
         scripted: &ScriptedSlot,
     ) -> Option<Self> {
-        let span = script.span_of(scripted.slot.next());
+        let span = script.span_of(script.scenario.slot_after(scripted.slot));
         let Some(Cheat::Jam { frame }) = scripted.cheat else { return None };
         Some(Self {
             wave: if frame { RelayMapId::LATER_WAVES[0] } else { RelayMapId::FIRST_WAVE },
@@ -120,7 +120,8 @@ impl Jammer {
         self.shreds = sets.iter().flat_map(CodedSet::shreds).map(Shred::from).collect();
 
         let (epoch, jammer) = (self.cluster.epoch(slot), self.scripted.leader);
-        let (members, next_leader) = (epoch.members(), self.cluster.leader(slot.next()));
+        let (members, next_leader) =
+            (epoch.members(), self.cluster.leader(script.scenario.slot_after(slot)));
         let first_victim = members.len() - members.len() * VICTIM_PERCENT / 100;
         let is_victim = |rank: usize| rank >= first_victim || members[rank].index == next_leader;
         let others = (0..members.len()).filter(|&rank| members[rank].index.get() != jammer);

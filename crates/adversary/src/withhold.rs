@@ -1,29 +1,34 @@
 //! A relay that looks alive, but passes on no part of a block.
 
+use std::sync::Arc;
+
 use kestrel_protocol::{Body, Message};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{Script, ScriptedFault};
-use kestrel_scenario::time::{Micros, Span};
+use kestrel_scenario::time::Micros;
 use kestrel_shred::Slot;
 
 pub(crate) struct Withholder {
-    span: Span,
-    /// It withholds the blocks of this slot, and of every `every`th slot before and after it.
-    first_slot: Slot,
+    script: Arc<Script>,
+    fault: ScriptedFault,
+    /// It withholds the block of the fault's first slot, and of every `every`th before and after it.
     every: u64,
 }
 
 impl Withholder {
-    pub fn new(script: &Script, fault: &ScriptedFault) -> Option<Self> {
+    pub fn new(script: &Arc<Script>, fault: &ScriptedFault) -> Option<Self> {
         let FaultKind::Withhold { every, .. } = fault.kind else { return None };
-        let first_slot = script.slot_at(fault.span.from);
-        Some(Self { span: fault.span, first_slot, every })
+        Some(Self { script: script.clone(), fault: fault.clone(), every })
     }
 
     /// Whether it drops `body`.
     pub fn withholds(&self, now: Micros, body: &Body) -> bool {
-        let is_chosen = |slot: Slot| slot.0.abs_diff(self.first_slot.0).is_multiple_of(self.every);
-        self.span.contains(now) && carried_slot(body).is_some_and(is_chosen)
+        let height = |slot| self.script.scenario.height_of(slot);
+        let is_chosen = |slot| {
+            let first = self.script.slot_at(self.fault.span.from);
+            height(slot).abs_diff(height(first)).is_multiple_of(self.every)
+        };
+        self.fault.span.contains(now) && carried_slot(body).is_some_and(is_chosen)
     }
 }
 

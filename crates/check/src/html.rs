@@ -125,7 +125,8 @@ fn curve(mut waits: Vec<Micros>) -> Vec<(f64, f64)> {
 fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
     let (script, world) = (run.script, &run.script.world);
     let total_stake = world.total_stake() as f64;
-    let slot_of = |at: Micros| (script.slot_at(at).0 as usize).min(script.slots.len());
+    let column = |slot| script.scenario.height_of(slot) as usize;
+    let slot_of = |at: Micros| column(script.slot_at(at)).min(script.slots.len());
     let slots = |span: Span| (slot_of(span.from), slot_of(span.until - 1));
     let mut nodes: Vec<Node> = (world.nodes.iter().zip(&run.nodes))
         .map(|(node, history)| Node {
@@ -143,12 +144,12 @@ fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
         for (node, history) in run.histories() {
             let proved = history.in_slot(slot.slot).proved_equivocation;
             let wait = proved.map(|at| (at - script.last_byte_at(slot)) / time::MILLI);
-            nodes[node].cells[slot.slot.0 as usize] =
+            nodes[node].cells[column(slot.slot)] =
                 if node == slot.leader { Cell::Leader } else { Cell::Equivocated(wait) };
         }
     }
     for block in measured {
-        let slot = block.slot.slot.0 as usize;
+        let slot = column(block.slot.slot);
         nodes[block.slot.leader].cells[slot] = Cell::Leader;
         for pair in &block.pairs {
             nodes[pair.node].cells[slot] = cell(pair);

@@ -112,7 +112,7 @@ impl Actor<'_> {
                 self.note(at + MILLI, RecordEvent::Rooted { root });
             }
             Cue::Publish(slot) => {
-                let cheats = self.script.slots[slot.0 as usize].cheat.is_some();
+                let cheats = self.script.slot(slot).unwrap().cheat.is_some();
                 let event =
                     if cheats { RecordEvent::Cheated { slot } } else { RecordEvent::Sent { slot } };
                 self.note(self.script.span_of(slot).until + SENDING, event);

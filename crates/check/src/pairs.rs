@@ -204,6 +204,7 @@ impl Measured<'_> {
         let waits = percentiles(self.pairs.iter().map(|pair| pair.after_last_byte));
         BlockReport {
             slot: self.slot.slot,
+            height: run.script.scenario.height_of(self.slot.slot),
             leader: self.slot.leader,
             size: self.slot.len,
             pairs,

@@ -2,7 +2,6 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use kestrel_shred::Slot;
 use serde::Serialize;
 
 use crate::report::{BlockReport, Concern, Report};
@@ -24,7 +23,7 @@ pub struct Row {
     /// The scenario's name.
     pub name: String,
     /// Blocks before this slot count neither as late nor as a run's worst block.
-    pub from_slot: Slot,
+    pub from_slot: u64,
     /// The seeds on which the run exits with 1.
     pub failed_seeds: Vec<u64>,
     /// The seeds with a [late](BlockReport::is_late) block.
@@ -55,7 +54,7 @@ pub struct Row {
 
 impl Row {
     /// Sums up the runs of the scenario `name`.
-    pub fn new(name: String, mut runs: Vec<Report>, from_slot: Slot) -> Self {
+    pub fn new(name: String, mut runs: Vec<Report>, from_slot: u64) -> Self {
         runs.sort_by_key(|run| run.seed);
         let seeds = |chosen: &dyn Fn(&Report) -> bool| {
             runs.iter().filter(|run| chosen(run)).map(|run| run.seed).collect()
@@ -160,8 +159,8 @@ impl Display for Sweep {
     }
 }
 
-fn blocks_from(run: &Report, first: Slot) -> impl Iterator<Item = &BlockReport> {
-    run.per_block.iter().filter(move |block| block.slot >= first)
+fn blocks_from(run: &Report, first: u64) -> impl Iterator<Item = &BlockReport> {
+    run.per_block.iter().filter(move |block| block.height >= first)
 }
 
 /// The highest wait, or `None` if there is none, or if one never ended.

@@ -151,8 +151,8 @@ fn a_sweep_calls_a_block_late_from_its_last_byte_and_beyond_the_bounds_too() {
     // This puts a completion 995 ms after the last shred, and 1,005 ms after the last byte.
     let barely = 915 * MILLI;
     let runs = vec![run(3, 0.0, SECOND), run(2, 0.2, SECOND), run(1, 0.0, barely), run(0, 0.0, 0)];
-    assert_eq!(sweep::Row::new("quiet".into(), runs.clone(), Slot(6)).late_seeds, [0; 0]);
-    let row = sweep::Row::new("quiet".into(), runs, Slot(5));
+    assert_eq!(sweep::Row::new("quiet".into(), runs.clone(), 6).late_seeds, [0; 0]);
+    let row = sweep::Row::new("quiet".into(), runs, 5);
     assert_eq!((&row.late_seeds, &row.failed_seeds), (&vec![1, 2, 3], &vec![3]));
     assert_eq!((row.judged_blocks, row.p99_over_direct), (90, Some(2.25)));
     let table = sweep::Sweep { rows: vec![row] }.to_string();

@@ -121,7 +121,7 @@ function drawEgress() {
 // The report's entry for each slot. A slot in which nothing was measured has none.
 function blockBySlot() {
   const bySlot = Array.from({ length: report.slots });
-  for (const block of report.per_block) bySlot[block.slot] = block;
+  for (const block of report.per_block) bySlot[block.height] = block;
   return bySlot;
 }
 

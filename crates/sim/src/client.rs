@@ -47,7 +47,7 @@ pub(crate) struct Client {
     /// The numbers of the latest epoch that this process has, and of the latest that it is to have.
     epoch_held: usize,
     epoch_due: usize,
-    /// The slots that are due to be opened, and that this process has not opened.
+    /// The heights of the slots that are due to be opened, and that this process has not opened.
     unopened: Range<u64>,
     /// A root that is kept back until the node has the root's epoch.
     waiting_root: Option<BlockRef>,
@@ -131,14 +131,16 @@ impl Client {
 
     /// Opens every slot up to `last`. A new process is told the leaders of all the earlier slots.
     pub fn open_slots(&mut self, now: Micros, last: Slot) {
-        self.unopened.end = self.unopened.end.max(last.next().0);
+        let height = self.shared.script.scenario.height_of(last);
+        self.unopened.end = self.unopened.end.max(height + 1);
         self.schedule(now, Call::OpenSlots);
     }
 
     fn open_due_slots(&mut self, now: Micros, clock: Time, protocol: &mut Protocol) {
         let script = self.shared.script.clone();
-        while script.epoch_number(Slot(self.unopened.start)) <= self.epoch_held
-            && let Some(slot) = self.unopened.next().map(Slot)
+        let slot_of = |height| script.scenario.slot_of(height);
+        while script.epoch_number(slot_of(self.unopened.start)) <= self.epoch_held
+            && let Some(slot) = self.unopened.next().map(slot_of)
         {
             let leader = self.shared.cluster.leader(slot);
             let opened = protocol.open_slot(clock, slot, *self.shared.cluster.key(leader));

@@ -173,6 +173,8 @@ pub struct CapacityRange {
 pub struct BlockReport {
     /// The block's slot.
     pub slot: Slot,
+    /// The slot's place in the run, which is its number unless the numbering is sparse.
+    pub height: u64,
     /// The block's leader.
     pub leader: usize,
     /// The block's length in bytes.

@@ -7,7 +7,6 @@ use std::process::ExitCode;
 use anyhow::Context;
 use kestrel_check::sweep::{Row, Sweep};
 use kestrel_scenario::scenario::Scenario;
-use kestrel_shred::Slot;
 use kestrel_sim::sweep::{Resources, sweep};
 use procfs::{Current, Meminfo};
 
@@ -62,7 +61,7 @@ pub fn run(args: Args) -> Outcome {
     swept?;
 
     let names = scenarios.iter().step_by(runs_of_each).map(|scenario| scenario.name.clone());
-    let rows = names.zip(reports).map(|(name, runs)| Row::new(name, runs, Slot(args.from_slot)));
+    let rows = names.zip(reports).map(|(name, runs)| Row::new(name, runs, args.from_slot));
     let table = Sweep { rows: rows.collect() };
     println!("seeds {first} to {}; waits are in ms from the last byte\n{table}", seeds.end - 1);
     if let Some(path) = &args.json {

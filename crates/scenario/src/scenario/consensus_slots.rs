@@ -1,8 +1,12 @@
 //! The `[consensus]` table, which has each node's client open the slots in place of the clock.
 
+use kestrel_shred::Slot;
 use serde::{Deserialize, Serialize};
 
-use super::within;
+use super::{Scenario, within};
+
+/// The low bits of a sparse slot number, which an engine would use for the round.
+const ROUND_BITS: u32 = 16;
 
 /// How the stand-in consensus opens slots. It opens one every `slot_ms`, which the nodes are not told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -12,6 +16,9 @@ pub struct ConsensusSlots {
     pub open_spread_ms: f64,
     /// Whether the epochs list their leaders. Otherwise a node learns each as it opens the slot.
     pub leaders_known: bool,
+    /// Whether the slots are numbered `height << 16`, as by an engine that leaves room for rounds.
+    /// Every key of the scenario that names a slot still counts them one by one.
+    pub sparse: bool,
     /// Consensus halts for `halt_s` seconds before it opens this slot.
     pub halt_before_slot: u64,
     /// How long the halt lasts; 0 if there is none.
@@ -22,9 +29,35 @@ impl ConsensusSlots {
     pub(super) fn check_ranges(&self, slots: u64) -> Result<(), String> {
         within("consensus.open_spread_ms", self.open_spread_ms, 0.0..=60_000.0)?;
         within("consensus.halt_s", self.halt_s, 0.0..=86_400.0)?;
+        if self.sparse && self.leaders_known {
+            return Err("`consensus.sparse` rules out `leaders_known`: a list has no gaps".into());
+        }
         if self.halt_s > 0.0 {
             within("consensus.halt_before_slot", self.halt_before_slot, 2..=slots - 1)?;
         }
         Ok(())
+    }
+}
+
+/// A slot's *height* is its place among the run's slots, from 0. That is also its number, unless the
+/// numbering is [sparse](ConsensusSlots::sparse).
+impl Scenario {
+    /// The slot with this height.
+    pub fn slot_of(&self, height: u64) -> Slot {
+        Slot(height << self.round_bits())
+    }
+
+    /// The height of `slot`, or of the last slot before it if it falls into a gap.
+    pub fn height_of(&self, slot: Slot) -> u64 {
+        slot.0 >> self.round_bits()
+    }
+
+    /// The slot that follows `slot`.
+    pub fn slot_after(&self, slot: Slot) -> Slot {
+        self.slot_of(self.height_of(slot) + 1)
+    }
+
+    fn round_bits(&self) -> u32 {
+        if self.consensus.as_ref().is_some_and(|it| it.sparse) { ROUND_BITS } else { 0 }
     }
 }

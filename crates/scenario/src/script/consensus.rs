@@ -31,7 +31,8 @@ pub(super) fn play(script: &mut Script, leaders: &[usize]) {
     // The competing tips, while a `fork` fault lasts.
     let mut forks: Vec<Option<BlockRef>> = Vec::new();
     let mut turn = 0;
-    for (slot, &leader) in (0..script.scenario.slots).map(Slot).zip(leaders) {
+    for (height, &leader) in (0..script.scenario.slots).zip(leaders) {
+        let slot = script.scenario.slot_of(height);
         match fork_count(script, slot) {
             Some(count) if forks.is_empty() => (forks, turn) = (vec![tip; count], 0),
             Some(_) => turn = (turn + 1) % forks.len(),
@@ -60,8 +61,9 @@ pub(super) fn play(script: &mut Script, leaders: &[usize]) {
 /// The kinds of fault that act on the leader of `slot`.
 fn leader_faults(script: &Script, slot: Slot) -> impl Iterator<Item = FaultKind> {
     let slots = move |from: f64, until: Option<f64>| from.floor()..until.unwrap_or(f64::INFINITY);
+    let height = script.scenario.height_of(slot) as f64;
     (script.scenario.faults.iter())
-        .filter(move |fault| slots(fault.from_slot, fault.until_slot).contains(&(slot.0 as f64)))
+        .filter(move |fault| slots(fault.from_slot, fault.until_slot).contains(&height))
         .map(|fault| fault.kind)
         .filter(|kind| kind.acts_on_leaders())
 }
@@ -79,7 +81,8 @@ fn script_slot(
     leaders: &[usize],
     parent: Option<BlockRef>,
 ) -> ScriptedSlot {
-    let [leader, next_leader] = [slot, slot.next()].map(|slot| leaders[slot.0 as usize]);
+    let height = script.scenario.height_of(slot);
+    let [leader, next_leader] = [height, height + 1].map(|height| leaders[height as usize]);
     // If a slot has several cheats, the first one in the file is used.
     let kind = leader_faults(script, slot).find(|kind| !matches!(kind, FaultKind::Fork { .. }));
     let (cheat, versions, finalized) = match kind {
@@ -147,10 +150,10 @@ fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
 /// for the rest of the run.
 fn is_inherited(script: &Script, slot: &ScriptedSlot, leaders: &[usize]) -> bool {
     let Some(Cheat::Hoard { heir }) = slot.cheat else { return true };
-    let next = slot.slot.next();
+    let next = script.scenario.slot_after(slot.slot);
     heir != slot.leader
         && !script.world.is_dead_pair(slot.leader, heir)
-        && next.0 < script.scenario.slots
+        && script.scenario.height_of(next) < script.scenario.slots
         && fork_count(script, slot.slot).is_none()
         && leader_faults(script, next).next().is_none()
         && script.faults_of(heir).next().is_none()
@@ -252,13 +255,16 @@ fn roots(script: &Script) -> Vec<(Micros, BlockRef)> {
         if rooted == script.chain.len() {
             break;
         }
-        if ended < script.scenario.slots && fork_count(script, Slot(ended)).is_some() {
+        let ended_slot = script.scenario.slot_of(ended);
+        if ended < script.scenario.slots && fork_count(script, ended_slot).is_some() {
             still_until = ended + trail.max(1);
         }
-        let now = script.span_of(Slot(ended)).until;
+        let now = script.span_of(ended_slot).until;
         while skipped.next_if(|slot| script.sent_by(slot) + ON_TIME <= now).is_some() {}
         let arriving = skipped.peek().map_or(u64::MAX, |slot| slot.slot.0);
-        let is_ripe = |block: &BlockRef| block.slot.0 + trail <= ended && block.slot.0 < arriving;
+        let is_ripe = |block: &BlockRef| {
+            script.scenario.height_of(block.slot) + trail <= ended && block.slot.0 < arriving
+        };
         let ripe = script.chain.partition_point(is_ripe);
         if ripe > rooted && ended >= still_until {
             rooted = ripe;

@@ -53,7 +53,8 @@ pub(super) fn validator_sets(scenario: &Scenario, world: &World) -> Vec<Scripted
     for change in &scenario.epochs {
         let mut rng = rng::stream(scenario.seed, "epoch", change.first_slot);
         let previous = epochs.last_mut().expect("the validator file's epoch is there");
-        previous.last_slot = change.foretold.then_some(Slot(change.first_slot - 1));
+        let first_slot = scenario.slot_of(change.first_slot);
+        previous.last_slot = change.foretold.then_some(Slot(first_slot.0 - 1));
         let (mut members, mut stakes) =
             (Vec::from_iter(previous.members()), previous.stakes.clone());
         rng.shuffle(&mut members);
@@ -67,7 +68,7 @@ pub(super) fn validator_sets(scenario: &Scenario, world: &World) -> Vec<Scripted
             rng.shuffle(&mut dealt);
             members.iter().zip(dealt).for_each(|(&member, stake)| stakes[member] = stake);
         }
-        epochs.push(ScriptedEpoch { first_slot: Slot(change.first_slot), last_slot: None, stakes });
+        epochs.push(ScriptedEpoch { first_slot, last_slot: None, stakes });
     }
     epochs
 }

@@ -56,7 +56,7 @@ pub struct Script {
     /// The faults of nodes and of the network, earliest first. Those that act on leaders are in
     /// `slots`.
     pub faults: Vec<ScriptedFault>,
-    /// Each slot's block, from slot 0.
+    /// Each slot's block, by [height](Scenario::height_of).
     pub slots: Vec<ScriptedSlot>,
     /// The blocks that former leaders sign for slots that are no longer theirs, in order.
     pub usurped: Vec<ScriptedSlot>,
@@ -107,9 +107,9 @@ impl Script {
         SecretKey::from_seed(rng::derive(self.scenario.seed, "key", node as u64))
     }
 
-    /// The scripted block of `slot`, or `None` if that is past the last slot.
+    /// The scripted block of `slot`, or `None` if the run has no such slot.
     pub fn slot(&self, slot: Slot) -> Option<&ScriptedSlot> {
-        self.slots.get(usize::try_from(slot.0).ok()?)
+        self.slots.get(self.scenario.height_of(slot) as usize).filter(|it| it.slot == slot)
     }
 
     /// The scripted version that `block` names, if any.
@@ -133,7 +133,7 @@ impl Script {
     /// The slot that is running at `at`, or slot 0 before that has started.
     pub fn slot_at(&self, at: Micros) -> Slot {
         let unhalted = |at: Micros| (at.max(0) / self.time_of(1.0)) as u64;
-        Slot(match self.scenario.consensus.as_ref().filter(|it| it.halt_s > 0.0) {
+        self.scenario.slot_of(match self.scenario.consensus.as_ref().filter(|it| it.halt_s > 0.0) {
             Some(it) if unhalted(at) >= it.halt_before_slot => {
                 unhalted(at - time::from_ms(it.halt_s * 1000.0)).max(it.halt_before_slot - 1)
             }
@@ -152,7 +152,7 @@ impl Script {
     /// When `slot` starts and ends.
     pub fn span_of(&self, slot: Slot) -> Span {
         let length = Micros::from(self.scenario.slot_ms) * MILLI;
-        let start = self.time_of(slot.0 as f64);
+        let start = self.time_of(self.scenario.height_of(slot) as f64);
         Span::new(start, start + length)
     }
 

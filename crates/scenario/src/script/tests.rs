@@ -20,6 +20,19 @@ fn one_seed_gives_one_plan_and_another_seed_another() {
 }
 
 #[test]
+fn sparse_numbering_changes_the_slots_numbers_and_not_their_times() {
+    let rest =
+        "[[epoch]]\nfirst_slot = 9\nforetold = true\n[[fault]]\nkind = 'truncate'\nuntil_slot = 3";
+    let [dense, sparse] =
+        [false, true].map(|it| script(&format!("consensus.sparse = {it}\n{rest}")));
+    assert_eq!(chain_slots(&sparse), Vec::from_iter((3..40).map(|height| height << 16)));
+    assert_eq!(sparse.epochs[0].last_slot, Some(Slot((9 << 16) - 1)));
+    assert_eq!((sparse.slot(Slot(1)), sparse.slot_at(SECOND)), (None, Slot(2 << 16)));
+    let times = |script: &Script| Vec::from_iter(script.roots.iter().map(|&(at, _)| at));
+    assert_eq!(times(&sparse), times(&dense));
+}
+
+#[test]
 fn without_faults_every_block_is_rooted_a_few_slots_after_its_own() {
     let script = script("");
     assert_eq!(chain_slots(&script), Vec::from_iter(0..40));

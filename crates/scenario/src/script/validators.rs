@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use kestrel_protocol::{Cluster, EpochSpec, ScheduleKind, Validator, ValidatorFile};
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_shred::PublicKey;
 
 use super::Script;
 use crate::scenario::ScenarioError;
@@ -83,7 +83,8 @@ impl Script {
     /// addresses nor the genesis time.
     pub(super) fn leaders(&self) -> Result<Vec<usize>, ScenarioError> {
         let cluster = self.offline_cluster(0)?;
-        Ok((0..=self.scenario.slots).map(|slot| cluster.leader(Slot(slot)).get()).collect())
+        let slots = (0..=self.scenario.slots).map(|height| self.scenario.slot_of(height));
+        Ok(slots.map(|slot| cluster.leader(slot).get()).collect())
     }
 }
 

@@ -54,9 +54,10 @@ pub fn draw_under_consensus(seed: u64) -> Option<Scenario> {
     const LARGEST_FAST_BLOCK: u64 = 140_000;
     let rng = &mut rng::stream(seed, "explore consensus", 0);
     let mut scenario = (rng.u8(..3) == 0).then(|| draw(seed))?;
-    let consensus = ConsensusSlots {
+    let mut consensus = ConsensusSlots {
         open_spread_ms: one_of(rng, &[0.0, 30.0, 300.0, 1500.0]),
         leaders_known: rng.u8(..3) == 0,
+        sparse: false,
         halt_before_slot: rng.u64(2..scenario.slots),
         halt_s: one_of(rng, &[0.0, 0.0, 15.0, 70.0]),
     };
@@ -64,6 +65,7 @@ pub fn draw_under_consensus(seed: u64) -> Option<Scenario> {
         scenario.slot_ms = one_of(rng, &[10, 50, scenario.slot_ms]);
     }
     scenario.network.clock_skew_ms = one_of(rng, &[0.0, 600_000.0]);
+    consensus.sparse = !consensus.leaders_known && rng.u8(..3) == 0;
     Some(Scenario {
         name: format!("explore-{seed}-consensus"),
         consensus: Some(consensus),
