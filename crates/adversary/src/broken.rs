@@ -1,97 +1,77 @@
-//! A leader that sends shreds which make no valid block: they are badly coded, or they stop half
-//! way.
-//!
-//! The honest node takes no part in this. If it did, it would hold a whole block, and serve that to
-//! whoever asked.
+//! A leader that sends shreds down its trees which make no valid block: they are badly coded, or
+//! they stop half way.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use kestrel_protocol::{Body, RelayMapId, Route, WaveTrees, default_map};
+use kestrel_scenario::time::Micros;
+use kestrel_shred::{CodedSet, Header, PAYLOAD_BYTES};
 
-use kestrel_protocol::{Body, Cluster, RelayMapId, Route, WaveTrees, default_map};
-use kestrel_scenario::script::{Cheat, Script, ScriptedSlot};
-use kestrel_scenario::time::{Micros, NEVER};
-use kestrel_shred::{CodedSet, Header, PAYLOAD_BYTES, Shred};
+use crate::timetable::{Plot, Sends};
 
-use crate::outbox::Outbox;
+/// How many nodes are shown each bad set. Each costs the leader a whole copy of the block.
+const SHOWN_NODES: usize = 4;
 
-pub(crate) struct BrokenBlock {
-    script: Arc<Script>,
-    cluster: Arc<Cluster>,
-    scripted: ScriptedSlot,
-    /// The shreds to send, in order, each with its time and its head. This is `None` until the slot
-    /// starts.
-    unsent: Option<VecDeque<(Micros, usize, Shred)>>,
+/// The first half of the block.
+pub(crate) fn truncated(plot: &Plot, start: Micros) -> Sends {
+    let sets = plot.sets_of(&plot.scripted);
+    let mut sends = down_the_trees(plot, &sets, start);
+    sends.truncate(sets[..sets.len() / 2].iter().map(|set| set.header().shape.total()).sum());
+    sends
 }
 
-impl BrokenBlock {
-    pub fn new(
-        script: &Arc<Script>,
-        cluster: &Arc<Cluster>,
-        scripted: &ScriptedSlot,
-    ) -> Option<Self> {
-        scripted.is_broken().then(|| Self {
-            script: script.clone(),
-            cluster: cluster.clone(),
-            scripted: scripted.clone(),
-            unsent: None,
-        })
-    }
+/// A block whose middle set is badly coded.
+pub(crate) fn bad_code(plot: &Plot, start: Micros) -> Sends {
+    let mut sets = plot.sets_of(&plot.scripted);
+    let half = sets.len() / 2;
+    spoil(plot, &mut sets[half..], 1);
+    down_the_trees(plot, &sets, start)
+}
 
-    /// Sends what is due, and returns whether there is more to send.
-    pub fn tick(&mut self, now: Micros, out: &mut Outbox) -> bool {
-        if now < self.next_deadline() {
-            return true;
-        }
-        let mut unsent = self.unsent.take().unwrap_or_else(|| self.schedule());
-        while let Some((_, head, shred)) = unsent.pop_front_if(|next| next.0 <= now) {
-            out.seal(head, Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred));
-        }
-        let done = unsent.is_empty();
-        out.cheated.extend(done.then_some(self.scripted.slot));
-        self.unsent = Some(unsent);
-        !done
-    }
-
-    pub fn next_deadline(&self) -> Micros {
-        match &self.unsent {
-            Some(unsent) => unsent.front().map_or(NEVER, |&(at, ..)| at),
-            None => self.script.publish_at(&self.scripted),
+/// A block whose every set is badly coded. A leaf that cannot rebuild a set from bare shreds searches
+/// them for a garbler's, and limits how many such searches are open. So as each set has come down the
+/// trees, the leader sends a few leaves enough whole shreds to end that search.
+pub(crate) fn bad_sets_one_by_one(plot: &Plot, start: Micros) -> Sends {
+    let mut sets = plot.sets_of(&plot.scripted);
+    spoil(plot, &mut sets, usize::MAX);
+    let mut sends = down_the_trees(plot, &sets, start);
+    let mut sent = 0;
+    for set in &sets {
+        sent += set.header().shape.total();
+        let sent_at = sends[sent - 1].0;
+        for victim in plot.others().rev().take(SHOWN_NODES) {
+            // The trees take about twice as long as the direct path.
+            let at = sent_at + plot.script.world.one_way(plot.scripted.leader, victim);
+            let shreds = set.shreds().take(set.header().shape.data());
+            sends.extend(shreds.map(|it| (at, victim, Body::Shred(Route::Pushed, it.into()))));
         }
     }
+    sends
+}
 
-    /// Spreads the shreds evenly over the slot, each to the head of its tree.
-    fn schedule(&self) -> VecDeque<(Micros, usize, Shred)> {
-        let bytes = self.script.contents(&self.scripted, 0);
-        let mut sets: Vec<_> = self.script.shredder(&self.scripted).sets(&bytes).collect();
-        let whole: usize = sets.iter().map(|set| set.header().shape.total()).sum();
-        let half = sets.len() / 2;
-        match self.scripted.cheat {
-            Some(Cheat::Truncate) => sets.truncate(half),
-            _ => self.spoil(&mut sets[half..]),
-        }
-        let (cluster, slot) = (&self.cluster, self.scripted.slot);
-        let trees = WaveTrees::new(cluster, slot, RelayMapId::DEFAULT, &default_map(cluster, slot));
-        let (start, slot_len) = (self.script.publish_at(&self.scripted), self.script.time_of(1.0));
-        let timed = |(sent, shred): (Micros, Shred)| {
-            let head = trees.tree(shred.signed_header().number, shred.index()).head();
-            (start + slot_len * sent / whole as Micros, head.get(), shred)
-        };
-        (0..).zip(sets.iter().flat_map(CodedSet::shreds).map(Shred::from)).map(timed).collect()
-    }
+/// Spreads the shreds evenly over the slot, each to the head of its tree.
+fn down_the_trees(plot: &Plot, sets: &[CodedSet], start: Micros) -> Sends {
+    let (cluster, slot, id) = (&plot.cluster, plot.scripted.slot, RelayMapId::DEFAULT);
+    let trees = WaveTrees::new(cluster, slot, id, &default_map(cluster, slot));
+    let count: usize = sets.iter().map(|set| set.header().shape.total()).sum();
+    let times = (0..).map(|sent| start + plot.script.time_of(1.0) * sent / count as Micros);
+    let sends = times.zip(sets.iter().flat_map(CodedSet::shreds)).map(|(at, shred)| {
+        let head = trees.tree(shred.signed_header().number, shred.index()).head();
+        (at, head.get(), Body::Shred(Route::Tree(id), shred.into()))
+    });
+    sends.collect()
+}
 
-    /// Alters one recovery shred of the first of `sets`, and signs all the sets again so that they
-    /// form one chain.
-    fn spoil(&self, sets: &mut [CodedSet]) {
-        let key = self.script.test_key(self.scripted.leader);
-        let mut previous = sets[0].header().previous;
-        for (place, set) in sets.iter_mut().enumerate() {
-            let mut payloads = set.payloads();
-            if place == 0 {
-                payloads[set.header().shape.data() * PAYLOAD_BYTES] ^= 1;
-            }
-            let header = Header { previous, ..**set.header() };
-            *set = CodedSet::sign(header, payloads, self.script.cluster, &key);
-            previous = set.header().id();
+/// Alters one recovery shred in each of the first `count` of `sets`, and signs all the sets again so
+/// that they form one chain.
+fn spoil(plot: &Plot, sets: &mut [CodedSet], count: usize) {
+    let key = plot.script.test_key(plot.scripted.leader);
+    let mut previous = sets[0].header().previous;
+    for (place, set) in sets.iter_mut().enumerate() {
+        let mut payloads = set.payloads();
+        if place < count {
+            payloads[set.header().shape.data() * PAYLOAD_BYTES] ^= 1;
         }
+        let header = Header { previous, ..**set.header() };
+        *set = CodedSet::sign(header, payloads, plot.script.cluster, &key);
+        previous = set.header().id();
     }
 }

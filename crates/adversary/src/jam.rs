@@ -4,21 +4,25 @@
 //! from the relay map. So the jammer signs a different map for each head, in which that
 //! validator is the only one. Each of them then sends at the full rate, and all to the same victims.
 //!
+//! With `sole_relay`, the head is also the only relay of its map, and the victims are its leaves. That
+//! tests the limit on a relay's share, where the plain jam tests the limit on a head's.
+//!
 //! The jam goes as a first wave, which relays hold back least. If the jammer needs that wave to
 //! [frame](crate::frame) the richest relays, the jam goes as a later wave.
 
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Assignment, Body, Cluster, MAX_DATAGRAM_BYTES, Message, RelayMap, RelayMapId, Route, WaveShape,
+    Assignment, Body, Cluster, MAX_DATAGRAM_BYTES, RelayMap, RelayMapId, Route, WaveShape,
 };
 use kestrel_scenario::link::OVERHEAD_BYTES;
+use kestrel_scenario::scenario::Jam;
 use kestrel_scenario::script::{Cheat, Script, ScriptedSlot};
 use kestrel_scenario::time::{MILLI, Micros, Span};
 use kestrel_shred::{CodedSet, Shred};
 
 use crate::frame::frame_richest;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, is_map_of};
 
 /// The rate at which the jammer sends, which leaves a little of its link for its node.
 const SENDING_MBIT: usize = 9_500;
@@ -42,6 +46,7 @@ pub(crate) struct Jammer {
     script: Arc<Script>,
     cluster: Arc<Cluster>,
     scripted: ScriptedSlot,
+    jam: Jam,
     /// The wave whose maps carry the jam.
     wave: RelayMapId,
     /// When the shreds are sent.
@@ -60,10 +65,12 @@ impl Jammer {
         cluster: &Arc<Cluster>,
         scripted: &ScriptedSlot,
     ) -> Option<Self> {
-        let span = script.span_of(script.scenario.slot_after(scripted.slot));
-        let Some(Cheat::Jam { frame }) = scripted.cheat else { return None };
+        let Some(Cheat::Jam(jam)) = scripted.cheat else { return None };
+        let start = script.span_of(script.scenario.slot_after(scripted.slot)).from;
+        let span = Span::new(start, start + script.jam_time(jam));
         Some(Self {
-            wave: if frame { RelayMapId::LATER_WAVES[0] } else { RelayMapId::FIRST_WAVE },
+            jam,
+            wave: if jam.frame { RelayMapId::LATER_WAVES[0] } else { RelayMapId::FIRST_WAVE },
             script: script.clone(),
             cluster: cluster.clone(),
             scripted: scripted.clone(),
@@ -78,8 +85,7 @@ impl Jammer {
     /// Whether `body` is the relay map that the honest node has made for the slot. The first map
     /// that a validator gets is the one that it keeps.
     pub fn hides(&self, body: &Body) -> bool {
-        let Body::Message(bytes) = body else { return false };
-        matches!(Message::parse(bytes), Ok(Message::RelayMap(part)) if part.slot == self.scripted.slot)
+        is_map_of(body, self.scripted.slot)
     }
 
     /// Sends what is due, and returns whether there is more to send.
@@ -93,8 +99,11 @@ impl Jammer {
             return true;
         }
         let elapsed = (now - self.next_tick + MILLI).min(LONGEST_BURST) as usize;
-        let due = elapsed * SENDING_MBIT / (8 * (MAX_DATAGRAM_BYTES + OVERHEAD_BYTES));
+        let mut due = elapsed * SENDING_MBIT / (8 * (MAX_DATAGRAM_BYTES + OVERHEAD_BYTES));
         let all = self.heads.len() * self.shreds.len();
+        if self.jam.for_ms.is_some() {
+            due = due.min((all * elapsed).div_ceil((self.span.until - self.span.from) as usize));
+        }
         for packet in self.sent..all.min(self.sent + due) {
             // Each head begins at a place of its own, so that the victims must rebuild every set.
             let (round, head) = (packet / self.heads.len(), packet % self.heads.len());
@@ -127,15 +136,19 @@ impl Jammer {
         let others = (0..members.len()).filter(|&rank| members[rank].index.get() != jammer);
         let (victims, heads): (Vec<_>, Vec<_>) = others.partition(|&rank| is_victim(rank));
         // With all victims but one as its relays, a head sends every shred to each of them twice.
-        let relays = victims.len().saturating_sub(1) as u16;
+        let relays = if self.jam.sole_relay { 1 } else { victims.len().saturating_sub(1) as u16 };
         let shape = WaveShape { relays, twice_to_relays: true, ..WaveShape::default() };
 
         let key = script.test_key(jammer);
-        if self.wave != RelayMapId::FIRST_WAVE {
+        if self.jam.frame {
             frame_richest(&self.cluster, &key, slot, &self.shreds, out);
         }
         for head in heads.into_iter().skip(members.len() * SPARED_PERCENT / 100) {
-            let assign = |rank| Assignment::new(is_victim(rank).then_some(0), true, rank == head);
+            let assign = |rank| {
+                let (is_head, is_sole) = (rank == head, self.jam.sole_relay);
+                let is_in_zone = is_victim(rank) || (is_sole && is_head);
+                Assignment::new(is_in_zone.then_some(0), !is_sole || is_head, is_head)
+            };
             let map = RelayMap { shape, members: (0..members.len()).map(assign).collect() };
             let to = members[head].index.get();
             out.announce(to, &map.sign(script.cluster, &key, slot, self.wave));

@@ -15,36 +15,40 @@
 
 mod broken;
 mod capture;
+mod decoys;
 mod equivocate;
 mod frame;
 mod hoard;
 mod jam;
 mod lie;
+mod mislead;
 mod noise;
 mod outbox;
 #[cfg(test)]
 mod tests;
+mod timetable;
 mod usurp;
 mod withhold;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_protocol::{Authenticator, Body, Cluster, Compute, Packet, Route};
+use kestrel_protocol::{Authenticator, Body, Cluster, Compute, Packet, Route, ValidatorIndex};
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::{BareShred, Shred, Slot};
 
-use crate::broken::BrokenBlock;
 use crate::equivocate::Equivocator;
 use crate::hoard::Hoarder;
 use crate::jam::Jammer;
 use crate::lie::Liar;
+use crate::mislead::Misleader;
 use crate::noise::Noise;
 pub use crate::outbox::Datagram;
 use crate::outbox::{Outbox, flipped};
+use crate::timetable::Timetable;
 use crate::usurp::Usurper;
 use crate::withhold::{Withholder, carried_slot};
 
@@ -55,10 +59,11 @@ pub struct Adversary {
     rng: Rng,
     withholders: Vec<Withholder>,
     liars: Vec<Liar>,
+    misleaders: Vec<Misleader>,
     garbles: Vec<Span>,
     noises: Vec<Noise>,
     equivocators: Vec<Equivocator>,
-    broken: Vec<BrokenBlock>,
+    timetables: Vec<Timetable>,
     hoarders: Vec<Hoarder>,
     jammers: Vec<Jammer>,
     usurpers: Vec<Usurper>,
@@ -87,7 +92,11 @@ impl Adversary {
         let own = script.test_key(node);
         let pair_keys = compute.pair_keys(cluster.id(), &own, cluster.keys());
         let authenticator = Authenticator::with_keys(&own.public(), pair_keys);
+        let misleaders = faults().filter_map(|(_, it)| Misleader::new(script, cluster, node, it));
+        let mut misleaders = Vec::from_iter(misleaders);
+        misleaders.sort_by_key(Misleader::stalls);
         Some(Self {
+            misleaders,
             cluster: cluster.clone(),
             node,
             rng: rng::stream(script.scenario.seed, "mischief", node as u64),
@@ -100,7 +109,9 @@ impl Adversary {
                 .filter_map(|(_, fault)| Noise::new(script, node, fault, genesis, now))
                 .collect(),
             equivocators: to_come().filter_map(|slot| Equivocator::new(script, slot)).collect(),
-            broken: to_come().filter_map(|slot| BrokenBlock::new(script, cluster, slot)).collect(),
+            timetables: to_come()
+                .filter_map(|slot| Timetable::new(script, cluster, slot))
+                .collect(),
             hoarders: cheats().filter_map(|slot| Hoarder::new(script, slot, now)).collect(),
             jammers: to_come().filter_map(|slot| Jammer::new(script, cluster, slot)).collect(),
             usurpers: (script.usurped.iter())
@@ -114,6 +125,7 @@ impl Adversary {
     /// Takes a packet that the honest node wants to send, and drops it, alters it or lets it pass.
     pub fn pass(&mut self, now: Micros, to: usize, packet: Packet) {
         self.noises.iter_mut().for_each(|noise| noise.remember(to, &packet, &mut self.rng));
+        let Some(packet) = self.mislead(now, to, packet) else { return };
         let during = |spans: &[Span]| spans.iter().any(|span| span.contains(now));
         let leads =
             |shred: &Shred| self.cluster.leader(shred.signed_header().slot).get() == self.node;
@@ -123,6 +135,7 @@ impl Adversary {
         match &packet.body {
             body if self.hoarders.iter().any(|cheat| cheat.hides(to, body)) => {}
             body if self.jammers.iter().any(|cheat| cheat.hides(body)) => {}
+            body if self.timetables.iter().any(|cheat| cheat.hides(body)) => {}
             Body::Shred(route @ (Route::Tree(_) | Route::Pushed), shred) if leads(shred) => {
                 let slot = shred.signed_header().slot;
                 match self.equivocators.iter_mut().find(|cheat| cheat.slot() == slot) {
@@ -130,7 +143,7 @@ impl Adversary {
                     None => self.outbox.send(to, packet),
                 }
             }
-            body if self.withholders.iter().any(|it| it.withholds(now, body)) => {}
+            body if self.withholders.iter().any(|it| it.withholds(now, to, body)) => {}
             body if during(&self.garbles) && carried_slot(body).is_some() => {
                 self.outbox.seal(
                     to,
@@ -150,12 +163,23 @@ impl Adversary {
         }
     }
 
+    /// What is left of `packet` once each of the node's ways of misleading leaders has had its turn.
+    fn mislead(&mut self, now: Micros, to: usize, packet: Packet) -> Option<Packet> {
+        if self.misleaders.is_empty() || !matches!(packet.body, Body::Message(_)) {
+            return Some(packet);
+        }
+        let body =
+            self.misleaders.iter_mut().try_fold(packet.body, |it, by| by.alter(now, to, it))?;
+        Some(self.outbox.authenticator.seal(ValidatorIndex(to as u32), body))
+    }
+
     /// Sends whatever is due. Calling this early is harmless.
     pub fn tick(&mut self, now: Micros) {
         self.noises.iter_mut().for_each(|noise| noise.tick(now, &mut self.rng, &mut self.outbox));
         self.liars.iter_mut().for_each(|liar| liar.tick(now, &mut self.outbox));
+        self.misleaders.iter_mut().for_each(|it| it.tick(now, &mut self.outbox));
         self.equivocators.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
-        self.broken.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
+        self.timetables.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
         self.hoarders.iter_mut().for_each(|cheat| cheat.tick(now, &mut self.outbox));
         self.jammers.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
         self.usurpers.retain(|cheat| cheat.tick(now, &mut self.outbox));
@@ -166,8 +190,9 @@ impl Adversary {
     pub fn next_deadline(&self) -> Micros {
         (self.noises.iter().map(Noise::next_deadline))
             .chain(self.liars.iter().map(Liar::next_deadline))
+            .chain(self.misleaders.iter().map(Misleader::next_deadline))
             .chain(self.equivocators.iter().map(Equivocator::next_deadline))
-            .chain(self.broken.iter().map(BrokenBlock::next_deadline))
+            .chain(self.timetables.iter().map(Timetable::next_deadline))
             .chain(self.hoarders.iter().map(Hoarder::next_deadline))
             .chain(self.jammers.iter().map(Jammer::next_deadline))
             .chain(self.usurpers.iter().map(Usurper::next_deadline))

@@ -59,6 +59,12 @@ impl Outbox {
     }
 }
 
+/// Whether `body` is a part of one of the relay maps of `slot`.
+pub(crate) fn is_map_of(body: &Body, slot: Slot) -> bool {
+    let Body::Message(bytes) = body else { return false };
+    matches!(Message::parse(bytes), Ok(Message::RelayMap(part)) if part.slot == slot)
+}
+
 pub(crate) fn flipped(bytes: &[u8], rng: &mut Rng) -> Vec<u8> {
     let mut flipped = bytes.to_vec();
     flipped[rng.usize(..bytes.len())] ^= 1 << rng.u8(..8);

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use kestrel_protocol::{Message, Nonce, RelayMapId, Time, Uncached, ValidatorIndex};
+use kestrel_protocol::{Message, Nonce, RelayMapId, Time, Uncached};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_scenario::time::{MILLI, SECOND};
 use kestrel_shred::{CodedSet, EquivocationProof, SetId};
@@ -8,6 +8,7 @@ use kestrel_shred::{CodedSet, EquivocationProof, SetId};
 use super::*;
 
 mod attackers;
+mod steering;
 
 /// Five nodes and one slot of three sets, with one fault.
 struct Bench {

@@ -13,22 +13,25 @@ pub(crate) struct Withholder {
     fault: ScriptedFault,
     /// It withholds the block of the fault's first slot, and of every `every`th before and after it.
     every: u64,
+    /// Whether it still serves the other nodes that the fault picks.
+    is_clique: bool,
 }
 
 impl Withholder {
     pub fn new(script: &Arc<Script>, fault: &ScriptedFault) -> Option<Self> {
-        let FaultKind::Withhold { every, .. } = fault.kind else { return None };
-        Some(Self { script: script.clone(), fault: fault.clone(), every })
+        let FaultKind::Withhold { every, clique, .. } = fault.kind else { return None };
+        Some(Self { script: script.clone(), fault: fault.clone(), every, is_clique: clique })
     }
 
-    /// Whether it drops `body`.
-    pub fn withholds(&self, now: Micros, body: &Body) -> bool {
+    /// Whether it keeps `body` from the node `to`.
+    pub fn withholds(&self, now: Micros, to: usize, body: &Body) -> bool {
         let height = |slot| self.script.scenario.height_of(slot);
         let is_chosen = |slot| {
             let first = self.script.slot_at(self.fault.span.from);
             height(slot).abs_diff(height(first)).is_multiple_of(self.every)
         };
-        self.fault.span.contains(now) && carried_slot(body).is_some_and(is_chosen)
+        let is_friend = self.is_clique && self.fault.picks(to);
+        self.fault.span.contains(now) && !is_friend && carried_slot(body).is_some_and(is_chosen)
     }
 }
 

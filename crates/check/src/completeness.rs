@@ -3,7 +3,7 @@
 
 use kestrel_scenario::record::{Part, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{LATE_VERSION, ON_TIME, Script};
+use kestrel_scenario::script::{Cheat, LATE_VERSION, ON_TIME, Script};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 
 use crate::findings::Findings;
@@ -97,8 +97,11 @@ fn check_faults(run: &Run, findings: &mut Findings) {
 fn check_cheats(run: &Run, findings: &mut Findings) {
     for slot in run.script.slots.iter().filter(|slot| slot.cheat.is_some()) {
         let leader = &run.nodes[slot.leader];
-        let so_far =
-            Span::new(-NEVER, run.script.span_of(slot.slot).until + LATE_VERSION + ON_TIME);
+        let after_slot = match slot.cheat {
+            Some(Cheat::Jam(jam)) => run.script.jam_time(jam).max(LATE_VERSION),
+            _ => LATE_VERSION,
+        };
+        let so_far = Span::new(-NEVER, run.script.span_of(slot.slot).until + after_slot + ON_TIME);
         let able = leader.untouched(so_far) || run.script.on_chain(slot.block());
         if able && leader.in_slot(slot.slot).cheated.is_none() {
             findings.add(

@@ -58,6 +58,7 @@ fn broadcast_bytes(run: &Run, slot: &ScriptedSlot) -> f64 {
     match slot.cheat {
         _ if !run.was_sent(slot) || !reached_the_rest => 0.0,
         Some(Cheat::Truncate) => slot.len as f64 / 2.0,
+        Some(Cheat::EmptyTrees | Cheat::Trickle) => 0.0,
         _ => slot.len as f64,
     }
 }

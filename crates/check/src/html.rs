@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_scenario::record::Record;
-use kestrel_scenario::script::{Cheat, ScriptedSlot};
+use kestrel_scenario::script::ScriptedSlot;
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 use kestrel_shred::{BlockRef, Slot};
 use serde::Serialize;
@@ -192,7 +192,7 @@ fn blocks(run: &Run) -> Vec<Block> {
 fn fate(run: &Run, slot: &ScriptedSlot, block: BlockRef) -> &'static str {
     match slot.cheat {
         _ if !run.was_sent(slot) => "not sent",
-        Some(Cheat::BadCode | Cheat::Truncate) => "broken",
+        Some(_) if slot.is_broken() => "broken",
         _ if run.script.on_chain(block) => "rooted",
         _ => "lost",
     }

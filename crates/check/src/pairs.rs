@@ -162,19 +162,17 @@ fn is_within_bounds(run: &Run, span: Span) -> bool {
         let (now, epoch) = (Span::new(at, at + 1), run.script.epoch_at(at));
         let total_stake = epoch.stakes.iter().sum::<u64>() as f64;
         let members = epoch.members().map(|node| (node, &run.nodes[node]));
-        let (mut others, mut withholders, mut their_stake) = (0.0, 0.0, 0.0);
+        let (mut others, mut attackers, mut their_stake) = (0.0, 0.0, 0.0);
         for (node, history) in members.filter(|(_, history)| !history.untouched(now)) {
-            if history.touched_by(now, |k| {
-                matches!(k, FaultKind::Withhold { .. } | FaultKind::Garble { .. })
-            }) {
-                withholders += 1.0;
+            if history.touched_by(now, FaultKind::counts_by_stake) {
+                attackers += 1.0;
                 their_stake += epoch.stakes[node] as f64;
             } else {
                 others += 1.0;
             }
         }
         let count = epoch.members().count() as f64;
-        others / count + f64::max(withholders / count, their_stake / total_stake)
+        others / count + f64::max(attackers / count, their_stake / total_stake)
     };
     // The share of faulty nodes rises only when a fault or an epoch begins, so only those instants
     // need checking.

@@ -88,7 +88,7 @@ fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usiz
     let span = run.script.span_of(slot.slot);
     let leader = run.nodes[slot.leader].in_slot(slot.slot);
     // Under these cheats no whole block is sent to the network.
-    let is_kept_back = matches!(slot.cheat, Some(Cheat::Truncate | Cheat::Hoard { .. }));
+    let is_kept_back = slot.is_unfinished() || matches!(slot.cheat, Some(Cheat::Hoard { .. }));
     let last_shred = leader.sent.or(leader.cheated).filter(|_| !is_kept_back);
     let mut silent = 0;
     for (node, history) in run.histories() {

@@ -19,12 +19,12 @@ impl Bench {
         Self::of(A_THIRD_LIES, |script| script.faults[0].nodes[0])
     }
 
-    fn pass_to(&mut self, now: Micros, to: usize, body: Body) {
+    pub(super) fn pass_to(&mut self, now: Micros, to: usize, body: Body) {
         let packet = self.adversary.outbox.authenticator.seal(ValidatorIndex(to as u32), body);
         self.adversary.pass(now, to, packet);
     }
 
-    fn bodies_until(&mut self, end: Micros) -> Vec<(usize, Body)> {
+    pub(super) fn bodies_until(&mut self, end: Micros) -> Vec<(usize, Body)> {
         let body = |(to, datagram)| match datagram {
             Datagram::Packet(packet) => (to, packet.body),
             Datagram::Raw(_) => panic!("only a flood sends junk"),
@@ -41,7 +41,7 @@ impl Bench {
         }
     }
 
-    fn first_shred(&self, slot: usize) -> Shred {
+    pub(super) fn first_shred(&self, slot: usize) -> Shred {
         let slot = &self.script.slots[slot];
         let bytes = self.script.contents(slot, 0);
         self.script.shredder(slot).sets(&bytes).next().unwrap().shred(0).into()

@@ -18,7 +18,7 @@ pub struct Fault {
     /// When the fault ends, or `None` if it lasts to the end of the run.
     pub until_slot: Option<f64>,
     /// Which nodes the fault chooses from. Kinds that [pick no nodes](FaultKind::picks_nodes)
-    /// ignore this.
+    /// ignore this, except that [`Pick::Sybils`] limits a leader's cheat to the slots of the sybils.
     pub pick: Pick,
     /// How many of those nodes it picks. `None` means a tenth of the nodes for the picks `random`
     /// and `top-stake`, and all matching nodes for the other picks.
@@ -97,6 +97,9 @@ pub enum FaultKind {
         /// If this is set, they also give leaders whichever answers do most harm.
         #[serde(default)]
         lie: bool,
+        /// If this is set, they still pass shreds to each other, and so have nothing to complain of.
+        #[serde(default)]
+        clique: bool,
     },
     /// The nodes relay and serve altered shreds.
     Garble {
@@ -104,6 +107,20 @@ pub enum FaultKind {
         #[serde(default)]
         lie: bool,
     },
+    /// The nodes never acknowledge a set.
+    Mute {},
+    /// The nodes answer probes late.
+    Stall {
+        /// How late.
+        #[serde(default = "default_stall_ms")]
+        delay_ms: u32,
+        /// If this is set, they answer a coming leader nothing until just before its slot, and then
+        /// only a few of its probes, which looks like heavy loss.
+        #[serde(default)]
+        hold: bool,
+    },
+    /// The nodes report that nothing reaches them, and accuse every other relay.
+    Complain {},
     /// The nodes resend old and duplicate shreds.
     Replay {
         /// The total packets a second that each picked node sends.
@@ -133,19 +150,27 @@ pub enum FaultKind {
     /// The leader signs several versions.
     Equivocate(Equivocation),
     /// The leader signs recovery shreds that do not match the data.
-    BadCode {},
+    BadCode {
+        /// If this is set, every set is bad, and the leader shows a few nodes that each is invalid
+        /// before it sends the next.
+        #[serde(default)]
+        one_by_one: bool,
+    },
     /// The leader stops half way through the block.
     Truncate {},
+    /// The leader announces its trees, begins a few sets at every node, and sends nothing more.
+    EmptyTrees {},
+    /// The leader begins a set at every node now and then, for as long as its slot is live, and
+    /// finishes none.
+    Trickle {},
+    /// The leader names a made-up parent in the previous slot, and sends everyone that slot's honest
+    /// shreds as if they were an ancestor wave.
+    Mislabel {},
     /// The leader gives its block to the next leader alone, and serves it to nobody else.
     Hoard {},
     /// The leader holds its block back, and then has the others relay as much as it can during the
     /// next slot.
-    Jam {
-        /// If this is set, the leader spends its first wave on making honest relays look lazy, and
-        /// jams with a later wave.
-        #[serde(default)]
-        frame: bool,
-    },
+    Jam(Jam),
     /// The leader builds on a competing tip, while the root stands still.
     Fork {
         /// How many tips compete.
@@ -156,6 +181,10 @@ pub enum FaultKind {
 
 fn default_pps() -> u32 {
     10_000
+}
+
+fn default_stall_ms() -> u32 {
+    80
 }
 
 fn default_every() -> u64 {
@@ -203,6 +232,19 @@ impl Default for Equivocation {
     }
 }
 
+/// How a leader jams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Jam {
+    /// If this is set, the leader spends its first wave on making honest relays look lazy, and jams
+    /// with a later wave.
+    pub frame: bool,
+    /// If this is set, each head is also the only relay of its map, and the victims are its leaves.
+    pub sole_relay: bool,
+    /// If this is given, the jam is spread over this long, and not packed into the next slot.
+    pub for_ms: Option<u32>,
+}
+
 /// Who gets which version of an equivocated slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -243,16 +285,22 @@ impl FaultKind {
             Self::DiskFull {} => "disk-full",
             Self::Withhold { .. } => "withhold",
             Self::Garble { .. } => "garble",
+            Self::Mute {} => "mute",
+            Self::Stall { .. } => "stall",
+            Self::Complain {} => "complain",
             Self::Replay { .. } => "replay",
             Self::Flood { .. } => "flood",
             Self::LateEpoch {} => "late-epoch",
             Self::Usurp { .. } => "usurp",
             Self::Absent {} => "absent",
             Self::Equivocate(_) => "equivocate",
-            Self::BadCode {} => "bad-code",
+            Self::BadCode { .. } => "bad-code",
             Self::Truncate {} => "truncate",
+            Self::EmptyTrees {} => "empty-trees",
+            Self::Trickle {} => "trickle",
+            Self::Mislabel {} => "mislabel",
             Self::Hoard {} => "hoard",
-            Self::Jam { .. } => "jam",
+            Self::Jam(_) => "jam",
             Self::Fork { .. } => "fork",
         }
     }
@@ -262,10 +310,13 @@ impl FaultKind {
         matches!(
             self,
             Self::Equivocate(_)
-                | Self::BadCode {}
+                | Self::BadCode { .. }
                 | Self::Truncate {}
+                | Self::EmptyTrees {}
+                | Self::Trickle {}
+                | Self::Mislabel {}
                 | Self::Hoard {}
-                | Self::Jam { .. }
+                | Self::Jam(_)
                 | Self::Fork { .. }
         )
     }
@@ -275,15 +326,27 @@ impl FaultKind {
         !self.acts_on_leaders() && !matches!(self, Self::Weather { .. })
     }
 
+    /// Whether the fault is a leader's cheat, and `pick` limits it to the slots that sybils lead.
+    pub fn is_limited_by(self, pick: &Pick) -> bool {
+        self.acts_on_leaders() && !matches!(self, Self::Fork { .. }) && *pick == Pick::Sybils
+    }
+
     /// Whether the picked nodes are dishonest, not just unlucky.
     pub fn is_dishonest(self) -> bool {
+        self.counts_by_stake()
+            || matches!(self, Self::Replay { .. } | Self::Flood { .. } | Self::Usurp { .. })
+    }
+
+    /// Whether the picked nodes misuse their place in the trees, or their say in them. Both follow
+    /// stake, so the timeliness promise counts such nodes by their stake if that is more.
+    pub fn counts_by_stake(self) -> bool {
         matches!(
             self,
             Self::Withhold { .. }
                 | Self::Garble { .. }
-                | Self::Replay { .. }
-                | Self::Flood { .. }
-                | Self::Usurp { .. }
+                | Self::Mute {}
+                | Self::Stall { .. }
+                | Self::Complain {}
         )
     }
 
@@ -356,6 +419,8 @@ impl Fault {
                 within("pps", pps, 1..=10_000_000)
             }
             FaultKind::Withhold { every, .. } => within("every", every, 1..=1_000_000),
+            FaultKind::Stall { delay_ms, .. } => within("delay_ms", delay_ms, 0..=10_000),
+            FaultKind::Jam(jam) => within("for_ms", jam.for_ms.unwrap_or(1), 1..=60_000),
             FaultKind::Equivocate(how) => within("versions", how.versions, 2..=64),
             FaultKind::Usurp { versions } => within("versions", versions, 1..=64),
             FaultKind::Absent {} => {
@@ -407,7 +472,8 @@ impl TryFrom<Written> for Fault {
             return Err("give only one of `share`, `count` and `stake`".into());
         }
         let name = kind.name();
-        if !kind.picks_nodes() && (written.pick.is_some() || amount.is_some()) {
+        let has_pick = written.pick.as_ref().is_some_and(|pick| !kind.is_limited_by(pick));
+        if !kind.picks_nodes() && (has_pick || amount.is_some()) {
             return Err(format!("`{name}` takes no `pick`, `share`, `count` or `stake`"));
         }
         let external = written.external.unwrap_or(false);
@@ -441,7 +507,7 @@ impl From<Fault> for Written {
             rest: toml::Table::try_from(fault.kind).expect("a kind is a table of plain values"),
             from_slot: fault.from_slot,
             until_slot: fault.until_slot,
-            pick: picks.then_some(fault.pick),
+            pick: (picks || fault.kind.is_limited_by(&fault.pick)).then_some(fault.pick),
             share,
             count,
             stake,

@@ -21,7 +21,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::consensus_slots::ConsensusSlots;
 pub use self::epoch::EpochChange;
-pub use self::fault::{Amount, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Finalize};
+pub use self::fault::{
+    Amount, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Finalize, Jam,
+};
 pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
 
 /// A cluster allows blocks of this size even if the scenario makes none so large.
@@ -113,6 +115,8 @@ pub struct Validators {
     pub sybils: usize,
     /// The share of all stake that those keys split evenly.
     pub sybil_stake: f64,
+    /// Whether those keys are followers, which are listed with no stake at all.
+    pub sybils_follow: bool,
     /// The region in which those keys stand, if it matters.
     pub sybil_region: Option<Region>,
 }
@@ -136,7 +140,14 @@ impl Validators {
 
 impl Default for Validators {
     fn default() -> Self {
-        Self { count: 20, stake: Stake::Mainnet, sybils: 0, sybil_stake: 0.0, sybil_region: None }
+        Self {
+            count: 20,
+            stake: Stake::Mainnet,
+            sybils: 0,
+            sybil_stake: 0.0,
+            sybils_follow: false,
+            sybil_region: None,
+        }
     }
 }
 
@@ -322,6 +333,13 @@ impl Scenario {
         self.consensus.iter().try_for_each(|consensus| consensus.check_ranges(self.slots))?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.check_ranges().map_err(|cause| format!("fault {}: {cause}", index + 1))?;
+        }
+        let Validators { sybils, sybil_stake, sybils_follow, .. } = self.validators;
+        if sybils_follow && (sybil_stake > 0.0 || !self.epochs.is_empty()) {
+            return Err("`validators.sybils_follow` rules out `sybil_stake` and epochs".into());
+        }
+        if sybils == 0 && self.faults.iter().any(|fault| fault.kind.is_limited_by(&fault.pick)) {
+            return Err("`pick` needs `validators.sybils`".into());
         }
         self.check_epochs()
     }

@@ -204,6 +204,8 @@ pub enum Pick {
     Random,
     /// The nodes with most stake first.
     TopStake,
+    /// The nodes that are nearest to the leaders first, by the mean distance to all stake.
+    Nearest,
     /// Whoever leads the slot in which the fault begins.
     Leader,
     /// The keys of the attacker that `validators.sybils` describes.
@@ -226,13 +228,14 @@ impl FromStr for Pick {
         match text.split_once(':') {
             None if text == "random" => Ok(Self::Random),
             None if text == "top-stake" => Ok(Self::TopStake),
+            None if text == "nearest" => Ok(Self::Nearest),
             None if text == "leader" => Ok(Self::Leader),
             None if text == "sybils" => Ok(Self::Sybils),
             Some(("region", name)) => name.parse().map(Self::Region),
             Some(("nodes", text)) => list(text).map(Self::Nodes),
             Some(("hosts", text)) => list(text).map(Self::Hosts),
             _ => Err(format!(
-                "`{text}` is not random, top-stake, leader, sybils, region:NAME, nodes:LIST or hosts:LIST"
+                "`{text}` is not random, top-stake, nearest, leader, sybils, region:NAME, nodes:LIST or hosts:LIST"
             )),
         }
     }
@@ -254,6 +257,7 @@ impl fmt::Display for Pick {
         match self {
             Self::Random => f.write_str("random"),
             Self::TopStake => f.write_str("top-stake"),
+            Self::Nearest => f.write_str("nearest"),
             Self::Leader => f.write_str("leader"),
             Self::Sybils => f.write_str("sybils"),
             Self::Region(region) => write!(f, "region:{region}"),

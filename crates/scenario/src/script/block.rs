@@ -9,14 +9,17 @@ use serde::{Deserialize, Serialize};
 use super::{ANSWER_TIME, LATE_VERSION, Script};
 use crate::digest::Digest;
 use crate::rng;
-use crate::scenario::{EquivocationStyle, FaultKind, Feed};
-use crate::time::{Micros, Span};
+use crate::scenario::{EquivocationStyle, FaultKind, Feed, Jam};
+use crate::time::{MILLI, Micros, Span};
 
 /// A streamed block is handed over in pieces of this size.
 const PIECE_BYTES: usize = 64 * 1024;
 /// In every version but the first, this many bytes at the end hold the version's number, so that no
 /// two versions are equal.
 const MARK_BYTES: usize = 8;
+
+/// How many full sets a leader has to begin, if it means to finish none.
+const BEGUN_SETS: usize = 8;
 
 /// One slot's block.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,19 +65,26 @@ pub enum Cheat {
         victim: usize,
     },
     /// The leader signs recovery shreds that do not match the data.
-    BadCode,
+    BadCode {
+        /// Whether every set is bad, and is shown to be so before the next is sent.
+        one_by_one: bool,
+    },
     /// The leader stops half way through the block, which has at least three sets.
     Truncate,
+    /// The leader announces trees, and sends only one shred of each set, straight to every node.
+    EmptyTrees,
+    /// The leader sends one shred of each set to every node, the sets far apart in time.
+    Trickle,
+    /// The leader's small block has a made-up parent in the previous slot, whose honest shreds the
+    /// leader sends as an ancestor wave.
+    Mislabel,
     /// The leader gives the block to one node, and serves it to no other.
     Hoard {
         /// The leader of the next slot.
         heir: usize,
     },
     /// The leader sends a block of the largest size during the next slot, so as to spoil that one.
-    Jam {
-        /// Whether it also makes honest relays look lazy.
-        frame: bool,
-    },
+    Jam(Jam),
 }
 
 impl ScriptedSlot {
@@ -93,12 +103,17 @@ impl ScriptedSlot {
 
     /// Whether the leader's node is asked to publish the block. If not, its adversary acts alone.
     pub fn is_published(&self) -> bool {
-        !self.is_broken() && !matches!(self.cheat, Some(Cheat::Jam { .. }))
+        !self.is_broken() && !matches!(self.cheat, Some(Cheat::Jam(_) | Cheat::Mislabel))
     }
 
     /// Whether no node may ever complete this slot.
     pub fn is_broken(&self) -> bool {
-        matches!(self.cheat, Some(Cheat::BadCode | Cheat::Truncate))
+        self.is_unfinished() || matches!(self.cheat, Some(Cheat::BadCode { .. }))
+    }
+
+    /// Whether the leader sends only a part of the block.
+    pub fn is_unfinished(&self) -> bool {
+        matches!(self.cheat, Some(Cheat::Truncate | Cheat::EmptyTrees | Cheat::Trickle))
     }
 }
 
@@ -159,6 +174,11 @@ impl Script {
         })
     }
 
+    /// How long a jam lasts, from the start of the next slot.
+    pub fn jam_time(&self, jam: Jam) -> Micros {
+        jam.for_ms.map_or(self.time_of(1.0), |ms| Micros::from(ms) * MILLI)
+    }
+
     /// A generous estimate of when the leader will have sent all its versions.
     pub(super) fn sent_by(&self, slot: &ScriptedSlot) -> Micros {
         let full = self.settings.coding.full();
@@ -167,7 +187,7 @@ impl Script {
         let sending = (coded_bits * 3 / 2).checked_div(link_mbit).unwrap_or(0) as Micros;
         let late = match slot.cheat {
             Some(Cheat::Equivocate { how: EquivocationStyle::Late, .. }) => LATE_VERSION,
-            Some(Cheat::Jam { .. }) => self.time_of(1.0),
+            Some(Cheat::Jam(jam)) => self.jam_time(jam),
             _ => 0,
         };
         self.publish_at(slot) + self.time_of(1.0) + sending + late
@@ -180,7 +200,11 @@ impl Script {
         let three_sets = 2 * self.settings.coding.set_bytes() + MARK_BYTES;
         let least = match cheat {
             Some(FaultKind::Truncate {}) => three_sets,
-            Some(FaultKind::Jam { .. }) => self.scenario.max_block_len() as usize,
+            Some(FaultKind::EmptyTrees {} | FaultKind::Trickle {}) => {
+                return BEGUN_SETS * self.settings.coding.set_bytes() + MARK_BYTES;
+            }
+            Some(FaultKind::Mislabel {}) => return MARK_BYTES,
+            Some(FaultKind::Jam(_)) => self.scenario.max_block_len() as usize,
             Some(FaultKind::Equivocate(with)) if with.how == EquivocationStyle::Interleave => {
                 three_sets
             }

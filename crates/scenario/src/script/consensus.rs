@@ -11,7 +11,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use super::{ANSWER_TIME, Cheat, ON_TIME, Script, ScriptedFault, ScriptedSlot};
 use crate::rng;
-use crate::scenario::{FaultKind, Finalize};
+use crate::scenario::{Fault, FaultKind, Finalize};
 use crate::time::{Micros, NEVER, SECOND, Span};
 
 /// The rate at which the script assumes that a node catches up. This is less than the 320 Mbit/s
@@ -41,7 +41,7 @@ pub(super) fn play(script: &mut Script, leaders: &[usize]) {
         let parent = forks.get(turn).copied().unwrap_or(tip);
         let scripted = script_slot(script, slot, leaders, parent);
         let link_mbit = &mut script.world.nodes[leader].link_mbit;
-        if matches!(scripted.cheat, Some(Cheat::Jam { .. })) && *link_mbit > 0 {
+        if matches!(scripted.cheat, Some(Cheat::Jam(_))) && *link_mbit > 0 {
             *link_mbit = JAMMER_LINK_MBIT.max(*link_mbit);
         }
         // The fork with the latest block wins.
@@ -58,18 +58,17 @@ pub(super) fn play(script: &mut Script, leaders: &[usize]) {
     script.roots = roots(script);
 }
 
-/// The kinds of fault that act on the leader of `slot`.
-fn leader_faults(script: &Script, slot: Slot) -> impl Iterator<Item = FaultKind> {
+/// The faults that may act on the leader of `slot`.
+fn leader_faults(script: &Script, slot: Slot) -> impl Iterator<Item = &Fault> {
     let slots = move |from: f64, until: Option<f64>| from.floor()..until.unwrap_or(f64::INFINITY);
     let height = script.scenario.height_of(slot) as f64;
     (script.scenario.faults.iter())
         .filter(move |fault| slots(fault.from_slot, fault.until_slot).contains(&height))
-        .map(|fault| fault.kind)
-        .filter(|kind| kind.acts_on_leaders())
+        .filter(|fault| fault.kind.acts_on_leaders())
 }
 
 fn fork_count(script: &Script, slot: Slot) -> Option<usize> {
-    leader_faults(script, slot).find_map(|kind| match kind {
+    leader_faults(script, slot).find_map(|fault| match fault.kind {
         FaultKind::Fork { forks } => Some(forks),
         _ => None,
     })
@@ -84,18 +83,29 @@ fn script_slot(
     let height = script.scenario.height_of(slot);
     let [leader, next_leader] = [height, height + 1].map(|height| leaders[height as usize]);
     // If a slot has several cheats, the first one in the file is used.
-    let kind = leader_faults(script, slot).find(|kind| !matches!(kind, FaultKind::Fork { .. }));
+    let is_sybil = script.scenario.validators.sybil_nodes().contains(&leader);
+    let kind = leader_faults(script, slot)
+        .filter(|fault| is_sybil || !fault.kind.is_limited_by(&fault.pick))
+        .map(|fault| fault.kind)
+        .find(|kind| !matches!(kind, FaultKind::Fork { .. }));
     let (cheat, versions, finalized) = match kind {
         Some(FaultKind::Equivocate(with)) => {
             let cheat = Cheat::Equivocate { how: with.how, victim: victim(script, slot, leader) };
             let finalized = if with.finalize == Finalize::Last { with.versions - 1 } else { 0 };
             (Some(cheat), with.versions, finalized)
         }
-        Some(FaultKind::BadCode {}) => (Some(Cheat::BadCode), 1, 0),
+        Some(FaultKind::BadCode { one_by_one }) => (Some(Cheat::BadCode { one_by_one }), 1, 0),
         Some(FaultKind::Truncate {}) => (Some(Cheat::Truncate), 1, 0),
+        Some(FaultKind::EmptyTrees {}) => (Some(Cheat::EmptyTrees), 1, 0),
+        Some(FaultKind::Trickle {}) => (Some(Cheat::Trickle), 1, 0),
+        Some(FaultKind::Mislabel {}) if height > 0 => (Some(Cheat::Mislabel), 1, 0),
         Some(FaultKind::Hoard {}) => (Some(Cheat::Hoard { heir: next_leader }), 1, 0),
-        Some(FaultKind::Jam { frame }) => (Some(Cheat::Jam { frame }), 1, 0),
+        Some(FaultKind::Jam(jam)) => (Some(Cheat::Jam(jam)), 1, 0),
         _ => (None, 1, 0),
+    };
+    let parent = match cheat {
+        Some(Cheat::Mislabel) => Some(BlockRef::made_up(script.scenario.slot_of(height - 1), 0)),
+        _ => parent,
     };
     let len = script.draw_len(slot, kind);
     let mut scripted =
@@ -151,13 +161,14 @@ fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
 fn is_inherited(script: &Script, slot: &ScriptedSlot, leaders: &[usize]) -> bool {
     let Some(Cheat::Hoard { heir }) = slot.cheat else { return true };
     let next = script.scenario.slot_after(slot.slot);
+    let is_sound = |child: ScriptedSlot| child.cheat.is_none() && is_obtainable(script, &child);
     heir != slot.leader
         && !script.world.is_dead_pair(slot.leader, heir)
         && script.scenario.height_of(next) < script.scenario.slots
         && fork_count(script, slot.slot).is_none()
-        && leader_faults(script, next).next().is_none()
+        && fork_count(script, next).is_none()
         && script.faults_of(heir).next().is_none()
-        && is_obtainable(script, &script_slot(script, next, leaders, Some(slot.block())))
+        && is_sound(script_slot(script, next, leaders, Some(slot.block())))
 }
 
 /// Whether the leader of `slot` has certainly fetched the blocks that `fault` made it miss, and will

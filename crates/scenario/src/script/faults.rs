@@ -118,8 +118,13 @@ pub(super) fn pick(
                     && kinds.iter().any(|kind| kind.steps_clock())
                     && kinds.iter().any(|kind| kind.is_crash())
             };
+            // One attacker's keys can misbehave in several ways at once.
+            let adds_up = |earlier: FaultKind| {
+                picks_sybils(fault) && earlier.counts_by_stake() && fault.kind.counts_by_stake()
+            };
             let in_force = scripted.iter().filter(|earlier| earlier.span.contains(span.from));
-            for earlier in in_force.filter(|earlier| !boots_on_wrong_clock(earlier.kind)) {
+            for earlier in in_force.filter(|it| !boots_on_wrong_clock(it.kind) && !adds_up(it.kind))
+            {
                 nodes.retain(|&node| !earlier.picks(node));
             }
         }
@@ -154,6 +159,10 @@ fn candidates(
     };
     match pick {
         Pick::TopStake => nodes.sort_by_key(|&node| Reverse(world.nodes[node].stake)),
+        Pick::Nearest => {
+            rng.shuffle(&mut nodes);
+            nodes.sort_by_cached_key(|&node| distance_to_stake(world, node));
+        }
         Pick::Sybils if sybils.is_empty() => return Err("`pick` needs `validators.sybils`".into()),
         Pick::Sybils => nodes = sybils.collect(),
         Pick::Random => rng.shuffle(&mut nodes),
@@ -174,8 +183,14 @@ fn candidates(
     Ok(nodes)
 }
 
+/// The sum of the times from every node to `node`, each weighted by the sender's stake.
+fn distance_to_stake(world: &World, node: usize) -> u128 {
+    let stakes = world.nodes.iter().map(|from| u128::from(from.stake)).enumerate();
+    stakes.map(|(from, stake)| stake * world.one_way(from, node) as u128).sum()
+}
+
 fn take_amount(nodes: &mut Vec<usize>, fault: &Fault, world: &World) {
-    let open_ended = matches!(fault.pick, Pick::Random | Pick::TopStake);
+    let open_ended = matches!(fault.pick, Pick::Random | Pick::TopStake | Pick::Nearest);
     match fault.amount.or(open_ended.then_some(Amount::Share(0.1))) {
         _ if fault.pick == Pick::Leader => {}
         None => {}

@@ -33,6 +33,29 @@ fn sparse_numbering_changes_the_slots_numbers_and_not_their_times() {
 }
 
 #[test]
+fn a_leaders_cheat_can_be_limited_to_the_slots_of_the_sybils() {
+    let script = script(
+        "validators = { count = 20, sybils = 2, sybil_stake = 0.3 }
+        fault = [{ kind = 'trickle', pick = 'sybils' }]",
+    );
+    assert!(script.slots.iter().all(|slot| slot.cheat.is_some() == (slot.leader >= 18)));
+    assert!(script.slots.iter().any(|slot| slot.cheat.is_some()));
+    assert_eq!(Scenario::parse(&script.scenario.to_toml().unwrap()).unwrap(), script.scenario);
+}
+
+#[test]
+fn the_nearest_nodes_stand_with_most_of_the_stake_and_followers_are_listed_with_none() {
+    let script = script(
+        "validators = { count = 20, stake = 'equal', sybils = 2, sybils_follow = true }
+        network.sites = ['Tokyo', 'Paris', 'Tokyo']
+        fault = [{ kind = 'mute', pick = 'nearest', count = 20 }]",
+    );
+    assert_eq!(script.offline_epoch(0).validators.iter().filter(|it| it.stake == 0).count(), 2);
+    let three_hosts = Script::new(script.scenario.set("fault.0.count=9").unwrap(), 3).unwrap();
+    assert!(three_hosts.faults[0].nodes.iter().all(|node| node % 3 != 1));
+}
+
+#[test]
 fn without_faults_every_block_is_rooted_a_few_slots_after_its_own() {
     let script = script("");
     assert_eq!(chain_slots(&script), Vec::from_iter(0..40));

@@ -43,9 +43,11 @@ impl Script {
 
     fn validators(&self, epoch: usize, address_of: impl Fn(usize) -> SocketAddr) -> Vec<Validator> {
         let epoch = &self.epochs[epoch];
+        let validators = &self.scenario.validators;
+        let follows = |node| validators.sybils_follow && validators.sybil_nodes().contains(&node);
         let entry = |node| Validator {
             key: self.test_key(node).public(),
-            stake: epoch.stakes[node],
+            stake: if follows(node) { 0 } else { epoch.stakes[node] },
             address: address_of(node),
             link_mbit: self.world.nodes[node].declared_link_mbit,
         };

@@ -167,7 +167,7 @@ fn kind(rng: &mut Rng) -> FaultKind {
             cpu_share: None,
         },
         8 => FaultKind::DiskFull {},
-        9 => FaultKind::Withhold { every: 1, lie: false },
+        9 => FaultKind::Withhold { every: 1, lie: false, clique: false },
         10 => FaultKind::Garble { lie: false },
         11 => FaultKind::Replay { pps: one_of(rng, &[100, 2000]) },
         12 => FaultKind::Flood { pps: one_of(rng, &[100, 2000]), outsider: rng.bool() },
@@ -176,7 +176,7 @@ fn kind(rng: &mut Rng) -> FaultKind {
             how: one_of(rng, &hows),
             finalize: one_of(rng, &[Finalize::First, Finalize::Last]),
         }),
-        16 => FaultKind::BadCode {},
+        16 => FaultKind::BadCode { one_by_one: false },
         17 => FaultKind::Truncate {},
         _ => FaultKind::Fork { forks: one_of(rng, &[2, 3, 20]) },
     }

@@ -6,9 +6,15 @@
 //! was.
 
 use kestrel_scenario::rng::{self, Rng};
-use kestrel_scenario::scenario::{Amount, Disk, EpochChange, Fault, FaultKind, Pick, Scenario};
+use kestrel_scenario::scenario::{
+    Amount, Disk, EpochChange, Fault, FaultKind, Jam, Pick, Scenario,
+};
 
 use super::choice::one_of;
+
+/// Whether scenarios get the attacks that steer what honest nodes learn, and broken paths. The protocol
+/// does not yet keep every block on time under them.
+const DRAWS_STEERING: bool = false;
 
 /// Adds each kind of upheaval to some of the scenarios.
 pub(super) fn add(scenario: &mut Scenario) {
@@ -24,6 +30,12 @@ pub(super) fn add(scenario: &mut Scenario) {
     sometimes("explore liars", 4, add_liars);
     sometimes("explore hoarding", 6, add_hoarding);
     sometimes("explore jamming", 25, add_jamming);
+    if DRAWS_STEERING {
+        sometimes("explore misleading members", 4, add_misleading_members);
+        sometimes("explore misleading leaders", 4, add_misleading_leaders);
+        sometimes("explore long jam", 25, add_long_jam);
+        sometimes("explore broken paths", 8, add_broken_paths);
+    }
 }
 
 fn fault(kind: FaultKind, from_slot: f64, slots: f64, pick: Pick, count: usize) -> Fault {
@@ -116,10 +128,54 @@ fn add_liars(rng: &mut Rng, scenario: &mut Scenario) {
         scenario.validators.sybil_stake = one_of(rng, &[0.0, 0.005, 0.05, 0.3]);
         pick = Pick::Sybils;
     }
-    let withhold = FaultKind::Withhold { every: one_of(rng, &[1, 1, 2, 7]), lie: true };
+    let withhold =
+        FaultKind::Withhold { every: one_of(rng, &[1, 1, 2, 7]), lie: true, clique: false };
     let kind = one_of(rng, &[withhold, withhold, FaultKind::Garble { lie: true }]);
     let from_slot = rng.u64(..scenario.slots) as f64 + one_of(rng, &[0.0, 0.5]);
     scenario.faults.push(fault(kind, from_slot, one_of(rng, &[2.5, 12.0, 40.0]), pick, count));
+}
+
+/// A few members spoil what leaders learn, in up to three ways at once if they are one attacker's keys.
+fn add_misleading_members(rng: &mut Rng, scenario: &mut Scenario) {
+    let validators = &mut scenario.validators;
+    let count = (validators.count / 10).max(1);
+    let pick = one_of(rng, &[Pick::Sybils, Pick::Sybils, Pick::Nearest, Pick::Random]);
+    if pick == Pick::Sybils && validators.sybils == 0 {
+        (validators.sybils, validators.sybil_stake) = (count, one_of(rng, &[0.0, 0.01, 0.1]));
+        validators.sybils_follow = validators.sybil_stake == 0.0 && scenario.epochs.is_empty();
+    }
+    let mut kinds = [
+        FaultKind::Mute {},
+        FaultKind::Stall { delay_ms: one_of(rng, &[20, 80, 400]), hold: rng.bool() },
+        FaultKind::Complain {},
+        FaultKind::Withhold { every: 1, lie: false, clique: true },
+    ];
+    rng.shuffle(&mut kinds);
+    let ways = if pick == Pick::Sybils { rng.usize(1..=3) } else { 1 };
+    let from_slot = rng.u64(..scenario.slots.div_ceil(2)) as f64;
+    let faults =
+        kinds[..ways].iter().map(|&kind| fault(kind, from_slot, 40.0, pick.clone(), count));
+    scenario.faults.extend(faults);
+}
+
+/// Two leaders cheat in the same way, since it may take two slots to convince a node.
+fn add_misleading_leaders(rng: &mut Rng, scenario: &mut Scenario) {
+    use FaultKind::{BadCode, EmptyTrees, Mislabel, Trickle};
+    let kind = one_of(rng, &[EmptyTrees {}, Trickle {}, Mislabel {}, BadCode { one_by_one: true }]);
+    (0..2).for_each(|_| add_leader_fault(rng, scenario, kind));
+}
+
+fn add_long_jam(rng: &mut Rng, scenario: &mut Scenario) {
+    let (frame, for_ms) = (rng.bool(), one_of(rng, &[None, Some(2_000), Some(4_000)]));
+    add_leader_fault(rng, scenario, FaultKind::Jam(Jam { frame, sole_relay: true, for_ms }));
+}
+
+/// One pair in fifty has no path. With fewer than eight nodes, that rounds to none.
+fn add_broken_paths(_: &mut Rng, scenario: &mut Scenario) {
+    // Damaged packets are lost too, but the checker counts only the loss and the dead pairs.
+    if scenario.network.corrupt < 0.05 {
+        scenario.network.dead_pairs = 0.02;
+    }
 }
 
 fn add_hoarding(rng: &mut Rng, scenario: &mut Scenario) {
@@ -127,7 +183,7 @@ fn add_hoarding(rng: &mut Rng, scenario: &mut Scenario) {
 }
 
 fn add_jamming(rng: &mut Rng, scenario: &mut Scenario) {
-    let jam = FaultKind::Jam { frame: rng.bool() };
+    let jam = FaultKind::Jam(Jam { frame: rng.bool(), ..Jam::default() });
     add_leader_fault(rng, scenario, jam);
 }
 
