@@ -1,7 +1,9 @@
-//! What a node says about itself: that it is ready, and that a block does not exist.
+//! What a node says: that it is ready, that a block does not exist, and that a slot is missing.
 //!
 //! A fault may keep a node from knowing, and so make it say that it is not ready or cannot tell.
 //! No fault excuses a wrong answer. Only the simulator records these answers.
+
+use std::collections::BTreeSet;
 
 use kestrel_scenario::record::{Mode, RecordEvent};
 use kestrel_scenario::script::Script;
@@ -18,7 +20,11 @@ const FAR_BEHIND: Micros = 5 * SECOND;
 pub(crate) fn check(run: &Run, findings: &mut Findings) {
     for (node, history) in run.histories() {
         check_denials(node, history, findings);
-        check_claims_of_readiness(run.script, node, history, findings);
+        check_readiness_against_named_roots(node, history, findings);
+        match run.script.scenario.consensus {
+            None => check_readiness_against_the_cluster(run.script, node, history, findings),
+            Some(_) => check_verdicts_against_openings(node, history, findings),
+        }
     }
     if run.record.mode == Mode::Sim {
         check_readiness_at_the_end(run, findings);
@@ -38,7 +44,51 @@ fn check_denials(node: usize, history: &History, findings: &mut Findings) {
     }
 }
 
-fn check_claims_of_readiness(
+/// A node is never ready while it lacks a root that was named to it since it started, or an ancestor
+/// of one. The blocks that it lacks are recorded just after each status.
+fn check_readiness_against_named_roots(node: usize, history: &History, findings: &mut Findings) {
+    let (mut named, mut is_ready) = (BTreeSet::new(), false);
+    for &(at, event) in &history.entries {
+        match *event {
+            RecordEvent::Up => named.clear(),
+            RecordEvent::SetRoot { root } => _ = named.insert(root),
+            RecordEvent::RootRefused { root } => _ = named.remove(&root),
+            RecordEvent::Status { ready, .. } => is_ready = ready,
+            RecordEvent::Lacks { block, .. } if is_ready && Some(&block) <= named.last() => {
+                let why = format!(
+                    "said at {:.0} ms that it was ready, but lacked this block, which its client \
+                     had told it was rooted",
+                    time::to_ms(at),
+                );
+                return findings.add(Answers, node, block.slot, why);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// If slots follow consensus, only those that the running process has opened can be missing.
+fn check_verdicts_against_openings(node: usize, history: &History, findings: &mut Findings) {
+    let mut opened = BTreeSet::new();
+    for &(_, event) in &history.entries {
+        match *event {
+            RecordEvent::Up => opened.clear(),
+            RecordEvent::OpenSlot { slot } => _ = opened.insert(slot),
+            RecordEvent::Missing { slot } if !opened.contains(&slot) => {
+                return findings.add(
+                    Answers,
+                    node,
+                    slot,
+                    "called a slot missing that it never opened",
+                );
+            }
+            _ => {}
+        }
+    }
+}
+
+/// On the clock, a node must find out for itself that it is far behind.
+fn check_readiness_against_the_cluster(
     script: &Script,
     node: usize,
     history: &History,
@@ -73,7 +123,7 @@ fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
             // caught up.
             Some((false, tip)) if tip < run.script.chain.last().copied() => {}
             Some((false, _)) => {
-                let why = "was not ready at the end, though over two thirds of the stake was up";
+                let why = "was not ready at the end, though it had caught up and was not isolated";
                 findings.add(Answers, node, None, why);
             }
             None => findings.add(Concern::Run, node, None, "was never asked whether it was ready"),

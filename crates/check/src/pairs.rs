@@ -124,7 +124,11 @@ fn least_backlog(script: &Script, slot: &ScriptedSlot) -> Micros {
 /// excused once the script has allowed it the time to catch up.
 fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
     let start = run.script.span_of(slot.slot).from;
-    if leader.in_slot(slot.slot).sent.is_some() || run.script.on_chain(slot.block()) {
+    // If slots follow consensus, a node leads whenever its client tells it to.
+    if run.script.scenario.consensus.is_some()
+        || leader.in_slot(slot.slot).sent.is_some()
+        || run.script.on_chain(slot.block())
+    {
         return true;
     }
     let root = run.script.root_at(start);

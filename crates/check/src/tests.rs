@@ -551,6 +551,29 @@ mod answers {
     }
 
     #[test]
+    fn a_node_is_never_ready_while_it_lacks_a_root_that_was_named_to_it() {
+        for schedule in ["", "consensus = {}"] {
+            for (lacked, ready, wrong) in
+                [(3, true, true), (1, true, true), (4, true, false), (3, false, false)]
+            {
+                let mut record = ideal::record(&format!("{QUIET}{schedule}"));
+                let (at, block) = (record.script.roots[3].0, block(&record, lacked));
+                add(&mut record, at, RecordEvent::Status { ready, tip: None });
+                add(&mut record, at, RecordEvent::Lacks { block, denied: false });
+                expect(&record, &[Concern::Answers][..usize::from(wrong)]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_slot_that_was_never_opened_is_never_missing() {
+        let mut record = ideal::record(&format!("{QUIET}consensus.sparse = true"));
+        expect(&record, &[]);
+        add(&mut record, 5 * SECOND, RecordEvent::Missing { slot: Slot(1) });
+        expect(&record, &[Concern::Answers]);
+    }
+
+    #[test]
     fn a_node_must_end_ready_if_over_two_thirds_of_the_stake_is_up() {
         for (down, wrong) in [("34-49", true), ("33-49", false)] {
             let mut record = with_fault(&format!("{{ from_slot = 20, pick = 'nodes:{down}' }}"));

@@ -154,7 +154,6 @@ impl Client {
             self.waiting_root = Some(root);
             return;
         }
-        self.note(now, RecordEvent::SetRoot { root });
         self.schedule(now, Call::SetRoot(root));
     }
 
@@ -207,6 +206,7 @@ impl Client {
                     continue;
                 }
                 Call::SetRoot(root) => {
+                    self.note(now, RecordEvent::SetRoot { root });
                     if protocol.set_root(clock, root).is_err() {
                         self.note(now, RecordEvent::RootRefused { root });
                     }

@@ -201,14 +201,15 @@ impl Script {
             && !self.slots.iter().any(|slot| slot.leader == node && slot.cheat.is_some())
     }
 
-    /// The nodes that must say at the end that they are ready: those that must catch up, provided
-    /// that they hold more than two thirds of the last epoch's stake. A node that is left alone is
-    /// right not to be ready, whatever its stake.
+    /// The nodes that must say at the end that they are ready: those that must catch up. On the
+    /// clock, they must also hold more than two thirds of the last epoch's stake, and a node that is
+    /// left alone is right not to be ready, whatever its stake.
     pub fn must_end_ready(&self) -> Vec<usize> {
         let nodes =
             Vec::from_iter((0..self.world.nodes.len()).filter(|&it| self.must_catch_up(it)));
         let share = self.epoch_at(NEVER).stake_share(|node| nodes.binary_search(&node).is_ok());
-        if nodes.len() > 1 && share > 2.0 / 3.0 { nodes } else { Vec::new() }
+        let is_in_touch = nodes.len() > 1 && share > 2.0 / 3.0;
+        if is_in_touch || self.scenario.consensus.is_some() { nodes } else { Vec::new() }
     }
 
     /// The faults that pick `node`, each with its index in [`faults`](Self::faults).
