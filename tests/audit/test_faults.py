@@ -13,6 +13,7 @@ import pytest
 
 from checker.record import History, slot_of
 from harness import CORES, wait_for
+from harness.api import named
 from harness.cluster import each
 from harness.ledger import Ledger
 
@@ -176,7 +177,11 @@ def test_twenty_forks_stay_until_the_root_moves_and_then_leave_the_disk(make_clu
         assert node.set_root(forks[11]).code != "OK" or wait_for(
             lambda: node.told("root_refused"), "a root off the chain to be refused"
         )
-        assert node.set_root(forks[9]).code == node.set_root(trunk).code == "FAILED_PRECONDITION"
+        assert node.set_root(forks[9]).code == "FAILED_PRECONDITION"
+        # An ancestor of the root is confirmed, and the root does not go back to it (D1).
+        assert node.set_root(trunk).code == "OK"
+        assert node.set_root(forks[9]).code == "FAILED_PRECONDITION"
+        assert named(node.status().root) == forks[10]
 
 
 def test_an_empty_disk_catches_up_and_denies_nothing_meanwhile(make_cluster, benchmark):

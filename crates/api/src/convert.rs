@@ -43,7 +43,7 @@ pub(crate) fn keys(field: &str, keys: &[Bytes]) -> Result<Vec<PublicKey>, Status
 
 impl From<BlockRef> for proto::BlockRef {
     fn from(block: BlockRef) -> Self {
-        Self { slot: block.slot.0, id: name_bytes(block.id.0) }
+        Self { slot: Some(block.slot.0), id: name_bytes(block.id.0) }
     }
 }
 
@@ -51,7 +51,14 @@ impl TryFrom<proto::BlockRef> for BlockRef {
     type Error = Status;
 
     fn try_from(block: proto::BlockRef) -> Result<Self, Status> {
-        Ok(Self { slot: Slot(block.slot), id: BlockId(name("a block's id", &block.id)?) })
+        let named = Self::from(BlockId(name("a block's id", &block.id)?));
+        match block.slot.filter(|&slot| slot != named.slot.0) {
+            None => Ok(named),
+            Some(slot) => Err(Status::invalid_argument(format!(
+                "slot {slot} was given with the id of a block of slot {}",
+                named.slot
+            ))),
+        }
     }
 }
 

@@ -27,7 +27,8 @@ pub struct Args {
     /// a fork that it prunes meanwhile will look damaged.
     #[arg(long)]
     verify: bool,
-    /// The validator file. With it, each signer is also checked to be its slot's leader.
+    /// The validator file. With it, each signer is also checked to be its slot's leader. For a
+    /// rooted block, a mismatch is a flaw only if the block's epoch names its last slot.
     #[arg(long, value_name = "FILE", requires = "verify")]
     validators: Option<PathBuf>,
     /// The node's archive: a folder, or s3://BUCKET/PREFIX. With it, the blocks that have moved
@@ -97,7 +98,14 @@ fn describe(BlockInfo { block, parent, len, signer }: BlockInfo) -> String {
 
 /// Verifies the folder, prints the result, and returns whether it has no flaws.
 fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> io::Result<bool> {
-    let verdict = reader.verify(&|slot| cluster?.signer(slot).copied());
+    // A rooted block needs no epoch: it may have been filled in, or fetched by its id. So an epoch
+    // with no last slot may have been followed by one that the folder lacks.
+    let root = reader.root().map(|root| root.slot);
+    let is_sure = |cluster: &&Cluster, slot| {
+        Some(slot) > root || cluster.epoch(slot).spec().last_slot.is_some()
+    };
+    let verdict =
+        reader.verify(&|slot| cluster.filter(|it| is_sure(it, slot))?.signer(slot).copied());
     let signatures = match cluster {
         Some(_) => "and their signatures",
         None => "and their signatures, but not who leads (give --validators for that)",
@@ -106,6 +114,21 @@ fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> i
     writeln!(out, "\nchecked {blocks} blocks ({bytes} bytes) and {proofs} proofs, {signatures}")?;
     if verdict.archived > 0 {
         writeln!(out, "left out {} archived blocks (give --archive for those)", verdict.archived)?;
+    }
+    let is_unexplained = |info: &BlockInfo| {
+        let slot = info.block.slot;
+        let leader = cluster.filter(|it| !is_sure(it, slot)).and_then(|it| it.signer(slot));
+        leader.is_some_and(|&leader| leader != info.signer)
+    };
+    let mut unexplained = reader.walk_chain(Slot(0)).map_while(Result::ok).filter(is_unexplained);
+    if let Some(first) = unexplained.next() {
+        writeln!(
+            out,
+            "warning: {} rooted blocks, from {} on, have other signers than the known epochs say; \
+             the folder may lack their epochs",
+            unexplained.count() + 1,
+            first.block
+        )?;
     }
     writeln!(out, "flaws: {}", verdict.flaws.len())?;
     verdict.flaws.iter().try_for_each(|flaw| writeln!(out, "  {flaw}"))?;

@@ -10,8 +10,9 @@ use tempfile::TempDir;
 
 const CLUSTER: ClusterId = ClusterId([1; 32]);
 
-/// A data folder with a root and a fork, and validator files for their leader and for another.
-fn fixture() -> (TempDir, [BlockRef; 2]) {
+/// A data folder with a root in the first of `slots` and forks in the others, and validator files for
+/// their leader and for another.
+fn fixture<const N: usize>(slots: [u64; N]) -> (TempDir, [BlockRef; N]) {
     let dir = tempfile::tempdir().unwrap();
     let [leader, other] = [2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
     for (name, key) in [("right.toml", leader.public()), ("wrong.toml", other.public())] {
@@ -21,7 +22,7 @@ fn fixture() -> (TempDir, [BlockRef; 2]) {
         fs::write(dir.path().join(name), text).unwrap();
     }
     let (mut store, _) = Store::open(&dir.path().join("data"), CLUSTER).unwrap();
-    let blocks = [4, 5].map(|slot| {
+    let blocks = slots.map(|slot| {
         let mut cut =
             Shredder::new(CLUSTER, leader.clone(), CodingRule::default(), Slot(slot), None);
         let set = cut.next_set(b"bytes").set();
@@ -45,7 +46,7 @@ fn expect(dir: &TempDir, args: &str, code: i32, text: &str) {
 
 #[test]
 fn it_lists_the_chain_and_the_forks() {
-    let (dir, [root, fork]) = fixture();
+    let (dir, [root, fork]) = fixture([4, 5]);
     expect(&dir, "data", 0, &format!("from slot 0:\n         4  {}", root.id));
     expect(&dir, "data", 0, &format!("off the rooted chain: 1\n         5  {}", fork.id));
     expect(&dir, "elsewhere", 2, "is not a data folder");
@@ -53,7 +54,7 @@ fn it_lists_the_chain_and_the_forks() {
 
 #[test]
 fn it_fails_a_folder_with_a_damaged_block_or_the_wrong_signer() {
-    let (dir, [root, _]) = fixture();
+    let (dir, [root, _]) = fixture([4, 5]);
     expect(&dir, "data --verify --validators right.toml", 0, "flaws: 0");
     expect(&dir, "data --verify --validators wrong.toml", 1, "not signed by the slot's leader");
     let file = dir.path().join("data/blocks/0/4");
@@ -61,4 +62,14 @@ fn it_fails_a_folder_with_a_damaged_block_or_the_wrong_signer() {
     bytes[0] ^= 1;
     fs::write(file, bytes).unwrap();
     expect(&dir, "data --verify", 1, &format!("block {root} is damaged"));
+}
+
+#[test]
+fn a_rooted_block_whose_epoch_may_be_lacking_draws_only_a_warning() {
+    let (dir, [root]) = fixture([4]);
+    expect(&dir, "data --verify --validators wrong.toml", 0, &format!("blocks, from {root} on"));
+
+    let text = fs::read_to_string(dir.path().join("wrong.toml")).unwrap();
+    fs::write(dir.path().join("closed.toml"), format!("last_slot = 9\n{text}")).unwrap();
+    expect(&dir, "data --verify --validators closed.toml", 1, "not signed by the slot's leader");
 }

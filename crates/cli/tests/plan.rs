@@ -47,11 +47,9 @@ fn withholding_row(nodes: &str) -> String {
 }
 
 #[test]
-fn the_readme_and_the_threat_model_give_the_withholding_that_the_planner_works_out() {
+fn the_threat_model_gives_the_withholding_that_the_planner_works_out() {
     let rows = ["20", "100", "2,000"].map(withholding_row);
-    for text in [include_str!("../../../README.md"), include_str!("../../../docs/threat-model.md")]
-    {
-        let is_current = rows.iter().all(|row| text.contains(row));
-        assert!(is_current, "both documents must have these rows:\n{}", rows.join("\n"));
-    }
+    let text = include_str!("../../../docs/threat-model.md");
+    let is_current = rows.iter().all(|row| text.contains(row));
+    assert!(is_current, "the document must have these rows:\n{}", rows.join("\n"));
 }

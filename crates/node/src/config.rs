@@ -33,7 +33,8 @@ pub struct History {
 /// [`fill_from`](crate::Node::fill_from), made before the node has heard any peer.
 #[derive(Clone, Debug)]
 pub struct Start {
-    /// A recent block that consensus has finalized. It is ignored once the node has a root.
+    /// A recent block that consensus has finalized; `id.into()` will do. It is ignored once the node
+    /// has a root.
     pub block: BlockRef,
     /// The validator set that governs that block's slot, unless it is the validator file's.
     pub epoch: Option<EpochSpec>,

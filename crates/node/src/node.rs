@@ -40,7 +40,7 @@ pub enum RootOutcome {
     /// The block is durably on the rooted chain.
     Rooted,
     /// The node lacks the block or an ancestor, and is fetching it. [`Event::Rooted`] or
-    /// [`Event::RootRefused`] follows. A restart forgets the request.
+    /// [`Event::RootRefused`] follows. A restart forgets the request, unless it is for a start.
     ///
     /// [`Event::Rooted`]: crate::Event::Rooted
     /// [`Event::RootRefused`]: crate::Event::RootRefused
@@ -139,19 +139,23 @@ impl Node {
         *self.address.borrow()
     }
 
-    /// Waits until the node is ready: in touch with its peers, and caught up with them.
+    /// Waits until the node is ready: it holds every root that it has been given since it started, and
+    /// has the epoch of the latest slot. If slots follow the clock, it must also be in touch with its
+    /// peers and caught up with them, and it does not lead until it has been ready once. If they follow
+    /// consensus, no call needs to wait for this.
     ///
-    /// A node does not lead until it has been ready once. It may stop being ready later, which
-    /// [`Event::NotReady`](crate::Event::NotReady) and [`Self::status`] report.
+    /// A node may stop being ready, which [`Event::NotReady`](crate::Event::NotReady) and
+    /// [`Self::status`] report.
     pub async fn ready(&self) -> Result<(), Error> {
         self.mailer().call(Command::AwaitReady).await
     }
 
     /// Starts `slot` at this node and names its leader, in a cluster whose slots follow consensus.
     ///
-    /// Call it at every node as its engine enters each view. Slots may be skipped, and may be any
-    /// time apart. The shreds that came before the call are handled now. If a later slot is already
-    /// open, the call only names the leader. A restart forgets what was opened.
+    /// Call it at every node as its engine enters each view. Slots may be skipped, any time apart,
+    /// and opened in any order. The shreds that came before the call are handled now, and blocks of the
+    /// slot that another key signed are voided. Only opened slots are ever reported missing. A restart
+    /// forgets what was opened.
     pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
         self.mailer().call(|reply| Command::OpenSlot(slot, leader, reply)).await
     }
@@ -198,7 +202,8 @@ impl Node {
     /// ones, with no gap before the live events. The latest 2,048 events are replayed exactly.
     /// Older events are reconstructed from the store, slot by slot: each held block as complete,
     /// connected and rooted, as far as it is; each proof; and each decided slot without a block as
-    /// missing. Last come the blocks and proofs that were pruned or voided while the root was at or after
+    /// missing, which under consensus means those opened since the node started.
+    /// Last come the blocks and proofs that were pruned or voided while the root was at or after
     /// `from`, out of the latest 4,096.
     ///
     /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
@@ -228,7 +233,7 @@ impl Node {
     /// never will be. [`Error::NotYetKnown`] means that the node is not ready, or that its root has
     /// not reached the slot. [`Error::ArchiveDown`] means that the block has moved to the archive,
     /// and may be readable later. [`Error::BeforeStart`] means that the node joined late, and has not
-    /// filled in that slot.
+    /// filled in that slot. [`Error::WrongSlot`] means that `id` is not of `slot`.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
         if let Some(id) = id {
             consistent(BlockRef { slot, id })?;
@@ -269,10 +274,10 @@ impl Node {
     }
 
     /// Joins late: makes `block` this node's first root, without fetching the blocks before it.
-    /// [Add the epoch](Self::add_epoch) of the block's slot first. No earlier epoch is needed.
+    /// The node needs [the epochs](Self::add_epoch) from that of the block's slot on, and no earlier one.
     ///
     /// The node trusts the caller that `block` is final. It is not ready until it has fetched that
-    /// block and the later ones, so name a recent block. On a node that already has a root, this is
+    /// block, and must then fetch all later ones, so name a recent block. On a node that already has a root, this is
     /// the same as [`Self::set_root`]. Until the start is held, it survives a restart, and another call
     /// replaces it.
     pub async fn start_from(&self, block: BlockRef) -> Result<RootOutcome, Error> {
@@ -310,6 +315,7 @@ impl Node {
 
     /// Makes the node fetch this version of a slot from its peers, without rooting it. This returns
     /// at once, and [`Event::Complete`](crate::Event::Complete) follows if the block is found.
+    /// A restart forgets the request.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Error> {
         consistent(block)?;
         self.mailer().call(|reply| Command::Fetch(block, reply)).await
@@ -336,8 +342,9 @@ impl Node {
     ///
     /// Give each epoch to every node some seconds before its first slot. An epoch that comes late
     /// voids the blocks and proofs that its leaders did not sign, with an event for each. It is
-    /// refused only if the first rooted block in its slots contradicts it. After [`Error::DiskFault`], the node goes
-    /// on trying to store the epoch.
+    /// refused if the first rooted block in its slots contradicts it. Give past epochs newest first, or
+    /// with their last slots, since an epoch runs on until the node knows of the next. After
+    /// [`Error::DiskFault`], the node goes on trying to store the epoch.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
         self.mailer().call(|reply| Command::AddEpoch(spec, reply)).await

@@ -14,9 +14,6 @@ use crate::hash::Hash;
 pub struct Slot(pub u64);
 
 impl Slot {
-    /// Stands for the slot of a block that is known only by its id. No block has this slot.
-    pub const UNKNOWN: Self = Self(u64::MAX);
-
     /// The slot after this one.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))

@@ -133,14 +133,14 @@ impl Client {
     /// else its only completed version.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Status> {
         let id = id.map(|id| name_bytes(id.0)).unwrap_or_default();
-        let request = self.request(proto::GetBlockRequest { slot: slot.0, id, any_slot: false });
+        let request = self.request(proto::GetBlockRequest { slot: Some(slot.0), id });
         BlockReader::open(self.stub().get_block(request).await?.into_inner()).await
     }
 
-    /// Finalizes a block. True if it is durably rooted; false if it must be fetched first.
+    /// Finalizes a block. True if it is durably rooted; false if it must be fetched first. An id alone
+    /// names a block too: `id.into()`.
     pub async fn set_root(&self, block: BlockRef) -> Result<bool, Status> {
-        let request =
-            self.request(proto::SetRootRequest { block: Some(block.into()), id: Bytes::new() });
+        let request = self.request(proto::SetRootRequest { block: Some(block.into()) });
         Ok(self.stub().set_root(request).await?.into_inner().rooted)
     }
 
@@ -169,14 +169,8 @@ impl Client {
 
     /// Opens the completed block with this id for reading.
     pub async fn block_by_id(&self, id: BlockId) -> Result<BlockReader, Status> {
-        let message = proto::GetBlockRequest { slot: 0, id: name_bytes(id.0), any_slot: true };
+        let message = proto::GetBlockRequest { slot: None, id: name_bytes(id.0) };
         BlockReader::open(self.stub().get_block(self.request(message)).await?.into_inner()).await
-    }
-
-    /// Like [`Self::set_root`], once the node has learnt the block's slot.
-    pub async fn set_root_by_id(&self, id: BlockId) -> Result<bool, Status> {
-        let request = self.request(proto::SetRootRequest { block: None, id: name_bytes(id.0) });
-        Ok(self.stub().set_root(request).await?.into_inner().rooted)
     }
 
     /// Starts `slot` at the node and names its leader, in a cluster whose slots follow consensus.
@@ -204,7 +198,7 @@ impl Client {
         proofs.map(|proof| proof?.try_into()).collect().await
     }
 
-    /// Gives the node a coming validator set, and returns once that is on disk.
+    /// Gives the node a validator set, and returns once that is on disk.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Status> {
         self.stub().add_epoch(self.request(spec.into())).await.map(drop)
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kestrel_node::{Node, RootOutcome};
-use kestrel_shred::{BlockId, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::options::Access;
@@ -92,12 +92,11 @@ impl Turbine for Service {
         &self,
         request: Request<proto::GetBlockRequest>,
     ) -> Answer<Self::GetBlockStream> {
-        let proto::GetBlockRequest { slot, id, any_slot } = request.into_inner();
-        let id = (!id.is_empty()).then(|| name("id", &id).map(BlockId)).transpose()?;
-        let reader = match (any_slot, id) {
-            (false, _) => self.node.block(Slot(slot), id).await,
-            (true, Some(id)) => self.node.block_by_id(id).await,
-            (true, None) => return Err(Status::invalid_argument("`any_slot` needs an id")),
+        let proto::GetBlockRequest { slot, id } = request.into_inner();
+        let reader = match slot {
+            Some(slot) if id.is_empty() => self.node.block(Slot(slot), None).await,
+            None if id.is_empty() => return Err(Status::invalid_argument("give `slot` or `id`")),
+            _ => self.node.block_by_id(BlockRef::try_from(proto::BlockRef { slot, id })?.id).await,
         };
         let reader = reader.map_err(refusal)?;
         let (info, rooted) = (Some(reader.info().into()), reader.is_rooted());
@@ -113,13 +112,8 @@ impl Turbine for Service {
         &self,
         request: Request<proto::SetRootRequest>,
     ) -> Answer<proto::SetRootResponse> {
-        let proto::SetRootRequest { block, id } = self.change(request)?;
-        let outcome = match block {
-            _ if id.is_empty() => self.node.set_root(required("block", block)?).await,
-            None => self.node.set_root_by_id(BlockId(name("id", &id)?)).await,
-            Some(_) => return Err(Status::invalid_argument("give `block` or `id`, not both")),
-        };
-        let outcome = outcome.map_err(refusal)?;
+        let block = required("block", self.change(request)?.block)?;
+        let outcome = self.node.set_root(block).await.map_err(refusal)?;
         Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
     }
 

@@ -1,30 +1,39 @@
 //! `kestrel add-epoch`.
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use kestrel_protocol::EpochSpec;
 
 use super::Connection;
 use crate::Outcome;
 use crate::config::read_toml;
 
-/// Give a node the validator set of a coming epoch. Every node needs it before the epoch's first
-/// slot.
+/// Give a node the validator sets of some epochs. Every node needs each before its first slot.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A TOML file with `first_slot`, a `[[validator]]` table for each member, and optionally
-    /// `last_slot` and `leaders`.
-    file: PathBuf,
+    /// TOML files, in any order. Each has `first_slot`, a `[[validator]]` table for each member, and
+    /// optionally `last_slot` and `leaders`.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
     #[command(flatten)]
     node: Connection,
 }
 
 pub async fn run(args: Args) -> Outcome {
-    let spec: EpochSpec = read_toml(&args.file)?;
-    spec.bad_entries().iter().for_each(|entry| eprintln!("warning: {entry}"));
-    let (first_slot, members) = (spec.first_slot, spec.validators.len());
-    args.node.open().await?.add_epoch(spec).await?;
-    println!("stored the epoch of {members} members that starts at slot {first_slot}");
+    let epochs = args.files.iter().map(|path| Ok((read_toml::<EpochSpec>(path)?, path)));
+    let mut epochs = epochs.collect::<anyhow::Result<Vec<_>>>()?;
+    // The newest goes first. An older epoch would otherwise run on into the newer one's slots for
+    // a moment, and void the blocks that their true leaders signed.
+    epochs.sort_by_key(|(spec, _)| Reverse(spec.first_slot));
+    let client = args.node.open().await?;
+    for (spec, path) in epochs {
+        spec.bad_entries().iter().for_each(|entry| eprintln!("warning: {entry}"));
+        let (first_slot, members) = (spec.first_slot, spec.validators.len());
+        client.add_epoch(spec).await.with_context(|| path.display().to_string())?;
+        println!("stored the epoch of {members} members that starts at slot {first_slot}");
+    }
     Ok(ExitCode::SUCCESS)
 }

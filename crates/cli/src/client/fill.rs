@@ -7,7 +7,7 @@ use kestrel_shred::Slot;
 use super::Connection;
 use crate::Outcome;
 
-/// Have a node that joined late fetch the rooted blocks before its start. Add their epochs first.
+/// Have a node that joined late fetch the rooted blocks before its start.
 #[derive(clap::Args)]
 pub struct Args {
     /// The earliest slot that is wanted.

@@ -112,7 +112,7 @@ struct BlockName {
 }
 
 impl FromStr for BlockName {
-    type Err = &'static str;
+    type Err = String;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         if let Ok(id) = text.parse::<BlockId>() {
@@ -121,8 +121,8 @@ impl FromStr for BlockName {
         let (slot, id) = text.split_once('/').unwrap_or((text, ""));
         let is_id = id.len() <= 64 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
         let slot = slot.parse().ok().filter(|_| is_id).ok_or("expected SLOT, ID or SLOT/ID")?;
-        if id.parse::<BlockId>().is_ok_and(|id| id.slot() != Slot(slot)) {
-            return Err("the id is of another slot");
+        if let Some(id) = id.parse::<BlockId>().ok().filter(|id| id.slot() != Slot(slot)) {
+            return Err(format!("the id is of another slot, {}", id.slot()));
         }
         Ok(Self { slot: Slot(slot), id: id.to_ascii_lowercase() })
     }

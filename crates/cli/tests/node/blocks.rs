@@ -7,7 +7,7 @@ use kestrel_api::client::Event;
 use kestrel_api::proto::publish_request::{Begin, Part};
 use kestrel_api::proto::turbine_client::TurbineClient;
 use kestrel_api::proto::{PublishRequest, SubscribeRequest};
-use kestrel_node::{BlockId, BlockRef, EpochSpec, SetId, Slot, ValidatorFile};
+use kestrel_node::{BlockRef, EpochSpec, SetId, Slot, ValidatorFile};
 use rustix::process::Signal;
 use tokio::time::timeout;
 use tonic::transport::Endpoint;
@@ -134,9 +134,8 @@ async fn each_refused_publish_has_its_own_code_and_names_its_cause() {
     net.write("huge", vec![0; 8_000_001]);
     net.at(0, "publish huge").says(2, "at most 8000000");
 
-    let on_itself = async |slot| {
-        client.publish(slot, Some(BlockRef { slot, id: BlockId::default() }), "loop").await
-    };
+    let on_itself =
+        async |slot| client.publish(slot, Some(BlockRef::made_up(slot, 0)), "loop").await;
     expect(in_own_slot(client, on_itself).await, Code::InvalidArgument, "parent");
 
     let twice = async |slot| {

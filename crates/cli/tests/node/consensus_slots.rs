@@ -1,7 +1,7 @@
 //! A cluster whose slots follow consensus, driven through gRPC.
 
 use kestrel_api::Code;
-use kestrel_node::Slot;
+use kestrel_node::{BlockRef, Slot};
 
 use crate::devnet::*;
 
@@ -29,8 +29,21 @@ async fn a_client_opens_slots_and_awaits_reads_and_roots_blocks_by_their_ids() {
     let status = voter.status().await.unwrap();
     assert!(status.slots_follow_consensus && status.slot == Some(slot));
 
+    let misnamed = BlockRef { slot: Slot(40), ..block };
+    let refusals = [
+        laggard.set_root(misnamed).await.err(),
+        laggard.start_from(misnamed).await.err(),
+        laggard.fetch(misnamed).await.err(),
+        laggard.block(misnamed.slot, Some(block.id)).await.err(),
+        laggard.publish(Slot(42), Some(misnamed), "").await.err(),
+    ];
+    for refusal in refusals.map(Option::unwrap) {
+        assert_eq!(refusal.code(), Code::InvalidArgument);
+        assert_eq!(refusal.message(), "slot 40 was given with the id of a block of slot 41");
+    }
+
     // This node is never told who led the slot.
-    laggard.set_root_by_id(block.id).await.unwrap();
+    laggard.set_root(block.id.into()).await.unwrap();
     laggard.await_block(block.id).await.unwrap();
     let read = laggard.block_by_id(block.id).await.unwrap().read_to_end().await.unwrap();
     assert_eq!(read, contents);

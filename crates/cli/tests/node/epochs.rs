@@ -118,3 +118,19 @@ async fn an_epoch_with_a_last_slot_and_a_bad_entry_is_stored_and_missed_when_del
     net.at(0, "add-epoch epoch.toml").says(0, "stored");
     assert_eq!(client.status().await.unwrap().lost_epochs, []);
 }
+
+#[tokio::test]
+async fn several_epochs_are_given_newest_first() {
+    let mut net = Devnet::init(1, 0);
+    net.start(0);
+    net.up(0).await;
+    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    for first in [1000, 2000, 3000] {
+        let (first_slot, validators) = (Slot(first), file.validators.clone());
+        let epoch = EpochSpec { first_slot, last_slot: None, validators, leaders: vec![] };
+        net.write(&format!("{first}.toml"), toml::to_string(&epoch).unwrap());
+    }
+    let stored = |slot| format!("stored the epoch of 1 members that starts at slot {slot}\n");
+    let said = [3000, 2000, 1000].map(stored).concat();
+    net.at(0, "add-epoch 2000.toml 3000.toml 1000.toml").says(0, &said);
+}
