@@ -71,7 +71,7 @@ history-s3:
 ecosystem:
     .ci/ecosystem
 
-# Run the ledger in examples/simplex, with small blocks, and then with large ones under loss, a kill and a halt.
+# Run the ledger in examples/simplex, with small blocks, and then with large ones under loss, a late start, a restart and a halt.
 [working-directory('examples/simplex')]
 simplex:
     cargo fmt --check

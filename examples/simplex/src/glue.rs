@@ -3,7 +3,7 @@
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::types::{Activity, Context};
-use commonware_consensus::types::{Round, View};
+use commonware_consensus::types::Round;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
 use commonware_cryptography::{ed25519, sha256::Digest};
 use commonware_utils::channel::oneshot;
@@ -20,13 +20,13 @@ pub struct Glue {
     pub block_bytes: usize,
 }
 
-fn block(view: View, digest: Digest) -> BlockRef {
-    BlockRef { slot: Slot(view.get()), id: BlockId(digest.0) }
+fn block(digest: Digest) -> BlockRef {
+    BlockId(digest.0).into()
 }
 
 /// The block that a proposal must build on. View 0 is genesis.
 fn parent(Context { parent: (view, digest), .. }: &Proposal) -> Option<BlockRef> {
-    (view.get() > 0).then(|| block(*view, *digest))
+    (view.get() > 0).then(|| block(*digest))
 }
 
 /// Runs `work` until it ends or simplex loses interest. A failure makes the view time out.
@@ -67,9 +67,12 @@ impl Automaton for Glue {
         let glue = self.clone();
         answer(async move {
             let slot = glue.open(proposal.round).await?;
-            // The block is on disk once this returns. A real ledger would now read and execute it.
-            let info = glue.node.await_block(BlockId(digest.0)).await?.info();
-            Ok(info.block.slot == slot && info.parent == parent(&proposal))
+            if block(digest).slot != slot {
+                return Ok(false);
+            }
+            // Once this returns, the leader's block is on disk. A real ledger would now execute it.
+            let info = glue.node.await_block(block(digest).id).await?.info();
+            Ok(info.parent == parent(&proposal))
         })
     }
 }
@@ -102,8 +105,10 @@ impl Reporter for Glue {
             // Opening the next slot now lets this node relay its shreds before the proposal comes.
             let _ = glue.open(Round::new(ended.epoch(), ended.view().next())).await;
             if let Some(digest) = finalized {
-                // This is refused if a later block has been rooted first, which roots this one too.
-                let _ = glue.node.set_root(block(ended.view(), digest)).await;
+                // The node fetches whatever it lacks up to this block, which is all that catching up takes.
+                if let Err(error) = glue.node.set_root(block(digest)).await {
+                    eprintln!("cannot root a finalized block: {error}");
+                }
             }
         });
         Feedback::Ok

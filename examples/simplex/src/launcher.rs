@@ -1,9 +1,9 @@
 //! Runs the validators' processes, and checks that they all finalize the same blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 use std::{env, process, thread};
 
@@ -29,56 +29,62 @@ pub fn exit_with_launcher() {
 }
 
 pub struct Ledger {
-    /// Each live validator's process, and how many blocks it has finalized.
-    validators: Vec<(Child, usize)>,
-    lines: Receiver<(usize, String)>,
+    /// The processes of the live validators.
+    live: BTreeMap<u16, Child>,
+    /// The slots of the blocks that each validator has finalized, if it has ever been started.
+    finalized: BTreeMap<u16, BTreeSet<u64>>,
     /// The id of the block that was finalized in each slot.
     chain: BTreeMap<u64, String>,
-    _folder: TempDir,
+    sender: Sender<(u16, String)>,
+    lines: Receiver<(u16, String)>,
+    folder: TempDir,
 }
 
 impl Ledger {
-    pub fn start() -> Result<Self> {
+    pub fn new() -> Result<Self> {
         let (folder, (sender, lines)) = (tempfile::tempdir()?, mpsc::channel());
-        let path = folder.path().to_owned();
-        let mut ledger =
-            Self { validators: Vec::new(), lines, chain: BTreeMap::new(), _folder: folder };
-        for index in 0..usize::from(VALIDATORS) {
-            let mut child = Command::new(env::current_exe()?)
-                .args(env::args_os().skip(1))
-                .args(["--index", &index.to_string(), "--folder"])
-                .arg(path.join(index.to_string()))
-                .stdin(Stdio::piped())
-                .stdout(Stdio::piped())
-                .spawn()?;
-            let (output, sender) = (BufReader::new(child.stdout.take().unwrap()), sender.clone());
-            thread::spawn(move || {
-                output.lines().map_while(Result::ok).try_for_each(|line| sender.send((index, line)))
-            });
-            ledger.validators.push((child, 0));
-        }
-        Ok(ledger)
+        let (live, finalized, chain) = Default::default();
+        Ok(Self { live, finalized, chain, sender, lines, folder })
+    }
+
+    /// Starts a validator, on the folder that it had before if it has run before.
+    pub fn start(&mut self, index: u16) -> Result<()> {
+        let is_new = !self.finalized.contains_key(&index);
+        let mut child = Command::new(env::current_exe()?)
+            .args(env::args_os().skip(1))
+            .args(is_new.then_some("--never-signed"))
+            .args(["--index", &index.to_string(), "--folder"])
+            .arg(self.folder.path().join(index.to_string()))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()?;
+        let (output, sender) = (BufReader::new(child.stdout.take().unwrap()), self.sender.clone());
+        thread::spawn(move || {
+            output.lines().map_while(Result::ok).try_for_each(|line| sender.send((index, line)))
+        });
+        self.finalized.entry(index).or_default();
+        self.live.insert(index, child);
+        Ok(())
     }
 
     /// How many blocks the slowest live validator has finalized.
     fn height(&self) -> usize {
-        self.validators.iter().map(|(_, finalized)| *finalized).min().unwrap_or(0)
+        self.live.keys().map(|index| self.finalized[index].len()).min().unwrap_or(0)
     }
 
     /// Takes in what the validators finalize in the coming `span`.
-    fn listen(&mut self, span: Duration) -> Result<()> {
+    pub fn listen(&mut self, span: Duration) -> Result<()> {
         let end = Instant::now() + span;
         while let Some(left) = end.checked_duration_since(Instant::now())
             && let Ok((index, line)) = self.lines.recv_timeout(left)
         {
             let (slot, id) = line.split_once(' ').context("a validator printed something else")?;
-            let agreed = self.chain.entry(slot.parse()?).or_insert_with(|| id.into());
+            let slot = slot.parse()?;
+            let agreed = self.chain.entry(slot).or_insert_with(|| id.into());
             ensure!(agreed == id, "the validators finalized both {agreed} and {id} in slot {slot}");
-            if let Some((_, finalized)) = self.validators.get_mut(index) {
-                *finalized += 1;
-            }
+            self.finalized.entry(index).or_default().insert(slot);
         }
-        for (child, _) in &mut self.validators {
+        for child in self.live.values_mut() {
             ensure!(child.try_wait()?.is_none(), "a validator has exited");
         }
         Ok(())
@@ -114,8 +120,8 @@ impl Ledger {
     }
 
     /// Kills a validator. It stays in the order of leaders, so every fourth view then times out.
-    pub fn kill_one(&mut self) -> Result<()> {
-        let (mut child, _) = self.validators.pop().context("no validator is left")?;
+    pub fn kill(&mut self, index: u16) -> Result<()> {
+        let mut child = self.live.remove(&index).context("the validator is not running")?;
         child.kill()?;
         child.wait()?;
         Ok(())
@@ -130,13 +136,13 @@ impl Ledger {
     }
 
     fn signal(&self, signal: Signal) -> Result<()> {
-        let mut processes = self.validators.iter().map(|(child, _)| Pid::from_child(child));
+        let mut processes = self.live.values().map(Pid::from_child);
         Ok(processes.try_for_each(|process| kill_process(process, signal))?)
     }
 }
 
 impl Drop for Ledger {
     fn drop(&mut self) {
-        while self.kill_one().is_ok() {}
+        (0..VALIDATORS).for_each(|index| _ = self.kill(index));
     }
 }

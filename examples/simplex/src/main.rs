@@ -15,6 +15,7 @@ use clap::Parser;
 use crate::launcher::Ledger;
 
 const VALIDATORS: u16 = 4;
+const LATE_BY: Duration = Duration::from_secs(5);
 const HALT: Duration = Duration::from_secs(15);
 
 /// Starts four validators on this machine, and shows the blocks that they finalize.
@@ -32,17 +33,20 @@ struct Settings {
     /// How many seconds to measure for.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
-    /// Then kill a validator, and later halt the others for 15 s. Finalizing must resume each time.
-    #[arg(long)]
+    /// Start a validator 5 s late, kill and restart it, kill another, and halt the rest for 15 s.
+    /// Every live validator must have the whole chain after each.
+    #[arg(long, conflicts_with = "bare")]
     faults: bool,
     /// The first of four ports, for both TCP and UDP.
     #[arg(long, default_value_t = 7600)]
     port: u16,
-    /// The launcher gives these two to each validator's process.
+    /// The launcher gives these three to each validator's process.
     #[arg(long, hide = true, requires = "folder")]
     index: Option<u16>,
     #[arg(long, hide = true)]
     folder: Option<PathBuf>,
+    #[arg(long, hide = true)]
+    never_signed: bool,
 }
 
 fn main() -> Result<()> {
@@ -51,13 +55,24 @@ fn main() -> Result<()> {
         launcher::exit_with_launcher();
         return validator::run(&settings, index, folder);
     }
-    let mut ledger = Ledger::start()?;
-    ledger.await_new_blocks("the start")?;
+    let (mut ledger, last) = (Ledger::new()?, VALIDATORS - 1);
+    (0..last).try_for_each(|index| ledger.start(index))?;
+    if settings.faults {
+        ledger.await_new_blocks("the start of three validators")?;
+        ledger.listen(LATE_BY)?;
+    }
+    ledger.start(last)?;
+    ledger.await_new_blocks("the start of the fourth validator")?;
     let rate = ledger.watch(Duration::from_secs(settings.seconds))?;
     println!("finalized {rate:.1} blocks a second");
     if settings.faults {
-        ledger.kill_one()?;
+        ledger.kill(last)?;
         ledger.await_new_blocks("a validator was killed")?;
+        ledger.start(last)?;
+        ledger.await_new_blocks("its restart")?;
+        // From here on there is no quorum without the validator that has restarted.
+        ledger.kill(0)?;
+        ledger.await_new_blocks("another was killed")?;
         ledger.halt(HALT)?;
         ledger.await_new_blocks("the halt")?;
     }

@@ -24,7 +24,7 @@ use commonware_utils::ordered::{Map, Set};
 use commonware_utils::{NZDuration, NZU16, NZU32, NZUsize};
 use kestrel_node::protocol::Transmit;
 use kestrel_node::{
-    Cluster, ClusterId, Config, Event, Hook, Node, PublicKey, ScheduleKind, SecretKey, Slot,
+    Cluster, ClusterId, Config, Error, Event, Hook, Node, PublicKey, ScheduleKind, SecretKey, Slot,
     Validator, ValidatorFile, Wire,
 };
 
@@ -116,18 +116,32 @@ pub fn run(settings: &Settings, index: u16, folder: &Path) -> Result<()> {
             return std::future::pending().await;
         }
         let node = start_kestrel(settings, index, folder)?;
-        // Each run launches a new cluster, so this key has never signed anything in it.
-        node.allow_signing_from(Slot(0)).await?;
-        node.ready().await?;
-        let mut events = node.subscribe(None).await?;
-        let glue = Glue { node, leaders: Leaders::new(), block_bytes: settings.block_bytes };
-        start_simplex(context, settings, index, glue);
-        loop {
-            if let Event::Rooted(block) = events.next().await?.event {
-                println!("{} {}", block.slot.0, block.id);
-            }
+        // Only the launcher knows that this key has never signed. After a restart the node has the
+        // floor and its own record on disk, and if those were lost, 0 would be a lie.
+        if settings.never_signed {
+            node.allow_signing_from(Slot(0)).await?;
         }
+        let (leaders, block_bytes) = (Leaders::new(), settings.block_bytes);
+        start_simplex(context, settings, index, Glue { node: node.clone(), leaders, block_bytes });
+        print_rooted_chain(&node).await
     })
+}
+
+/// Prints the whole rooted chain, and then each block that joins it. A block may be printed twice.
+async fn print_rooted_chain(node: &Node) -> Result<()> {
+    let mut last_root = Slot(0);
+    let mut events = node.subscribe(Some(last_root)).await?;
+    loop {
+        match events.next().await.map(|timed| timed.event) {
+            Ok(Event::Rooted(block)) => {
+                println!("{} {}", block.slot.0, block.id);
+                last_root = block.slot;
+            }
+            Ok(_) => {}
+            Err(Error::Lagged) => events = node.subscribe(Some(last_root)).await?,
+            Err(error) => return Err(error.into()),
+        }
+    }
 }
 
 fn start_simplex<A>(context: runtime::Context, settings: &Settings, index: u16, application: A)
