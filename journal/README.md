@@ -22,6 +22,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [first-hop](first-hop.md) | Version 1: what protects the hop from the leader when packets are lost in long runs? |
 | [tail](tail.md) | Version 1: why are the slowest nodes slow, and what did routing by distance gain? |
 | [repair](repair.md) | How does one mechanism fetch gaps, missing parents and hours of history? |
+| [catching-up](catching-up.md) | How does a node fetch a chain that is longer than its disk, when ids prove only their ancestors? |
 | [epochs](epochs.md) | When may a node accept a validator set whose first slot has passed? |
 | [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |
 | [clock-steps](clock-steps.md) | How does a node carry on when its wall clock steps? |
@@ -51,6 +52,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [cluster-launcher](cluster-launcher.md) | How do 1,000 real processes run on one machine, and leave nothing behind? |
 | [stand-in-consensus](stand-in-consensus.md) | Who chooses parents and roots in a test run? |
 | [specification](specification.md) | How do we know that the specification of the two waves is enough for a second implementation? |
+| [audit](audit.md) | What timings did the audit measure on real processes? |
 | [attackers](attackers.md) | Which lies and which jams do most harm, and so are the ones that scenarios act out? |
 | [checker](checker.md) | How does the checker read the promises, and why can an empty record not pass? |
 | [built-in-world](built-in-world.md) | How close are the built-in stakes and latencies to measured ones? |

@@ -7,7 +7,7 @@ four nodes finalized 2.5 blocks a second, and nothing at all after a 15 s halt, 
 
 ## What replaces each job of the clock
 
-The parts of the protocol ask one `Schedule` when a slot starts, ends and is live. It answers from the clock, or from a
+This section is the first design; [the next](#three-choices-that-were-reversed) says what changed. The parts of the protocol ask one `Schedule` when a slot starts, ends and is live. It answers from the clock, or from a
 table of the slots that the client has opened. Most of the options below were weighed on paper, and were not built.
 
 | the clock's job | chosen | rejected, and why |
@@ -37,6 +37,24 @@ opened its slot more than 500 ms after its last shred.
 
 The clock's behaviour did not change: three scenarios (`promise`, `forks-and-restarts` and `rough-links`, at 30 to 150
 nodes) gave the same 47,854 recorded events, byte for byte, before and after.
+
+## Three choices that were reversed
+
+Use outside the tests' own patterns showed three rows of that table to be wrong.
+
+**An id stood in for the signature,** so a node could store and serve a true block under a forged one. Each header now
+[names its signer](ids-and-signers.md), and the id stands in only for knowing who leads. Letting any id from the client override a known
+leader was rejected, since a made-up proposal would then complete. Only a root does that.
+
+**The floor was not stored,** on the reasoning that the first signed slot records a higher one. A node that was restored from a backup,
+given its floor and then restarted had only the old record, and signed a slot twice. The floor is now on disk before the call returns.
+
+**Skipped slots existed.** Each had a timer and a verdict, so an engine that numbers its slots `height × 2¹⁶ + round` paid for the gaps.
+Now only opened slots are stored, and a skipped one takes its times from the next that was opened. Naming a root opens nothing. An
+opening passes only the slots below it, so one that is mistakenly far ahead does not make the node deaf to those opened afterwards.
+
+One guess was wrong: that a slot which is opened at or below the root needs no verdict. In 3 of 300 random scenarios an engine opened
+a slot after it had rooted past it, and waited. Such a slot is now reported missing at once, if the rooted chain skips it.
 
 ## What it costs
 

@@ -32,6 +32,26 @@ up, since it may have reached the disk. Until then nothing is accepted for the s
 An epoch now goes wherever its first slot falls, even before another's last slot: refusing that would make one mistyped
 `last_slot` permanent.
 
+## Voiding by signer
+
+**The problem.** What is described above as void, and how it was written, rested on every held block having been checked against its
+slot's leader. Blocks that were taken by id or filled in had not been. So an epoch could be refused for a block that agreed with it, and a
+block that the leader never signed could outlast the opening of its slot.
+
+**The choice.** Every header [names its signer](ids-and-signers.md), so voiding is a comparison of that key with the slot's leader.
+It is made afresh at each start, opening and epoch, so a crash can leave nothing half done. That deleted the two-phase write of an epoch,
+the pair of schedules that the store was given, and the time in which nothing was accepted.
+
+| rule for refusing an epoch | why not |
+| --- | --- |
+| Never refuse one. | A wrong call should get an error. |
+| Compare every rooted block in its slots. | A right epoch without a last slot is then refused for the blocks of later epochs that the node has not been given yet. |
+
+So only the first rooted block in its slots is compared.
+
+**What remains.** A node believes what it is told. Past epochs without last slots that are given oldest first can void a rightly signed
+block above the root, which must then be fetched again. `kestrel add-epoch` therefore gives its files newest first.
+
 ## Entries that validators write themselves
 
 **The problem.** A repeated address, an unusable key, or a key with the same first 8 bytes as any other, even one that

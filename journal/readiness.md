@@ -44,6 +44,19 @@ root counted only once it was overdue, which is timed from the node's own openin
 every slot again. Now a node becomes ready only after connecting the roots that were named when a survey first came out in its
 favour. Waiting for every named root was rejected, since a node whose roots always precede their blocks would never be ready.
 
+## The literal rule
+
+**The problem.** Three rules stood between a named root and readiness: an *overdue* root, the roots named before a survey came out
+well, and the survey itself. Under consensus they could also deadlock. A restarted validator of `examples/simplex` waited to be ready
+before it started its engine, and could catch up only once the engine named a root. It finalized 806 blocks while its peers finalized 4,589.
+
+**The choice** is the rule that was rejected above: a node is not ready while any named root is unconnected. Under consensus that
+replaces the survey too, since the engine knows better than any peer's tip how far the chain has got. The clock keeps its survey.
+
+**The price** is that readiness flaps at a node whose roots outrun its blocks. That is harmless because, under consensus, leading no
+longer depends on readiness, and the log leaves out the short spells. A mistyped root would hold a node back for ever, so one that no peer
+shows for 3 s is given up once the client has rooted an earlier block.
+
 ## Resuming a subscription
 
 A subscriber resumes from its last root, and lost two kinds of events about earlier slots. Proofs can come at any time.

@@ -1,0 +1,57 @@
+# What the audit has measured
+
+These runs of [the audit](../docs/testing.md#the-audit) are from before wire format 3.
+
+## Figures
+
+A run judges about 50,000 calls, events and faults. All figures are from one shared 32-core machine, on loopback. Waits
+end when the client has the event. These are from the first audit, at a load average of 55 or more.
+
+| | measured | promised |
+| --- | --- | --- |
+| 20 nodes, 2 down, 1 MB, 15% loss: the worst block's nodes within 1 s, unrepaired | 100%; longest wait 0.25 s | 99% |
+| the same at 30% loss: within 3 s | 100%; longest wait 0.27 s | 99% |
+| latest report of a missing slot in those two | 2.72 s | 3 s |
+| slowest of 1,200 proofs, from one node of five to all, at 15% loss | 0.33 s | 3 s |
+| slowest restart, in a whole run | 0.74 s | 1 s |
+| catching up from an empty disk, 8 MB blocks | 82 MB/s | 40 MB/s |
+| most memory, through twenty forks of 8 MB | 90 MB | 160 MB |
+
+The first three rows are from those tests run alone. Beside seven other tests, at a load average of 90 to 170, they
+missed: some blocks completed on their leader alone, and missing slots took up to 3.4 s. Catching up with 1 MB blocks
+fell as low as 10 MB/s. No safety rule was broken by that.
+
+**At `7719002` the ordinary audit passes, all 143 tests,** in 78 s on 12 cores, and no timing was missed. A run before it
+caught up with 200 kB blocks at 39.9 MB/s, beside seven other tests, and failed one test that was still being written:
+its altered shreds were all refused at once, so it had not reached I7. They now come in the name of each shred's parent.
+
+The tests of I7 alter a shred in seven ways, as a stranger and as a validator. A node that got only `k` true shreds of each
+set among them completed the block unrepaired, relayed exactly what it owed, and served nothing false. With 15% loss, restarts
+and a flood besides, the longest wait was 53 ms. They check that a set was doubted. The breakage `bare-unchecked`
+shows that the audit notices a node that trusts bare shreds.
+
+## At full size
+
+`tests/audit/run --benchmark -k TEST`, one at a time, with nothing else running, real syncs on that machine's one disk, and
+the node of `7719002`. Blocks are of 8 MB, every 400 ms. Each row is one run, and no run is left out.
+
+| test | | measured | most memory | takes |
+| --- | --- | --- | --- | --- |
+| `through_loss_with and 15` | passed | 30 nodes, 3 down: all within 1 s, unrepaired; median wait 31 ms, longest 66 ms | 67 MB | 75 s |
+| `through_loss_with and 30` | passed | the same at 30% loss: all within 3 s; median 41 ms, longest 77 ms | 69 MB | 70 s |
+| `twenty_forks` | passed | a restart took 48 ms | 80 MB | 13 s |
+| `an_empty_disk_catches` | passed | 82 MB/s | 65 MB | 18 s |
+| `flood_of_junk` | passed | all within 1 s, unrepaired; median wait 8 ms, longest 13 ms | 72 MB | 44 s |
+| the same again | passed | median 8 ms, longest 69 ms | 75 MB | 42 s |
+| and again | passed | median 10 ms, longest 32 ms | 73 MB | 42 s |
+
+In the floods the kernel counted at least 311,000 junk datagrams at the socket in every second, and the socket dropped
+none, though `net.core.rmem_max` was only 4 MiB. Nine in ten are whole shreds of the present slot, in a member's name, with a
+wrong tag; the rest are random bytes. There is 15% loss besides, and one validator of eight relays nothing.
+
+At `e5bf736`, `hundreds_of_proofs` passed too: the slowest of 1,200 proofs took 0.32 s. The tests of loss write 540 MB/s,
+and at a load average of 100 they then failed: hardly a block completed beyond its leader, and nodes held up to 312 MB.
+Neither has been repeated. The other tests have not been run with their timings asserted.
+
+One change to the node followed, `fd8b14a`; with it `flood_of_junk` passed again, with a longest wait of 11 ms.
+`siege` is in [the benchmarks](../docs/benchmarks.md#many-nodes-on-one-machine).

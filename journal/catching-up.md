@@ -1,0 +1,26 @@
+# Catching up within a disk limit
+
+**The problem.** An id proves its ancestors, so repair walked backwards from a named root, and nothing could be rooted until the walk
+met the old root. But only rooted blocks can move to the archive. A node that was further behind than its limit therefore had to hold
+the whole gap on its disk.
+
+**The choice** is to go both ways (D8). The node first traces the chain backwards by its headers alone, which leaves a *trail* of ids.
+It then fetches and roots the oldest 64 at a time, as the archive makes room. The trail holds at most 4,096 blocks. Of a longer chain it keeps
+the oldest 1,024 and a sample of the rest, and each gap is traced again when the root comes near it.
+
+| option | why not |
+| --- | --- |
+| Keep every id. | Memory would grow with the chain. |
+| Drop every second entry at each overflow. | Rejected by arithmetic. The gaps grow geometrically, and tracing them again is quadratic. Ids are hashes, so dropping the greatest gives an even sample with no state. |
+| Put the parent's id in every header. | Tracing would then take one header for each block, and not one for each set. It does not fit the datagram. |
+
+**The first try overshot.** With room for 100 blocks, the node held 141. The ordinary repair of missing parents went on fetching
+backwards beside the trail. With a limit, blocks up to the named root are now left to the trail, and blocks that do not connect may
+take only half of the disk.
+
+**An engine that replays old heights one by one** waited 1.2 s for each, because every named block first gave its trees time to deliver.
+A named block is now fetched at once if the last three polled peers had reached its slot a repair delay ago. With round trips of
+10 ms, 100 heights took under 25 ms each.
+
+**Other work must not hold it up.** Old damaged blocks go last, eight at a time in turns of 1 s, since some may be lost everywhere.
+A wait for a block expires unless it is repeated, so abandoned ones do not push out a live one.
