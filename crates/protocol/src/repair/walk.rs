@@ -285,9 +285,6 @@ impl<'a> Round<'a> {
         let (now, schedule) = (self.env.now, self.env.schedule());
         let next = schedule.running(now).map_or(Slot(0), Slot::next);
         self.wake_at = self.wake_at.min((schedule.end(next) + self.delay).max(now + self.delay));
-        if self.held.is_crowded {
-            return;
-        }
         let mut slots = schedule.live_slots(now);
         let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
         if self.window_left.is_some() {
@@ -444,9 +441,14 @@ impl<'a> Round<'a> {
     /// go on.
     fn visit(&mut self, step @ Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
         let header = self.find_header(step, oldest)?;
+        let is_asked = matches!(self.priority, Priority::Asked(_));
+        let Holdings { is_crowded, forks, .. } = self.held;
+        if is_crowded && !is_asked && !forks.is_slot_connected(header.parent_slot) {
+            return None;
+        }
         // Unfinished versions count towards the limit too, since they take memory and disk.
-        let has_too_many = !matches!(self.priority, Priority::Asked(_))
-            && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
+        let has_too_many =
+            !is_asked && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
         match self.held.assembly.find(slot, number, set).map(|known| &known.stage) {
             None if has_too_many => return None,
             None => self.fetch(&header, set, ShredBitmap::default()),
