@@ -59,7 +59,7 @@ impl Finality {
     /// The held blocks that are known to be ancestors of a named root, or to be one.
     pub(crate) fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
         let mut covered = BTreeSet::new();
-        for block in self.trail.blocks().chain(self.waiting.keys().copied()) {
+        for block in self.trail.blocks().chain(self.waiting.keys().copied()).chain(self.writing) {
             // Where one ancestry joins another, the rest of it has been counted.
             _ = forks.ancestry(block).all(|ancestor| covered.insert(ancestor));
         }
@@ -92,7 +92,11 @@ impl Finality {
         let is_rooted = forks.root() == Some(asked)
             || forks.first_rooted_from(asked.slot).is_some_and(|it| it.block == asked);
         let status = match promised.or(forks.awaited_start()).or(forks.root()) {
-            _ if is_rooted => return Ok(RootStatus::Rooted),
+            _ if is_rooted => {
+                // During a halt, the only way to correct a mistyped root is to name the true one again.
+                self.last_named = forks.root().filter(|&root| root == asked).or(self.last_named);
+                return Ok(RootStatus::Rooted);
+            }
             Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
                 if forks.holds(start) { RootStatus::Writing } else { RootStatus::Fetching }
             }

@@ -68,6 +68,9 @@ pub(crate) struct Equivocations {
     waiting: VecDeque<EquivocationProof>,
     /// The slot of the proof from `waiting` that the store has now.
     writing: Option<Slot>,
+    /// The slots whose voided proofs are still on disk, once for each voiding. A new proof of such a slot
+    /// waits, since the store would drop it along with the old one.
+    voiding: Vec<Slot>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
     /// The unpaired halves that each peer has sent, and when each arrived.
@@ -168,7 +171,8 @@ impl Equivocations {
         }
         let is_old = env.now >= env.schedule().live(proof.slot()).end + OLD_AFTER;
         let leader = env.cluster.leader(proof.slot());
-        if is_old && !self.has_room_for_old_proof(env.now, leader) {
+        let must_wait = is_old || self.voiding.contains(&proof.slot());
+        if must_wait && !self.has_room_for_old_proof(env.now, leader) {
             return Err(DropReason::OverBudget);
         }
         for shred in proof.shreds() {
@@ -177,7 +181,7 @@ impl Equivocations {
         self.proven.insert(proof.slot(), proof.signer());
         self.untold.insert(proof.slot());
         push(env, out, &proof);
-        if is_old {
+        if must_wait {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
             self.old_proofs.charge(env.now, OLD_PROOF_COST);
             self.last_convicted.insert(leader, env.now);
@@ -203,7 +207,7 @@ impl Equivocations {
 
     fn write_next(&mut self, out: &mut Outputs) {
         if self.writing.is_none()
-            && let Some(proof) = self.waiting.pop_front()
+            && let Some(proof) = self.waiting.pop_front_if(|it| !self.voiding.contains(&it.slot()))
         {
             self.writing = Some(proof.slot());
             out.write(Write::Proof(proof));
@@ -244,7 +248,16 @@ impl Equivocations {
         self.untold.retain(|slot| !voided.contains(slot));
         // The result of a voided proof's write is ignored, so nothing may wait for it.
         self.writing.take_if(|slot| voided.contains(slot));
+        self.voiding.extend(&voided);
         voided
+    }
+
+    /// Notes that the store has dropped a voided proof of `slot`.
+    pub(crate) fn voiding_done(&mut self, out: &mut Outputs, slot: Slot) {
+        if let Some(at) = self.voiding.iter().position(|&it| it == slot) {
+            self.voiding.swap_remove(at);
+        }
+        self.write_next(out);
     }
 
     /// Tries the failed writes again, and drops the halves whose second half never came.

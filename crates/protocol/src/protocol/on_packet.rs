@@ -316,7 +316,8 @@ impl Protocol {
 
     fn handle_invalid(&mut self, header: &SignedHeader) {
         self.repair.got_set(&self.env, header);
-        if self.deadlines.settle(header.slot) {
+        // A set that only an id vouches for says nothing about the slot's leader.
+        if self.env.signer(header.slot) == Ok(header.signer) && self.deadlines.settle(header.slot) {
             self.out.emit(Event::Invalid(header.slot));
         }
     }

@@ -1,7 +1,7 @@
 //! Handing sets and blocks to the store, and handling the results. The client is told of nothing
 //! until the store has confirmed it (I5).
 
-use kestrel_shred::{BlockRef, CodedSet, Header};
+use kestrel_shred::{BlockRef, CodedSet, Header, Slot};
 
 use crate::chain::forks::Trace;
 use crate::io::action::Event;
@@ -19,10 +19,16 @@ impl Protocol {
             self.out.count(Counter::UnstoredSets);
             return self.assembly.reset_set(header.slot, header.number, header.id());
         }
-        self.assembly.commit(&mut self.out, header.slot, |block| {
-            let needed = self.forks.lacks(block) && !self.finality.is_closing(block.slot);
-            (needed && !self.records.is_voiding(block))
-                || self.repair.wants().reason(block) >= Some(Reason::Fill)
+        self.store_blocks(header.slot);
+    }
+
+    /// Stores the blocks of `slot` that are whole. One that is being voided must wait, or the voiding
+    /// would remove its new copy.
+    fn store_blocks(&mut self, slot: Slot) {
+        self.assembly.commit(&mut self.out, slot, |block| {
+            let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
+                || self.repair.wants().reason(block) >= Some(Reason::Fill);
+            is_needed && !self.records.is_voiding(block)
         });
     }
 
@@ -90,11 +96,23 @@ impl Protocol {
                     self.filled(info);
                 }
             }
+            (Write::Drop(dropped), Ok(())) => self.voiding_done(dropped),
             (record @ (Write::Drop(_) | Write::Instructions(_) | Write::Epoch(_)), _) => {
                 self.records.handle_write_result(out, record, result);
             }
             // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
+        }
+    }
+
+    /// Tells the client what the store has voided, and stores what had to wait for that.
+    fn voiding_done(&mut self, dropped: Vec<Dropped>) {
+        self.records.handle_write_result(&mut self.out, Write::Drop(dropped.clone()), Ok(()));
+        for dropped in dropped {
+            match dropped {
+                Dropped::ProofVoided(slot) => self.equivocations.voiding_done(&mut self.out, slot),
+                Dropped::Voided(block) | Dropped::Pruned(block) => self.store_blocks(block.slot),
+            }
         }
     }
 

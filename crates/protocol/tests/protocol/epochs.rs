@@ -305,3 +305,47 @@ fn a_node_whose_tip_a_late_epoch_voids_is_not_ready_until_it_has_the_true_chain(
     let connected = net.nodes[1].when(|event| *event == Event::Connected(missed));
     assert!(connected.is_some() && connected <= net.nodes[1].when(|event| *event == Event::Ready));
 }
+
+#[test]
+fn an_epoch_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
+    let mut net = Net::of(3);
+    net.run_to_slot(5);
+    let unfinished = [4, 6].map(|slot| net.shred(slot, None, &bytes(200_000, slot)).remove(0));
+    [3, 5].into_iter().for_each(|slot| send_stale_proof(&mut net, slot));
+    for shred in unfinished.iter().flat_map(|set| set.shreds()) {
+        net.inject(0, 1, Body::Shred(Route::Pushed, shred.into()));
+    }
+    let held = |net: &mut Net| {
+        let disk = &mut net.nodes[1].disk;
+        let sets = unfinished.each_ref().map(|set| disk.sets.contains_key(&set.header().id()));
+        (sets, [3, 5].map(|slot| disk.proof(Slot(slot)).is_some()))
+    };
+    assert_eq!(held(&mut net), ([true; 2], [true; 2]));
+    add(&mut net, 1, epoch(5, 2)).unwrap();
+    assert_eq!(held(&mut net), ([true, false], [true, false]));
+}
+
+#[test]
+fn voiding_a_former_leaders_proof_does_not_drop_a_later_one_against_the_true_leader() {
+    let mut net = Net::of(3);
+    net.nodes[1].linked = false;
+    net.run_to_slot(5);
+    send_stale_proof(&mut net, 5);
+
+    // The voiding waits for its turn behind another epoch.
+    net.nodes[1].stalled = Some(Vec::new());
+    add(&mut net, 1, epoch(1000, 0)).unwrap();
+    [0, 1].into_iter().for_each(|node| add(&mut net, node, epoch(5, 2)).unwrap());
+    for data in [b"a", b"b"] {
+        let half = net.shred(5, None, data)[0].shred(0).into();
+        net.inject(2, 1, Body::Shred(Route::Evidence, half));
+    }
+    (0..10).for_each(|_| net.apply_one_write(1));
+    net.unstall(1);
+    net.run(1000);
+    let proof = net.nodes[1].disk.proof(Slot(5)).expect("the true leader signed twice");
+    let events = Vec::from_iter(net.nodes[1].events.iter().map(|(_, event)| event));
+    let position = |wanted: Event| events.iter().position(|&event| *event == wanted).unwrap();
+    assert_eq!(proof.signer(), key(2).public());
+    assert!(position(Event::ProofVoided(Slot(5))) < position(Event::Equivocation(proof)));
+}
