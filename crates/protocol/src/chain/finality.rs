@@ -121,6 +121,10 @@ impl Finality {
             return Err(RootError::Future(asked.slot));
         }
         (self.premature, self.last_named) = (None, Some(asked));
+        if forks.awaited_start() == Some(asked) {
+            // Roots that were named earlier would keep the start out of the trail's window.
+            self.trail.forget_before(asked.slot);
+        }
         let at = *self.waiting.entry(asked).or_insert(env.now);
         self.trail.add(asked, NamedRoot { block: asked, at });
         if self.waiting.len() > MAX_WAITING {
@@ -169,7 +173,7 @@ impl Finality {
         }
         self.pruning.add(env, out, forks.advance(path));
         if let Some(root) = path.last() {
-            self.trail.pass(root.slot);
+            self.trail.forget_before(root.slot.next());
         }
         self.refuse_lost(out, forks);
         self.write_next(out, forks);

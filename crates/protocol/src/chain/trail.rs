@@ -159,8 +159,8 @@ impl Trail {
         self.blocks.values_mut().for_each(|entry| entry.traced = None);
     }
 
-    /// Forgets the blocks that the root has reached.
-    pub(crate) fn pass(&mut self, root: Slot) {
-        self.blocks = self.blocks.split_off(&first_of(root.next()));
+    /// Forgets the blocks of the slots before `slot`.
+    pub(crate) fn forget_before(&mut self, slot: Slot) {
+        self.blocks = self.blocks.split_off(&first_of(slot));
     }
 }
