@@ -25,6 +25,9 @@ impl FolderScan {
         dirs.insert(folder.path.clone());
         dirs.extend(self.slots.iter().map(|&(slot, _)| folder.bucket(slot)));
         dirs.iter().for_each(|dir| slots.files.adopt(dir));
+        // A process may have been killed between making the folder and syncing its name. The
+        // directories above it are not the store's own, so it may have no right to open them.
+        folder.path.ancestors().skip(1).for_each(|dir| _ = folder.disk.sync_dir(dir));
         STATE_FILES.iter().for_each(|name| self.sync(folder.path.join(name)));
 
         for &(slot, commit) in &self.slots {

@@ -253,3 +253,14 @@ fn the_real_disk_has_the_kernel_sync_and_passes_on_its_failure() {
         assert_eq!(synced.unwrap_err().kind(), std::io::ErrorKind::InvalidInput);
     }
 }
+
+#[test]
+fn a_folder_whose_maker_was_killed_before_syncing_its_name_survives_a_later_power_cut() {
+    let disk = FrailDisk::default();
+    disk.create_dir(Path::new("/data")).unwrap();
+    let (mut store, _) = try_open(&disk).unwrap();
+    let blocks = chain(0..1, None, SET);
+    store_rooted(&mut store, &blocks);
+    let image = disk.machine().image.after_power_cut(0);
+    assert_eq!(open(image).2.root, Some(blocks[0].info.block));
+}
