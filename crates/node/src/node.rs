@@ -203,7 +203,7 @@ impl Node {
     /// Older events are reconstructed from the store, slot by slot: each held block as complete,
     /// connected and rooted, as far as it is; each proof; and each decided slot without a block as
     /// missing, which under consensus means those opened since the node started.
-    /// Last come the blocks and proofs that were pruned or voided while the root was at or after
+    /// Before those come the blocks and proofs that were pruned or voided while the root was at or after
     /// `from`, out of the latest 4,096.
     ///
     /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s

@@ -159,9 +159,37 @@ impl Snapshot {
     }
 
     fn unremembered(&self, mut events: Vec<Event>) -> VecDeque<TimedEvent> {
-        events.retain(|event| !self.remembered.contains(&facts(event)[0]));
+        // A held block that has been filled in has no `Rooted` event to remember. Its completion must
+        // come before the one that is reconstructed, even if it is remembered too.
+        let rooted = events
+            .iter()
+            .filter_map(|it| if let Event::Rooted(block) = *it { Some(block) } else { None });
+        let unremembered = rooted.filter(|&block| !self.remembered.contains(&Fact::Rooted(block)));
+        let whole =
+            Vec::from_iter(unremembered.flat_map(|it| [Fact::Complete(it), Fact::Connected(it)]));
+        events.retain(|event| {
+            let fact = &facts(event)[0];
+            !self.remembered.contains(fact) || whole.contains(fact)
+        });
         events.into_iter().map(|event| TimedEvent { at: Time(0), event, replayed: true }).collect()
     }
+}
+
+/// The remembered events that a subscriber from the slot `from` is to have.
+fn remembered_since(
+    recent: &VecDeque<TimedEvent>,
+    from: Slot,
+    start: Slot,
+) -> VecDeque<TimedEvent> {
+    // A slot that is opened late is reported missing however far the root has passed it.
+    let is_seen_root =
+        |timed: &TimedEvent| matches!(timed.event, Event::Rooted(it) if it.slot <= from);
+    let first_unseen = recent.iter().rposition(is_seen_root).map_or(0, |index| index + 1);
+    let is_wanted = |(index, timed): &(usize, &TimedEvent)| match timed.event {
+        Event::Missing(slot) => slot >= start && (slot >= from || *index >= first_unseen),
+        ref event => slot_of(event).is_none_or(|slot| slot >= from),
+    };
+    recent.iter().enumerate().filter(is_wanted).map(|(_, timed)| timed.clone()).collect()
 }
 
 fn complete(info: BlockInfo) -> Event {
@@ -182,7 +210,7 @@ pub(crate) struct Replay {
     reading: Option<Reply<Page>>,
     page: VecDeque<TimedEvent>,
     recent: VecDeque<TimedEvent>,
-    /// The read of what has been dropped, until its events have joined `recent`.
+    /// The read of what has been dropped, until its events have become the first page.
     dropped: Option<Reply<VecDeque<TimedEvent>>>,
 }
 
@@ -196,10 +224,10 @@ impl Replay {
         reads: Reads,
         from: Slot,
     ) -> Self {
-        // A node that joined late knows nothing of the slots before its start.
-        let from = from.max(protocol.first_slot());
-        let wanted = |timed: &&TimedEvent| slot_of(&timed.event).is_none_or(|slot| slot >= from);
-        let recent: VecDeque<_> = recent.iter().filter(wanted).cloned().collect();
+        // A node that joined late knows nothing of the slots before its start. A start that is still
+        // awaited may be replaced by an earlier one, so the blocks before it are replayed.
+        let from = protocol.start().map_or(from, |start| from.max(start.block.slot));
+        let recent = remembered_since(recent, from, protocol.start_slot());
         let schedule = protocol.reporting_schedule();
         let forks = Forks::of(protocol);
         // A wrong clock can put years between the running slot and the root, or the latest block.
@@ -209,7 +237,7 @@ impl Replay {
         let snapshot = Arc::new(Snapshot {
             from,
             forks,
-            judged: schedule.earliest_overlapping(from).max(protocol.first_slot())..end,
+            judged: schedule.earliest_overlapping(from).max(protocol.start_slot())..end,
             schedule,
             undecided: protocol.undecided_slots(now).collect(),
             remembered: recent.iter().flat_map(|timed| facts(&timed.event)).collect(),
@@ -230,17 +258,18 @@ impl Replay {
     /// The next event, or `None` after the last. After an error, the next call tries the same read
     /// again.
     pub(crate) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
+        // These come first, since a subscriber that is cut off resumes from the latest root that it has seen.
+        if let Some(reading) = &mut self.dropped {
+            let dropped = reading.await;
+            self.dropped = None;
+            self.page = dropped?;
+        }
         while let Some(first) = self.unread.filter(|_| self.page.is_empty()) {
             let snapshot = self.snapshot.clone();
             let read = move |reader: &Reader| snapshot.page(reader, first);
             let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
             self.reading = None;
             (self.page, self.unread) = page?;
-        }
-        if let Some(reading) = &mut self.dropped {
-            let dropped = reading.await;
-            self.dropped = None;
-            self.recent.extend(dropped?);
         }
         Ok(self.page.pop_front().or_else(|| self.recent.pop_front()))
     }

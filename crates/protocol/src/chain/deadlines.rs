@@ -105,7 +105,7 @@ impl Deadlines {
 
     /// Reports `slot` missing, unless it is settled, or is before the start of a node that joins late.
     fn report(&self, out: &mut Outputs, forks: &Forks, slot: Slot) {
-        if !self.is_settled(slot) && slot >= forks.first_slot() {
+        if !self.is_settled(slot) && slot >= forks.start_slot() {
             out.emit(Event::Missing(slot));
         }
     }

@@ -103,13 +103,21 @@ impl Forks {
         self.awaited_start.map(|start| start.slot).or(after_parent).unwrap_or_default()
     }
 
+    /// The slot of the start, whether that is awaited or rooted. It is 0 unless the node joins late.
+    pub(crate) fn start_slot(&self) -> Slot {
+        self.awaited_start.or(self.start().map(|start| start.block)).map_or(Slot(0), |it| it.slot)
+    }
+
     /// Treats the parent of the held block `first` as the root, so that the root can advance from
     /// there. Returns the blocks that have become connected.
     pub(crate) fn start_at(&mut self, first: BlockRef) -> Vec<BlockRef> {
         let first = self.blocks[&first].info;
         (self.root, self.awaited_start) = (first.parent, None);
         self.start = first.parent.map(|_| first);
-        self.connect_from(first.block.slot)
+        let mut connected = self.connect_from(first.block.slot);
+        // The parent's other descendants have lost, and the node never held that parent.
+        connected.retain(|&block| self.ancestry(block).any(|it| it == first.block));
+        connected
     }
 
     /// The block before the start with this name, if it is held.

@@ -83,9 +83,9 @@ impl Protocol {
         self.forks.start()
     }
 
-    /// The first slot of which this node can tell whether it has a block. It is 0 unless the node joins late.
-    pub fn first_slot(&self) -> Slot {
-        self.forks.first_slot()
+    /// The slot of the start, whether that is awaited or rooted. It is 0 unless the node joins late.
+    pub fn start_slot(&self) -> Slot {
+        self.forks.start_slot()
     }
 
     /// Tells the schedule how far consensus has got, by its roots.
