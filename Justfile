@@ -51,6 +51,10 @@ bench features="kestrel-shred/fast-coder,kestrel-shred/batched-hashing":
 explore scenarios="1000":
     cargo run --release --locked -- sim --explore "$1"
 
+# Run whole nodes under random calls and faults, and check every answer against a model.
+explore-nodes seeds="2000" first="0":
+    cargo run --release --locked -- explore --seeds "$1" --seed "$2"
+
 # Run the protocol's tests on other random streams.
 seeds count="20":
     for seed in $(seq "$1"); do echo "NET_SEED=$seed"; NET_SEED=$seed cargo test --package kestrel-protocol --locked --quiet || exit; done

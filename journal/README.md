@@ -47,6 +47,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | page | the question that it answers |
 | --- | --- |
 | [exploring-epochs-and-readiness](exploring-epochs-and-readiness.md) | How do scenarios change the validator set, and what counts as a wrong answer? |
+| [explorer](explorer.md) | How are the calls, the store and the archive tested together, and which known defects did that find by itself? |
 | [test-crates](test-crates.md) | Why is the test code six crates, and what does an operator's build leave out? |
 | [simulator](simulator.md) | How are 2,000 nodes simulated deterministically, and which bugs did that find? |
 | [cluster-launcher](cluster-launcher.md) | How do 1,000 real processes run on one machine, and leave nothing behind? |

@@ -17,6 +17,7 @@ jobs:
       - uses: ./.github/actions/setup
       - run: just seeds
       - run: just explore
+      - run: just explore-nodes
 
   fuzz:
     runs-on: ubuntu-24.04

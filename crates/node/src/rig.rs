@@ -22,7 +22,7 @@ use crate::driver::core::{Core, Host};
 use crate::error::StartError;
 use crate::node::Node;
 use crate::open::{Opened, open};
-use crate::stats::Stats;
+use crate::stats::{HistoryStats, Stats};
 
 const NO_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
@@ -131,7 +131,9 @@ impl SteppedNode {
         let node = Node::new(key, address, mailer.clone(), client_reads.clone(), running);
         let mover = config.history.map(|history| {
             let archiver = store.archive_to(history.archive, history.local_limit_bytes);
-            Mover::new(Arc::new(archiver), store.reader(), Arc::default())
+            let limit_bytes = Some(history.local_limit_bytes);
+            let stats = HistoryStats { limit_bytes, ..HistoryStats::default() };
+            Mover::new(Arc::new(archiver), store.reader(), Arc::new(stats.into()))
         });
         let queues = Queues {
             turn: Turn::default(),

@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use kestrel_store::{Access, Disk, DiskFile};
 use parking_lot::{Mutex, MutexGuard};
@@ -114,6 +115,27 @@ impl Image {
         }
     }
 
+    /// Removes a file for good.
+    pub fn lose(&mut self, path: &Path) {
+        self.visible.remove(path);
+        self.durable.remove(path);
+        self.unsynced.retain(|(name, _)| name != path);
+    }
+
+    /// The size of all the files in a directory and below it.
+    pub fn bytes_under(&self, dir: &Path) -> usize {
+        let sizes = self.under(dir).map(|(_, name)| match name {
+            Name::Dir => 0,
+            Name::File(inode) => self.inodes[*inode].visible.len(),
+        });
+        sizes.sum()
+    }
+
+    fn under(&self, dir: &Path) -> impl Iterator<Item = (&PathBuf, &Name)> {
+        let after = self.visible.range::<Path, _>((Bound::Excluded(dir), Bound::Unbounded));
+        after.take_while(move |(path, _)| path.starts_with(dir))
+    }
+
     fn name(&mut self, path: &Path, name: Option<Name>) {
         set_name(&mut self.visible, path, name);
         self.unsynced.push((path.into(), name));
@@ -159,6 +181,17 @@ pub struct Machine {
     pub syncs: usize,
     /// How many bytes have been read.
     pub bytes_read: usize,
+    /// The step before which the machine is to crash. Calls go on working, and their effects are
+    /// not in `crashed`.
+    pub crash_at: Option<usize>,
+    /// The image just before that step, once it has been reached.
+    pub crashed: Option<Image>,
+    /// The most bytes that the files may take. A write that would go beyond this fails.
+    pub capacity: Option<usize>,
+    /// The virtual time, for a test that does not run in real time.
+    pub now: Option<Instant>,
+    /// The source of a new folder's secrets, which a test may seed.
+    pub random: fastrand::Rng,
 }
 
 /// A disk in memory. Its clones share its files.
@@ -176,13 +209,18 @@ impl FrailDisk {
         self.0.lock()
     }
 
-    fn has_room(&self) -> io::Result<()> {
-        if self.machine().is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    fn has_room(&self, bytes: usize) -> io::Result<()> {
+        let Machine { image, is_full, capacity, .. } = &*self.machine();
+        let overflows = capacity.is_some_and(|it| image.bytes_under(Path::new("/")) + bytes > it);
+        if *is_full || overflows { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn step(&self) -> io::Result<MutexGuard<'_, Machine>> {
         let mut machine = self.machine();
-        let Machine { image, steps, failing, history, .. } = &mut *machine;
+        let Machine { image, steps, failing, history, crash_at, crashed, .. } = &mut *machine;
+        if *crash_at == Some(*steps) {
+            *crashed = Some(image.clone());
+        }
         history.iter_mut().for_each(|history| history.push(image.clone()));
         let fails = failing.contains(steps);
         *steps += 1;
@@ -193,7 +231,7 @@ impl FrailDisk {
 impl Disk for FrailDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         if access == Access::Write && self.machine().image.find(path).is_err() {
-            self.has_room()?;
+            self.has_room(0)?;
             let image = &mut self.step()?.image;
             image.find(path.parent().unwrap())?;
             image.name(path, Some(Name::File(image.inodes.len())));
@@ -208,7 +246,8 @@ impl Disk for FrailDisk {
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
         let image = &self.machine().image;
         image.find(dir)?;
-        let inside = image.visible.keys().filter(|path| path.parent() == Some(dir));
+        let inside =
+            image.under(dir).map(|(path, _)| path).filter(|path| path.parent() == Some(dir));
         Ok(inside.map(|path| path.file_name().unwrap().to_string_lossy().into()).collect())
     }
 
@@ -246,6 +285,22 @@ impl Disk for FrailDisk {
         Ok(())
     }
 
+    fn remove_dir(&self, dir: &Path) -> io::Result<()> {
+        if !self.list(dir)?.is_empty() {
+            return Err(ErrorKind::DirectoryNotEmpty.into());
+        }
+        self.remove(dir)
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
+        self.machine().random.fill(bytes);
+        Ok(())
+    }
+
+    fn now(&self) -> Instant {
+        self.machine().now.unwrap_or_else(Instant::now)
+    }
+
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
         self.machine().image.find(dir)?;
         Ok(Box::new(()))
@@ -274,8 +329,9 @@ impl DiskFile for FrailFile {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         assert_aligned(bytes, offset);
-        if offset + bytes.len() as u64 > self.size()? {
-            self.disk.has_room()?;
+        let growth = (offset + bytes.len() as u64).saturating_sub(self.size()?);
+        if growth > 0 {
+            self.disk.has_room(growth as usize)?;
         }
         let result = self.disk.step().map(drop);
         let written = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };

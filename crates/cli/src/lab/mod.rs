@@ -4,6 +4,7 @@
 mod bench;
 mod cluster;
 mod experiment;
+mod explore;
 mod report;
 mod sim;
 mod sweep;
@@ -15,6 +16,7 @@ pub enum Command {
     Cluster(cluster::Args),
     Sim(sim::Args),
     Sweep(sweep::Args),
+    Explore(explore::Args),
     Bench(bench::Args),
     Report(report::Args),
     #[command(hide = true, name = kestrel_testnet::bench::NODE_COMMAND)]
@@ -30,6 +32,7 @@ pub fn run(command: Command) -> Outcome {
         Command::Cluster(args) => cluster::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Sweep(args) => sweep::run(args),
+        Command::Explore(args) => explore::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Report(args) => report::run(args),
         Command::BenchNode(args) => bench::run_node(args),

@@ -1,0 +1,189 @@
+//! The end of a run. Once the faults are over every node must recover, give back every rooted
+//! block, and come to rest.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use kestrel_node::Error;
+use kestrel_shred::BlockRef;
+
+use crate::clients::client::{Client, Naming};
+use crate::clients::consensus::clients;
+use crate::plan::{SLOT_FILE_BYTES, ms};
+use crate::story::{Checked, Failure, Weight, require};
+use crate::world::World;
+
+/// How long the nodes have for each step of their recovery.
+const PATIENCE: Duration = ms(40_000);
+
+/// The chain goes on for at least this long in the calm, so that mistaken roots can be given up.
+const CALM_TIME: Duration = ms(4000);
+
+/// By how much a node may pass its limit, for the blocks that were on their way when it was met.
+const LIMIT_SLACK_BYTES: u64 = 8 * SLOT_FILE_BYTES;
+
+/// The most packets a second that a node with nothing to do may send.
+const IDLE_PACKETS_PER_SECOND: u64 = 150;
+
+pub async fn run(world: &Rc<World>) {
+    if let Err((node, failure)) = recover(world).await {
+        world.note(node, Weight::Detail, world.nodes[node].machine.borrow().describe_disk());
+        return world.judge(node, Err(failure));
+    }
+    let audits = clients(world).map(async |client| world.judge(client.me, audit(&client).await));
+    join_all(audits).await;
+    world.judge(None, stay_idle(world).await);
+}
+
+/// Ends the faults. The nodes must catch up, perhaps first during a halt, and then while the chain
+/// grows. At last consensus halts for good.
+async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
+    world.note(None, Weight::Fault, "the faults end".into());
+    world.is_calm.set(true);
+    world.is_halted.set(world.chance(0.3));
+    world.nodes.iter().for_each(|it| it.machine.borrow().disk.machine().crash_at = None);
+    world.sleep_ms(1000..=1000).await;
+    for client in clients(world) {
+        client.spawn(async |client| watch_limit(&client).await);
+    }
+    if world.is_halted.get() {
+        until_all(world, |client| {
+            let is_held_back = !client.model().running.wrong_roots.is_empty();
+            if is_held_back { Ok(()) } else { has_settled(client, "during a halt") }
+        })
+        .await?;
+        world.note(None, Weight::Fault, "consensus goes on".into());
+        world.is_halted.set(false);
+    }
+    let tip = world.ledger.borrow().tip();
+    world.tasks.sleep(CALM_TIME).await;
+    until_all(world, |client| {
+        let (root, finalized) = (client.model().stored.root, client.ledger().tip());
+        require!(finalized > tip, "the chain does not grow", "its tip is {tip:?}");
+        require!(root > tip, "never catches up with a growing chain", "its root is {root:?}");
+        let wrong = client.model().running.wrong_roots.first().copied();
+        require!(wrong.is_none(), "never gives up a mistaken root", "{}", wrong.unwrap());
+        Ok(())
+    })
+    .await?;
+    world.note(None, Weight::Fault, "consensus halts for good".into());
+    world.is_halted.set(true);
+    world.sleep_ms(1000..=1000).await;
+    until_all(world, |client| has_settled(client, "at the end")).await
+}
+
+/// Waits until the check holds for every node.
+async fn until_all(
+    world: &Rc<World>,
+    check: impl Fn(&Client) -> Checked,
+) -> Result<(), (usize, Failure)> {
+    let deadline = world.now() + PATIENCE;
+    loop {
+        let checked = (0..world.plan.nodes).try_for_each(|node| {
+            let down = || Failure { kind: "does not start", detail: "in the calm".into() };
+            let client = Client::of(world, node).ok_or_else(down);
+            client.and_then(|client| check(&client)).map_err(|failure| (node, failure))
+        });
+        if checked.is_ok() || world.now() >= deadline {
+            return checked;
+        }
+        world.sleep_ms(100..=100).await;
+    }
+}
+
+/// Checks that the node has the whole chain that it was asked for, and says that it is ready.
+fn has_settled(client: &Client, when: &str) -> Checked {
+    let (model, ledger, world) = (client.model(), client.ledger(), &client.world);
+    let (root, machine) = (model.stored.root, world.nodes[client.me].machine.borrow());
+    require!(root == ledger.tip(), "never reaches the finalized root", "{when}: {root:?}");
+    let protocol = machine.process.as_ref().expect("it is up").node.protocol();
+    let readiness = protocol.readiness(world.now());
+    let is_joining = root.is_none() && client.engine().joins_late;
+    require!(readiness.is_ok() || is_joining, "never becomes ready", "{when}: {readiness:?}");
+    require!(!protocol.has_disk_fault(), "never recovers from a disk fault", "{when}");
+    let lacking = model.stored.first.and_then(|first| ledger.parent(first));
+    let is_filled = model.stored.fill_from.zip(lacking).is_none_or(|(from, it)| it.slot < from);
+    require!(is_filled, "never fills in", "{when}: it lacks {}", lacking.unwrap());
+    Ok(())
+}
+
+/// Checks that a node whose archive works does not go further over its limit than it was.
+async fn watch_limit(client: &Client) {
+    let Some(archiving) = client.world.plan.archiving[client.me] else { return };
+    let local_bytes = || client.world.nodes[client.me].machine.borrow().block_bytes();
+    // The archiver may still be resting after a failure.
+    let rest_ends = client.model().archive_excused_until + ms(3000);
+    client.world.tasks.sleep(rest_ends - client.world.now()).await;
+    let allowed = archiving.limit_bytes.max(local_bytes()) + LIMIT_SLACK_BYTES;
+    while local_bytes() <= allowed {
+        client.world.sleep_ms(50..=50).await;
+    }
+    let detail = format!("{} bytes, where the limit is {}", local_bytes(), archiving.limit_bytes);
+    client.world.judge(client.me, Err(Failure { kind: "goes over its disk limit", detail }));
+}
+
+/// Reads every rooted block back, through the API and then with its signatures.
+async fn audit(client: &Client) -> Checked {
+    let world = &client.world;
+    let mut chain = Vec::from_iter(client.ledger().chain.values().copied());
+    chain.retain(|&block| client.model().has_rooted(&client.ledger(), block));
+    let deadline = world.now() + PATIENCE;
+    for block in chain {
+        while let Err(error) = client.read(block, Naming::SlotOnly).await {
+            let may_pass = matches!(error, Error::Damaged(_) | Error::ArchiveDown(_));
+            require!(may_pass && world.now() < deadline, "has lost a rooted block", "{error}");
+            world.sleep_ms(100..=100).await;
+        }
+        check_signatures(client, block)?;
+    }
+    client.forks().await;
+    client.proofs().await;
+    Ok(())
+}
+
+fn check_signatures(client: &Client, block: BlockRef) -> Checked {
+    let machine = client.world.nodes[client.me].machine.borrow();
+    let reader = machine.process.as_ref().expect("it is up").node.reader();
+    let mut sets = reader.block_sets(block).into_iter().flatten().flatten();
+    sets.try_for_each(|set| client.world.ledger.borrow_mut().check_header(set.header()))
+}
+
+/// Checks that the nodes come to rest, and have by then answered every call and subscriber.
+async fn stay_idle(world: &Rc<World>) -> Checked {
+    let disk_steps = |node: usize| world.nodes[node].machine.borrow().disk.machine().steps;
+    let deadline = world.now() + PATIENCE;
+    loop {
+        let steps = Vec::from_iter((0..world.plan.nodes).map(disk_steps));
+        let sent = world.network.borrow().sent;
+        world.sleep_ms(2000..=2000).await;
+        let sent = (world.network.borrow().sent - sent) / 2 / world.plan.nodes as u64;
+        let mut checks = Vec::new();
+        for client in clients(world) {
+            let is_writing = disk_steps(client.me) > steps[client.me];
+            checks.extend(is_idle(&client, is_writing).map(|checked| (client.me, checked)));
+        }
+        let is_quiet = sent <= IDLE_PACKETS_PER_SECOND;
+        if world.now() >= deadline || (is_quiet && checks.iter().all(|it| it.1.is_ok())) {
+            checks.into_iter().for_each(|(node, checked)| world.judge(node, checked));
+            require!(is_quiet, "never stops sending", "{sent} packets a second for each node");
+            return Ok(());
+        }
+    }
+}
+
+fn is_idle(client: &Client, is_writing: bool) -> [Checked; 3] {
+    let (world, engine) = (&client.world, client.engine());
+    let calls = || {
+        require!(engine.calls.is_empty(), "a call never returns", "{:?}", engine.calls);
+        Ok(())
+    };
+    let disk = || {
+        require!(!is_writing, "never stops writing", "");
+        let bytes = world.nodes[client.me].machine.borrow().block_bytes();
+        let fits = world.plan.archiving[client.me].is_none_or(|it| bytes <= it.limit_bytes);
+        require!(fits, "stays over its disk limit", "{bytes} bytes");
+        Ok(())
+    };
+    [calls(), disk(), engine.subscriber.check_agrees(&client.model(), &client.ledger())]
+}

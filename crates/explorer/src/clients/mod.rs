@@ -1,0 +1,11 @@
+//! Those who call the nodes and send them packets.
+//!
+//! [`consensus`] decides the slots and the finalized chain. Each node has an [`engine`] that tells
+//! it of those, late and with gaps, and that makes [`stray_calls`] besides. The [`rogue`] is a
+//! validator that cheats. Every call goes through a [`client::Client`], which has the model check it.
+
+pub mod client;
+pub mod consensus;
+pub mod engine;
+pub mod rogue;
+pub mod stray_calls;

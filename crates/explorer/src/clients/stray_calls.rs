@@ -1,0 +1,133 @@
+//! Calls that no engine needs to make: any call at any time, repeated, mistaken or given up.
+//!
+//! Only the mistakes that a node can survive are made. Nothing here names a block as final that
+//! could be rooted and is not, or gives a floor that is too low.
+
+use futures_util::future::join_all;
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::clients::client::{Client, Naming};
+use crate::clients::engine;
+use crate::plan::{KEEPER, ms};
+use crate::story::{Weight, require};
+
+pub async fn run(client: &Client) {
+    while !client.world.is_calm.get() {
+        client.spawn(async |client| {
+            let world = &client.world;
+            let patience = if world.chance(0.1) { world.draw(0..=10) } else { 1_000_000 };
+            if world.chance(0.6) {
+                world.tasks.within(ms(patience), look(&client)).await;
+            } else {
+                change(&client).await;
+            }
+        });
+        client.world.sleep_ms(0..=300).await;
+    }
+}
+
+/// Makes a call that only reads.
+async fn look(client: &Client) {
+    let world = &client.world;
+    match (world.draw(0..=11), any_block(client)) {
+        (0, _) => client.forks().await,
+        (1, _) => client.proofs().await,
+        (2, _) => _ = client.call("ready".into(), client.node.ready()).await,
+        (3 | 4, _) | (_, None) => _ = client.status().await,
+        (5, Some(block)) => _ = client.read(block, Naming::IdOnly).await,
+        (6, Some(block)) => _ = client.read(block, Naming::Awaited).await,
+        (7, Some(block)) => _ = client.read(made_up(client, block), Naming::SlotAndId).await,
+        (8, Some(block)) => {
+            let slot = Slot(block.slot.0 + world.draw(0..=2));
+            _ = client.read(BlockRef { slot, ..block }, Naming::SlotOnly).await;
+        }
+        (_, Some(block)) => _ = client.read(block, Naming::SlotAndId).await,
+    }
+}
+
+/// Makes a call that may change the node.
+async fn change(client: &Client) {
+    let (world, plan) = (&client.world, &client.world.plan);
+    let Some((block, current)) = any_block(client).zip(world.slot.get()) else { return };
+    let slot = if world.chance(0.5) { block.slot.min(current) } else { current };
+    match world.draw(0..=15) {
+        0 | 1 => client.open_slot(slot, plan.leader(slot)).await,
+        2 if client.model().told_leader(plan, slot).is_some() && client.me != KEEPER => {
+            client.open_slot(slot, world.draw(0..=plan.rogue() as u64) as usize).await;
+        }
+        3 | 4 => engine::lead(client, slot).await,
+        5 => {
+            let own = world.pick(client.model().attempts.keys().rev().take(3).copied());
+            engine::lead(client, own.unwrap_or(slot)).await;
+        }
+        6 if world.chance(0.3) => {
+            let attempted = client.model().attempts.last_key_value().map(|(&slot, _)| slot);
+            let floor = Slot(attempted.unwrap_or(slot).max(slot).0 + world.draw(1..=4));
+            client.allow_signing_from(floor).await;
+        }
+        7 => client.fill_from(if world.chance(0.5) { Slot(0) } else { slot }).await,
+        8 => {
+            let block = if world.chance(0.3) { made_up(client, block) } else { block };
+            _ = client.call(format!("fetch {block}"), client.node.fetch(block)).await;
+        }
+        9 => repeat_or_change_epoch(client).await,
+        10 if world.chance(0.03) => give_up_many_waits(client, block).await,
+        11 | 12 if !engine::is_joining(client) => set_stray_root(client, block).await,
+        _ => {}
+    }
+}
+
+/// A block that has been made, and is more likely to be recent.
+fn any_block(client: &Client) -> Option<BlockRef> {
+    let reach = if client.world.chance(0.5) { 8 } else { usize::MAX };
+    client.world.pick(client.ledger().versions.keys().rev().take(reach).copied())
+}
+
+/// A block of the same slot that does not exist.
+fn made_up(client: &Client, mut block: BlockRef) -> BlockRef {
+    client.world.rng.borrow_mut().fill(&mut block.id.0[..8]);
+    block
+}
+
+/// A name for a block that does not exist: it has a made-up id, or the wrong slot.
+pub fn misname(client: &Client, block: BlockRef) -> BlockRef {
+    match client.world.draw(0..=4) {
+        0 => BlockRef { slot: block.slot.next(), ..block },
+        1 => BlockRef { slot: Slot(u64::MAX), ..block },
+        _ => made_up(client, block),
+    }
+}
+
+/// Names an old root again, or a block that has lost to this node's root, or no block at all.
+async fn set_stray_root(client: &Client, block: BlockRef) {
+    let root = client.model().stored.root;
+    if client.ledger().is_final(block) || client.ledger().loses_to(block, root) {
+        client.set_root(block, client.world.chance(0.3)).await;
+    } else if client.world.chance(0.15) {
+        client.set_root(misname(client, block), false).await;
+    }
+}
+
+/// Gives an epoch again, or another one for the same first slot.
+async fn repeat_or_change_epoch(client: &Client) {
+    let Some(epoch) = client.world.pick(client.model().stored.epochs.clone()) else { return };
+    if client.world.chance(0.5) {
+        return client.add_epoch(epoch).await;
+    }
+    let mut changed = client.world.plan.epochs[epoch].clone();
+    changed.validators[0].stake += 1;
+    let call = client.node.add_epoch(changed);
+    let answer = client.call(format!("add_epoch {epoch}, changed"), call).await;
+    client.check(|_, _, _| {
+        require!(answer.is_err(), "lets an epoch be changed", "epoch {epoch}");
+        Ok(())
+    });
+}
+
+/// Waits for more made-up blocks than any of a node's tables may hold, and gives them all up.
+async fn give_up_many_waits(client: &Client, block: BlockRef) {
+    let blocks = Vec::from_iter((0..1100).map(|_| made_up(client, block)));
+    client.world.note(client.me, Weight::Fault, format!("many waits in slot {}", block.slot));
+    let waits = join_all(blocks.iter().map(|block| client.node.await_block(block.id)));
+    client.world.tasks.within(ms(50), waits).await;
+}

@@ -1,0 +1,115 @@
+//! The drawing of faults. Each is a task that does its harm, waits, and undoes what can be undone.
+//!
+//! A run has only some of the kinds, so that rare combinations are not drowned by the rest.
+
+mod archive;
+pub mod restart;
+
+use std::rc::Rc;
+
+use kestrel_protocol::Time;
+
+use crate::plan::ms;
+use crate::rig::process::Latency;
+use crate::story::Weight;
+use crate::world::{RECOVERY_TIME, World};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Crash,
+    Loss,
+    Pause,
+    Halt,
+    SlowDisk,
+    FailingDisk,
+    Damage,
+    Archive,
+}
+
+/// The kinds, with the commoner ones repeated.
+const FAULTS: [Fault; 12] = {
+    use Fault::*;
+    [Crash, Crash, Crash, Crash, Loss, Pause, Halt, SlowDisk, FailingDisk, Damage, Archive, Archive]
+};
+
+/// Draws faults until the calm begins.
+pub async fn run(world: Rc<World>) {
+    let kinds = Vec::from_iter(FAULTS.into_iter().filter(|_| world.chance(0.6)));
+    let longest_gap = world.draw(500..=3000);
+    while !world.is_calm.get() {
+        let node = world.draw(0..=world.plan.nodes as u64 - 1) as usize;
+        if let Some(&fault) = world.pick(&kinds) {
+            world.tasks.spawn(None, inflict(world.clone(), node, fault));
+        }
+        world.sleep_ms(0..=longest_gap).await;
+    }
+}
+
+async fn inflict(world: Rc<World>, node: usize, fault: Fault) {
+    let machine = &world.nodes[node].machine;
+    match fault {
+        Fault::Crash if world.chance(0.3) => restart::crash(&world, node),
+        Fault::Crash => restart::crash_soon(&world, node, 40),
+        Fault::Loss => {
+            let loss = world.pick([0.15, 0.5, 1.0, 1.0]).unwrap();
+            world.network.borrow_mut().loss[node] = loss;
+            last(&world, node, format!("loses {loss} of its packets")).await;
+            world.network.borrow_mut().loss[node] = 0.0;
+        }
+        Fault::Pause => {
+            machine.borrow_mut().is_paused = true;
+            last_on_disk(&world, node, "is paused").await;
+            machine.borrow_mut().is_paused = false;
+        }
+        Fault::Halt => {
+            world.is_halted.set(true);
+            last(&world, node, "and all others: consensus halts".into()).await;
+            world.is_halted.set(world.is_halted.get() && world.is_calm.get());
+        }
+        Fault::SlowDisk => {
+            machine.borrow_mut().latency.disk_ms = world.draw(20..=400);
+            last_on_disk(&world, node, "has a slow disk").await;
+            machine.borrow_mut().latency.disk_ms = Latency::HEALTHY.disk_ms;
+        }
+        Fault::FailingDisk => {
+            let disk = machine.borrow().disk.clone();
+            machine.borrow_mut().has_stale_cache = true;
+            let first = disk.machine().steps + world.draw(0..=10) as usize;
+            disk.machine().failing = first..first + world.pick([1, 3, 20, 1 << 30]).unwrap();
+            last_on_disk(&world, node, "has a failing disk").await;
+            disk.machine().failing = 0..0;
+        }
+        Fault::Damage => restart::damage(&world, node),
+        Fault::Archive => archive::inflict(&world, node).await,
+    }
+}
+
+/// How long a fault lasts: usually a moment, and sometimes long enough to fall far behind.
+fn draw_end(world: &World) -> Time {
+    let longest = world.pick([300, 3000, 3000, 15_000]).unwrap();
+    world.now() + ms(world.draw(0..=longest))
+}
+
+/// Waits until `end`, or until the calm begins.
+pub async fn wait_until(world: &World, end: Time) {
+    while world.now() < end && !world.is_calm.get() {
+        world.tasks.sleep((end - world.now()).min(ms(100))).await;
+    }
+}
+
+/// Tells of a fault, and waits for its end.
+async fn last(world: &World, node: usize, what: String) {
+    last_until(world, node, what, draw_end(world)).await;
+}
+
+async fn last_until(world: &World, node: usize, what: String, end: Time) {
+    world.note(node, Weight::Fault, format!("{what}, for {:?}", end - world.now()));
+    wait_until(world, end).await;
+}
+
+/// Like [`last`], for a fault that holds up the node's writes.
+async fn last_on_disk(world: &World, node: usize, what: &str) {
+    let end = draw_end(world);
+    world.nodes[node].model.borrow_mut().excuse_disk(end + RECOVERY_TIME);
+    last_until(world, node, what.into(), end).await;
+}

@@ -1,0 +1,190 @@
+//! Crashes, and the disks that nodes come back on: kept, old, empty or damaged.
+
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use kestrel_node::Start;
+use kestrel_shred::Slot;
+use kestrel_testkit::Image;
+
+use super::{draw_end, wait_until};
+use crate::clients::client::Client;
+use crate::clients::engine;
+use crate::model::node::Stored;
+use crate::plan::{KEEPER, ms};
+use crate::story::{Failure, Weight};
+use crate::world::{Engine, World};
+
+/// Has the machine crash before one of its disk's next steps.
+pub fn crash_soon(world: &World, node: usize, within_steps: u64) {
+    let machine = world.nodes[node].machine.borrow();
+    let mut disk = machine.disk.machine();
+    disk.crash_at = Some(disk.steps + world.draw(0..=within_steps) as usize);
+}
+
+/// Kills the node's process or cuts its power, and starts it again later.
+pub fn crash(world: &Rc<World>, node: usize) {
+    if world.nodes[node].machine.borrow().process.is_none() {
+        return;
+    }
+    stop(world, node);
+    let (world, end) = (world.clone(), draw_end(world));
+    world.clone().tasks.spawn(None, async move {
+        // Consensus waits for the keeper, so that is never down for long.
+        wait_until(&world, if node == KEEPER { end.min(world.now() + ms(1500)) } else { end })
+            .await;
+        if node != KEEPER {
+            change_disk(&world, node);
+        }
+        boot(&world, node).await;
+    });
+}
+
+fn stop(world: &World, node: usize) {
+    let has_stale_cache = world.nodes[node].machine.borrow().has_stale_cache;
+    let power_cut = (has_stale_cache || world.chance(0.6)).then(|| world.draw(0..=1000));
+    world.note(node, Weight::Fault, power_cut.map_or("is killed", |_| "loses power").into());
+    world.tasks.end(|owner| owner == Some(node));
+    world.nodes[node].machine.borrow_mut().crash(power_cut);
+}
+
+fn change_disk(world: &World, node: usize) {
+    let member = &world.nodes[node];
+    match world.draw(0..=9) {
+        0 | 1 => empty_disk(world, node),
+        2 | 3 => {
+            let Some((image, stored)) = member.backup.borrow().clone() else { return };
+            world.note(node, Weight::Fault, "has its disk restored from a backup".into());
+            replace_disk(world, node, image, stored);
+            member.engine.borrow_mut().owes_floor = true;
+        }
+        4 => damage(world, node),
+        _ => {}
+    }
+}
+
+fn empty_disk(world: &World, node: usize) {
+    world.note(node, Weight::Fault, "gets an empty disk".into());
+    replace_disk(world, node, Image::default(), Stored::default());
+    world.nodes[node].engine.borrow_mut().joins_late = world.chance(0.6);
+}
+
+fn replace_disk(world: &World, node: usize, image: Image, stored: Stored) {
+    let member = &world.nodes[node];
+    let joins_late = stored.start.is_some() || !stored.starts_asked.is_empty();
+    *member.engine.borrow_mut() = Engine { joins_late, ..Engine::default() };
+    member.model.borrow_mut().stored = stored;
+    let machine = member.machine.borrow();
+    machine.disk.machine().image = image;
+    // A new disk is set up with the right archive.
+    machine.mount.iter().for_each(|mount| *mount.impostor.lock() = None);
+}
+
+/// Takes a backup of the node's disk, as it would be after a power cut now.
+pub fn back_up(world: &World, node: usize) {
+    let member = &world.nodes[node];
+    let image = member.machine.borrow().image().after_power_cut(0);
+    *member.backup.borrow_mut() = Some((image, member.model.borrow().stored.clone()));
+    world.note(node, Weight::Fault, "has a backup taken".into());
+}
+
+/// Changes a byte of one of the node's files, cuts the file short, or removes it.
+pub fn damage(world: &World, node: usize) {
+    let machine = world.nodes[node].machine.borrow();
+    let stored = &mut world.nodes[node].model.borrow_mut().stored;
+    let image = &mut machine.disk.machine().image;
+    // The documents let a node that has lost both state files sign a slot twice.
+    let is_state = |path: &PathBuf| path.to_string_lossy().contains("state");
+    let is_block = |path: &PathBuf| path.to_string_lossy().contains("blocks");
+    let wants_block = world.chance(0.5);
+    let files = image.files().into_iter().filter(|(path, size)| {
+        *size > 0 && is_block(path) == wants_block && !(stored.is_damaged && is_state(path))
+    });
+    let Some((path, size)) = world.pick(files).filter(|_| node != KEEPER) else { return };
+    let at = world.draw(0..=size as u64 - 1) as usize;
+    let how = match world.draw(0..=2) {
+        0 if machine.process.is_none() => {
+            image.lose(&path);
+            "loses"
+        }
+        1 if machine.process.is_none() => {
+            image.edit(&path, |bytes| bytes.truncate(at / 4096 * 4096));
+            "loses the end of"
+        }
+        _ => {
+            let page = at / 4096 * 4096;
+            image
+                .edit(&path, |bytes| bytes.iter_mut().skip(page).take(512).for_each(|it| *it ^= 1));
+            "has a bad sector in"
+        }
+    };
+    stored.is_damaged = true;
+    world.note(node, Weight::Fault, format!("{how} {}", path.display()));
+}
+
+/// Starts the node, and goes on trying for as long as a fault explains why it does not start.
+pub async fn boot(world: &Rc<World>, node: usize) {
+    let member = &world.nodes[node];
+    loop {
+        if world.mishap(0.1) {
+            crash_soon(world, node, 10);
+        }
+        let (start, now) = (configured_start(world, node), world.now());
+        world.network.borrow_mut().receive(now, node);
+        world.set_disk_clock(node);
+        let started = (member.machine.borrow_mut()).start(
+            &world.plan,
+            node,
+            start.clone(),
+            &mut world.rng.borrow_mut(),
+            now,
+        );
+        if member.machine.borrow().has_crashed() {
+            stop(world, node);
+            continue;
+        }
+        let Err(error) = started else { return check_start(world, node, start) };
+        world.note(node, Weight::Fault, format!("does not start: {error}"));
+        let (is_damaged, is_excused) = {
+            let model = member.model.borrow();
+            (
+                model.stored.is_damaged,
+                now < model.disk_excused_until.max(model.archive_excused_until),
+            )
+        };
+        if !is_excused && !is_damaged {
+            world.judge(node, Err(Failure { kind: "does not start", detail: error.to_string() }));
+        }
+        world.tasks.sleep(ms(500)).await;
+        if (is_damaged || !is_excused) && node != KEEPER {
+            empty_disk(world, node);
+        }
+    }
+}
+
+/// Sometimes a node that is to join late has its start in its config.
+fn configured_start(world: &World, node: usize) -> Option<Start> {
+    let (member, plan) = (&world.nodes[node], &world.plan);
+    let stored = &mut member.model.borrow_mut().stored;
+    let is_joining = member.engine.borrow().joins_late && stored.root.is_none();
+    let block = world.ledger.borrow().tip().filter(|_| is_joining && world.chance(0.3))?;
+    stored.ask_start(block);
+    let epoch = Some(plan.epoch_of(block.slot)).filter(|&epoch| epoch > 0);
+    let fill_from = world.chance(0.5).then_some(Slot(0));
+    Some(Start { block, epoch: epoch.map(|epoch| plan.epochs[epoch].clone()), fill_from })
+}
+
+fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
+    let machine = world.nodes[node].machine.borrow();
+    let stepped = &machine.process.as_ref().expect("it has started").node;
+    let root = stepped.protocol().root().map_or("genesis".into(), |root| root.to_string());
+    let from =
+        start.as_ref().map_or(String::new(), |it| format!(", told to start from {}", it.block));
+    world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
+    world.check(node, |model, ledger| model.restart(ledger, stepped.protocol(), &stepped.reader()));
+    if let Some(start) = start {
+        let stored = &mut world.nodes[node].model.borrow_mut().stored;
+        stored.epochs_asked.extend(start.epoch.map(|it| world.plan.epoch_of(it.first_slot)));
+    }
+    engine::start(&Client::of(world, node).expect("it has started"));
+}

@@ -1,0 +1,175 @@
+//! What each event may say, and the verdicts that a node owes.
+
+use std::time::Duration;
+
+use kestrel_protocol::{BlockInfo, Event, Time};
+use kestrel_shred::{BlockRef, EquivocationProof, Slot};
+
+use crate::model::ledger::Ledger;
+use crate::model::node::NodeModel;
+use crate::plan::ms;
+use crate::story::{Checked, require};
+
+/// How soon after a slot begins it must have a verdict, with a little room for the node's timers.
+const VERDICT_TIME: Duration = ms(3300);
+
+/// Checks that `info` describes a block that exists.
+pub fn check_info(ledger: &Ledger, info: BlockInfo) -> Checked {
+    let version = ledger.versions.get(&info.block);
+    let is_true =
+        version.is_some_and(|it| it.parent == info.parent && it.bytes.len() == info.len as usize);
+    require!(is_true, "describes a block that nobody made", "{info:?}");
+    Ok(())
+}
+
+impl NodeModel {
+    /// Checks an event as it happens, and notes what it confirms.
+    pub fn observe(&mut self, ledger: &Ledger, now: Time, event: &Event) -> Checked {
+        let checked = self.check_event(ledger, now, event);
+        let (stored, running) = (&mut self.stored, &mut self.running);
+        match *event {
+            Event::SetAvailable { .. } => return checked,
+            Event::Complete { info, .. } => {
+                stored.forks.insert(info.block);
+                running.judged.insert(info.block.slot);
+            }
+            Event::Missing(slot) | Event::Invalid(slot) => _ = running.judged.insert(slot),
+            Event::Connected(block) => _ = running.connected.insert(block),
+            Event::Rooted(block) => {
+                stored.forks.remove(&block);
+                stored.first.get_or_insert(block);
+                stored.root = Some(block);
+            }
+            Event::Pruned(block) | Event::Voided(block) => {
+                stored.forks.remove(&block);
+                let builds_on = |it| ledger.ancestry(it).any(|ancestor| ancestor == block);
+                running.connected.retain(|&it| Some(it) > stored.root && !builds_on(it));
+            }
+            Event::RootRefused(block) => {
+                running.wrong_roots.remove(&block);
+                running.roots_named.remove(&block);
+            }
+            Event::Equivocation(ref proof) => {
+                stored.proofs.insert(proof.slot());
+                stored.unsure_proofs.extend((now < self.disk_excused_until).then(|| proof.slot()));
+            }
+            Event::ProofVoided(slot) => _ = stored.proofs.remove(&slot),
+            Event::EpochAdded(slot) => _ = stored.epochs.insert(ledger.plan.epoch_of(slot)),
+            Event::Ready => running.was_ready = true,
+            _ => {}
+        }
+        running.events.push(event.clone());
+        checked
+    }
+
+    fn check_event(&self, ledger: &Ledger, now: Time, event: &Event) -> Checked {
+        match *event {
+            Event::Complete { info, .. } => check_info(ledger, info)?,
+            Event::Connected(block) => {
+                require!(self.may_connect(ledger, block), "connects a loose block", "{block}");
+            }
+            Event::Rooted(block) => self.check_rooted(ledger, block)?,
+            Event::Pruned(block) => {
+                require!(!ledger.is_final(block), "prunes a finalized block", "{block}");
+                let has_lost = ledger.loses_to(block, self.stored.root);
+                require!(has_lost, "prunes a block that has not lost", "{block}");
+            }
+            Event::Voided(block) => {
+                let is_sound =
+                    ledger.is_rightful(block) && self.is_undeceived(&ledger.plan, block.slot);
+                require!(!is_sound, "voids a block that its leader signed", "{block}");
+            }
+            Event::RootRefused(block) => {
+                let may_give_up = !ledger.is_final(block) || self.has_taken_back(block);
+                require!(may_give_up, "gives up a finalized root", "{block}");
+            }
+            Event::Missing(slot) => {
+                self.check_missing(ledger, now, slot)?;
+                let held = ledger.versions_at(slot).find(|it| self.must_hold(ledger, it.block));
+                require!(held.is_none(), "calls a held block missing", "slot {slot}");
+            }
+            Event::Invalid(slot) => {
+                require!(false, "calls a well-coded block invalid", "slot {slot}");
+            }
+            Event::Equivocation(ref proof) => self.check_proof(ledger, proof)?,
+            Event::DiskFault => {
+                require!(now < self.disk_excused_until, "reports a fault of a sound disk", "");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn may_connect(&self, ledger: &Ledger, block: BlockRef) -> bool {
+        let is_start = self.stored.root.is_none() && self.may_start_at(block);
+        let has_parent = match ledger.parent(block) {
+            Some(parent) => self.is_connected(ledger, parent),
+            None => self.stored.root.is_none(),
+        };
+        self.stored.forks.contains(&block) && (has_parent || is_start)
+    }
+
+    pub(super) fn may_start_at(&self, block: BlockRef) -> bool {
+        self.stored.start == Some(block) || self.stored.starts_asked.contains(&block)
+    }
+
+    /// Whether the client has since given another start, or named an earlier root that is now rooted.
+    fn has_taken_back(&self, root: BlockRef) -> bool {
+        let is_replaced = self.may_start_at(root)
+            && self.stored.starts_asked.last().is_some_and(|&start| start != root);
+        let mut since = self.running.roots_asked.iter().rev().take_while(|&&it| it != root);
+        is_replaced || since.any(|&it| Some(it) <= self.stored.root)
+    }
+
+    fn check_rooted(&self, ledger: &Ledger, block: BlockRef) -> Checked {
+        require!(ledger.is_final(block), "roots a block that is not final", "{block}");
+        let follows_root = ledger.parent(block) == self.stored.root;
+        if self.stored.root.is_some() {
+            require!(follows_root, "leaves a gap in its rooted chain", "before {block}");
+        } else {
+            let may_start =
+                self.may_start_at(block) || (follows_root && self.stored.start.is_none());
+            require!(may_start, "begins its chain elsewhere than at its start", "{block}");
+        }
+        require!(self.stored.forks.contains(&block), "roots a block that it lacks", "{block}");
+        Ok(())
+    }
+
+    /// Checks a report of a missing slot, whether it is live or replayed.
+    pub(super) fn check_missing(&self, ledger: &Ledger, now: Time, slot: Slot) -> Checked {
+        let plan = &ledger.plan;
+        let exists = match plan.is_clock() {
+            true => plan.slot_start(slot) <= now,
+            false => self.ever_opened.contains(&slot),
+        };
+        require!(exists, "calls a slot missing that never began", "slot {slot}");
+        let is_changing = self.stored.root.is_none() && !self.stored.starts_asked.is_empty();
+        let is_known = slot >= self.start_slot(ledger) || is_changing;
+        require!(is_known, "calls a slot before its start missing", "slot {slot}");
+        Ok(())
+    }
+
+    pub(super) fn check_proof(&self, ledger: &Ledger, proof: &EquivocationProof) -> Checked {
+        let (plan, slot) = (&ledger.plan, proof.slot());
+        let is_real = proof.verify(plan.cluster().id(), &plan.public_keys[plan.rogue()]).is_ok();
+        require!(is_real, "reports a proof that is forged or accuses a node", "slot {slot}");
+        Ok(())
+    }
+
+    /// Notes that `slot` has just begun at this node.
+    pub fn expect_verdict(&mut self, now: Time, slot: Slot) {
+        if Some(slot) > self.root_slot() {
+            self.running.owed.entry(slot).or_insert(now + VERDICT_TIME);
+        }
+    }
+
+    /// Checks that each slot that has begun got its verdict in time.
+    pub fn check_verdicts(&mut self, now: Time) -> Checked {
+        let start = self.stored.highest_start;
+        for (slot, _) in self.running.owed.extract_if(.., |_, due| *due <= now) {
+            let is_judged = self.running.judged.contains(&slot) || slot < start;
+            require!(is_judged, "gives a slot no verdict", "slot {slot}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! What one node has been asked and has confirmed, and what follows from that.
+//!
+//! A call that was made and not confirmed may or may not have taken effect. So the model keeps both
+//! what was *asked*, which excuses a node, and what was *confirmed*, which binds it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_protocol::{Event, Time};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::model::ledger::Ledger;
+use crate::plan::Plan;
+
+/// What must survive a restart. A backup of the disk has a copy of this.
+#[derive(Clone, Default)]
+pub struct Stored {
+    pub root: Option<BlockRef>,
+    /// The first block of the rooted chain.
+    pub first: Option<BlockRef>,
+    /// The completed blocks that have not been rooted, pruned or voided.
+    pub forks: BTreeSet<BlockRef>,
+    pub proofs: BTreeSet<Slot>,
+    /// The proofs that were reported while the disk was failing, and may never have been stored.
+    pub unsure_proofs: BTreeSet<Slot>,
+    /// The later epochs, by their index in the plan.
+    pub epochs: BTreeSet<usize>,
+    pub epochs_asked: BTreeSet<usize>,
+    pub floor: Option<Slot>,
+    /// The highest floor that was asked for, or that follows from an attempt to publish.
+    pub floor_asked: Option<Slot>,
+    pub has_published: bool,
+    pub start: Option<BlockRef>,
+    /// The starts that were asked for since the last one was confirmed.
+    pub starts_asked: Vec<BlockRef>,
+    /// The slot of the latest start that was ever asked for. No verdict is owed before it.
+    pub highest_start: Slot,
+    pub fill_from: Option<Slot>,
+    /// The blocks whose local copies have been removed in favour of the archive.
+    pub moved: BTreeSet<BlockRef>,
+    /// Whether a file or an archived object has been damaged, so that anything may be lacking.
+    pub is_damaged: bool,
+}
+
+/// What a restart forgets.
+#[derive(Default)]
+pub struct Running {
+    pub connected: BTreeSet<BlockRef>,
+    /// The leader that each slot was opened with, and when.
+    pub opened: BTreeMap<Slot, (usize, Time)>,
+    /// The slots that were asked to be opened, with each leader that was named.
+    pub openings_asked: BTreeSet<(Slot, usize)>,
+    /// The finalized blocks that have been accepted as roots.
+    pub roots_named: BTreeSet<BlockRef>,
+    /// Every block that was offered as a root or a start, in order.
+    pub roots_asked: Vec<BlockRef>,
+    /// The blocks that are not final, were accepted as roots, and have not been refused yet.
+    pub wrong_roots: BTreeSet<BlockRef>,
+    /// The slots whose verdicts are owed, and by when.
+    pub owed: BTreeMap<Slot, Time>,
+    pub judged: BTreeSet<Slot>,
+    pub was_ready: bool,
+    /// Every event so far, as a subscriber gets it.
+    pub events: Vec<Event>,
+}
+
+#[derive(Default)]
+pub struct NodeModel {
+    pub me: usize,
+    pub stored: Stored,
+    pub running: Running,
+    /// The slots that any process of this node was asked to open.
+    pub ever_opened: BTreeSet<Slot>,
+    /// The slots that any process of this node was asked to publish, and how often.
+    pub attempts: BTreeMap<Slot, usize>,
+    /// Until when the effects of a failing, full or slow disk are excused.
+    pub disk_excused_until: Time,
+    /// The same for an archive that is down or is not the node's own.
+    pub archive_excused_until: Time,
+}
+
+impl Stored {
+    pub fn ask_start(&mut self, start: BlockRef) {
+        self.starts_asked.push(start);
+        if start.is_consistent() && self.root.is_none() {
+            self.highest_start = self.highest_start.max(start.slot);
+        }
+    }
+}
+
+impl NodeModel {
+    pub fn excuse_disk(&mut self, until: Time) {
+        self.disk_excused_until = self.disk_excused_until.max(until);
+    }
+
+    pub fn excuse_archive(&mut self, until: Time) {
+        self.archive_excused_until = self.archive_excused_until.max(until);
+    }
+
+    pub fn root_slot(&self) -> Option<Slot> {
+        self.stored.root.map(|root| root.slot)
+    }
+
+    /// Whether the block is on the part of the finalized chain that this node has rooted.
+    pub fn has_rooted(&self, ledger: &Ledger, block: BlockRef) -> bool {
+        let Stored { first, root, .. } = self.stored;
+        ledger.is_final(block) && first.is_some() && (first..=root).contains(&Some(block))
+    }
+
+    /// Notes the first block of the rooted chain. Filling in moves it, and causes no events.
+    pub fn note_first(&mut self, ledger: &Ledger, start: Option<BlockRef>) {
+        let first = start.or(ledger.chain.values().next().copied());
+        if self.stored.root.is_some() && first != self.stored.first {
+            self.stored.first = first;
+            let rooted = first..=self.stored.root;
+            self.stored.forks.retain(|&it| !(ledger.is_final(it) && rooted.contains(&Some(it))));
+        }
+    }
+
+    pub fn is_connected(&self, ledger: &Ledger, block: BlockRef) -> bool {
+        self.running.connected.contains(&block)
+            || (ledger.is_final(block) && Some(block) <= self.stored.root)
+    }
+
+    /// A root that has been named since the node started, and is not connected.
+    pub fn lacking_root(&self, ledger: &Ledger) -> Option<BlockRef> {
+        self.running.roots_named.last().copied().filter(|&it| !self.is_connected(ledger, it))
+    }
+
+    /// The slot before which the node knows nothing, because it has joined late or is about to.
+    pub fn start_slot(&self, ledger: &Ledger) -> Slot {
+        let first = self.stored.first.filter(|&first| ledger.parent(first).is_some());
+        let is_genesis_child = |start| ledger.is_final(start) && ledger.parent(start).is_none();
+        let awaited =
+            self.stored.start.filter(|&it| self.stored.root.is_none() && !is_genesis_child(it));
+        first.or(awaited).map_or(Slot(0), |start| start.slot)
+    }
+
+    /// Whether the node has the epoch that governs `slot`.
+    pub fn has_epoch_of(&self, plan: &Plan, slot: Slot) -> bool {
+        let epoch = plan.epoch_of(slot);
+        epoch == 0 || self.stored.epochs.contains(&epoch)
+    }
+
+    /// The member that the node has been told leads `slot`, rightly or not. It is `None` if the
+    /// node has not been told, or if a call that could change that is unconfirmed.
+    pub fn told_leader(&self, plan: &Plan, slot: Slot) -> Option<usize> {
+        let latest = |epochs: &BTreeSet<usize>| {
+            epochs.range(..=plan.epoch_of(slot)).next_back().copied().unwrap_or(0)
+        };
+        let epoch = latest(&self.stored.epochs);
+        let spec = &plan.epochs[epoch];
+        if epoch != latest(&self.stored.epochs_asked) || spec.last_slot.is_some_and(|it| it < slot)
+        {
+            return None;
+        }
+        let has_stake =
+            |&member: &usize| spec.validators.get(member).is_some_and(|it| it.stake > 0);
+        let named = || self.running.opened.get(&slot).map(|&(leader, _)| leader).filter(has_stake);
+        plan.clusters[epoch].signer(slot).map(|key| plan.member(key)).or_else(named)
+    }
+
+    /// Whether nothing that the node was told, or may have been, contradicts the true leader.
+    pub fn is_undeceived(&self, plan: &Plan, slot: Slot) -> bool {
+        let mut named = self.running.openings_asked.range((slot, 0)..=(slot, usize::MAX));
+        self.has_epoch_of(plan, slot) && named.all(|&(_, leader)| leader == plan.leader(slot))
+    }
+
+    /// Whether the node has confirmed this block, and can have had no reason to drop it since.
+    pub fn must_hold(&self, ledger: &Ledger, block: BlockRef) -> bool {
+        let is_safe_fork = || {
+            self.stored.forks.contains(&block)
+                && ledger.is_rightful(block)
+                && self.is_undeceived(&ledger.plan, block.slot)
+                && !ledger.loses_to(block, ledger.tip())
+        };
+        self.has_rooted(ledger, block) || (!self.stored.is_damaged && is_safe_fork())
+    }
+}

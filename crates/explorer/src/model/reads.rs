@@ -1,0 +1,131 @@
+//! What the calls that only read may answer.
+//!
+//! A node changes while it answers. So an answer is wrong only if it was wrong both when the call
+//! was made and when it returned.
+
+use std::time::Duration;
+
+use kestrel_node::{Error, Forks, Status};
+use kestrel_protocol::{BlockInfo, Time};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Slot};
+
+use crate::model::events::check_info;
+use crate::model::ledger::Ledger;
+use crate::model::node::NodeModel;
+use crate::plan::ms;
+use crate::story::{Checked, require};
+
+/// How long a sound disk may take to void a block once its slot's leader is known.
+const VOIDING_TIME: Duration = ms(2000);
+
+/// A block that has been read to its end, and whether it was said to be rooted.
+pub type Read = Result<(BlockInfo, bool, Vec<u8>), Error>;
+
+/// What binds a node's answer about one slot, at one instant.
+#[derive(PartialEq)]
+pub struct Binding {
+    held: Option<BlockRef>,
+    lacking_root: Option<BlockRef>,
+    start_slot: Slot,
+}
+
+impl NodeModel {
+    pub fn binding(&self, ledger: &Ledger, slot: Slot, id: Option<BlockId>) -> Binding {
+        let mut versions = ledger.versions_at(slot).map(|version| version.block);
+        Binding {
+            held: versions
+                .find(|&it| id.is_none_or(|id| id == it.id) && self.must_hold(ledger, it)),
+            lacking_root: self.lacking_root(ledger),
+            start_slot: self.start_slot(ledger),
+        }
+    }
+
+    /// Checks the answer to `block`, `block_by_id` or `await_block`.
+    pub fn check_read(
+        &self,
+        ledger: &Ledger,
+        (slot, id): (Slot, Option<BlockId>),
+        (asked_at, before): (Time, &Binding),
+        answer: &Read,
+    ) -> Checked {
+        let error = match answer {
+            Err(error) => error,
+            Ok((info @ BlockInfo { block, .. }, is_rooted, bytes)) => {
+                check_info(ledger, *info)?;
+                let is_asked = id.map_or(block.slot == slot, |id| id == block.id);
+                let is_intact = ledger.versions[block].bytes == *bytes;
+                require!(is_asked && is_intact, "returns other bytes", "{block}");
+                require!(!is_rooted || ledger.is_final(*block), "calls a fork rooted", "{block}");
+                return Ok(());
+            }
+        };
+        let after = self.binding(ledger, slot, id);
+        let is_held = before.held.is_some() && before.held == after.held;
+        match error {
+            Error::NotFound(_) => {
+                let is_ruled_out = match id {
+                    Some(id) => ledger.loses_to(BlockRef { slot, id }, ledger.tip()),
+                    None => ledger.chain.range(slot..).next().is_some_and(|(&it, _)| it > slot),
+                };
+                require!(is_ruled_out, "denies a block that is or may become final", "slot {slot}");
+                let lacking = before.lacking_root.filter(|&it| !self.is_connected(ledger, it));
+                require!(lacking.is_none(), "denies a block while it catches up", "slot {slot}");
+            }
+            Error::NotYetKnown(_) => {
+                require!(!is_held, "lacks a block that it confirmed", "slot {slot}: {error}");
+            }
+            Error::BeforeStart { .. } => {
+                let starts = self.stored.starts_asked.iter().map(|start| start.slot);
+                let start = starts.fold(before.start_slot.max(after.start_slot), Slot::max);
+                require!(slot < start, "places a slot before its start wrongly", "{error}");
+            }
+            Error::Ambiguous(_, ids) => {
+                let exists = |&id| ledger.versions.contains_key(&BlockRef { slot, id });
+                let is_true = id.is_none() && ids.len() > 1 && ids.iter().all(exists);
+                require!(is_true, "calls a slot ambiguous wrongly", "{error}");
+            }
+            Error::ArchiveDown(_) => {
+                let is_down = asked_at < self.archive_excused_until;
+                require!(is_down, "calls a sound archive down", "{error}");
+            }
+            _ => {
+                let is_excused = self.stored.is_damaged || asked_at < self.archive_excused_until;
+                require!(is_excused, "cannot read a block that nobody damaged", "{error}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks a status. `lacking` is the [lacking root](Self::lacking_root) when it was asked for.
+    pub fn check_status(
+        &self,
+        ledger: &Ledger,
+        lacking: Option<BlockRef>,
+        status: &Status,
+    ) -> Checked {
+        let lacking = lacking.filter(|&root| !self.is_connected(ledger, root));
+        let is_true = status.readiness.is_err() || lacking.is_none();
+        require!(is_true, "says ready while it is behind", "it lacks {}", lacking.unwrap());
+        let is_final = status.root.is_none_or(|root| ledger.is_final(root));
+        require!(is_final && status.root <= self.stored.root, "reports a wrong root", "{status:?}");
+        Ok(())
+    }
+
+    pub fn check_forks(&self, ledger: &Ledger, now: Time, forks: &Forks) -> Checked {
+        for fork in &forks.blocks {
+            let (block, plan) = (fork.info.block, &ledger.plan);
+            check_info(ledger, fork.info)?;
+            let opened_at = self.running.opened.get(&block.slot).map(|&(_, at)| at);
+            let is_overdue = opened_at.is_some_and(|at| now > at + VOIDING_TIME)
+                && now > self.disk_excused_until
+                && self.is_undeceived(plan, block.slot);
+            let may_stay = ledger.is_rightful(block) || !is_overdue;
+            require!(may_stay, "keeps a block that its leader did not sign", "{block}");
+        }
+        Ok(())
+    }
+
+    pub fn check_proofs(&self, ledger: &Ledger, proofs: &[EquivocationProof]) -> Checked {
+        proofs.iter().try_for_each(|proof| self.check_proof(ledger, proof))
+    }
+}

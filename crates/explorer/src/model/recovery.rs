@@ -1,0 +1,94 @@
+//! What a node must still have after a restart, and when it may delete a local copy.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use kestrel_protocol::Protocol;
+use kestrel_shred::{BlockRef, Slot};
+use kestrel_store::Reader;
+
+use crate::model::ledger::Ledger;
+use crate::model::node::{NodeModel, Running};
+use crate::story::{Checked, require};
+
+impl NodeModel {
+    /// Checks that a node which has just started has all that it confirmed. A crash may have let it
+    /// keep more than it confirmed, so the model then takes on what the node has.
+    pub fn restart(&mut self, ledger: &Ledger, node: &Protocol, store: &Reader) -> Checked {
+        let plan = &ledger.plan;
+        let forks = BTreeSet::from_iter(store.forks().iter().map(|info| info.block));
+        let epochs = node.cluster().epochs()[1..].iter();
+        let epochs = BTreeSet::from_iter(epochs.map(|it| plan.epoch_of(it.spec().first_slot)));
+        let first = node.start().map(|start| start.block);
+        let first = first.or(node.root().and(ledger.chain.values().next().copied()));
+        let proofs = BTreeSet::from_iter(store.proof_slots().unwrap_or_default());
+        let checked = self
+            .check_recovered(ledger, (first, node.root()), &forks, &epochs)
+            .and(self.check_proofs_kept(ledger, &proofs));
+
+        self.running = Running::default();
+        self.running.connected.extend(node.forks().filter(|it| it.1).map(|(info, _)| info.block));
+        self.running.judged.extend(forks.iter().map(|block| block.slot));
+        let stored = &mut self.stored;
+        (stored.first, stored.root, stored.forks) = (first, node.root(), forks);
+        (stored.epochs_asked, stored.epochs) = (epochs.clone(), epochs);
+        stored.proofs = proofs;
+        checked
+    }
+
+    fn check_recovered(
+        &self,
+        ledger: &Ledger,
+        (first, root): (Option<BlockRef>, Option<BlockRef>),
+        forks: &BTreeSet<BlockRef>,
+        epochs: &BTreeSet<usize>,
+    ) -> Checked {
+        let stored = &self.stored;
+        let is_final = root.is_none_or(|root| ledger.is_final(root));
+        require!(is_final, "roots a block that is not final", "{root:?}");
+        if stored.is_damaged {
+            return Ok(());
+        }
+        require!(root >= stored.root, "loses its root in a restart", "{:?}", stored.root);
+        let keeps_first = stored.first.is_none() || first <= stored.first;
+        require!(keeps_first, "loses its earliest blocks in a restart", "{:?}", stored.first);
+        require!(epochs.is_superset(&stored.epochs), "loses an epoch in a restart", "{epochs:?}");
+        for &block in &stored.forks {
+            let is_rooted = ledger.is_final(block) && (first..=root).contains(&Some(block));
+            let is_kept = forks.contains(&block) || is_rooted || !self.must_hold(ledger, block);
+            require!(is_kept, "loses a completed block in a restart", "{block}");
+        }
+        Ok(())
+    }
+
+    fn check_proofs_kept(&self, ledger: &Ledger, kept: &BTreeSet<Slot>) -> Checked {
+        let (stored, plan) = (&self.stored, &ledger.plan);
+        for &slot in stored.proofs.difference(kept) {
+            let is_sound = plan.leader(slot) == plan.rogue() && self.is_undeceived(plan, slot);
+            let is_excused = !is_sound || stored.is_damaged || stored.unsure_proofs.contains(&slot);
+            require!(is_excused, "loses a proof in a restart", "slot {slot}");
+        }
+        Ok(())
+    }
+
+    /// Checks the removal of a slot's file by the archiver. `object` looks a block up in the node's
+    /// own archive.
+    pub fn check_move(
+        &mut self,
+        ledger: &Ledger,
+        slot: Slot,
+        object: impl Fn(BlockRef) -> Option<Bytes>,
+    ) -> Checked {
+        let Some(&block) = ledger.chain.get(&slot) else { return Ok(()) };
+        let stored = object(block);
+        let has_rest = self.stored.moved.is_empty()
+            || self.stored.moved.iter().any(|&earlier| object(earlier).is_some());
+        self.stored.moved.insert(block);
+        require!(stored.is_some(), "deletes a block that its archive lacks", "{block}");
+        let is_same = ledger.is_copy_of(block, &stored.unwrap());
+        require!(is_same, "deletes a block whose archived copy differs", "{block}");
+        let is_excused = has_rest || self.stored.is_damaged;
+        require!(is_excused, "moves a block to an archive that has lost the chain", "{block}");
+        Ok(())
+    }
+}

@@ -1,0 +1,151 @@
+//! What a client knows from events alone, if it always resumes from the last root that it saw.
+//!
+//! However often it is cut off, and however often its node restarts, it must end up knowing what
+//! the node knows.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use kestrel_node::TimedEvent;
+use kestrel_protocol::{Event, Time};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::model::events::check_info;
+use crate::model::ledger::Ledger;
+use crate::model::node::NodeModel;
+use crate::story::{Checked, require};
+
+#[derive(Default)]
+pub struct Subscriber {
+    pub root: Option<BlockRef>,
+    first_root: Option<BlockRef>,
+    /// The blocks that were reported complete, and were not reported dropped since.
+    held: BTreeSet<BlockRef>,
+    judged: BTreeSet<Slot>,
+    proofs: BTreeSet<Slot>,
+}
+
+/// One subscription's place among the node's events.
+pub struct Cursor {
+    /// The indices that the next live event may have. At first there are several, because events
+    /// happen while the subscription is being made.
+    next: Vec<usize>,
+    /// The node's start when the subscription was made, and the slots in which it had a block.
+    start_slot: Slot,
+    held: BTreeSet<Slot>,
+}
+
+impl Cursor {
+    /// A cursor for a subscription that is about to be made.
+    pub fn before(node: &NodeModel, ledger: &Ledger) -> Self {
+        let blocks = node.stored.forks.iter().chain(ledger.chain.values());
+        let held = blocks.filter(|&&block| node.must_hold(ledger, block));
+        Self {
+            next: vec![node.running.events.len()],
+            start_slot: node.start_slot(ledger),
+            held: held.map(|block| block.slot).collect(),
+        }
+    }
+
+    /// Notes that the subscription has been made.
+    pub fn begin(&mut self, node: &NodeModel) {
+        self.next = RangeInclusive::new(self.next[0], node.running.events.len()).collect();
+    }
+
+    /// Checks that a live event is the next one of the node's, and that a replayed event is true.
+    pub fn check(
+        &mut self,
+        node: &NodeModel,
+        ledger: &Ledger,
+        now: Time,
+        timed: &TimedEvent,
+    ) -> Checked {
+        let event = &timed.event;
+        if !timed.replayed {
+            self.next.retain(|&index| node.running.events.get(index) == Some(event));
+            self.next.iter_mut().for_each(|index| *index += 1);
+            require!(!self.next.is_empty(), "skips or reorders live events", "{event:?}");
+            return Ok(());
+        }
+        match *event {
+            Event::Complete { info, .. } => check_info(ledger, info)?,
+            Event::Rooted(block) => {
+                require!(ledger.is_final(block), "replays a root that is not final", "{block}");
+            }
+            Event::Pruned(block) => {
+                require!(!ledger.is_final(block), "prunes a finalized block", "{block}");
+            }
+            Event::Equivocation(ref proof) => node.check_proof(ledger, proof)?,
+            Event::Missing(slot) if slot >= self.start_slot && slot < node.start_slot(ledger) => {}
+            Event::Missing(slot) => {
+                node.check_missing(ledger, now, slot)?;
+                let is_true = !self.held.contains(&slot) || node.running.events.contains(event);
+                require!(is_true, "replays a held block as missing", "slot {slot}");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Subscriber {
+    /// Takes in an event, which it may have had before.
+    pub fn learn(&mut self, ledger: &Ledger, event: &Event) -> Checked {
+        match *event {
+            Event::Complete { info, .. } => {
+                self.held.insert(info.block);
+                self.judged.insert(info.block.slot);
+            }
+            Event::Missing(slot) | Event::Invalid(slot) => _ = self.judged.insert(slot),
+            Event::Pruned(block) | Event::Voided(block) => {
+                self.held.remove(&block);
+                self.judged.insert(block.slot);
+            }
+            Event::Equivocation(ref proof) => _ = self.proofs.insert(proof.slot()),
+            Event::ProofVoided(slot) => _ = self.proofs.remove(&slot),
+            Event::Rooted(block) if Some(block) > self.root => {
+                let previous = self.root.replace(block);
+                self.first_root.get_or_insert(block);
+                let follows = previous.is_none() || previous == ledger.parent(block);
+                require!(follows, "a subscriber misses a root", "before {block}");
+                require!(self.held.contains(&block), "a subscriber misses a completion", "{block}");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Checks that the subscriber knows what its node knows, once both have come to rest.
+    pub fn check_agrees(&self, node: &NodeModel, ledger: &Ledger) -> Checked {
+        let stored = &node.stored;
+        require!(self.root == stored.root, "a subscriber misses a root", "{:?}", stored.root);
+        let Some((first, root)) = self.first_root.zip(self.root) else { return Ok(()) };
+        let mut forks = stored.forks.iter().filter(|fork| fork.slot >= first.slot);
+        let untold = forks.find(|fork| !self.held.contains(fork));
+        require!(untold.is_none(), "a subscriber misses a completion", "{}", untold.unwrap());
+        let untold = stored.proofs.difference(&self.proofs).next();
+        require!(untold.is_none(), "a subscriber misses a proof", "slot {}", untold.unwrap());
+
+        let from = first.slot.max(stored.highest_start);
+        let by_clock = (from.0..root.slot.0).map(Slot).take_while(|_| ledger.plan.is_clock());
+        let mut judged = node.running.judged.range(from..).copied().chain(by_clock);
+        let untold = judged.find(|slot| *slot <= root.slot && !self.judged.contains(slot));
+        require!(untold.is_none(), "a subscriber misses a verdict", "slot {}", untold.unwrap());
+        if stored.is_damaged {
+            return Ok(());
+        }
+        let is_gone =
+            |block: &&BlockRef| !ledger.is_final(**block) && !stored.forks.contains(block);
+        let untold = self.held.iter().find(is_gone);
+        require!(untold.is_none(), "a subscriber misses a dropped block", "{}", untold.unwrap());
+        let untold =
+            self.proofs.difference(&stored.proofs).find(|it| !stored.unsure_proofs.contains(it));
+        require!(
+            untold.is_none(),
+            "a subscriber misses a voided proof",
+            "slot {}",
+            untold.unwrap()
+        );
+        Ok(())
+    }
+}

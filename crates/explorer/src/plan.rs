@@ -1,0 +1,198 @@
+//! The cluster that a seed draws. Nothing here changes during a run.
+//!
+//! Members are numbered as in the validator file: first the nodes, and last the *rogue*, a
+//! dishonest validator that runs no node. Node 0 is the *keeper*. It crashes like the others, but
+//! never loses its data, and a block is finalized only once the keeper holds it. So whatever the
+//! faults, every finalized block can be fetched from somewhere.
+
+use std::fmt;
+use std::time::Duration;
+
+use fastrand::Rng;
+use kestrel_protocol::{
+    Authenticator, Cluster, EpochSpec, ScheduleKind, Time, Validator, ValidatorFile,
+};
+use kestrel_shred::{ClusterId, CodingRule, PublicKey, SecretKey, Slot};
+
+pub const KEEPER: usize = 0;
+
+pub const GENESIS_MS: u64 = 1_800_000_000_000;
+
+/// A sparse slot is a height shifted by this much, plus a round.
+pub const ROUND_BITS: u32 = 16;
+
+/// About the most that one slot's file takes on a disk.
+pub const SLOT_FILE_BYTES: u64 = 20_000;
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A node's archive, by number, and the limit on its local blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Archiving {
+    pub archive: usize,
+    pub limit_bytes: u64,
+    /// Whether the disk is not much larger than the limit.
+    pub is_disk_small: bool,
+}
+
+pub struct Plan {
+    pub seed: u64,
+    pub nodes: usize,
+    pub keys: Vec<SecretKey>,
+    pub public_keys: Vec<PublicKey>,
+    pub is_rogue_active: bool,
+    /// The keys with which the rogue seals its packets.
+    pub rogue_keys: Authenticator,
+    pub first_slot: Slot,
+    pub is_sparse: bool,
+    /// The usual time from one slot to the next.
+    pub pace: Duration,
+    /// The validator file's epoch, and then the later ones.
+    pub epochs: Vec<EpochSpec>,
+    /// At each index, the cluster with the epochs up to that one.
+    pub clusters: Vec<Cluster>,
+    pub archiving: Vec<Option<Archiving>>,
+}
+
+impl Plan {
+    pub fn draw(seed: u64, rng: &mut Rng) -> Self {
+        let nodes = rng.usize(3..=5);
+        let keys = Vec::from_iter((0..=nodes).map(|i| SecretKey::from_seed([i as u8 + 1; 32])));
+        let public_keys = Vec::from_iter(keys.iter().map(SecretKey::public));
+        let is_clock = rng.u8(..3) == 0;
+        let is_sparse = !is_clock && rng.bool();
+        let shift = if is_sparse { ROUND_BITS } else { 0 };
+        let first_height = if is_clock { 0 } else { [0, 0, 3, 10_000, 1 << 40][rng.usize(..5)] };
+        let pace = ms(if is_clock { [200, 400] } else { [120, 300] }[rng.usize(..2)]);
+
+        let mut epochs = vec![draw_epoch(rng, &public_keys, Slot(0))];
+        let mut height = first_height;
+        for _ in 0..rng.usize(..4) {
+            height += rng.u64(2..30);
+            let first_slot = Slot(height << shift);
+            epochs.last_mut().unwrap().last_slot = rng.bool().then(|| Slot(first_slot.0 - 1));
+            epochs.push(draw_epoch(rng, &public_keys, first_slot));
+        }
+        let EpochSpec { last_slot, validators, leaders, .. } = epochs[0].clone();
+        let mut file = ValidatorFile::new(ClusterId([9; 32]), GENESIS_MS, validators);
+        (file.last_slot, file.leaders, file.max_block_bytes) = (last_slot, leaders, 10_000);
+        file.schedule = if is_clock { ScheduleKind::Clock } else { ScheduleKind::Consensus };
+        file.slot_ms = if is_clock { pace.as_millis() as u32 } else { 200 };
+        file.protocol.coding = CodingRule::new(3, 3).expect("the rule is valid");
+        let mut clusters = vec![Cluster::new(file).expect("the file is valid")];
+        for epoch in &epochs[1..] {
+            let next = clusters.last().unwrap().with_epoch(epoch.clone());
+            clusters.push(next.expect("the epoch is valid"));
+        }
+
+        let archiving = (0..nodes).map(|_| {
+            rng.bool().then(|| Archiving {
+                archive: rng.usize(..2),
+                limit_bytes: rng.u64(12..30) * SLOT_FILE_BYTES,
+                is_disk_small: rng.u8(..3) == 0,
+            })
+        });
+        Self {
+            archiving: archiving.collect(),
+            is_rogue_active: rng.bool(),
+            rogue_keys: Authenticator::new(&clusters[0], &keys[nodes]),
+            first_slot: Slot(first_height << shift),
+            seed,
+            nodes,
+            keys,
+            public_keys,
+            is_sparse,
+            pace,
+            epochs,
+            clusters,
+        }
+    }
+
+    pub fn rogue(&self) -> usize {
+        self.nodes
+    }
+
+    /// The cluster as its validator file defines it.
+    pub fn cluster(&self) -> &Cluster {
+        &self.clusters[0]
+    }
+
+    pub fn is_clock(&self) -> bool {
+        self.cluster().schedule().kind().is_clock()
+    }
+
+    pub fn slot_start(&self, slot: Slot) -> Time {
+        self.cluster().clock().start(slot)
+    }
+
+    /// The index of the epoch that governs `slot`.
+    pub fn epoch_of(&self, slot: Slot) -> usize {
+        self.epochs.partition_point(|epoch| epoch.first_slot <= slot) - 1
+    }
+
+    /// The member that leads `slot`.
+    pub fn leader(&self, slot: Slot) -> usize {
+        self.leader_under(self.epoch_of(slot), slot)
+    }
+
+    /// The member that would lead `slot` if `epoch` governed it.
+    pub fn leader_under(&self, epoch: usize, slot: Slot) -> usize {
+        let named = || {
+            let staked = self.epochs[epoch].validators.iter().filter(|it| it.stake > 0);
+            let staked = Vec::from_iter(staked);
+            &staked[Rng::with_seed(self.seed ^ slot.0).usize(..staked.len())].key
+        };
+        self.member(self.clusters[epoch].signer(slot).unwrap_or_else(named))
+    }
+
+    pub fn member(&self, key: &PublicKey) -> usize {
+        self.public_keys.iter().position(|it| it == key).expect("every key is a member's")
+    }
+}
+
+/// Draws a validator set. One node may be a follower, and the rogue has little stake or has left.
+fn draw_epoch(rng: &mut Rng, keys: &[PublicKey], first_slot: Slot) -> EpochSpec {
+    let (rogue, follower) = (keys.len() - 1, rng.usize(1..2 * keys.len()));
+    let members = if first_slot > Slot(0) && rng.u8(..4) == 0 { &keys[..rogue] } else { keys };
+    let validators = Vec::from_iter(members.iter().enumerate().map(|(member, &key)| Validator {
+        key,
+        stake: match member {
+            _ if member == rogue => 15,
+            _ if member == follower => 0,
+            _ => rng.u64(80..120),
+        },
+        address: ([10, 0, 0, member as u8 + 1], 8000).into(),
+        link_mbit: 0,
+    }));
+    let mut leaders = Vec::new();
+    if rng.u8(..3) == 0 {
+        leaders.extend(validators.iter().filter(|it| it.stake > 0).map(|it| it.key));
+        rng.shuffle(&mut leaders);
+    }
+    EpochSpec { first_slot, last_slot: None, validators, leaders }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, nodes, pace, first_slot, .. } = self;
+        let schedule = if self.is_clock() { "the clock" } else { "consensus" };
+        let rogue = if self.is_rogue_active { "cheats" } else { "is silent" };
+        writeln!(f, "seed {seed}: {nodes} nodes; member {nodes} {rogue}")?;
+        writeln!(f, "slots follow {schedule}, about {pace:?} apart, from slot {first_slot}")?;
+        for (index, epoch) in self.epochs.iter().enumerate() {
+            let stakes = Vec::from_iter(epoch.validators.iter().map(|it| it.stake));
+            let leaders = Vec::from_iter(epoch.leaders.iter().map(|key| self.member(key)));
+            let (first, last) = (epoch.first_slot, epoch.last_slot.map(|slot| slot.0));
+            writeln!(
+                f,
+                "epoch {index}: {first} to {last:?}, stakes {stakes:?}, leaders {leaders:?}"
+            )?;
+        }
+        for (node, archiving) in self.archiving.iter().enumerate() {
+            archiving.iter().try_for_each(|it| writeln!(f, "node {node}: {it:?}"))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! A machine: its disk, its archive, and the node's process while that is up.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use kestrel_node::rig::SteppedNode;
+use kestrel_node::{Config, History, Start, StartError};
+use kestrel_protocol::{Time, Uncached, WallOffset};
+use kestrel_shred::Slot;
+use kestrel_testkit::{FrailArchive, FrailDisk, Image};
+
+use crate::plan::Plan;
+use crate::rig::mount::Mount;
+use crate::rig::process::{Latency, Process};
+
+const FOLDER: &str = "/data";
+const BLOCKS: &str = "/data/blocks";
+
+/// What a small disk holds, besides one and a half times the limit on its blocks.
+const SMALL_DISK_EXTRA_BYTES: u64 = 450_000;
+
+pub struct Machine {
+    pub disk: FrailDisk,
+    pub mount: Option<Arc<Mount>>,
+    pub process: Option<Process>,
+    pub latency: Latency,
+    pub is_paused: bool,
+    /// Whether a sync may have failed since the last power cut. A page cache then shows bytes that
+    /// will never reach the disk, and no later process can know that. The store's direct I/O has no
+    /// such cache, so the next crash must empty it.
+    pub has_stale_cache: bool,
+}
+
+impl Machine {
+    pub fn new(plan: &Plan, node: usize, archives: &[FrailArchive], rng: &mut Rng) -> Self {
+        let (disk, archiving) = (FrailDisk::default(), plan.archiving[node]);
+        let small = archiving.filter(|it| it.is_disk_small);
+        let capacity = small.map(|it| (it.limit_bytes * 3 / 2 + SMALL_DISK_EXTRA_BYTES) as usize);
+        disk.machine().capacity = capacity;
+        disk.machine().random = rng.fork();
+        let home = archiving.map(|it| archives[it.archive].clone());
+        let mount = home.map(|home| Arc::new(Mount { home, impostor: None.into() }));
+        Self {
+            disk,
+            mount,
+            process: None,
+            latency: Latency::HEALTHY,
+            is_paused: false,
+            has_stale_cache: false,
+        }
+    }
+
+    pub fn start(
+        &mut self,
+        plan: &Plan,
+        node: usize,
+        start: Option<Start>,
+        rng: &mut Rng,
+        now: Time,
+    ) -> Result<(), StartError> {
+        let mut config = Config::new(plan.cluster().clone(), plan.keys[node].clone(), FOLDER);
+        config.disk = Some(Arc::new(self.disk.clone()));
+        config.start = start;
+        config.cache_bytes = [0, 30_000][rng.usize(..2)];
+        config.history = (self.mount.clone().zip(plan.archiving[node]))
+            .map(|(archive, it)| History { archive, local_limit_bytes: it.limit_bytes });
+        let (handle, stepped) =
+            SteppedNode::start(config, rng.u64(..), Arc::new(Uncached), now, WallOffset(0))?;
+        self.process = Some(Process::new(handle, stepped, now));
+        Ok(())
+    }
+
+    /// Whether the disk has reached the step before which the machine was to crash.
+    pub fn has_crashed(&self) -> bool {
+        self.disk.machine().crashed.is_some()
+    }
+
+    /// Ends the process, and leaves the disk as it was at the instant of the crash.
+    pub fn crash(&mut self, power_cut: Option<u64>) {
+        let crashed = self.disk.machine().crashed.take();
+        let image = crashed.unwrap_or_else(|| self.image());
+        self.process = None;
+        let mut disk = self.disk.machine();
+        disk.image = power_cut.map(|seed| image.after_power_cut(seed)).unwrap_or(image);
+        (disk.crash_at, disk.crashed) = (None, None);
+        self.has_stale_cache = disk.failing.end > disk.steps;
+    }
+
+    pub fn image(&self) -> Image {
+        self.disk.machine().image.clone()
+    }
+
+    pub fn is_nearly_full(&self, margin: u64) -> bool {
+        let disk = self.disk.machine();
+        disk.capacity
+            .is_some_and(|it| disk.image.bytes_under(Path::new(FOLDER)) + margin as usize > it)
+    }
+
+    pub fn block_bytes(&self) -> u64 {
+        self.disk.machine().image.bytes_under(Path::new(BLOCKS)) as u64
+    }
+
+    /// What is on the disk, in a few words.
+    pub fn describe_disk(&self) -> String {
+        let others = self.image().bytes_under(Path::new(FOLDER)) as u64 - self.block_bytes();
+        let slots = Vec::from_iter(self.slot_files().iter().map(|slot| slot.0));
+        format!("its disk has {} + {others} bytes, and the slots {slots:?}", self.block_bytes())
+    }
+
+    /// The slots that have a file.
+    pub fn slot_files(&self) -> BTreeSet<Slot> {
+        let files = self.disk.machine().image.files().into_keys();
+        let blocks = files.filter(|path| path.starts_with(BLOCKS));
+        blocks.filter_map(|path| path.file_name()?.to_str()?.parse().ok().map(Slot)).collect()
+    }
+}

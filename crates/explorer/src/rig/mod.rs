@@ -1,0 +1,7 @@
+//! Stand-ins for time, threads, the network and the machines. Nothing here judges a node.
+
+pub mod machine;
+pub mod mount;
+pub mod network;
+pub mod process;
+pub mod tasks;

@@ -1,0 +1,237 @@
+//! The rig and the model together. Tasks share one world, and never hold a borrow while they wait.
+
+use std::cell::{Cell, RefCell};
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use kestrel_node::rig::Worker;
+use kestrel_protocol::{Body, Event, Time, WallOffset};
+use kestrel_shred::{BlockRef, Slot};
+use kestrel_testkit::{FrailArchive, Image};
+
+use crate::model::ledger::Ledger;
+use crate::model::node::{NodeModel, Stored};
+use crate::model::subscriber::Subscriber;
+use crate::plan::{GENESIS_MS, Plan, SLOT_FILE_BYTES, ms};
+use crate::rig::machine::Machine;
+use crate::rig::network::Network;
+use crate::rig::process::Thread;
+use crate::rig::tasks::Tasks;
+use crate::story::{Checked, Story, Weight, require};
+
+const BEGINNING: Time = Time::from_unix_ms(GENESIS_MS - 1000);
+
+/// A node spins if it wants this many turns in a row with no time between them.
+const MAX_RESTLESS_TURNS: u32 = 500;
+
+/// For how long after a disk has been full, or has failed, its node is excused.
+pub const RECOVERY_TIME: Duration = ms(3000);
+
+/// What a node's operator and engine remember, even while the node is down.
+#[derive(Default)]
+pub struct Engine {
+    pub subscriber: Subscriber,
+    /// Whether the disk has been restored from a backup, and the node has not confirmed a floor.
+    pub owes_floor: bool,
+    /// Whether the node is to start from a recent block if it has no root.
+    pub joins_late: bool,
+    /// The calls that must return and have not.
+    pub calls: Vec<String>,
+}
+
+pub struct Member {
+    pub machine: RefCell<Machine>,
+    pub model: RefCell<NodeModel>,
+    pub engine: RefCell<Engine>,
+    /// An earlier copy of the disk, and what the node had confirmed by then.
+    pub backup: RefCell<Option<(Image, Stored)>>,
+}
+
+pub struct World {
+    pub plan: Rc<Plan>,
+    pub tasks: Tasks,
+    pub rng: RefCell<Rng>,
+    pub network: RefCell<Network>,
+    pub nodes: Vec<Member>,
+    pub ledger: RefCell<Ledger>,
+    pub story: RefCell<Story>,
+    /// The slot that consensus is in.
+    pub slot: Cell<Option<Slot>>,
+    /// Whether consensus has stopped proposing and finalizing.
+    pub is_halted: Cell<bool>,
+    /// Whether the faults have ended, and the engines have become prompt.
+    pub is_calm: Cell<bool>,
+    /// Stands for the beginning, in the clocks of the disks.
+    origin: Instant,
+}
+
+impl World {
+    pub fn new(plan: Plan, mut rng: Rng) -> Self {
+        let (plan, archives) = (Rc::new(plan), [1, 2].map(FrailArchive::new));
+        let nodes = Vec::from_iter((0..plan.nodes).map(|me| Member {
+            machine: Machine::new(&plan, me, &archives, &mut rng).into(),
+            model: NodeModel { me, ..NodeModel::default() }.into(),
+            engine: RefCell::default(),
+            backup: RefCell::default(),
+        }));
+        let mut story = Story::new(plan.seed);
+        story.setting = plan.to_string();
+        Self {
+            tasks: Tasks::new(BEGINNING),
+            rng: rng.into(),
+            network: Network::new(plan.nodes + 1).into(),
+            ledger: Ledger::new(plan.clone()).into(),
+            story: story.into(),
+            slot: Cell::new(None),
+            is_halted: Cell::new(false),
+            is_calm: Cell::new(false),
+            origin: Instant::now(),
+            plan,
+            nodes,
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.tasks.now()
+    }
+
+    pub fn chance(&self, probability: f64) -> bool {
+        self.rng.borrow_mut().f64() < probability
+    }
+
+    /// Like [`Self::chance`], but never once the faults have ended.
+    pub fn mishap(&self, probability: f64) -> bool {
+        !self.is_calm.get() && self.chance(probability)
+    }
+
+    pub fn draw(&self, range: RangeInclusive<u64>) -> u64 {
+        self.rng.borrow_mut().u64(range)
+    }
+
+    pub fn pick<T>(&self, items: impl IntoIterator<Item = T>) -> Option<T> {
+        self.rng.borrow_mut().choice(Vec::from_iter(items))
+    }
+
+    pub async fn sleep_ms(&self, range: RangeInclusive<u64>) {
+        self.tasks.sleep(ms(self.draw(range))).await;
+    }
+
+    pub fn note(&self, node: impl Into<Option<usize>>, weight: Weight, text: String) {
+        self.story.borrow_mut().note(self.now() - BEGINNING, node.into(), weight, text);
+    }
+
+    pub fn judge(&self, node: impl Into<Option<usize>>, checked: Checked) {
+        if let Err(failure) = checked {
+            self.story.borrow_mut().fail(self.now() - BEGINNING, node.into(), failure);
+        }
+    }
+
+    /// Runs a check against a node's model, and records its failure.
+    pub fn check(&self, node: usize, check: impl FnOnce(&mut NodeModel, &Ledger) -> Checked) {
+        let checked = check(&mut self.nodes[node].model.borrow_mut(), &self.ledger.borrow());
+        self.judge(node, checked);
+    }
+
+    /// When one of the node's threads next has work.
+    pub fn schedule(&self, node: usize) -> Time {
+        let Machine { process, latency, is_paused, .. } =
+            &mut *self.nodes[node].machine.borrow_mut();
+        let Some(process) = process.as_mut().filter(|_| !*is_paused) else { return Time::NEVER };
+        let arrival = self.network.borrow().next_arrival(node);
+        process.schedule(&mut self.rng.borrow_mut(), self.now(), arrival, *latency)
+    }
+
+    pub fn set_disk_clock(&self, node: usize) {
+        let now = self.origin + (self.now() - BEGINNING);
+        self.nodes[node].machine.borrow().disk.machine().now = Some(now);
+    }
+
+    /// Lets one of the node's threads take a step.
+    pub fn step(&self, node: usize) {
+        self.set_disk_clock(node);
+        let (now, machine) = (self.now(), &mut *self.nodes[node].machine.borrow_mut());
+        let Some(process) = machine.process.as_mut() else { return };
+        let Some(thread) = process.take_due(&mut self.rng.borrow_mut(), now) else { return };
+        match thread {
+            Thread::Packets => self.turn(node, machine),
+            Thread::Worker(worker) => {
+                process.node.work(worker);
+                if worker == Worker::Write && machine.is_nearly_full(4 * SLOT_FILE_BYTES) {
+                    self.nodes[node].model.borrow_mut().excuse_disk(now + RECOVERY_TIME);
+                }
+            }
+            Thread::Scrub => {
+                let rest = process.node.scrub();
+                process.rest(thread, now, rest);
+            }
+            Thread::Archiver => self.archive(node, machine),
+        }
+    }
+
+    fn turn(&self, node: usize, machine: &mut Machine) {
+        let (now, process) = (self.now(), machine.process.as_mut().expect("the node is up"));
+        let arrived = self.network.borrow_mut().receive(now, node);
+        let datagrams = Vec::from_iter(arrived.iter().map(|(_, datagram)| &datagram[..]));
+        let turn = process.node.turn(now, WallOffset(0), &datagrams);
+        process.note_turn(now);
+        if turn.wakes_archiver {
+            process.rest(Thread::Archiver, now, ms(0));
+        }
+        for transmit in &turn.packets {
+            if let Body::Shred(_, shred) = &transmit.packet.body {
+                self.judge(node, self.ledger.borrow_mut().check_header(shred.signed_header()));
+            }
+            let (rng, to) = (&mut self.rng.borrow_mut(), transmit.to.get());
+            self.network.borrow_mut().send(rng, now, node, to, &transmit.packet);
+        }
+        for event in &turn.events {
+            describe(event).into_iter().for_each(|text| self.note(node, Weight::Detail, text));
+            self.check(node, |model, ledger| model.observe(ledger, now, event));
+        }
+        self.check(node, |model, ledger| {
+            model.note_first(ledger, process.node.protocol().start().map(|start| start.block));
+            require!(
+                process.restless_turns < MAX_RESTLESS_TURNS,
+                "spins",
+                "its timer is always due"
+            );
+            model.check_verdicts(now)
+        });
+    }
+
+    fn archive(&self, node: usize, machine: &mut Machine) {
+        let Some(mount) = machine.mount.clone() else { return };
+        let before = machine.slot_files();
+        let process = machine.process.as_mut().expect("the node is up");
+        let Some(rest) = process.node.archive() else { return };
+        let took = ms(self.draw(1..=machine.latency.archive_ms));
+        process.rest(Thread::Archiver, self.now(), rest + took);
+        let object = |block: BlockRef| {
+            let (shelf, ending) = (mount.home.shelf(), block.id.to_string());
+            shelf.objects.iter().find(|(name, _)| name.ends_with(&ending)).map(|it| it.1.clone())
+        };
+        let has_crashed = machine.has_crashed();
+        for &slot in before.difference(&machine.slot_files()).filter(|_| !has_crashed) {
+            self.note(node, Weight::Detail, format!("removes its copy of slot {slot}"));
+            self.check(node, |model, ledger| model.check_move(ledger, slot, object));
+        }
+    }
+}
+
+/// An event in a few words, unless it is of no interest.
+fn describe(event: &Event) -> Option<String> {
+    Some(match event {
+        Event::SetAvailable { .. } | Event::FirstWave(_) => return None,
+        Event::Complete { info, .. } => format!("event: complete {}", info.block),
+        Event::Connected(block) => format!("event: connected {block}"),
+        Event::Rooted(block) => format!("event: rooted {block}"),
+        Event::RootRefused(block) => format!("event: root refused {block}"),
+        Event::Pruned(block) => format!("event: pruned {block}"),
+        Event::Voided(block) => format!("event: voided {block}"),
+        Event::Sent(block) => format!("event: sent {block}"),
+        Event::Equivocation(proof) => format!("event: equivocation in slot {}", proof.slot()),
+        other => format!("event: {other:?}"),
+    })
+}
