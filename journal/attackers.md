@@ -89,3 +89,31 @@ three late (92% each).
 With 8 MB blocks, the p99 until a block was connected was 1,019 ms. The hoarder was also made to show everyone else a decoy
 version: a full one (1,031 ms), a short one (1,023 ms), and one that could not be completed (1,025 ms). The ancestor wave is
 sent last set first, so that a decoy is no obstacle to it. A decoy would only convict the hoarder, so `hoard` sends none.
+
+## Steering
+
+A review found ways in which a few members can spoil what the others learn. Each had a unit test, but no scenario could act
+it out, so neither `--explore` nor a sweep could show that a redesign withstands it. Each is now a fault. To see that they
+do harm, each was run once on 150 nodes with 1 MB blocks and 2% loss, on the protocol as it was then. The members were 15
+keys with a tenth of the stake, and a leader's cheat had two slots of 30. Without an attacker, the first wave sent about 156
+shreds of a set in 12 zones, and a node was sent 1.60 bytes a byte.
+
+| fault | what it did |
+| --- | --- |
+| `jam` with `sole_relay`, for 4 s, in one slot | all 24 later blocks late; 9.9 bytes a byte |
+| `mislabel` | the block before each cheat counted as repaired, the first at 148 of 149 nodes |
+| `complain`, by validators or by followers | 256 shreds of every set, in one zone; 2.5 bytes a byte |
+| `mute` | 1.9 bytes a byte |
+| `stall` with `hold`, by followers | 1.9 bytes a byte |
+| `stall` | up to 18 zones, and no more bytes |
+| `withhold` with `clique`, by the 14 `nearest` of equal stakes | a later wave for 5.7% of pairs |
+| `empty-trees` | 927 demotions, and one zone |
+| `trickle`, in all of the attacker's slots of 200 | clients were told a capacity as low as 1.3 MB/s, in place of 80 |
+| `bad-code` with `one_by_one`, on 4 MB | 49,621 searches for garblers, against 4,722 with one bad set |
+
+Two first attempts did nothing. Empty trees under the default map have no leaves in a cluster smaller than the fanout, so
+the cheat announces a map with few relays. And bad sets reached no leaf as bare shreds, because the cheat's honest node had
+announced a map of its own, which supersedes the default one. That map is now held back, for `bad-code` and `truncate` too.
+
+`steering.toml` made 76 and 81 blocks late on two seeds, beginning with its first jam. While that is so, `--explore` draws
+these faults and `dead_pairs` only if `DRAWS_STEERING` is set.

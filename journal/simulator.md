@@ -110,3 +110,17 @@ its tip, so the restarted node waited for a block that nobody could serve. The p
 the 11 "lacking" blocks were never made. A node's tip, as told to peers, now stops short of a block that it knows is damaged.
 
 At `43edd9f` all five pass, and so do seeds 0 to 9,999. The rest of the 15,000 were not run again.
+
+## Failures that were the lab's own
+
+Of 10,000 fresh seeds, eleven failed in ways that looked like faults of the stand-in consensus or the checker. The record of
+each was read before either was changed. Later seeds added the last two rows.
+
+| what the record showed | whose fault | what changed |
+| --- | --- | --- |
+| After most nodes had restarted, a leader became ready 4.1 to over 7 s later, and the script had allowed 4. It had waited out a tip that few held, searched for each block at a single survivor, or had no survivor to ask (77012095, 77046134, 77044115, 77016121). | the stand-in's: nothing promises that speed | It allows 3 s more and 1 s a block after a mass restart, and needs a survivor. A leader that is ready and sends nothing still fails. |
+| A node that had started on a clock 3 s ahead refused the slots that had begun by that clock, as L1 demands (77014186, 77037099, 77038070, 77038183). | the checker's | Exactly those slots are excused. |
+| A restarted node was opened an old slot again, whose block had lost to the root, and called it missing (77032009, 32000101, 82001914). | the checker's: the node no longer has the block | That is allowed after a restart, for a block that has lost. |
+| A joiner would not lead, because no survey had found it ready (77041186, 77009018). | neither's | Under consensus there is no survey any more, and the checker now excuses no leader for being behind. |
+| An equivocator that was its own head sent bare shreds, which its adversary did not count, so the cheat never ended (82000888, 82003615). | the adversary's | It counts them. |
+| Only the equivocator and its victim held the finalized version, and both were cut off for good before a root named it (81000235, with `DRAWS_STEERING`). | the stand-in's | It roots an equivocated slot only if the leader can serve it later. |

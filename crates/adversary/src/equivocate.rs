@@ -112,6 +112,12 @@ impl Equivocator {
                 self.postponed.push_back((now + LATE_VERSION, head, route, place))
             }
         }
+        self.note_sent(now, route, place, out);
+    }
+
+    /// Notes that the node has sent the shred at `place`. A bare shred is only noted, and goes out as it
+    /// is. The node sends those when it is the head of a tree itself.
+    pub fn note_sent(&mut self, now: Micros, route: Route, place: Place, out: &mut Outbox) {
         if self.unsent.remove(&place) {
             self.finish_if_done(now, route, out);
         }

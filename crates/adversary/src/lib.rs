@@ -38,7 +38,7 @@ use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
-use kestrel_shred::{BareShred, Shred, Slot};
+use kestrel_shred::{BareShred, Place, Shred, Slot};
 
 use crate::equivocate::Equivocator;
 use crate::hoard::Hoarder;
@@ -131,6 +131,12 @@ impl Adversary {
             |shred: &Shred| self.cluster.leader(shred.signed_header().slot).get() == self.node;
         if self.liars.iter_mut().any(|liar| liar.replace(now, to, &packet.body, &mut self.outbox)) {
             return;
+        }
+        if let Body::Bare(map, shred) = &packet.body
+            && let Place { slot, number, index, .. } = shred.place()
+            && let Some(cheat) = self.equivocators.iter_mut().find(|cheat| cheat.slot() == slot)
+        {
+            cheat.note_sent(now, Route::Tree(*map), (number, index), &mut self.outbox);
         }
         match &packet.body {
             body if self.hoarders.iter().any(|cheat| cheat.hides(to, body)) => {}

@@ -6,6 +6,7 @@ use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, Script, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 
+use crate::durability::has_lost;
 use crate::history::{Completion, History, Run};
 use crate::report::{BlockReport, Percentiles};
 
@@ -92,7 +93,9 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
                 repaired: done.is_some_and(|done| done.repaired),
                 later_wave: done.is_some_and(|done| done.later_wave),
                 reported_missing: history.in_slot(slot.slot).missing.is_some_and(|at| {
-                    done.is_none_or(|done| at < done.at || !has_forgotten(history, done, at))
+                    done.is_none_or(|done| {
+                        at < done.at || !has_forgotten(script, history, done, at)
+                    })
                 }),
             }
         })
@@ -103,10 +106,12 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
 }
 
 /// Whether a node that completed a block is right, by `at`, to say that it lacks it: it has lost its
-/// disk since, or it has pruned the block as a losing fork, and then restarted.
-fn has_forgotten(history: &History, done: Completion, at: Micros) -> bool {
-    let pruned = history.first(done.at, &RecordEvent::Pruned { block: done.block });
-    let restarted = pruned.and_then(|pruned| history.first(pruned, &RecordEvent::Up));
+/// disk since, or it has restarted since it was named a root to which the block has lost.
+fn has_forgotten(script: &Script, history: &History, done: Completion, at: Micros) -> bool {
+    let lost = history.entries.iter().find(|(_, event)| {
+        matches!(**event, RecordEvent::SetRoot { root } if has_lost(script, done.block, Some(root)))
+    });
+    let restarted = lost.and_then(|&(lost, _)| history.first(lost.max(done.at), &RecordEvent::Up));
     restarted.is_some_and(|restarted| restarted <= at)
         || history.touched_by(Span::new(done.at, at), FaultKind::loses_data)
 }

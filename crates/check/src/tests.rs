@@ -116,18 +116,15 @@ fn a_leader_is_excused_only_from_the_slots_that_a_fast_clock_at_its_start_bars()
 }
 
 #[test]
-fn a_fork_that_came_on_time_may_be_called_missing_only_once_it_is_pruned_and_forgotten() {
+fn a_fork_that_came_on_time_may_be_called_missing_only_once_it_has_lost_and_is_forgotten() {
     let fork = "{ kind = 'fork', forks = 2, from_slot = 2, until_slot = 4 }";
     let crash = format!("pick = 'nodes:{}', from_slot = 20, until_slot = 21", bystander(&quiet()));
-    for (is_pruned, called_at, broken) in
-        [(true, 9, &[][..]), (false, 9, &[Concern::Timeliness]), (true, 7, &[Concern::Timeliness])]
+    // Slot 2 loses to slot 3, and the node restarts after 8 s.
+    for (slot, called_at, broken) in
+        [(2, 9, &[][..]), (3, 9, &[Concern::Timeliness]), (2, 7, &[Concern::Timeliness])]
     {
         let mut record = with_fault(&format!("{fork}, {{ {crash} }}"));
-        if is_pruned {
-            let block = block(&record, 2);
-            add(&mut record, 6 * SECOND, RecordEvent::Pruned { block });
-        }
-        add(&mut record, called_at * SECOND, RecordEvent::Missing { slot: Slot(2) });
+        add(&mut record, called_at * SECOND, RecordEvent::Missing { slot: Slot(slot) });
         expect(&record, broken);
     }
 }

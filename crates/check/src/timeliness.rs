@@ -89,7 +89,9 @@ fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usiz
     let leader = run.nodes[slot.leader].in_slot(slot.slot);
     // Under these cheats no whole block is sent to the network.
     let is_kept_back = slot.is_unfinished() || matches!(slot.cheat, Some(Cheat::Hoard { .. }));
-    let last_shred = leader.sent.or(leader.cheated).filter(|_| !is_kept_back);
+    // A cheat that sends its block ahead of its slot cannot bring the deadline forward by that.
+    let cheated = leader.cheated.map(|at| at.max(span.from));
+    let last_shred = leader.sent.or(cheated).filter(|_| !is_kept_back);
     let mut silent = 0;
     for (node, history) in run.histories() {
         let deadline =

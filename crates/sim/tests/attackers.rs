@@ -84,3 +84,16 @@ fn a_block_can_soon_be_voted_on_though_only_its_leader_was_given_its_parent() {
     let report = assert_all_on_time(&record);
     assert!(report.connected_ms.p99.unwrap() <= 1500.0, "{report}");
 }
+
+/// Exploring found this scenario. The leader of slot 3 finds no other head, and sends bare shreds.
+#[test]
+fn an_equivocator_that_is_its_own_head_still_finishes_its_cheat() {
+    assert_all_on_time(&simulate(
+        "seed = 82003615
+        slots = 6
+        validators = { count = 3, stake = 'equal' }
+        blocks.size = '32768B'
+        network = { jitter_ms = 30, loss = 0.1, duplicate = 0.3, corrupt = 0.05, link_mbit = 10000, clock_skew_ms = 20 }
+        fault = [{ kind = 'equivocate', how = 'victim', from_slot = 2, until_slot = 5 }]",
+    ));
+}

@@ -154,6 +154,8 @@ fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
         && is_untouched(script, slot.leader, span)
         && script.faults_of(slot.leader).all(|(_, fault)| has_recovered(script, slot, fault))
         && (0..script.world.nodes.len()).any(keeps_it)
+        // Others fetch a rival version only once a child or a root names it, which may be long after.
+        && (slot.equivocation().is_none() || keeps_it(slot.leader))
 }
 
 /// Whether the block, if it is hoarded, reaches an honest heir that builds on it and can serve it
