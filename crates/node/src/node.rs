@@ -277,9 +277,9 @@ impl Node {
     /// The node needs [the epochs](Self::add_epoch) from that of the block's slot on, and no earlier one.
     ///
     /// The node trusts the caller that `block` is final. It is not ready until it has fetched that
-    /// block, and must then fetch all later ones, so name a recent block. On a node that already has a root, this is
-    /// the same as [`Self::set_root`]. Until the start is held, it survives a restart, and another call
-    /// replaces it.
+    /// block, and must then fetch all later ones, so name a recent block. On a node that already has
+    /// a root, this is the same as [`Self::set_root`]. Until the start is held, it survives a restart,
+    /// and another call replaces it.
     pub async fn start_from(&self, block: BlockRef) -> Result<RootOutcome, Error> {
         self.root(block, true).await
     }
