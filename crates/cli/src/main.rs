@@ -4,6 +4,7 @@
 //! a promise was broken, a check failed, or the node refused. It exits with 2 if its input or
 //! set-up is at fault.
 
+mod allocator;
 mod archive;
 mod client;
 mod config;

@@ -17,6 +17,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
+    crate::allocator::tune_for_a_node();
     let file = NodeFile::read(&args.config)?;
     let (config, api) = (file.node()?, file.api()?);
     file.log.around(|| {

@@ -28,6 +28,9 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> Outcome {
+    if matches!(command, Command::BenchNode(_) | Command::ClusterNode(_)) {
+        crate::allocator::tune_for_a_node();
+    }
     match command {
         Command::Cluster(args) => cluster::run(args),
         Command::Sim(args) => sim::run(args),
