@@ -29,7 +29,8 @@ pub struct DiskRoom {
     pub limit_bytes: u64,
     /// How far below the limit it is.
     pub free_bytes: u64,
-    /// Whether more room is going to be freed, even if nothing more is written.
+    /// Whether more room is going to be freed without any further write, unless there is room for
+    /// a few of the largest blocks already.
     pub is_freeing: bool,
 }
 

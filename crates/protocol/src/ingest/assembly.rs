@@ -71,6 +71,8 @@ pub(crate) struct SetState {
     repaired: bool,
     /// Whether a block that has been handed to the store includes it.
     claimed: bool,
+    /// Whether the disk had no room for it. It then takes only shreds that this node asks for.
+    declined: bool,
 }
 
 impl SetState {
@@ -107,6 +109,9 @@ impl SetState {
         add: impl FnOnce(&mut PartialSet, &VerifiedHeader) -> InsertOutcome,
     ) -> InsertOutcome {
         self.note_arrival(now, route, index);
+        if self.declined && !route.is_repair() {
+            return InsertOutcome::Spare;
+        }
         let Stage::PartialSet(partial) = &mut self.stage else { return InsertOutcome::Spare };
         debug_assert!(!self.claimed, "a block claims a set that is not whole");
         let outcome = add(partial, &self.header);
@@ -202,6 +207,7 @@ impl SlotState {
                 later_wave: false,
                 repaired: false,
                 claimed: false,
+                declined: false,
             });
             versions.len() - 1
         });
@@ -473,6 +479,14 @@ impl Assembly {
     pub(crate) fn reset_set(&mut self, slot: Slot, number: u16, id: SetId) {
         if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.get_mut(number, id)) {
             (set.stage, set.claimed) = (Stage::empty(), false);
+        }
+    }
+
+    /// Starts a set afresh, since the disk has no room for it. The rest of its wave is not kept:
+    /// those shreds are too few to rebuild it, and would wait in memory until the slot is forgotten.
+    pub(crate) fn decline_set(&mut self, slot: Slot, number: u16, id: SetId) {
+        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.get_mut(number, id)) {
+            (set.stage, set.declined) = (Stage::empty(), true);
         }
     }
 

@@ -329,8 +329,9 @@ impl<'a> Round<'a> {
     /// by id.
     fn slot(&mut self, slot: Slot) {
         let Holdings { assembly, forks, deadlines, equivocations, .. } = self.held;
+        let is_settled = deadlines.is_settled(slot) || forks.is_final(slot);
         let pointless =
-            deadlines.is_settled(slot) || forks.is_final(slot) || equivocations.has(slot);
+            is_settled || equivocations.has(slot) || Some(slot) <= self.held.left_to_trail;
         let is_known = self.env.signer(slot).is_ok() && slot >= forks.first_slot();
         if pointless || !is_known || self.steps == 0 || !self.trees_are_done(slot, Time::NEVER) {
             return;
