@@ -90,6 +90,7 @@ impl Node {
             folder: config.data_dir,
             scrub_bytes_per_second: config.scrub_bytes_per_second,
             history: config.history,
+            max_block_bytes: protocol.cluster().max_block_bytes(),
         };
         let disk =
             DiskThreads::start(store, compute, options, report).map_err(StartError::Threads)?;

@@ -22,7 +22,7 @@ use crate::driver::core::{Core, Host};
 use crate::error::StartError;
 use crate::node::Node;
 use crate::open::{Opened, open};
-use crate::stats::{HistoryStats, Stats};
+use crate::stats::Stats;
 
 const NO_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
@@ -129,12 +129,8 @@ impl SteppedNode {
         let (alive, running) = watch::channel(());
         let (key, address) = (config.key.public(), watch::channel(NO_ADDRESS).1);
         let node = Node::new(key, address, mailer.clone(), client_reads.clone(), running);
-        let mover = config.history.map(|history| {
-            let archiver = store.archive_to(history.archive, history.local_limit_bytes);
-            let limit_bytes = Some(history.local_limit_bytes);
-            let stats = HistoryStats { limit_bytes, ..HistoryStats::default() };
-            Mover::new(Arc::new(archiver), store.reader(), Arc::new(stats.into()))
-        });
+        let max_block_bytes = protocol.cluster().max_block_bytes();
+        let mover = config.history.map(|history| Mover::new(&mut store, history, max_block_bytes));
         let queues = Queues {
             turn: Turn::default(),
             writes: write_sender,

@@ -1,9 +1,9 @@
 //! Keeping the history within the disk. One thread watches the disk's space. If the node has an
 //! archive, another thread moves old blocks there.
 //!
-//! They are two threads so that an archive which hangs cannot hide that the node is over its limit.
+//! They are two threads so that an archive which hangs cannot hide that the node is over its limit,
+//! from the operator or from the protocol.
 
-use kestrel_protocol::DiskRoom;
 use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
@@ -12,8 +12,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use kestrel_store::{Archiver, Error, Reader};
+use kestrel_store::{Archiver, Error, Reader, Store};
 
+use crate::config::History;
 use crate::disk::reporter::{DiskResult, Reporter};
 use crate::stats::HistoryStats;
 
@@ -27,6 +28,11 @@ const LONGEST_REST: Duration = Duration::from_secs(5);
 const CHECK_GAP: Duration = Duration::from_secs(10);
 /// A warning is logged when its cause begins, and then this often while the cause lasts.
 const REMINDER: Duration = Duration::from_secs(600);
+
+/// The archiver keeps room for this many of the largest blocks. The protocol leaves one for the next
+/// new block, and catches up within the others while earlier ones move. With fewer than two it would
+/// wait for room that the archiver does not mean to free.
+const HEADROOM_BLOCKS: u64 = 4;
 
 /// The disk counts as filling once less than `1 / LOW_SHARE` of it is free, or if it will be full
 /// within `NOTICE`.
@@ -47,19 +53,17 @@ pub(super) struct HistoryThreads {
 }
 
 impl HistoryThreads {
-    /// `archiver` comes with its limit in bytes.
     pub(super) fn start(
         folder: PathBuf,
         reader: Reader,
-        archiver: Option<(Archiver, u64)>,
-        reporter: impl FnOnce() -> Reporter,
+        mover: Option<Mover>,
+        reporter: impl Fn() -> Reporter,
     ) -> io::Result<Self> {
-        let (archiver, limit_bytes) = archiver.map(|(it, limit)| (Arc::new(it), limit)).unzip();
-        let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
+        let gauge = mover.as_ref().map(|mover| (mover.gauge.clone(), reporter()));
+        let stats = gauge.as_ref().map_or_else(Arc::default, |(gauge, _)| gauge.stats.clone());
         let (stop, stopped) = crossbeam_channel::bounded(0);
         let (wake_archiver, woken) = crossbeam_channel::bounded(1);
-        if let Some(archiver) = archiver.clone() {
-            let mut mover = Mover::new(archiver, reader.clone(), stats.clone());
+        if let Some(mut mover) = mover {
             let reporter = reporter();
             let work = move || while rest(&woken, mover.step(&reporter)) {};
             thread::Builder::new().name("kestrel-archive".into()).spawn(work)?;
@@ -67,7 +71,7 @@ impl HistoryThreads {
         let mut watch = Watch {
             folder,
             reader,
-            archiver,
+            gauge,
             stats: stats.clone(),
             trend: Trend::default(),
             filling: Warning::default(),
@@ -99,11 +103,30 @@ fn rest(signals: &Receiver<()>, time: Duration) -> bool {
     signals.recv_timeout(time) != Err(RecvTimeoutError::Disconnected)
 }
 
+/// Measures the local blocks, for the statistics and for the protocol.
+struct Gauge {
+    archiver: Archiver,
+    stats: Arc<Mutex<HistoryStats>>,
+    /// Both threads measure. They take turns, so that an older figure never replaces a newer one.
+    turn: Mutex<()>,
+}
+
+impl Gauge {
+    fn measure(&self, reporter: &Reporter) -> HistoryStats {
+        let _turn = self.turn.lock().expect("no measurement panics");
+        let measured = self.archiver.measure().ok();
+        measured.inspect(|&(_, room)| reporter.report(DiskResult::Room(room)));
+        update(&self.stats, |stats| {
+            stats.local_bytes = measured.map_or(stats.local_bytes, |(local_bytes, _)| local_bytes);
+            stats.archive = self.archiver.counts();
+        })
+    }
+}
+
 /// The archive thread's work.
 pub(crate) struct Mover {
-    archiver: Arc<Archiver>,
+    gauge: Arc<Gauge>,
     reader: Reader,
-    stats: Arc<Mutex<HistoryStats>>,
     pause: Duration,
     /// How much longer it may rest before it checks the archive.
     until_check: Duration,
@@ -111,33 +134,29 @@ pub(crate) struct Mover {
 }
 
 impl Mover {
-    pub(crate) fn new(
-        archiver: Arc<Archiver>,
-        reader: Reader,
-        stats: Arc<Mutex<HistoryStats>>,
-    ) -> Self {
+    pub(crate) fn new(store: &mut Store, history: History, max_block_bytes: usize) -> Self {
+        let archiver = store.archive_to(history.archive, history.local_limit_bytes);
+        let archiver = archiver.with_headroom(HEADROOM_BLOCKS * max_block_bytes as u64);
+        let limit_bytes = Some(history.local_limit_bytes);
+        let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
+        let gauge = Arc::new(Gauge { archiver, stats, turn: Mutex::default() });
         let (pause, until_check, failing) = Default::default();
-        Self { archiver, reader, stats, pause, until_check, failing }
+        Self { gauge, reader: store.reader(), pause, until_check, failing }
     }
 
-    /// Moves a few blocks, if any need to go, and returns how long to rest.
+    /// Reports the room, moves a few blocks if any need to go, and returns how long to rest. There
+    /// is no rest after a move, so the room that it frees is reported at once.
     pub(crate) fn step(&mut self, reporter: &Reporter) -> Duration {
+        self.gauge.measure(reporter);
         let step = self.move_or_check();
         reporter.report_damage(&self.reader);
-        update(&self.stats, |stats| {
+        update(&self.gauge.stats, |stats| {
             stats.archive_fault = step.is_err();
             stats.wrong_archive = match step {
                 Err(Error::WrongArchive(why)) => Some(why),
                 _ => None,
             };
         });
-        if let (Ok(local_bytes), Some(limit_bytes)) =
-            (self.archiver.local_bytes(), update(&self.stats, |_| ()).limit_bytes)
-        {
-            let (free_bytes, is_freeing) =
-                (limit_bytes.saturating_sub(local_bytes), !matches!(step, Ok(false)));
-            reporter.report(DiskResult::Room(DiskRoom { limit_bytes, free_bytes, is_freeing }));
-        }
         let is_due = self.failing.is_due(step.is_err());
         self.pause = match step {
             Ok(true) => Duration::ZERO,
@@ -155,9 +174,9 @@ impl Mover {
     /// The check shows a wrong archive at once, and not only when the node reaches its limit.
     fn move_or_check(&mut self) -> Result<bool, Error> {
         let until_check = std::mem::take(&mut self.until_check).saturating_sub(self.pause);
-        let has_moved = self.archiver.step()?;
+        let has_moved = self.gauge.archiver.step()?;
         if !has_moved && until_check.is_zero() {
-            self.archiver.check()?;
+            self.gauge.archiver.check()?;
         }
         self.until_check = if has_moved || until_check.is_zero() { CHECK_GAP } else { until_check };
         Ok(has_moved)
@@ -167,7 +186,7 @@ impl Mover {
 struct Watch {
     folder: PathBuf,
     reader: Reader,
-    archiver: Option<Arc<Archiver>>,
+    gauge: Option<(Arc<Gauge>, Reporter)>,
     stats: Arc<Mutex<HistoryStats>>,
     trend: Trend,
     filling: Warning,
@@ -176,7 +195,7 @@ struct Watch {
 
 impl Watch {
     fn run(mut self, stopped: &Receiver<()>) {
-        let period = if self.archiver.is_some() { PERIOD } else { PERIOD_WITHOUT_ARCHIVE };
+        let period = if self.gauge.is_some() { PERIOD } else { PERIOD_WITHOUT_ARCHIVE };
         self.measure_blocks();
         while rest(stopped, period) {
             self.measure_disk();
@@ -200,12 +219,8 @@ impl Watch {
     }
 
     fn measure_blocks(&mut self) {
-        let Some(archiver) = &self.archiver else { return };
-        let (local_bytes, counts) = (archiver.local_bytes(), archiver.counts());
-        let stats = update(&self.stats, |stats| {
-            stats.local_bytes = local_bytes.unwrap_or(stats.local_bytes);
-            stats.archive = counts;
-        });
+        let Some((gauge, reporter)) = &self.gauge else { return };
+        let stats = gauge.measure(reporter);
         if self.over_limit.is_due(stats.is_over_limit()) {
             let HistoryStats { local_bytes, limit_bytes, .. } = stats;
             tracing::warn!(local_bytes, limit_bytes, "the local blocks are over their limit");

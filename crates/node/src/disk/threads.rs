@@ -11,7 +11,7 @@ use kestrel_protocol::{Compute, Query, Write};
 use kestrel_store::{Reader, Store};
 
 use crate::config::History;
-use crate::disk::history::HistoryThreads;
+use crate::disk::history::{HistoryThreads, Mover};
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::{DiskResult, Reporter};
 use crate::disk::steps::{self, MAX_ARCHIVE_QUERIES, SCRUB_PAUSE, Scrub, is_mid_block};
@@ -30,6 +30,7 @@ pub(crate) struct DiskOptions {
     pub(crate) folder: PathBuf,
     pub(crate) scrub_bytes_per_second: u64,
     pub(crate) history: Option<History>,
+    pub(crate) max_block_bytes: usize,
 }
 
 /// The packet thread's handle on the disk threads. Dropping it waits for the queued writes to
@@ -48,7 +49,7 @@ impl DiskThreads {
     pub(crate) fn start(
         mut store: Store,
         compute: Arc<dyn Compute>,
-        DiskOptions { folder, scrub_bytes_per_second, history }: DiskOptions,
+        DiskOptions { folder, scrub_bytes_per_second, history, max_block_bytes }: DiskOptions,
         report: impl Fn(DiskResult) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let report = Arc::new(report);
@@ -58,10 +59,8 @@ impl DiskThreads {
         let (reads, read_queue, archive_read_queue) = Reads::new();
         let (archive_queries, archive_query_queue) =
             crossbeam_channel::bounded(MAX_ARCHIVE_QUERIES);
-        let archiver = history.map(|History { archive, local_limit_bytes }| {
-            (store.archive_to(archive, local_limit_bytes), local_limit_bytes)
-        });
-        if archiver.is_some() {
+        let mover = history.map(|history| Mover::new(&mut store, history, max_block_bytes));
+        if mover.is_some() {
             // These threads are never joined, so that stopping a node does not wait for its archive.
             let (reader, compute) = (store.reader(), compute.clone());
             spawn("kestrel-serve-old", reporter(), move |reporter| {
@@ -76,7 +75,7 @@ impl DiskThreads {
                 })?;
             }
         }
-        let history = HistoryThreads::start(folder, store.reader(), archiver, reporter)?;
+        let history = HistoryThreads::start(folder, store.reader(), mover, reporter)?;
         let mut disk = Self { writes, queries, reads, history, threads: Joiner::default() };
         let (mut for_peers, for_clients) = (store.reader(), store.reader());
         disk.spawn("kestrel-write", reporter(), move |reporter| {
@@ -121,7 +120,7 @@ impl DiskThreads {
         self.reads.clone()
     }
 
-    /// Ends the archiver's rest, because an earlier block has been filled in.
+    /// Ends the archiver's rest, because more blocks can or must move.
     pub(crate) fn wake_archiver(&self) {
         self.history.wake_archiver();
     }

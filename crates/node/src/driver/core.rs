@@ -42,6 +42,8 @@ pub(crate) struct Core<H> {
     pub(super) subscribers: Subscribers,
     pub(super) waiters: Waiters,
     log: EventLog,
+    /// The block bytes that have been stored since a new root last woke the archiver.
+    pub(super) stored_bytes: usize,
 
     /// The statistics that the packet thread counts itself. [`Self::snapshot_stats`] adds the rest.
     pub(super) stats: Stats,
@@ -58,6 +60,7 @@ impl<H: Host> Core<H> {
             subscribers: Subscribers::default(),
             waiters: Waiters::default(),
             log: EventLog::default(),
+            stored_bytes: 0,
 
             stats: Stats::default(),
             host,

@@ -159,9 +159,9 @@ impl<H: Host> Core<H> {
     fn handle_disk_result(&mut self, result: DiskResult) {
         match result {
             DiskResult::Written { writes, results, took } => {
-                let start = self.protocol.start();
+                let (start, is_urgent) = (self.protocol.start(), self.needs_archiver(&writes));
                 self.handle_writes(writes, results, took);
-                if self.protocol.start() != start {
+                if is_urgent || self.protocol.start() != start {
                     self.host.wake_archiver();
                 }
             }
@@ -174,6 +174,18 @@ impl<H: Host> Core<H> {
             }
             DiskResult::ThreadEnded => self.running = false,
         }
+    }
+
+    /// Whether the archiver should not finish its rest, because `writes` bring another full block's
+    /// worth of bytes, or root that much. A node that catches up stores them much faster than slots pass.
+    fn needs_archiver(&mut self, writes: &[Write]) -> bool {
+        let full_block = self.protocol.cluster().max_block_bytes();
+        let lens =
+            writes.iter().map(|it| if let Write::Set(set) = it { set.data().len() } else { 0 });
+        let (before, now) = (self.stored_bytes, self.stored_bytes.wrapping_add(lens.sum()));
+        let is_rooted = now >= full_block && writes.iter().any(|it| matches!(it, Write::Root(_)));
+        self.stored_bytes = if is_rooted { 0 } else { now };
+        is_rooted || now / full_block != before / full_block
     }
 
     fn handle_writes(

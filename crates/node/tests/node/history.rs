@@ -230,3 +230,40 @@ fn a_node_refuses_an_archive_that_is_not_mounted_keeps_its_blocks_and_calls_none
         Ok(())
     });
 }
+
+#[test]
+fn a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit() {
+    run(async {
+        let (mut rig, archive) = (Rig::new(2), Arc::<MemoryArchive>::default());
+        rig.file.validators[1].stake = 0;
+        rig.file.max_block_bytes = LEN;
+        let (nodes, mut chain) = ([rig.start(0)], Vec::new());
+        // The leader may still send its latest blocks, which a node takes even over its limit.
+        for len in [[LEN; 21].as_slice(), &[10; 3]].concat() {
+            grow(&nodes, &mut chain, len).await?;
+        }
+        let (mut config, limit) = (rig.config(1), 8 * LEN as u64);
+        let blocks = config.data_dir.join("blocks/0");
+        let within_limit = || {
+            let files = std::fs::read_dir(&blocks).unwrap().flatten();
+            let bytes: u64 = files.flat_map(|file| file.metadata()).map(|it| it.len()).sum();
+            assert!(bytes <= limit, "{bytes} bytes are on the disk");
+        };
+        config.history = Some(History { archive: archive.clone(), local_limit_bytes: limit });
+        archive.set(Health::Down);
+        let late = Node::start(config).unwrap();
+        late.set_root(chain[23]).await?;
+        wait_for(&late, |history| history.local_bytes > limit / 2).await?;
+        let errors = late.stats().await?.history.archive.errors;
+        wait_for(&late, |history| history.archive.errors > errors + 1).await?;
+        within_limit();
+
+        archive.set(Health::Up);
+        while late.status().await?.root != Some(chain[23]) {
+            within_limit();
+            pause().await;
+        }
+        assert!(read(&late, chain[0]).await? == contents(LEN, 0));
+        Ok(())
+    });
+}

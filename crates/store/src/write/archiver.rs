@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use blake3::hash;
 use bytes::Bytes;
-use kestrel_protocol::BlockInfo;
+use kestrel_protocol::{BlockInfo, DiskRoom};
 use kestrel_shred::{BlockRef, Slot};
 use parking_lot::Mutex;
 
@@ -30,9 +30,13 @@ use crate::read::reader::Reader;
 /// to send and read back a full block in every slot.
 const BATCH_BLOCKS: usize = 4;
 
-/// Blocks start to move when less than `1 / HEADROOM_SHARE` of the limit is left, so that a node
-/// whose archive works stays under its limit.
+/// Blocks start to move when less than `1 / HEADROOM_SHARE` of the limit is left, if not sooner, so
+/// that a node whose archive works stays under its limit.
 const HEADROOM_SHARE: u64 = 16;
+
+/// While this many leftovers wait, the disk counts as having no room. Every measurement looks at
+/// each of them, and filling in the chain could otherwise make any number.
+const MAX_LEFTOVERS: usize = 256;
 
 /// The blocks that are counted with the lock on [`Counted`] held.
 const COUNT_BLOCKS: usize = 256;
@@ -71,6 +75,8 @@ pub struct Archiver {
     reader: Reader,
     link: Arc<ArchiveLink>,
     limit_bytes: u64,
+    /// How much of the limit it tries to keep free.
+    headroom_bytes: u64,
     counted: Mutex<Counted>,
     /// This lock is held for the whole of a step, so steps never overlap.
     files: Mutex<Files>,
@@ -91,6 +97,7 @@ impl Archiver {
             reader: Reader::new(index),
             link,
             limit_bytes,
+            headroom_bytes: limit_bytes / HEADROOM_SHARE,
             counted,
             files,
             moved_blocks,
@@ -98,9 +105,33 @@ impl Archiver {
         }
     }
 
+    /// Makes it keep at least this much of the limit free, as far as the rooted blocks allow.
+    pub fn with_headroom(self, bytes: u64) -> Self {
+        Self { headroom_bytes: self.headroom_bytes.max(bytes), ..self }
+    }
+
     /// The size of the block files on the local disk. This never waits for a step. The first call
     /// looks at every local file, and later calls only at the new ones.
     pub fn local_bytes(&self) -> Result<u64> {
+        Ok(self.measure()?.0)
+    }
+
+    /// Like [`Self::local_bytes`], and also the room that is left. The room counts as being freed
+    /// if any block can move. Then either blocks are moving, or the headroom is free.
+    pub fn measure(&self) -> Result<(u64, DiskRoom)> {
+        let (unarchived_bytes, leftovers) = (self.unarchived_bytes()?, self.leftover_slots()?);
+        let leftover_bytes = leftovers.iter().map(|&slot| self.file_bytes(slot));
+        let local_bytes = unarchived_bytes + leftover_bytes.sum::<Result<u64>>()?;
+        let limit_bytes = self.limit_bytes;
+        let waiting = leftovers.iter().filter(|&&slot| self.is_settled(slot)).count();
+        let free_bytes =
+            if waiting < MAX_LEFTOVERS { limit_bytes.saturating_sub(local_bytes) } else { 0 };
+        let is_freeing = !self.oldest(1)?.is_empty() || !self.movable(&leftovers, 1)?.is_empty();
+        Ok((local_bytes, DiskRoom { limit_bytes, free_bytes, is_freeing }))
+    }
+
+    /// The size of the files from the recorded slot on.
+    fn unarchived_bytes(&self) -> Result<u64> {
         loop {
             let mut counted = self.counted.lock();
             if std::mem::take(&mut self.index().lock().was_mended) {
@@ -127,7 +158,8 @@ impl Archiver {
     pub fn step(&self) -> Result<bool> {
         let mut files = self.files.lock();
         // One leftover block that cannot be moved must not hold up the rest of the chain.
-        let leftovers = self.leftovers().and_then(|blocks| self.move_blocks(&mut files, &blocks));
+        let leftovers = self.leftover_slots().and_then(|slots| self.movable(&slots, BATCH_BLOCKS));
+        let leftovers = leftovers.and_then(|blocks| self.move_blocks(&mut files, &blocks));
         let oldest = self.move_blocks(&mut files, &self.oldest_over_limit()?)?;
         Ok(oldest || leftovers?)
     }
@@ -150,11 +182,11 @@ impl Archiver {
         }
     }
 
-    /// The rooted blocks that count as archived, and yet have a local file. This also removes the
+    /// The slots that count as archived, and yet have a local file. This also removes the
     /// directories that have been emptied.
-    fn leftovers(&self) -> Result<Vec<BlockInfo>> {
+    fn leftover_slots(&self) -> Result<Vec<Slot>> {
         let (folder, before) = (&self.index().folder, self.reader.archived_before());
-        let mut blocks = Vec::new();
+        let mut leftovers = Vec::new();
         for first in folder.numbers(BLOCKS)?.into_iter().filter(|&first| first < before) {
             let bucket = folder.bucket(first);
             let slots = folder.numbers(&bucket)?;
@@ -165,24 +197,30 @@ impl Archiver {
                     let _ = folder.disk.remove_dir(&bucket);
                 }
             }
-            for slot in slots.into_iter().filter(|&slot| slot < before && self.is_settled(slot)) {
-                blocks.extend(self.reader.rooted(slot)?);
-                if blocks.len() == BATCH_BLOCKS {
-                    return Ok(blocks);
-                }
-            }
+            leftovers.extend(slots.into_iter().filter(|&slot| slot < before));
         }
-        Ok(blocks)
+        Ok(leftovers)
     }
 
-    /// The oldest local blocks that must go for the rest to fit. The root is never among them.
-    fn oldest_over_limit(&self) -> Result<Vec<BlockInfo>> {
-        let target = self.limit_bytes - self.limit_bytes / HEADROOM_SHARE;
-        let mut excess = self.local_bytes()?.saturating_sub(target);
+    /// The first rooted blocks of `slots` whose files can be removed.
+    fn movable(&self, slots: &[Slot], most: usize) -> Result<Vec<BlockInfo>> {
+        let settled = slots.iter().filter(|&&slot| self.is_settled(slot));
+        settled.filter_map(|&slot| self.reader.rooted(slot).transpose()).take(most).collect()
+    }
+
+    /// The oldest blocks that have not moved yet, and can. The root is never among them.
+    fn oldest(&self, most: usize) -> Result<Vec<BlockInfo>> {
         let Some(root) = self.reader.root() else { return Ok(Vec::new()) };
         let end = root.slot.min(self.counted.lock().end);
+        self.reader.chain(self.reader.archived_before()..end, most)
+    }
+
+    /// The oldest local blocks that must go for the headroom to be free.
+    fn oldest_over_limit(&self) -> Result<Vec<BlockInfo>> {
+        let target = self.limit_bytes.saturating_sub(self.headroom_bytes);
+        let mut excess = self.local_bytes()?.saturating_sub(target);
         let mut blocks = Vec::new();
-        for info in self.reader.chain(self.reader.archived_before()..end, BATCH_BLOCKS)? {
+        for info in self.oldest(BATCH_BLOCKS)? {
             if excess > 0 {
                 excess = excess.saturating_sub(self.file_bytes(info.block.slot)?);
                 blocks.push(info);
