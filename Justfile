@@ -71,6 +71,10 @@ history *args:
 history-s3:
     tests/history/run --s3 --seconds 20 --limit-bytes 8000000 --kill-gap 4
 
+# The same for 30 s, on a file system that is unmounted again and again. Needs user namespaces and cc.
+history-unmount:
+    tests/history/run --unmount --seconds 30 --slot-ms 100 --limit-bytes 8000000 --kill-gap 4
+
 # Check the node against Python's grpcio, Prometheus, systemd and a browser.
 ecosystem:
     .ci/ecosystem

@@ -62,6 +62,7 @@ jobs:
       - run: sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0
       - run: just install-tools audit
       - run: just audit
+      - run: just history-unmount
 
   simplex:
     runs-on: ubuntu-24.04

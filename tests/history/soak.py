@@ -1,11 +1,13 @@
 """Runs a ledger on four nodes that share one archive, and kills them at random.
 
-Node 0 is never killed, so that its memory shows any leak. Near the end, the last node loses its
+Node 0 is never killed, so that its memory shows any leak. Node 1 three times falls further behind
+than its disk holds, and must catch up within its limit. Near the end, the last node loses its
 disk, joins late, and fills in the chain. Then every rooted block is read back from every node, and
 each data folder is verified together with the archive.
 """
 
 import argparse
+import ctypes
 import os
 import random
 import re
@@ -36,12 +38,15 @@ NODES = 4
 PATIENCE = 120
 # The root follows the best block at this distance.
 ROOT_LAG = 3
+MEMORY_BOUND_MB = 160
+# For this many seconds, a node that is far behind finds its archive gone.
+OUTAGE = 10
 
 
-def wait_for(condition, what):
-    deadline = time.monotonic() + PATIENCE
+def wait_for(condition, what, patience=PATIENCE):
+    deadline = time.monotonic() + patience
     while not (result := condition()):
-        assert time.monotonic() < deadline, f"waited {PATIENCE} s for {what}"
+        assert time.monotonic() < deadline, f"waited {patience} s for {what}"
         time.sleep(0.1)
     return result
 
@@ -60,7 +65,10 @@ def contents(slot, length):
 
 class Node:
     def __init__(self, folder, archive, limit):
-        self.folder = folder
+        self.folder, self.peak_mb = folder, 0
+        # Whoever stops and starts the node holds this.
+        self.in_hand = threading.Lock()
+        self.may_exceed_limit = False
         config = folder / "node.toml"
         text = re.sub(r"listen = \[.*\]", 'listen = ["unix:api.sock"]', config.read_text())
         config.write_text(f'{text}[history]\narchive = "{archive}"\nlocal_limit_bytes = {limit}\n')
@@ -77,15 +85,17 @@ class Node:
     def kill(self):
         has_crashed = self.process.poll() not in (None, -signal.SIGKILL)
         assert not has_crashed, (self.folder / "log").read_text()[-2000:]
+        if self.process.returncode is None:
+            self.peak_mb = max(self.peak_mb, self.memory_mb("VmHWM"))
         self.process.kill()
         self.process.wait()
 
     def status(self, timeout=PATIENCE):
         return attempt(lambda: self.api.GetStatus(pb.GetStatusRequest(), timeout))
 
-    def memory_mb(self):
+    def memory_mb(self, field="VmRSS"):
         status = Path(f"/proc/{self.process.pid}/status").read_text()
-        return int(re.search(r"VmRSS:\s*(\d+)", status)[1]) * 1024 / 1e6
+        return int(re.search(field + r":\s*(\d+)", status)[1]) * 1024 / 1e6
 
     def disk_mb(self):
         """The size of its block files, as the file system gives it."""
@@ -157,12 +167,69 @@ def disturb(nodes, ledger, options, done):
         if done.wait(gap):
             break
         node = chance.choice(nodes)
-        node.kill()
-        kills += 1
-        time.sleep(chance.uniform(0, 1))
-        node.start()
+        if node.in_hand.acquire(blocking=False):
+            node.kill()
+            kills += 1
+            time.sleep(chance.uniform(0, 1))
+            node.start()
+            node.in_hand.release()
     join_late(nodes[-1], ledger)
     return kills
+
+
+def fall_behind(node, ledger, options, done):
+    """Has a node catch up after a long downtime, after another that ends in an outage of its
+    archive, and on an empty folder."""
+    limit_mb, block_mb = options.limit_bytes / 1e6, options.block_bytes / 1e6
+    for how in ("after a downtime", "after an outage", "on an empty folder"):
+        done.wait(options.seconds / 15)
+        with node.in_hand:
+            node.kill()
+            had = len(ledger.parents)
+            if how == "on an empty folder":
+                shutil.rmtree(node.folder / "data")
+                had = 0
+            while (len(ledger.parents) - had) * block_mb < 1.5 * limit_mb:
+                assert not done.wait(0.1), "the run is too short for a node to fall behind"
+            behind_mb = (len(ledger.parents) - had) * block_mb
+            if how == "after an outage":
+                start_in_an_outage(node, ledger, limit_mb, block_mb)
+            else:
+                node.start()
+            took, most_mb = catch_up(node, ledger, behind_mb)
+        print(f"{how}, a node caught up {behind_mb:.0f} MB in {took:.0f} s,", end=" ")
+        print(f"with at most {most_mb:.0f} MB on its disk", flush=True)
+        assert most_mb <= limit_mb, "a node went over its limit while it caught up"
+
+
+def start_in_an_outage(node, ledger, limit_mb, block_mb):
+    """Starts a node without its archive. Only new blocks may then take it over its limit."""
+    link, had = node.folder / "archive", len(ledger.parents)
+    archive = link.readlink()
+    link.unlink()
+    node.may_exceed_limit = True
+    node.start()
+    time.sleep(OUTAGE)
+    assert node.status().archive.fault
+    assert node.disk_mb() <= limit_mb + (len(ledger.parents) - had) * block_mb
+    link.symlink_to(archive)
+    wait_for(lambda: not node.status().archive.fault, "a node to find its archive again")
+    wait_for(lambda: node.disk_mb() <= limit_mb, "a node to get back within its limit")
+    node.may_exceed_limit = False
+
+
+def catch_up(node, ledger, behind_mb):
+    """Waits until a node has the root. Returns how long that took, and its most MB on disk."""
+    began, disk = time.monotonic(), []
+
+    def has_root():
+        disk.append(node.disk_mb())
+        slot, status = ledger.root[0], node.status(1)
+        assert not (status and status.disk_fault)
+        return status and status.ready and status.root.slot >= slot
+
+    wait_for(has_root, "a node to catch up", PATIENCE + behind_mb / 10)
+    return time.monotonic() - began, max(disk)
 
 
 def join_late(node, ledger):
@@ -189,7 +256,7 @@ def sample(nodes, done):
     """Node 0's memory and the largest data folder, about once a second."""
     samples = []
     while not done.wait(1):
-        disk = max(node.disk_mb() for node in nodes)
+        disk = max(node.disk_mb() for node in nodes if not node.may_exceed_limit)
         samples.append((nodes[0].memory_mb(), disk))
     return samples
 
@@ -232,6 +299,66 @@ def freeze_for_a_while(server, node, done, after):
     print("while S3 was frozen, node 0 went over its limit and kept up")
 
 
+def mount(*args):
+    if ctypes.CDLL(None, use_errno=True).mount(*args, None):
+        raise OSError(ctypes.get_errno(), "mount")
+
+
+def unmount(path, lazily=True):
+    return ctypes.CDLL(None).umount2(bytes(path), 2 if lazily else 0) == 0
+
+
+class Volume:
+    """A file system in memory, which keeps its files while it is not at its mount point. The
+    processes that are started from now on find it slow."""
+
+    BIND = 4096
+
+    def __init__(self, folder, stack):
+        self.home, self.point = folder / "volume", folder / "mount-point"
+        for path in (self.home, self.point):
+            path.mkdir()
+            stack.callback(unmount, path)
+        mount(b"tmpfs", bytes(self.home), b"tmpfs", 0)
+        self.mount()
+        source, library = Path(__file__).with_name("slow_paths.c"), folder / "slow_paths.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        os.environ["LD_PRELOAD"] = str(library)
+
+    def mount(self):
+        mount(bytes(self.home), bytes(self.point), None, self.BIND)
+
+
+def unmount_often(volume, node, ledger, options, done):
+    """Unmounts the archive several times a second, and once for long enough to be noticed."""
+    wait_for(lambda: node.status().archive.archived_before > 0, "a block to move")
+    wait_for(lambda: unmount(volume.point, lazily=False), "the archive to be idle")
+    try:
+        wait_for(lambda: node.status().archive.fault, "node 0 to miss its archive")
+    finally:
+        volume.mount()
+    chance, unmounts = random.Random(options.seed), 0
+    while not done.wait(chance.uniform(0, 0.2)):
+        assert unmount(volume.point)
+        time.sleep(chance.uniform(0, 0.05))
+        strays = list(volume.point.iterdir())
+        volume.mount()
+        assert not strays, f"a node wrote under the mount point: {strays}"
+        unmounts += 1
+    print(f"the archive was unmounted {unmounts} times, and nothing was written under it")
+
+
+def read_often(node, ledger, done):
+    """Reads the oldest block. That may fail while the archive is away, but not as a loss."""
+    wait_for(lambda: node.status().archive.archived_before > 0, "a block to move")
+    *_, oldest = ledger.chain(ledger.root)
+    while not done.is_set():
+        try:
+            assert node.read(oldest) == contents(oldest[0], ledger.block_bytes)
+        except grpc.RpcError as refusal:
+            assert refusal.code() == grpc.StatusCode.UNAVAILABLE, refusal
+
+
 def check_node(node, ledger):
     wait_for(lambda: node.set_root(ledger.root), "a node to reach the root")
     wait_for(lambda: not node.status().HasField("start"), "the joiner to fill in the chain")
@@ -259,29 +386,41 @@ def verify_folder(node, archive):
 def main(options, stack):
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-history-")))
     init = [KESTREL, "init", folder / "net", "--nodes", str(NODES), "--port", str(options.port)]
-    subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
-    (folder / "archive").mkdir()
+    subprocess.run([*init, "--slot-ms", str(options.slot_ms)], check=True, stdout=subprocess.DEVNULL)
     server = start_s3(stack) if options.s3 else None
-    archive = "s3://ledger/blocks" if server else str(folder / "archive")
+    volume = Volume(folder, stack) if options.unmount else None
+    archive = "s3://ledger/blocks" if server else (volume.point if volume else folder) / "archive"
+    if not server:
+        archive.mkdir()
     subprocess.run([KESTREL, "archive", "init", archive], check=True, stdout=subprocess.DEVNULL)
     nodes = []
     for index in range(NODES):
-        nodes.append(Node(folder / f"net/node-{index}", archive, options.limit_bytes))
+        # Each node reaches a folder by a link of its own, so that one node can lose it.
+        link = folder / f"net/node-{index}/archive"
+        if not server:
+            link.symlink_to(archive)
+        nodes.append(Node(link.parent, archive if server else link, options.limit_bytes))
         stack.callback(nodes[-1].kill)
     wait_for(lambda: all((it := node.status()) and it.ready for node in nodes), "ready nodes")
 
     ledger, done = Ledger(nodes, options.block_bytes), threading.Event()
-    with ThreadPoolExecutor(NODES) as pool:
+    with ThreadPoolExecutor(2 * NODES) as pool:
         disturbed = pool.submit(disturb, nodes[1:], ledger, options, done)
         samples = pool.submit(sample, nodes, done)
         if server:
-            frozen = pool.submit(freeze_for_a_while, server, nodes[0], done, options.seconds / 3)
+            faults = [(freeze_for_a_while, server, nodes[0], done, options.seconds / 3)]
+        elif volume:
+            faults = [(unmount_often, volume, nodes[0], ledger, options, done)]
+            faults += [(read_often, nodes[0], ledger, done)]
+        else:
+            faults = [(fall_behind, nodes[1], ledger, options, done)]
+        faults = [pool.submit(*fault) for fault in faults]
         try:
             ledger.run(options.seconds)
         finally:
             done.set()
-        if server:
-            frozen.result()
+        for fault in faults:
+            fault.result()
         kills = disturbed.result()
         blocks = len(list(ledger.chain(ledger.root)))
         print(f"{blocks} blocks were rooted in {ledger.slots} slots, with {kills} kills")
@@ -297,11 +436,14 @@ def main(options, stack):
         print(f"every node gave back all {blocks} blocks", flush=True)
         for node in nodes:
             node.kill()
+        peaks = [round(node.peak_mb) for node in nodes]
+        print(f"the most memory that each node ever had: {peaks} MB")
         print(*pool.map(lambda node: verify_folder(node, archive), nodes), sep="\n")
     # A short run ends before the node's buffers have reached their full size.
     if options.seconds >= 600:
         assert medians[-1] <= 1.1 * medians[2], "node 0's memory grew"
-    assert server or max(disk) <= options.limit_bytes / 1e6, "a node went over its limit"
+    assert max(peaks) < MEMORY_BOUND_MB, "a node took too much memory"
+    assert server or volume or max(disk) <= options.limit_bytes / 1e6, "a node went over its limit"
 
 
 if __name__ == "__main__":
@@ -311,6 +453,8 @@ if __name__ == "__main__":
     parser.add_argument("--limit-bytes", type=int, default=500_000_000)
     parser.add_argument("--kill-gap", type=float, default=15, help="mean seconds between kills")
     parser.add_argument("--s3", action="store_true", help="use an S3 server, and freeze it once")
+    parser.add_argument("--unmount", action="store_true", help="unmount the archive again and again")
+    parser.add_argument("--slot-ms", type=int, default=400)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, default=7950)
     with ExitStack() as stack:
