@@ -136,6 +136,7 @@ impl Client {
     pub async fn fill_from(&self, slot: Slot) {
         // Until this call is confirmed, the node may be working on either request.
         self.model().stored.fill_from = None;
+        self.model().running.fill_asked = Some(slot);
         let answer = self.call(format!("fill_from {slot}"), self.node.fill_from(slot)).await;
         self.check(|model, _, now| model.check_fill(now, slot, &answer));
     }

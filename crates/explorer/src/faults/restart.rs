@@ -182,9 +182,5 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
         start.as_ref().map_or(String::new(), |it| format!(", told to start from {}", it.block));
     world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
     world.check(node, |model, ledger| model.restart(ledger, stepped.protocol(), &stepped.reader()));
-    if let Some(start) = start {
-        let stored = &mut world.nodes[node].model.borrow_mut().stored;
-        stored.epochs_asked.extend(start.epoch.map(|it| world.plan.epoch_of(it.first_slot)));
-    }
     engine::start(&Client::of(world, node).expect("it has started"));
 }

@@ -5,7 +5,7 @@ use kestrel_protocol::Time;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::model::ledger::Ledger;
-use crate::model::node::NodeModel;
+use crate::model::node::{NodeModel, Stored};
 use crate::story::{Checked, require};
 
 impl NodeModel {
@@ -55,11 +55,15 @@ impl NodeModel {
         let had_root = self.stored.root.is_some() && self.stored.first != Some(block);
         if answer.is_ok() && !had_root {
             // This start replaces any other, so a mistaken one no longer holds the node back.
-            if let Some(replaced) = self.stored.start.replace(block) {
+            let replaced = self.stored.start.replace(block);
+            if let Some(replaced) = replaced.filter(|&it| it != block) {
                 self.running.wrong_roots.remove(&replaced);
                 self.running.roots_named.remove(&replaced);
             }
-            self.stored.starts_asked.clear();
+            // A start that is already held may be on its way to the disk, and then it stands.
+            let Stored { starts_asked, forks, .. } = &mut self.stored;
+            starts_asked.extend(replaced);
+            starts_asked.retain(|it| *it != block && forks.contains(it));
         }
         self.check_root(ledger, now, block, answer)
     }
@@ -135,7 +139,7 @@ impl NodeModel {
 
     /// Checks the answer to `fill_from`. The node owes the latest request that it confirmed.
     pub fn check_fill(&mut self, now: Time, slot: Slot, answer: &Result<(), Error>) -> Checked {
-        if answer.is_ok() {
+        if answer.is_ok() && self.running.fill_asked == Some(slot) {
             self.stored.fill_from = Some(slot);
         }
         require!(

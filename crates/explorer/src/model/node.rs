@@ -58,6 +58,8 @@ pub struct Running {
     /// The slots whose verdicts are owed, and by when.
     pub owed: BTreeMap<Slot, Time>,
     pub judged: BTreeSet<Slot>,
+    /// The latest request to fill in.
+    pub fill_asked: Option<Slot>,
     pub was_ready: bool,
     /// Every event so far, as a subscriber gets it.
     pub events: Vec<Event>,

@@ -31,7 +31,11 @@ impl NodeModel {
         self.running.judged.extend(forks.iter().map(|block| block.slot));
         let stored = &mut self.stored;
         (stored.first, stored.root, stored.forks) = (first, node.root(), forks);
-        (stored.epochs_asked, stored.epochs) = (epochs.clone(), epochs);
+        // An epoch from the node's config is in force, and is not on disk yet.
+        let on_disk =
+            store.epochs().map(|all| all.into_iter().map(|it| plan.epoch_of(it.first_slot)));
+        stored.epochs = on_disk.map_or_else(|_| epochs.clone(), Iterator::collect);
+        stored.epochs_asked = epochs;
         stored.proofs = proofs;
         checked
     }
