@@ -69,9 +69,10 @@ async fn setting_the_root_prunes_the_losing_fork_and_outlives_a_crash() {
     assert_eq!(net.at(1, &format!("get {}", winner.id)).ok(), "winner");
     net.at(1, &format!("get {}/{}", base.slot, winner.id)).says(2, "another slot");
     let mut events = client.subscribe(Some(winner.slot)).await.unwrap();
-    let first = events.next().await.unwrap();
-    assert!(first.replayed);
-    assert!(matches!(first.event, Event::Complete { info, .. } if info.block == winner));
+    let (first, second) = (events.next().await.unwrap(), events.next().await.unwrap());
+    assert!(first.replayed && second.replayed);
+    assert_eq!(first.event, Event::Pruned(loser));
+    assert!(matches!(second.event, Event::Complete { info, .. } if info.block == winner));
 }
 
 #[tokio::test]
