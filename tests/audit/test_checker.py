@@ -152,6 +152,64 @@ def deny_after_losing_the_disk(story):
     story.read(1, TRUNK, "NOT_FOUND")
 
 
+def follow_consensus(story):
+    """The same story where slots follow consensus: nodes open them, and the leader has a floor."""
+    story[0]["file"] = FILE | dict(schedule="consensus")
+    for up in [e for e in story if e.op == "up"]:
+        for op, slot in [("ask_floor", 0), *(("ask_open", slot) for slot in range(5))]:
+            story.insert_before(up, op, slot=slot)
+    story.first(op="status", life=2).update(ready=True, tip=ONE)
+    return story
+
+
+def usurp(story, signer=PUBLIC[2], opened=False):
+    """Validator 2 signs slot 4, which node 0 leads."""
+    block = name(4, bytes(32))
+    story.add("signed", block=block, parent=WINNER, recipe=[], valid=True, usurped=True)
+    if opened:
+        story.add("open", 0, slot=4, code="OK")
+    story.event(0, "complete", block, parent=WINNER, length=0, signer=signer)
+
+
+def miss_a_slot_that_was_open_when_its_block_lost(story):
+    follow_consensus(story).insert_before(story.first(kind="rooted"), "open", slot=1, code="OK")
+    story.event(0, "missing", slot=1)
+
+
+def join_late(story):
+    story.life[1] = 3
+    story.add("start", 1, disk="empty")
+    story.add("ask_root", 1, block=WINNER, start=True)
+    story.add("set_root", 1, block=WINNER, start=True, code="OK")
+    return story
+
+
+def fill_in_nothing(story):
+    join_late(story).add("fill", 1, slot=0, code="OK")
+    story.hold(1, WINNER), story.event(1, "rooted", WINNER), story.read(1, WINNER)
+
+
+def resume(story, *but):
+    """A subscriber that resumes is told all that node 0 has told, but for some of it."""
+    for e in [e for e in story if e.kind and e.node == 0 and (e.kind, e.block) not in but]:
+        story.add("resumed", 0, disk=1, told=e.kind, slot=e.slot, block=e.block)
+
+
+def replay_a_prune_of_the_winner(story):
+    story.event(1, "pruned", WINNER, replayed=True)
+    story.move_last_before(story.first(kind="complete", life=2))
+
+
+def fail_a_read_after_the_archive_is_back(story):
+    story.add("archive_away"), story.add("archive_back")
+    story.read(0, TRUNK, "UNAVAILABLE")
+
+
+def be_ready_below_a_root(story):
+    story.add("set_root", 0, block=ONE, code="OK")
+    story.add("status", 0, ready=True, root=WINNER, tip=WINNER)
+
+
 BREAKS = {
     "only_signed_blocks_complete": [
         lambda s: s.event(0, "complete", name(3, bytes(32)), parent=WINNER, length=100),
@@ -170,6 +228,8 @@ BREAKS = {
     "missing_is_true": [
         lambda s: s.event(0, "missing", slot=2),
         lambda s: s.event(0, "missing", slot=100),
+        lambda s: follow_consensus(s).event(0, "missing", slot=5, replayed=True),
+        miss_a_slot_that_was_open_when_its_block_lost,
     ],
     "proofs_prove": [
         lambda s: s.first(op="event", slot=3, block=None).update(proof=proof(second=b"a")),
@@ -192,6 +252,7 @@ BREAKS = {
         lambda s: s.read(0, TRUNK, "DATA_LOSS"),
         lambda s: s.read(0, ONE, "NOT_FOUND"),
         drop_before_any_root,
+        fail_a_read_after_the_archive_is_back,
     ],
     "nothing_is_claimed_before_it_is_synced": [
         lambda s: s.insert_before(s.first(op="offer"), "syncs_stop"),
@@ -207,6 +268,7 @@ BREAKS = {
         lambda s: s.event(0, "pruned", TRUNK),
         lambda s: s.event(0, "pruned", ONE),
         prune_early,
+        replay_a_prune_of_the_winner,
     ],
     "parents_are_told_of_first": [
         lambda s: s.event(0, "connected", OTHER),
@@ -217,14 +279,48 @@ BREAKS = {
         lambda s: s.first(op="status", life=2).update(ready=True),
         deny_after_losing_the_disk,
     ],
+    "no_final_block_is_denied": [
+        lambda s: s.read(0, TRUNK, "NOT_FOUND", asked=None),
+        lambda s: s.add("awaited", 0, asked=WINNER, code="NOT_FOUND"),
+    ],
+    "waits_give_the_block_that_was_named": [
+        lambda s: s.add("awaited", 0, asked=ONE, code="OK", block=OTHER, parent=WINNER, length=100),
+    ],
+    "only_a_slots_leader_counts": [
+        lambda s: s.event(0, "voided", LOSER),
+        lambda s: s.first(kind="complete").update(signer=PUBLIC[1]),
+        lambda s: usurp(s, signer=PUBLIC[0]),
+        lambda s: usurp(s, opened=True),
+    ],
+    "leaders_keep_to_their_floor": [
+        lambda s: s.remove(follow_consensus(s).first(op="ask_floor")),
+        lambda s: follow_consensus(s).first(op="ask_floor").update(op="floor", code="OK", slot=1),
+        lambda s: follow_consensus(s).add(**s.first(op="published") | dict(began=9)),
+    ],
+    "readiness_follows_the_named_roots": [
+        be_ready_below_a_root,
+        lambda s: follow_consensus(s).add("status", 0, root=WINNER, why="NOT_READY_BEHIND"),
+        lambda s: follow_consensus(s).add("status", 0, root=WINNER, why="NOT_READY_ISOLATED"),
+    ],
+    "a_joiner_says_nothing_of_what_is_before_its_start": [
+        lambda s: join_late(s).event(1, "missing", slot=1),
+        lambda s: join_late(s).read(1, LOSER, "NOT_FOUND"),
+    ],
+    "no_only_copy_is_deleted": [lambda s: s.add("copies", 0, lacking=[TRUNK])],
+    "catching_up_stays_within_the_limit": [lambda s: s.add("disk_use", 0, most=2, limit=1)],
+    "calls_are_answered": [lambda s: s.read(0, TRUNK, "DEADLINE_EXCEEDED")],
     "nodes_never_crash": [lambda s: s.add("crashed", 0, code=-6)],
     "datagrams_are_well_made": [lambda s: s.add("bad_datagrams", count=1, flaw="too long")],
     "memory_is_bounded": [lambda s: s.first(op="kill").update(peak_mb=161)],
-    "all_slots_are_accounted_for": [lambda s: s.remove(s.last(kind="missing"))],
+    "all_slots_are_accounted_for": [
+        lambda s: s.remove(s.last(kind="missing")),
+        lambda s: follow_consensus(s).add("open", 0, slot=1 << 16, code="OK"),
+    ],
     "events_that_are_due_come": [lambda s: s.remove(s.first(op="event", slot=3, block=None))],
     "the_rooted_chain_is_held": [
         lambda s: s.remove(s.last(op="read", block=TRUNK)),
         lambda s: s.remove(s.last(kind="rooted")),
+        fill_in_nothing,
     ],
     "losers_are_dropped": [
         lambda s: s.read(0, LOSER),
@@ -233,6 +329,10 @@ BREAKS = {
         keep_a_loser_above_the_root,
     ],
     "nodes_become_ready": [lambda s: s.last(op="status").update(ready=False)],
+    "a_resumed_subscriber_misses_nothing": [
+        lambda s: resume(s, ("pruned", LOSER)),
+        lambda s: resume(s, ("complete", ONE)),
+    ],
 }
 FLOOD = dict(least=10, rates=[10, 10, 10], arrived=30, overflowed=5, refused=25)
 SLOW = {
@@ -262,6 +362,12 @@ def cases(table):
 def test_a_good_record_passes():
     assert liveness.verdict(Story()) == []
     assert all(figure.kept for figure in timing.figures(Story()))
+
+
+def test_a_good_record_passes_where_slots_follow_consensus_and_a_subscriber_resumes():
+    story = follow_consensus(Story())
+    resume(story)
+    assert liveness.verdict(story) == []
 
 
 def test_every_rule_is_shown_to_fail():

@@ -207,12 +207,11 @@ def test_an_empty_disk_catches_up_and_denies_nothing_meanwhile(make_cluster, ben
         chain.pop()
 
 
-def test_a_full_disk_relays_claims_nothing_and_recovers(make_cluster, request):
+def test_a_full_disk_relays_claims_nothing_and_recovers(make_cluster):
     cluster = make_cluster([1000] * 5, rogue=True, leaders=range(4), coding="32:32")
     node, rogue = cluster.nodes[0], cluster.rogue
     disk = node.data.parent
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96m", "audit", disk], check=True)
-    request.addfinalizer(lambda: subprocess.run(["umount", disk], check=True))
+    cluster.mount_tmpfs(disk, "96m")
     cluster.start()
 
     def fill():

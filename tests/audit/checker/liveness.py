@@ -8,7 +8,10 @@ from checker.safety import violations as unsafe
 
 def _all_slots_are_accounted_for(history, settle, life):
     told = {e.slot for e in life if e.kind in ("complete", "missing", "invalid")}
-    if silent := sorted(set(range(settle.slot + 1)) - told):
+    opened = [e.slot for e in life if e.op == "open" and e.code == "OK"]
+    slots = opened if history.rules.follows_consensus else range(settle.slot + 1)
+    start = slot_of(history.start_of(life))
+    if silent := sorted({slot for slot in slots if slot >= start} - told):
         yield f"has said nothing of slots {silent}"
 
 
@@ -22,7 +25,11 @@ def _events_that_are_due_come(history, settle, life):
 def _the_rooted_chain_is_held(history, settle, life):
     read = {e.block for e in life if e.op == "read" and e.code == "OK" and e.began >= settle.t}
     rooted = {e.block for e in life if e.kind == "rooted"}
-    if lacking := history.chain(settle.root) - (read & rooted):
+    # What a joiner fills in can be read, but causes no events.
+    start = slot_of(history.start_of(life))
+    fills = [e.slot for e in history.disk_of(life) if e.op == "fill" and e.code == "OK"]
+    owed = {b for b in history.chain(settle.root) if slot_of(b) >= min([start, *fills[-1:]])}
+    if lacking := {b for b in owed if b not in read or b not in rooted and slot_of(b) >= start}:
         yield f"has not rooted and returned {len(lacking)} blocks, such as {min(lacking)}"
 
 
@@ -30,6 +37,7 @@ def _losers_are_dropped(history, settle, life):
     last_read = {e.asked: e.code for e in life if e.op == "read"}
     listed = ([[]] + [e.blocks for e in life if e.op == "forks"])[-1]
     pruned = {e.block for e in life if e.kind == "pruned"}
+    pruned |= {e.block for e in life if e.kind == "voided" and e.block in history.usurped}
     before_root = takewhile(lambda e: (e.kind, e.block) != ("rooted", settle.root), life)
     held = {e.block: e.parent for e in before_root if e.kind == "complete"}
 
@@ -40,8 +48,10 @@ def _losers_are_dropped(history, settle, life):
             link = held[link]
         return history.loses(block, settle.root) and slot_of(link) <= slot_of(settle.root)
 
+    start = slot_of(history.start_of(life))
     for block in {e.block for e in life if e.kind == "complete"} | set(listed):
-        if plainly_lost(block):
+        # A joiner cannot tell which blocks before its start have lost.
+        if plainly_lost(block) and slot_of(block) >= start:
             if block in listed or last_read.get(block) != "NOT_FOUND" or block not in pruned:
                 yield f"has not dropped the loser {block}, or has not said so"
 
@@ -51,12 +61,37 @@ def _nodes_become_ready(history, settle, life):
         yield "is not ready"
 
 
+def _a_resumed_subscriber_misses_nothing(history, settle, life):
+    """It hears of all that was rooted or dropped, and ends up knowing what the node holds."""
+    disks = history.disks(life[0].node)
+    disk = disks[-1]
+    resumed = [e for e in disk if e.op == "resumed" and e.disk == len(disks)]
+    if not resumed:
+        return
+    kinds, known = ("rooted", "pruned", "voided", "equivocation"), set()
+    start = slot_of(history.start_of(life))
+    told = {(e.kind, e.slot, e.block) for e in disk if e.kind in kinds and e.slot >= start}
+    for e in resumed:
+        told.discard((e.told, e.slot, e.block))
+        if e.told == "complete":
+            known.add(e.block)
+        elif e.told in ("pruned", "voided"):
+            known.discard(e.block)
+    if told:
+        yield f"has kept {len(told)} events from a subscriber that resumed, such as {min(told)}"
+    listed = ([[]] + [e.blocks for e in life if e.op == "forks"])[-1]
+    held = history.chain(settle.root) | set(listed)
+    if wrong := {block for block in known ^ held if slot_of(block) >= start}:
+        yield f"has left a subscriber that resumed wrong about holding {min(wrong)}"
+
+
 RULES = (
     _all_slots_are_accounted_for,
     _events_that_are_due_come,
     _the_rooted_chain_is_held,
     _losers_are_dropped,
     _nodes_become_ready,
+    _a_resumed_subscriber_misses_nothing,
 )
 
 

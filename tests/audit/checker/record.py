@@ -5,17 +5,26 @@ A record is a list of entries in the order in which the client made or saw them.
 a list of [seed, length] pieces. A *life* is one process of a node, counted from 1.
 
     setup      file, nodes                     the validator file, and the honest nodes
-    start      node, life, disk                disk is "kept", "empty", "old" or "damaged"
+    start      node, life, disk                disk is "kept", "empty", "old", "damaged", or
+                                               "backup", which was copied while the node ran
     up, kill, crashed, pause, resume, cut, heal, syncs_stop, syncs_work     node
     offer      node, slot, parent, recipe      all of a block is about to be given to its leader
     published  node, slot, parent, recipe, code, block
-    signed     block, parent, recipe, valid    the dishonest validator made this block
+    signed     block, parent, recipe, valid, usurped     the dishonest validator made this block
     overheard  headers                         every signed header that reached it
-    event      node, life, kind, at, replayed, slot, and by kind: block, parent, length, proof
+    event      node, life, kind, at, replayed, slot; by kind: block, parent, length, signer, proof
     read       node, life, began, slot, asked, code, block, length, hash
-    ask_root   node, block
-    set_root   node, life, began, block, code, rooted
-    status     node, life, began, ready, root
+    resumed    node, disk, told, slot, block   what a subscriber that comes and goes was told
+    awaited    node, life, began, asked, code, block, parent, length, signer
+    ask_root   node, block, start              `start` is set if the call is StartFrom
+    set_root   node, life, began, block, start, code, rooted
+    open, floor, fill, add_epoch     node, life, began, slot, code; each has its ask_ entry before
+    leader     slot, rank                      who leads a slot that follows consensus
+    epoch      slot, ranks                     who leads in turn from this slot on
+    archive_away, archive_back, archive_damaged     blocks, for the last
+    copies     node, lacking                   rooted blocks on neither its disk nor its archive
+    disk_use   node, most, limit               its block files at their largest, while catching up
+    status     node, life, began, ready, why, root, tip
     proofs     node, life, began, proofs       pairs of slot and proof
     forks      node, life, began, blocks
     due        kind, slot, block, live         every node owes this event; the live ones, soon
@@ -99,6 +108,9 @@ class History:
             self._by_op[entry.op].append(entry)
             self._by_node[entry.node].append(entry)
         self.blocks = self._signed_blocks()
+        self.usurped = {e.block for e in self.all("signed") if e.usurped}
+        self.rules.slot_leaders = {e.slot: e.rank for e in self.all("leader")}
+        self.rules.epoch_leaders = {e.slot: e.ranks for e in self.all("epoch")}
         self._chains = {}
 
     def all(self, op):
@@ -106,6 +118,9 @@ class History:
 
     def events(self, kind):
         return [entry for entry in self.all("event") if entry.kind == kind]
+
+    def leader_key(self, slot):
+        return self.rules.members[self.rules.leader(slot)].key.hex()
 
     def _signed_blocks(self):
         blocks = {e.block: Block(e.parent, e.recipe) for e in self.all("signed") if e.valid}
@@ -154,6 +169,18 @@ class History:
     def disks(self, node):
         """The node's entries, in one list for each time that its disk was left as it wrote it."""
         return self._split(node, lambda start: start.disk != "kept")
+
+    def disk_of(self, life):
+        return next(disk for disk in self.disks(life[0].node)[::-1] if disk[0].life <= life[0].life)
+
+    def start_of(self, life):
+        """The block at which the life's disk joined late, if it did, or was last told to."""
+        disk = self.disk_of(life)
+        named = [e.block for e in disk if e.op == "ask_root" and e.start]
+        first = next((e.block for e in disk if e.kind == "rooted"), None)
+        # If its first life ended soon, the first root that it tells of may have been filled in.
+        taken = [block for block in named if first in self.chain(block)]
+        return min(taken, key=slot_of) if taken else None if first or not named else named[-1]
 
     def every_life(self):
         return [life for node in self.nodes for life in self.lives(node)]

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from itertools import combinations
+from math import inf
 
 from blake3 import blake3
 
@@ -71,12 +72,24 @@ def only_bad_blocks_are_invalid(history):
 @rule
 def missing_is_true(history):
     for life in history.every_life():
-        completed = set()
+        completed, opened, on_the_clock = set(), set(), not history.rules.follows_consensus
+        confirmed = {e.slot: e.t for e in reversed(life) if e.op == "open" and e.code == "OK"}
         for e in life:
-            if e.kind == "complete":
+            if e.kind == "complete" and e.block not in history.usurped:
                 completed.add(e.slot)
+            elif e.kind == "pruned" and not on_the_clock and e.at < confirmed.get(e.slot, inf):
+                # A slot that is opened only after its block has lost is missing at once (S1).
+                completed.discard(e.slot)
+            elif e.op == "ask_open":
+                opened.add(e.slot)
+            elif e.kind == "missing" and not on_the_clock and e.slot not in opened:
+                yield f"node {e.node} called slot {e.slot} missing, which it had not opened"
             elif e.kind == "missing" and not e.replayed:
-                if e.slot in completed or e.at < history.rules.start_of(e.slot + 1):
+                if (
+                    e.slot in completed
+                    or on_the_clock
+                    and e.at < history.rules.start_of(e.slot + 1)
+                ):
                     yield f"node {e.node} called slot {e.slot} missing: it was complete, or running"
 
 
@@ -95,7 +108,7 @@ def proofs_prove(history):
 @rule
 def honest_leaders_sign_once(history):
     validators = history.entries[0].file["validator"]
-    honest = {validators[node]["key"] for node in history.nodes}
+    honest = {v["key"] for node, v in enumerate(validators) if node in history.nodes}
     twice = {e.slot for e in history.events("equivocation")}
     twice |= {slot for e in history.all("proofs") for slot, _ in e.proofs}
     headers, blocks = defaultdict(list), defaultdict(set)
@@ -103,11 +116,11 @@ def honest_leaders_sign_once(history):
         header = Header.parse(bytes.fromhex(text))
         headers[header.slot].append(header)
     for e in history.events("complete") + history.all("published"):
-        blocks[e.slot] |= {e.block} - {None}
+        blocks[e.slot] |= {e.block} - {None} - history.usurped
     twice |= {s for s, hs in headers.items() if any(conflict(*p) for p in combinations(hs, 2))}
     twice |= {slot for slot, versions in blocks.items() if len(versions) > 1}
     for slot in twice:
-        if history.rules.members[history.rules.leader(slot)].key.hex() in honest:
+        if history.leader_key(slot) in honest:
             yield f"the honest leader of slot {slot} signed it twice, or was accused of it"
 
 
@@ -135,20 +148,30 @@ def proofs_are_told_once_and_kept(history):
 @rule
 def completed_blocks_stay(history):
     """A block is there to read, across restarts too, until a root that it loses to is given."""
+    damaged = {block for e in history.all("archive_damaged") for block in e.blocks}
     for disk in history.every_disk():
         claimed, roots, running = {}, set(), False
         for e in disk:
             running = {"start": True, "kill": False}.get(e.op, running)
-            if e.kind == "complete":
+            if e.kind == "complete" and e.block not in history.usurped:
                 claimed.setdefault(e.block, e.t)
             elif e.op == "ask_root":
                 roots.add(e.block)
             elif e.op == "read" and e.code not in ("OK", "DEADLINE_EXCEEDED") and running:
                 # A node finds damage only as it reads, so it may have claimed a damaged block.
-                excused = disk[0].disk == "damaged" and e.code == "DATA_LOSS"
+                harmed = disk[0].disk in ("damaged", "backup") or e.asked in damaged
+                excused = harmed and e.code == "DATA_LOSS"
+                excused |= e.code == "UNAVAILABLE" and _archive_was_away(history, e)
                 if claimed.get(e.asked, e.began) < e.began and not excused:
                     if not any(history.loses(e.asked, root) for root in roots):
                         yield f"node {e.node} completed {e.asked}, and then a read gave {e.code}"
+
+
+def _archive_was_away(history, call):
+    """Whether it was away at any time during the call."""
+    backs = [e.t for e in history.all("archive_back")] + [inf]
+    spans = zip((e.t for e in history.all("archive_away")), backs)
+    return any(away < call.t and call.began < back for away, back in spans)
 
 
 @rule
@@ -197,13 +220,16 @@ def the_root_moves_only_forward_and_as_told(history):
 
 @rule
 def only_losers_are_pruned_and_only_after_the_root(history):
+    """A replay tells of losers before the root, so those go by the status that follows its start."""
     for disk in history.every_disk():
-        root = None
+        root, at_replay = None, {e.life: e.root for e in reversed(disk) if e.op == "status"}
         for e in disk:
             if e.kind == "rooted":
                 root = max(root, e.block, key=slot_of)
-            elif e.kind == "pruned" and not history.loses(e.block, root):
-                yield f"node {e.node} pruned {e.block}, which has not lost to its root {root}"
+            elif e.kind == "pruned":
+                winner = max(root, at_replay.get(e.life) if e.replayed else None, key=slot_of)
+                if not history.loses(e.block, winner):
+                    yield f"node {e.node} pruned {e.block}, which has not lost to its root {winner}"
 
 
 @rule
@@ -211,8 +237,13 @@ def parents_are_told_of_first(history):
     """Every life is followed from slot 0, so its replay and its live events leave nothing out."""
     for life in history.every_life():
         held, linked, rooted = set(), {None}, {None}
+        # A joiner's chain begins at its start, or wherever filling in had got to.
+        start = history.start_of(life)
+        first = next((e.block for e in life if e.kind == "rooted"), start)
+        first = first if first in history.chain(start) else None
         for e in life:
             parent = history.blocks[e.block].parent if e.block in history.blocks else "unknown"
+            parent = None if e.block == first else parent
             if e.kind == "complete":
                 held.add(e.block)
             elif e.kind == "connected":
@@ -242,7 +273,8 @@ def a_node_that_is_behind_claims_nothing(history):
                 rooted[e.node], known = set(), {}
             peers = [rooted[node] for node in history.nodes if node != e.node]
             known[e.node] = e.life, set.intersection(*peers)
-            if e.node in cut and e.t > history.rules.start_of(1):
+            on_the_clock = not history.rules.follows_consensus
+            if on_the_clock and e.node in cut and e.t > history.rules.start_of(1):
                 alone.add(e.node)
         elif e.node in alone and e.life == known.get(e.node, (None,))[0]:
             led = e.op == "published" and e.code == "OK"
@@ -252,6 +284,128 @@ def a_node_that_is_behind_claims_nothing(history):
             life, blocks = known[e.node]
             if e.life == life and e.asked in blocks:
                 yield f"node {e.node} denied {e.asked}, which all its peers had rooted"
+
+
+@rule
+def no_final_block_is_denied(history):
+    final = history.chain(
+        max((e.block for e in history.events("rooted")), key=slot_of, default=None)
+    )
+    slots = set(map(slot_of, final))
+    for e in history.all("read") + history.all("awaited"):
+        if e.code == "NOT_FOUND" and (e.asked in final if e.asked else e.slot in slots):
+            yield f"node {e.node} denied {e.asked or e.slot}, which is on the rooted chain"
+
+
+@rule
+def waits_give_the_block_that_was_named(history):
+    for e in history.all("awaited"):
+        block = history.blocks.get(e.asked)
+        true = block and (e.asked, block.parent, size(block.recipe))
+        if e.code == "OK" and (e.block, e.parent, e.length) != true:
+            yield f"node {e.node} answered a wait for {e.asked} with {e.block}, or misdescribed it"
+
+
+@rule
+def only_a_slots_leader_counts(history):
+    """A block names its true signer. Another key's is voided, and not taken once that is known."""
+    for life in history.every_life():
+        opened, named = {}, set()
+        for e in life:
+            if e.op == "open" and e.code == "OK":
+                opened.setdefault(e.slot, e.t)
+            elif e.op == "ask_root":
+                named.add(e.block)
+            elif e.kind == "voided" and e.block not in history.usurped:
+                yield f"node {e.node} voided {e.block}, which its slot's leader signed"
+            elif e.signer:
+                slot, usurped = slot_of(e.block), e.block in history.usurped
+                if usurped == (e.signer == history.leader_key(slot)):
+                    yield f"node {e.node} named a wrong signer for {e.block}"
+                elif usurped and (e.began or e.at) > opened.get(slot, inf):
+                    if not any(e.block in history.chain(root) for root in named):
+                        yield f"node {e.node} took {e.block}, knowing that another key leads"
+
+
+@rule
+def leaders_keep_to_their_floor(history):
+    """If slots follow consensus they sign only rising slots, and on an empty disk, none untold."""
+    for disk in history.every_disk() if history.rules.follows_consensus else ():
+        told, bars = disk[0].disk != "empty", []
+        for e in disk:
+            told |= e.op == "ask_floor"
+            if e.op == "floor" and e.code == "OK":
+                bars.append((e.t, e.slot))
+            elif e.op == "published" and e.code == "OK":
+                if not told or any(t < e.began and e.slot < slot for t, slot in bars):
+                    yield f"node {e.node} signed slot {e.slot} below its floor, or without one"
+                bars.append((e.t, e.slot + 1))
+
+
+@rule
+def readiness_follows_the_named_roots(history):
+    """It is not ready below a named root. If slots follow consensus, nothing else is `Behind`."""
+    for life in history.every_life():
+        asked, confirmed = history.start_of(life), []
+        for e in life:
+            if e.op == "ask_root":
+                asked = max(asked, e.block, key=slot_of)
+            elif e.op == "set_root" and e.code == "OK" and e.block in history.blocks:
+                confirmed.append(e)
+            elif e.kind == "root_refused":
+                confirmed = [call for call in confirmed if call.block != e.block]
+            elif e.op == "status" and e.ready:
+                if any(c.t < e.began and slot_of(c.block) > slot_of(e.tip) for c in confirmed):
+                    yield f"node {e.node} was ready at {e.tip}, below a root that it was given"
+            elif e.op == "status" and history.rules.follows_consensus:
+                behind = e.why == "NOT_READY_BEHIND" and slot_of(e.root) < slot_of(asked)
+                if not behind and e.why not in ("NOT_READY_NO_EPOCH", "NOT_READY_STARTING"):
+                    yield f"node {e.node} said {e.why}, with every named root held"
+
+
+@rule
+def a_joiner_says_nothing_of_what_is_before_its_start(history):
+    """Until it is asked to fill in, it neither denies those slots nor calls them missing."""
+    for disk in history.every_disk():
+        start, since, unrooted = -1, inf, True
+        for e in disk:
+            if e.op == "set_root" and e.start and e.code == "OK" and unrooted:
+                start, since = slot_of(e.block), e.t
+            elif e.op == "ask_fill":
+                start = min(start, e.slot)
+            elif e.op == "ask_root" and e.start:
+                start = min(start, slot_of(e.block))
+            elif e.kind == "rooted":
+                unrooted = False
+            elif e.kind == "missing" or e.op == "read" and e.code == "NOT_FOUND":
+                if e.slot < start and (e.began or e.at or _life_began(disk, e)) > since:
+                    yield f"node {e.node} started at slot {start}, and yet judged slot {e.slot}"
+
+
+def _life_began(disk, entry):
+    return next(e.t for e in disk if e.op == "start" and e.life == entry.life)
+
+
+@rule
+def no_only_copy_is_deleted(history):
+    for e in history.all("copies"):
+        if e.lacking:
+            yield f"node {e.node} has {e.lacking[0]} on neither its disk nor its archive"
+
+
+@rule
+def catching_up_stays_within_the_limit(history):
+    for e in history.all("disk_use"):
+        if e.most > e.limit:
+            yield f"node {e.node} had {e.most} bytes of blocks, with a limit of {e.limit}"
+
+
+@rule
+def calls_are_answered(history):
+    """Only a wait may last as long as its client likes."""
+    for e in history.entries:
+        if e.code == "DEADLINE_EXCEEDED" and e.op != "awaited":
+            yield f"node {e.node} never answered: {e.op} of {e.block or e.asked or e.slot}"
 
 
 @rule

@@ -66,7 +66,7 @@ def _missing(history):
                 # From `settle` on the client is busy reading, and its own delay would count.
                 told = e.t if e.t < settle.t else e.at
                 delays.append(told - history.rules.start_of(e.slot))
-    if delays and history.rules.slot_ms <= 1800:
+    if delays and history.rules.slot_ms <= 1800 and not history.rules.follows_consensus:
         yield Figure("latest report of a missing slot, s", max(delays), at_most=3)
 
 

@@ -46,7 +46,7 @@ def describe(event):
     fields = dict(kind=kind, at=event.unix_nanos / 1e9, replayed=event.replayed)
     if kind == "complete":
         info, body = body.info, body.info.block
-        fields |= dict(parent=named(info.parent), length=info.length)
+        fields |= dict(parent=named(info.parent), length=info.length, signer=info.signer.hex())
         fields["repaired"] = event.complete.repaired
     if isinstance(body, pb.BlockRef):
         fields["block"] = named(body)

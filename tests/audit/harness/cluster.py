@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,8 +14,9 @@ from pathlib import Path
 from nacl.signing import SigningKey
 
 from checker import liveness
-from checker.record import History, Record, name, payload, unname
+from checker.record import History, Record, name, payload, slot_of, unname
 from harness import PATIENCE, sleep_until, wait_for
+from harness.api import pb
 from harness.network import Network
 from harness.node import Node
 from harness.rogue import Rogue
@@ -43,19 +45,25 @@ def _toml(file):
 
 
 class Cluster:
-    """Validators are numbered as in `stakes`. With `rogue`, the audit itself plays the last."""
+    """Validators are numbered as in `stakes`. With `rogue`, the audit itself plays the last.
+
+    A stake of None makes a node that the validator file does not list.
+    """
 
     def __init__(
-        self, stakes, rogue=False, leaders=(), slot_ms=400, limit=8_000_000, link_mbit=0, **protocol
-    ):
+        self, stakes, rogue=False, leaders=(), slot_ms=400, limit=8_000_000, link_mbit=0,
+        schedule="clock", **protocol,
+    ):  # fmt: skip
         self.folder = Path(tempfile.mkdtemp(prefix="kestrel-audit-"))
         self.base_port = next(_BASE_PORTS)
         self.reads_at_once = True
         self.root = None
+        self.companions, self.mount_points = [], []
         self.keys = [SigningKey(random.Random(n).randbytes(32)) for n in range(len(stakes))]
         self.file = dict(
             cluster=os.urandom(32).hex(),
             genesis_unix_ms=int(time.time() * 1000) + 500,
+            schedule=schedule,
             slot_ms=slot_ms,
             max_block_bytes=limit,
             protocol=protocol,
@@ -64,6 +72,7 @@ class Cluster:
                     key=self.key(n).hex(), stake=stake, address=self.address(n), link_mbit=link_mbit
                 )
                 for n, stake in enumerate(stakes)
+                if stake is not None
             ],
         )
         if leaders:
@@ -76,6 +85,8 @@ class Cluster:
         self.network = Network(self.base_port, len(stakes))
         self.nodes = [Node(self, n, self.keys[n]) for n in honest]
         self.rogue = Rogue(self, len(honest)) if rogue else None
+        for node in (node for node in self.nodes if stakes[node.index] is None):
+            node.configure(before=f'bind = "{self.address(node.index)}"\n')
 
     def key(self, index):
         return bytes(self.keys[index].verify_key)
@@ -89,6 +100,31 @@ class Cluster:
     def leader(self, slot):
         return self.index_of(self.rules.leader(slot))
 
+    def name_leader(self, slot, index):
+        """Settles who leads a slot that follows consensus. It tells no node."""
+        self.rules.slot_leaders[slot] = rank = self.rules.rank_of[self.key(index)]
+        self.record.note("leader", slot=slot, rank=rank)
+
+    def epoch(self, first, stakes, leaders, last=None):
+        """Settles an epoch, and gives it as the request for AddEpoch. It tells no node."""
+        keys = [self.key(n) for n in leaders]
+        if keys:
+            self.rules.epoch_leaders[first] = ranks = [self.rules.rank_of[key] for key in keys]
+            self.record.note("epoch", slot=first, ranks=ranks)
+        validators = [
+            pb.Validator(key=self.key(n), stake=stake, address=self.address(n))
+            for n, stake in enumerate(stakes)
+        ]
+        return pb.Epoch(first_slot=first, last_slot=last, validators=validators, leaders=keys)
+
+    def mount_tmpfs(self, folder, size):
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "audit", folder], check=True)
+        self.mount_points.append(folder)
+
+    def chain(self):
+        """The rooted chain, oldest first."""
+        return sorted(History(self.record).chain(self.root), key=slot_of)
+
     def slot(self):
         return self.rules.slot_at(time.time())
 
@@ -100,9 +136,9 @@ class Cluster:
     def running(self):
         return [node for node in self.nodes if node.process]
 
-    def start(self):
-        each(self.nodes, lambda node: node.start("empty"))
-        each(self.nodes, Node.wait_ready)
+    def start(self, nodes=None):
+        each(nodes or self.nodes, lambda node: node.start("empty"))
+        each(self.running(), Node.wait_ready)
         return self
 
     def publish(self, node, parent, recipe):
@@ -162,7 +198,11 @@ class Cluster:
             each(self.nodes, question)
 
     def stop(self):
+        for companion in self.companions:
+            companion.stop()
         each(self.running(), Node.kill)
+        for mount_point in self.mount_points[::-1]:
+            subprocess.run(["umount", "--lazy", "--quiet", mount_point])
         if self.rogue:
             self.rogue.stop()
         if count := self.network.counters()["oversized"]:

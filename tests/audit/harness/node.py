@@ -2,12 +2,14 @@
 
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
@@ -35,8 +37,8 @@ class Node:
         self.data = self.folder / "disk/data"
         self.token = os.urandom(16).hex()
         self.environment = {}
-        self.life, self.process = 0, None
-        self.events = []
+        self.life, self.disk, self.process = 0, 0, None
+        self.events, self._start_in_config = [], None
         self._reader = ThreadPoolExecutor(1)
         self.data.parent.mkdir(parents=True)
         (self.folder / "node.toml").write_text(CONFIG.format(port=cluster.base_port + index))
@@ -47,11 +49,24 @@ class Node:
     def note(self, op, **fields):
         return self.cluster.record.note(op, node=self.index, **fields)
 
+    def configure(self, before="", after=""):
+        """Adds keys at the top of its config, or tables at the end."""
+        config = self.folder / "node.toml"
+        config.write_text(before + config.read_text() + after)
+
+    def configure_start(self, block, more=""):
+        self._start_in_config = block
+        self.configure(after=f'[start]\nblock = "{block}"\n{more}')
+
     # The process
 
     def start(self, disk="kept"):
         """Starts the node on its folder as it is, which `disk` describes, and follows it."""
         self.note("start", life=self.life + 1, disk=disk)
+        if self._start_in_config and disk == "empty":
+            start = dict(block=self._start_in_config, start=True)
+            self.note("ask_root", **start)
+            self.note("set_root", code="OK", began=time.time(), **start)
         with open(self.folder / "log", "a") as log:
             self.process = subprocess.Popen(
                 [KESTREL, "node", "--config", "node.toml"],
@@ -59,10 +74,11 @@ class Node:
             )  # fmt: skip
         wait_for(self._listens, f"node {self.index} to start")
         self._channel, self.api = connect(f"unix:{self.folder}/api.sock")
-        self.life, self.events = self.life + 1, []
+        self.life, self.disk, self.events = self.life + 1, self.disk + (disk != "kept"), []
         stream = self.api.Subscribe(pb.SubscribeRequest(from_slot=0))
         self._follower = threading.Thread(target=attempt, args=[lambda: self._follow(stream)])
         self._follower.start()
+        stream.initial_metadata()
         self.status()
         self.note("up")
 
@@ -89,6 +105,20 @@ class Node:
         self._follower.join()
         self._channel.close()
         return code
+
+    def back_up(self):
+        """Copies the data folder while the node runs. A file that goes meanwhile is left out."""
+        with suppress(shutil.Error):
+            shutil.copytree(self.data, self.folder / "backup")
+
+    def restart_on(self, disk):
+        """Restarts it on its "kept" disk, on an "empty" one, or on its "backup"."""
+        self.kill()
+        if disk != "kept":
+            shutil.rmtree(self.data)
+        if disk == "backup":
+            shutil.move(self.folder / "backup", self.data)
+        self.start(disk)
 
     def following(self):
         return self._follower.is_alive()
@@ -135,11 +165,16 @@ class Node:
 
     # Calls
 
-    def _call(self, method, request, collect=lambda reply: reply):
-        """The fields of the call's entry, and the reply."""
-        fields = dict(life=self.life, began=time.time())
+    def _call(self, method, request, collect=lambda reply: reply, within=PATIENCE, ask=None):
+        """The fields of the call's entry, and the reply.
+
+        `ask` is an entry to note first. It never precedes the start of the life that gets the call.
+        """
+        fields, call = dict(life=self.life, began=time.time()), getattr(self.api, method)
+        if ask:
+            self.note(**ask)
         try:
-            code, reply = attempt(lambda: collect(getattr(self.api, method)(request, PATIENCE)))
+            code, reply = attempt(lambda: collect(call(request, within)))
         except ValueError:
             code, reply = "CHANNEL_CLOSED", None
         return fields | dict(code=code), reply
@@ -147,7 +182,8 @@ class Node:
     def status(self):
         fields, status = self._call("GetStatus", pb.GetStatusRequest())
         assert status, f"node {self.index} gave no status: {fields['code']}"
-        self.note("status", ready=status.ready, root=named(status.root), **fields)
+        fields |= dict(ready=status.ready, why=pb.NotReady.Name(status.not_ready))
+        self.note("status", root=named(status.root), tip=named(status.tip), **fields)
         return status
 
     def counter(self, what):
@@ -188,9 +224,41 @@ class Node:
         return self.note("read", slot=slot, asked=block, hash=hasher.hexdigest(), **got, **fields)
 
     def set_root(self, block):
-        self.note("ask_root", block=block)
-        fields, reply = self._call("SetRoot", pb.SetRootRequest(block=ref(block)))
-        return self.note("set_root", block=block, rooted=bool(reply and reply.rooted), **fields)
+        return self._name_root("SetRoot", pb.SetRootRequest, block=block)
+
+    def start_from(self, block):
+        return self._name_root("StartFrom", pb.StartFromRequest, block=block, start=True)
+
+    def _name_root(self, method, request, **root):
+        ask = dict(op="ask_root", **root)
+        fields, reply = self._call(method, request(block=ref(root["block"])), ask=ask)
+        return self.note("set_root", rooted=bool(reply and reply.rooted), **root, **fields)
+
+    def _call_about(self, slot, op, method, request, **more):
+        fields, _ = self._call(method, request, ask=dict(op=f"ask_{op}", slot=slot, **more))
+        return self.note(op, slot=slot, **more, **fields)
+
+    def fill_from(self, slot):
+        return self._call_about(slot, "fill", "FillFrom", pb.FillFromRequest(slot=slot))
+
+    def allow_signing_from(self, slot):
+        request = pb.AllowSigningFromRequest(slot=slot)
+        return self._call_about(slot, "floor", "AllowSigningFrom", request)
+
+    def open_slot(self, slot, leader=None):
+        key = self.cluster.key(self.cluster.leader(slot) if leader is None else leader)
+        return self._call_about(slot, "open", "OpenSlot", pb.OpenSlotRequest(slot=slot, leader=key))
+
+    def add_epoch(self, epoch):
+        return self._call_about(epoch.first_slot, "add_epoch", "AddEpoch", epoch)
+
+    def await_block(self, block, within=PATIENCE):
+        request = pb.AwaitBlockRequest(id=ref(block).id)
+        fields, info = self._call("AwaitBlock", request, within=within)
+        if info:
+            fields |= dict(block=named(info.block), parent=named(info.parent), length=info.length)
+            fields["signer"] = info.signer.hex()
+        return self.note("awaited", asked=block, **fields)
 
     def fetch(self, block):
         self._call("Fetch", pb.FetchRequest(block=ref(block)))

@@ -12,15 +12,26 @@ def flaws(rules, record, heard, parts):
     def leader(slot):
         return rules.members[rules.leader(slot)].key
 
-    signed = {h.body.header: h.body.signature for h in heard if h.kind in wire.WHOLE}
+    # A node that lacks a slot's leader may take another key's block by its id. It then shows it to
+    # a few peers (E4), but sends it down no tree unless consensus has finalized it.
+    usurped = {e.block for e in record[:] if e.op == "signed" and e.usurped}
+    finalized = {e.block for e in record[:] if e.op == "ask_root"}
+    shown, sent = set(map(slot_of, usurped)), set(map(slot_of, usurped & finalized))
+
+    def signer(header, kind):
+        taken_by_id = header.slot in (shown if kind == wire.HALF_PROOF else sent)
+        return header.signer if taken_by_id else leader(header.slot)
+
+    whole = [h for h in heard if h.kind in wire.WHOLE]
+    signed = {(h.body.header, h.body.signature, signer(h.body.header, h.kind)) for h in whole}
     bare = {h.body for h in heard if h.kind in wire.BARE_IN_TREES}
     found = {
         "shreds that their slot's leader did not sign": sum(
-            not shreds.verifies(leader(header.slot), header.message(rules.id), signature)
-            for header, signature in signed.items()
+            not shreds.verifies(key, header.message(rules.id), signature)
+            for header, signature, key in signed
         ),
         "bare shreds of no block that their slot's leader was given": sum(
-            _count_false(rules, record, signed, bare)
+            _count_false(rules, record, {header for header, *_ in signed}, bare)
         ),
         "relay maps that their slot's leader did not sign": sum(
             not part.is_signed_by(rules.id, leader(part.slot)) for part in parts

@@ -131,10 +131,11 @@ class Rogue:
 
     # Leading
 
-    def sign(self, slot, parent, recipe, spoil=None, valid=True):
+    def sign(self, slot, parent, recipe, spoil=None, valid=True, usurped=False):
         sets = shreds.cut(self.rules, self.key, slot, unname(parent), payload(recipe), spoil)
         block = name(slot, sets[-1][0].header.id)
-        self.cluster.record.note("signed", block=block, parent=parent, recipe=recipe, valid=valid)
+        made = dict(block=block, parent=parent, recipe=recipe, valid=valid)
+        self.cluster.record.note("signed", usurped=usurped, **made)
         return Version(block, sets)
 
     def head_of(self, trees, shred):

@@ -50,6 +50,9 @@ class Rules:
         self.members = sorted(members, key=lambda member: (-member.stake, member.key))
         self.rank_of = {member.key: rank for rank, member in enumerate(self.members)}
         self.leaders = [self.rank_of[bytes.fromhex(key)] for key in file.get("leaders", [])]
+        self.follows_consensus = file.get("schedule") == "consensus"
+        # The ranks that clients have named: lists by an epoch's first slot, and one for each slot.
+        self.epoch_leaders, self.slot_leaders = {}, {}
         self.total_stake = sum(member.stake for member in self.members)
         self._staked = [member for member in self.members if member.stake]
         self._median_link = self._link_quantile(lambda member: member.stake, 2)
@@ -68,6 +71,11 @@ class Rules:
 
     def leader(self, slot):
         """The rank of the slot's leader."""
+        if slot in self.slot_leaders:
+            return self.slot_leaders[slot]
+        if begun := [first for first in self.epoch_leaders if first <= slot]:
+            leaders = self.epoch_leaders[max(begun)]
+            return leaders[(slot - max(begun)) % len(leaders)]
         if self.leaders:
             return self.leaders[slot % len(self.leaders)]
         return self._by_stake(self.seed("kestrel turbine v1 leader", slot))

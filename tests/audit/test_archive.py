@@ -1,0 +1,186 @@
+"""Old blocks move to an archive that is unmounted, swapped and damaged, while nodes fail."""
+
+import random
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from checker.record import slot_of
+from harness import CORES, KESTREL, PATIENCE, wait_for
+from harness.archive import Archive, init_archive
+from harness.cluster import each
+from harness.engine import Engine
+from harness.ledger import Ledger
+from harness.resumer import Resumer
+
+BLOCK_BYTES = 300_000 if CORES >= 16 else 100_000
+
+
+def archived_by(node):
+    before = node.status().archive.archived_before
+    return [block for block in node.cluster.chain() if slot_of(block) < before]
+
+
+def test_no_only_copy_is_lost_while_a_shared_archive_is_unmounted_again_and_again(make_cluster):
+    cluster = make_cluster([1000] * 6, schedule="consensus", limit=BLOCK_BYTES)
+    archive = Archive(cluster.nodes, limit=20 * BLOCK_BYTES)
+    cluster.start().network.lose(15)
+    for node in cluster.nodes:
+        Resumer(node)
+
+    def unmount(node, chance):
+        for _ in range(20):
+            with archive.away():
+                time.sleep(chance.choice([0] * 10 + [0.05] * 9 + [2]))
+            time.sleep(chance.uniform(0, 0.1))
+
+    def kill(node, chance):
+        node.restart_on("kept")
+
+    def pause(node, chance):
+        node.pause()
+        time.sleep(chance.uniform(0.2, 3))
+        node.resume()
+
+    def lose_disk(node, chance):
+        node.restart_on("empty")
+        node.allow_signing_from(engine.slot + 1)
+        time.sleep(3)
+
+    def restore_backup(node, chance):
+        node.back_up()
+        time.sleep(3)
+        node.restart_on("backup")
+        node.allow_signing_from(engine.slot + 1)
+
+    def torment(index):
+        chance, until = random.Random(index), time.monotonic() + 25
+        while time.monotonic() < until:
+            time.sleep(chance.uniform(0.5, 2))
+            faults[index](cluster.nodes[index], chance)
+
+    faults = [unmount, kill, kill, pause, lose_disk, restore_backup]
+    with Engine(cluster, BLOCK_BYTES, quorum=3) as engine:
+        archive.wait_until_it_grows()
+        each(range(len(faults)), torment)
+        archive.wait_until_it_grows()
+    cluster.finalize(cluster.root)
+    each(cluster.nodes, lambda node: node.restart_alone())
+
+
+def test_only_a_nodes_own_archive_is_used(make_cluster):
+    cluster = make_cluster([1000] * 3, slot_ms=100, limit=BLOCK_BYTES)
+    archive, node = Archive(cluster.nodes, limit=20 * BLOCK_BYTES), cluster.nodes[0]
+    old_copy, emptied = cluster.folder / "old-copy", cluster.folder / "emptied"
+    another = init_archive(cluster.folder / "another")
+    emptied.mkdir()
+    shutil.copy(archive.store / "identity", emptied)
+    with Ledger(cluster.start(), BLOCK_BYTES, quorum=2, varied=False) as ledger:
+        archive.wait_until_it_grows()
+        with archive.away():
+            shutil.copytree(archive.store, old_copy, ignore=shutil.ignore_patterns("*#*"))
+        ledger.wait_for_progress(20)
+        for instead in None, another, emptied, old_copy:
+            archive.wait_until_it_grows()
+            with archive.away(instead):
+                for _ in range(2):
+                    wait_for(lambda: node.status().archive.refusal, "the archive to be refused")
+                    assert node.read(archived_by(node)[-1]).code == "UNAVAILABLE"
+                    node.restart_on("kept")
+                ledger.wait_for_progress(25)
+                assert node.status().archive.local_bytes > archive.limit
+        wait_for(lambda: node.status().archive.local_bytes <= archive.limit, "the disk to empty")
+        assert not node.status().archive.fault
+    cluster.finalize(cluster.root)
+    each(cluster.nodes, lambda node: node.restart_alone())
+    node.kill()
+    config = (node.folder / "node.toml").read_text()
+    (node.folder / "bare.toml").write_text(config[: config.index("[history]")])
+    command = [KESTREL, "node", "--config", node.folder / "bare.toml"]
+    refusal = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert refusal.returncode and "archive" in refusal.stderr
+
+
+def test_a_damaged_or_lost_archive_is_mended_from_a_peer_that_has_none(make_cluster):
+    cluster = make_cluster([1000] * 3, schedule="consensus", limit=BLOCK_BYTES)
+    archive, node = Archive(cluster.nodes[:1], limit=20 * BLOCK_BYTES), cluster.nodes[0]
+    chance = random.Random(3)
+
+    def wait_until_mended(objects):
+        for block, data in objects.items():
+            file = archive.object_of(block)
+            wait_for(lambda: node.read(block).code == "OK", f"{block} to be fetched")
+            wait_for(lambda: file.exists() and file.read_bytes() == data, f"{block} to be moved")
+        assert not node.told("disk_fault")
+
+    with Engine(cluster.start(), BLOCK_BYTES, quorum=2):
+        wait_for(lambda: len(archived_by(node)) >= 30, "30 blocks to move")
+        archive.stop()
+        objects = {block: archive.object_of(block).read_bytes() for block in archived_by(node)[:20]}
+        cluster.record.note("archive_damaged", blocks=list(objects))
+        for n, (block, data) in enumerate(objects.items()):
+            at = [150, chance.randrange(len(data)), len(data) - 1][n % 3]
+            flipped = data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
+            archive.object_of(block).write_bytes([flipped, data[:at]][n % 2])
+            if n % 5 == 4:
+                archive.object_of(block).unlink()
+        wait_until_mended(objects)
+
+        node.kill()
+        cluster.record.note("archive_damaged", blocks=cluster.chain())
+        shutil.rmtree(archive.store / cluster.file["cluster"])
+        (archive.store / "identity").unlink()
+        init_archive(archive.store)
+        subprocess.run(
+            [KESTREL, "archive", "adopt", "--config", node.folder / "node.toml"], check=True
+        )
+        node.start()
+        wait_until_mended(objects)
+
+
+@pytest.mark.parametrize("schedule", ["clock", "consensus"])
+def test_a_node_catches_up_on_a_disk_smaller_than_the_chain(make_cluster, schedule):
+    block_bytes = 8_000_000 if schedule == "clock" and CORES >= 16 else BLOCK_BYTES
+    leaders = [1, 2, 3] if schedule == "clock" else ()
+    cluster = make_cluster([1000] * 4, leaders=leaders, schedule=schedule, limit=block_bytes)
+    cluster.reads_at_once = False
+    node, limit = cluster.nodes[0], 20 * block_bytes
+    archive = Archive([node], limit)
+    Archive(cluster.nodes[1:], limit)
+    cluster.mount_tmpfs(node.data.parent, 2 * limit)
+    cluster.start(cluster.nodes[1:])
+    if schedule == "clock":
+        load = Ledger(cluster, block_bytes, quorum=3, lag=2, varied=False)
+    else:
+        load = Engine(cluster, block_bytes, quorum=3, proposers=[1, 2, 3])
+
+    # First the chain goes on growing, and the node's disk is the only bound.
+    with load:
+        load.wait_for_progress(60 if schedule == "clock" else 200)
+        node.start("empty")
+        if schedule == "consensus":
+            load.attached.add(node)
+        far = cluster.root
+        wait_for(lambda: far in node.blocks("rooted"), "the node to catch up")
+    cluster.finalize(cluster.root)
+
+    # Then the limit itself is, though the node is killed and its archive goes away for a while.
+    for joins_late in False, True:
+        node.cut()
+        node.restart_on("empty")
+        with archive.measuring(node):
+            if joins_late:
+                assert node.start_from(cluster.root).code == node.fill_from(0).code == "OK"
+            node.set_root(cluster.root)
+            with archive.away():
+                node.heal()
+                time.sleep(3)
+                node.cut()
+                node.restart_on("kept")
+                node.set_root(cluster.root)
+                node.heal()
+            for block in cluster.chain():
+                wait_for(lambda: node.read(block).code == "OK", f"the node to get {block}")
+        assert not node.told("disk_fault")
