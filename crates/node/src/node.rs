@@ -1,12 +1,11 @@
 //! The handle through which a client starts a node and calls it.
 
-use kestrel_protocol::{Dropped, RootError};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, EpochSpec, RootStatus, Uncached};
+use kestrel_protocol::{BadCluster, Cluster, Dropped, EpochSpec, RootError, RootStatus, Uncached};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio::sync::watch;
 
@@ -348,7 +347,14 @@ impl Node {
     /// [`Error::DiskFault`], the node goes on trying to store the epoch.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
-        self.mailer().call(|reply| Command::AddEpoch(spec, reply)).await
+        let first = spec.first_slot;
+        match self.mailer().call(|reply| Command::AddEpoch(spec.clone(), None, reply)).await {
+            Err(Error::Epoch(BadCluster::EpochUnchecked)) => {
+                let stored = self.reads.start(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
+                self.mailer().call(|reply| Command::AddEpoch(spec, stored, reply)).await
+            }
+            answer => answer,
+        }
     }
 
     /// The cluster, with the epochs added so far. It says who leads each slot, and when.

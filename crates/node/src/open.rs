@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{Compute, DiskRoom, EpochSpec, Identity, Protocol, Time, WallOffset};
+use kestrel_protocol::{
+    BadCluster, Compute, DiskRoom, EpochSpec, Identity, Protocol, Time, WallOffset,
+};
 use kestrel_shred::Slot;
-use kestrel_store::{OsDisk, Store};
+use kestrel_store::{OsDisk, Reader, Store};
 
 use crate::config::{Config, Start};
 use crate::error::{Error, StartError};
@@ -47,16 +49,26 @@ pub(crate) fn open(
         protocol.set_disk_room(now, DiskRoom { limit_bytes, free_bytes: 0, is_freeing: true });
     }
     if let Some(start) = config.start.clone() {
-        join_late(&mut protocol, now, start).map_err(StartError::Start)?;
+        join_late(&mut protocol, &store.reader(), now, start).map_err(StartError::Start)?;
     }
     Ok(Opened { store, protocol })
 }
 
-fn join_late(protocol: &mut Protocol, now: Time, start: Start) -> Result<(), Error> {
+fn join_late(
+    protocol: &mut Protocol,
+    reader: &Reader,
+    now: Time,
+    start: Start,
+) -> Result<(), Error> {
     if let Some(epoch) = start.epoch {
         warn_of_bad_entries(&epoch);
-
-        protocol.add_epoch(now, epoch)?;
+        match protocol.add_epoch(now, epoch.clone()) {
+            Err(BadCluster::EpochUnchecked) => {
+                let stored = reader.chain(epoch.first_slot.., 1)?.pop();
+                protocol.add_old_epoch(now, epoch, stored)?
+            }
+            answer => answer?,
+        }
     }
     if protocol.root().is_none() {
         protocol.start_from(now, start.block)?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, Dropped, EpochSpec, RootStatus};
+use kestrel_protocol::{BlockInfo, Cluster, Dropped, EpochSpec, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::client::block::Standing;
@@ -52,8 +52,9 @@ pub(crate) enum Command {
     FillFrom(Slot, Replier<()>),
     /// Asks what has been voided, and may still be in the store.
     GetVoided(Replier<Vec<Dropped>>),
-    /// Answered when the epoch is on disk.
-    AddEpoch(EpochSpec, Replier<()>),
+    /// Answered when the epoch is on disk. The block is the epoch's first rooted one, if that has had to be
+    /// looked up in the store.
+    AddEpoch(EpochSpec, Option<BlockInfo>, Replier<()>),
     GetCluster(Replier<Arc<Cluster>>),
     GetForks(Replier<Forks>),
     /// The status comes without its leader slots, which the caller works out from the cluster.

@@ -86,9 +86,9 @@ impl<H: Host> Core<H> {
                 self.protocol.fill_from(now, slot);
                 self.waiters.add(Awaited::InstructionsSaved, reply);
             }
-            Command::AddEpoch(spec, reply) => {
+            Command::AddEpoch(spec, stored, reply) => {
                 let added = Awaited::EpochAdded(spec.first_slot);
-                match self.protocol.add_epoch(now, spec) {
+                match self.protocol.add_old_epoch(now, spec, stored) {
                     Ok(()) => self.waiters.add(added, reply),
                     Err(refusal) => answer(reply, Err(refusal.into())),
                 }

@@ -1,13 +1,14 @@
 //! Epochs on real sockets and disks.
 
 use std::net::UdpSocket;
+use std::sync::Arc;
 
-use kestrel_node::protocol::BadCluster;
+use kestrel_node::protocol::{BadCluster, Recovered, Write};
+use kestrel_node::store::{self, Reader, Store};
+use kestrel_node::{EpochSpec, Error, Event, Node, Slot, Start, StartError};
+use kestrel_testkit::{FrailDisk, Image};
 
-use kestrel_node::store::{self, Reader};
-use kestrel_node::{EpochSpec, Error, Event, Slot};
-
-use crate::rig::{Rig, free_address, pause, publish, run, told};
+use crate::rig::{Rig, block_writes, free_address, pause, publish, run, signed, told, until};
 
 /// The rig's validators from `first_slot` on, all led by validator 1.
 fn epoch(rig: &Rig, first_slot: Slot) -> EpochSpec {
@@ -90,5 +91,38 @@ fn a_validator_follows_its_port_both_while_running_and_from_an_empty_disk() {
         let mover = rig.start(0);
         mover.add_epoch(spec).await?;
         told(&mover, Event::Connected(block)).await
+    });
+}
+
+#[test]
+fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store() {
+    let mut rig = Rig::new(2);
+    let len = Recovered::RECENTLY_ROOTED as u64 + 100;
+    rig.file.genesis_unix_ms -= len * 400;
+    let (mut writes, mut chain) = (Vec::new(), Vec::new());
+    for slot in (0..len).map(Slot) {
+        let set = signed(&rig, slot, chain.last().copied(), b"x");
+        writes.extend(block_writes(&set));
+        chain.extend(set.header().block());
+    }
+    writes.push(Write::Root(chain.clone()));
+    let disk = Arc::new(FrailDisk::new(Image::default()));
+    let (mut store, _) =
+        Store::open_on(disk.clone(), &rig.config(0).data_dir, rig.file.cluster).unwrap();
+    assert!(store.apply(&writes).iter().all(Result::is_ok));
+    drop(store);
+
+    let start = |epoch| {
+        let mut config = rig.config(0);
+        config.disk = Some(disk.clone());
+        config.start = Some(Start { block: chain[0], epoch, fill_from: None });
+        Node::start(config)
+    };
+    let (wrong, refusal) = (epoch(&rig, Slot(1)), Error::from(BadCluster::EpochTooLate(Slot(1))));
+    assert!(matches!(start(Some(wrong.clone())), Err(StartError::Start(why)) if why == refusal));
+    let node = start(None).unwrap();
+    run(async {
+        assert_eq!(node.add_epoch(wrong.clone()).await, Err(refusal));
+        node.add_epoch(EpochSpec { leaders: rig.file.leaders.clone(), ..wrong }).await
     });
 }

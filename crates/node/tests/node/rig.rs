@@ -6,10 +6,12 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
-use kestrel_node::protocol::PublishError;
+use kestrel_node::protocol::{PublishError, Write};
+use kestrel_node::shred::{CodedSet, Shredder};
+use kestrel_node::store::Store;
 use kestrel_node::{
-    BlockRef, Cluster, ClusterId, Config, Error, Event, Node, Publisher, SecretKey, Slot,
-    Subscription, Validator, ValidatorFile, generate_key,
+    BlockInfo, BlockRef, Cluster, ClusterId, Config, Error, Event, Node, Publisher, SecretKey,
+    Slot, Subscription, Validator, ValidatorFile, generate_key,
 };
 use tempfile::TempDir;
 
@@ -127,4 +129,25 @@ pub async fn told(node: &Node, event: Event) -> Result<(), Error> {
 
 pub async fn read(node: &Node, block: BlockRef) -> Result<Vec<u8>, Error> {
     node.block(block.slot, Some(block.id)).await?.read_to_end().await
+}
+
+/// Applies `writes` to the store of a node that is not running.
+pub fn store(rig: &Rig, node: usize, writes: &[Write]) {
+    let config = rig.config(node);
+    let (mut store, _) = Store::open(&config.data_dir, config.cluster.id()).unwrap();
+    assert!(store.apply(writes).iter().all(Result::is_ok));
+}
+
+/// The only set of a small block that validator 0 signs.
+pub fn signed(rig: &Rig, slot: Slot, parent: Option<BlockRef>, bytes: &[u8]) -> CodedSet {
+    let (cluster, rule) = (rig.file.cluster, rig.file.protocol.coding);
+    Shredder::new(cluster, rig.keys[0].clone(), rule, slot, parent).next_set(bytes)
+}
+
+/// The writes that store a block of one set.
+pub fn block_writes(set: &CodedSet) -> [Write; 2] {
+    let header = set.header();
+    let (block, parent) = (header.block().unwrap(), header.parent());
+    let info = BlockInfo { block, parent, len: header.len, signer: header.signer };
+    [Write::Set(set.set()), Write::Block(info, vec![header.id()])]
 }

@@ -120,6 +120,9 @@ pub enum BadCluster {
     EpochTaken(Slot),
     #[error("the epoch changes who led slot {0}, which this node has already finalized")]
     EpochTooLate(Slot),
+    /// See [`Protocol::add_old_epoch`](crate::Protocol::add_old_epoch). A node never gives this answer to its client.
+    #[error("the epoch begins so long ago that only the store has its first rooted block")]
+    EpochUnchecked,
     #[error("the epoch's last slot, {0}, is before its first")]
     EndsBeforeStart(Slot),
     #[error("{MAX_WAITING_EPOCHS} epochs are already waiting for the disk")]

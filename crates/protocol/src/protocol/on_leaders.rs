@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use kestrel_shred::{PublicKey, Slot};
 
-use crate::cluster::BadCluster;
 use crate::cluster::epoch::EpochSpec;
+use crate::cluster::{BadCluster, Cluster};
 use crate::io::errors::OpenError;
 use crate::io::storage::{BlockInfo, Dropped};
 use crate::protocol::Protocol;
@@ -22,6 +22,18 @@ impl Protocol {
     /// whatever the node held that the epoch's leaders did not sign. After those,
     /// [`Event::EpochAdded`](crate::Event::EpochAdded) says that the epoch is on disk.
     pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
+        self.add_old_epoch(now, spec, None)
+    }
+
+    /// The same, for an epoch that was refused with [`BadCluster::EpochUnchecked`], because the protocol
+    /// remembers only the end of the rooted chain. `stored` is the first block of the store's chain that is in
+    /// the epoch's first slot or later.
+    pub fn add_old_epoch(
+        &mut self,
+        now: Time,
+        spec: EpochSpec,
+        stored: Option<BlockInfo>,
+    ) -> Result<(), BadCluster> {
         self.env.now = now;
         if !self.records.has_room_for(&spec) {
             return Err(BadCluster::TooManyWaiting);
@@ -29,11 +41,14 @@ impl Protocol {
         let (first, cluster) = (spec.first_slot, self.env.cluster.with_epoch(spec.clone())?);
         if cluster.epochs().len() > self.env.cluster.epochs().len() {
             // Only the first block is compared, since the later ones may belong to epochs still to come.
-            if let Some(info) = self.first_final_block_from(first)
-                && cluster.epoch(info.block.slot).spec().first_slot == first
-                && cluster.signer(info.block.slot).is_some_and(|&leader| leader != info.signer)
-            {
-                return Err(BadCluster::EpochTooLate(info.block.slot));
+            match self.first_final_block_from(first).or(stored) {
+                Some(info) if contradicts(&cluster, first, info) => {
+                    return Err(BadCluster::EpochTooLate(info.block.slot));
+                }
+                None if self.forks.is_final(first) && first >= self.forks.first_slot() => {
+                    return Err(BadCluster::EpochUnchecked);
+                }
+                _ => {}
             }
             let joiners = &cluster.keys()[self.env.cluster.keys().len()..];
             self.out.add_pair_keys(&self.env.compute.pair_keys(
@@ -145,4 +160,16 @@ impl Protocol {
         self.records.add_voided(blocks.into_iter().map(Dropped::Voided).chain(proofs));
         self.records.write_next(&mut self.out);
     }
+}
+
+/// Whether the epoch that begins at `first` governs the slot of `rooted`, and has someone else lead it. Even
+/// if the epoch leaves the leaders to the client, it rules out every key that has no stake.
+fn contradicts(cluster: &Cluster, first: Slot, rooted: BlockInfo) -> bool {
+    let (slot, signer) = (rooted.block.slot, rooted.signer);
+    let is_governed = cluster.epoch(slot).spec().first_slot == first && cluster.governs(slot);
+    let may_lead = match cluster.signer(slot) {
+        Some(&leader) => leader == signer,
+        None => cluster.staked_index(slot, &signer).is_some(),
+    };
+    is_governed && !may_lead
 }

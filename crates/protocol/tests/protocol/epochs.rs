@@ -84,6 +84,19 @@ fn an_epoch_cannot_change_who_led_a_rooted_block() {
 }
 
 #[test]
+fn an_epoch_that_contradicts_the_rooted_chain_is_refused_however_long_ago_it_starts() {
+    let mut net = Net::new(ValidatorFile { slot_ms: 10, ..file(vec![1; 3]) });
+    let chain = net.chain(0..4200, 10);
+    net.run(1000);
+    let stored = net.nodes[1].protocol.forks().map(|(info, _)| info).nth(1);
+    net.set_root(1, chain[4199]);
+    assert_eq!(add(&mut net, 1, epoch(1, 1)), Err(BadCluster::EpochUnchecked));
+    let mut add_old = |spec| net.with(1, |it, now| it.add_old_epoch(now, spec, stored));
+    assert_eq!(add_old(epoch(1, 1)), Err(BadCluster::EpochTooLate(Slot(1))));
+    assert_eq!(add_old(epoch(1, 0)), Ok(()));
+}
+
+#[test]
 fn a_late_epoch_may_change_who_led_a_slot_that_the_rooted_chain_skips() {
     let mut net = Net::of(3);
     let first = net.publish(1, None, b"first");
