@@ -126,3 +126,29 @@ fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store
         node.add_epoch(EpochSpec { leaders: rig.file.leaders.clone(), ..wrong }).await
     });
 }
+
+#[test]
+fn a_replay_tells_of_a_voiding_both_before_and_after_a_restart() {
+    let rig = Rig::new(2);
+    let nodes = rig.start_all();
+    run(async {
+        let root = publish(&nodes[0], None, b"before the epoch").await?;
+        let stale = publish(&nodes[0], Some(root), b"by the former leader").await?;
+        told(&nodes[1], Event::Connected(stale)).await?;
+        nodes[1].set_root(root).await?;
+        nodes[1].add_epoch(epoch(&rig, stale.slot)).await?;
+        let mut node = nodes[1].clone();
+        for _ in 0..2 {
+            let mut resumed = node.subscribe(Some(root.slot)).await?;
+            // This event is live, so the whole replay comes before it.
+            let later = epoch(&rig, Slot(1 << 30));
+            node.add_epoch(later.clone()).await?;
+            let mut seen = until(&mut resumed, &Event::EpochAdded(later.first_slot)).await?;
+            seen.retain(|it| [Event::Connected(stale), Event::Voided(stale)].contains(it));
+            assert_eq!(seen.last(), Some(&Event::Voided(stale)));
+            node.shutdown().await;
+            node = rig.start(1);
+        }
+        Ok(())
+    });
+}
