@@ -55,7 +55,8 @@ replaces the survey too, since the engine knows better than any peer's tip how f
 
 **The price** is that readiness flaps at a node whose roots outrun its blocks. That is harmless because, under consensus, leading no
 longer depends on readiness, and the log leaves out the short spells. A mistyped root would hold a node back for ever, so one that no peer
-shows for 3 s is given up once the client has rooted an earlier block.
+shows for 3 s is given up once the client has rooted an earlier block. At first that block had to be the very last one named, which it
+never is at a node whose roots outrun its blocks. And the 3 s could pass while repair was paused, so peers must now have been asked in vain.
 
 ## Resuming a subscription
 

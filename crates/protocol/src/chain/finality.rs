@@ -23,12 +23,21 @@ const MAX_WAITING: usize = 256;
 /// header by then may be the client's mistake.
 const DOUBTFUL_AFTER: Duration = ms(3000);
 
+/// How the client has named a root.
+#[derive(Clone, Copy)]
+struct Naming {
+    first_at: Time,
+    /// The number of the latest call that named it.
+    call: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Finality {
-    /// The roots that the client has named and that are not durable yet, and when it named each.
-    waiting: BTreeMap<BlockRef, Time>,
-    /// The root that the client named most recently.
-    last_named: Option<BlockRef>,
+    /// The roots that the client has named and that are not durable yet.
+    waiting: BTreeMap<BlockRef, Naming>,
+    /// How many calls have named a root, and the number of the latest whose block became the root.
+    calls: u64,
+    rooted_call: u64,
     pub(crate) trail: Trail,
     /// The root that the store is writing. Only one is written at a time.
     writing: Option<BlockRef>,
@@ -87,6 +96,8 @@ impl Finality {
         forks: &Forks,
         asked: BlockRef,
     ) -> Result<RootStatus, RootError> {
+        self.calls += 1;
+        self.waiting.entry(asked).and_modify(|naming| naming.call = self.calls);
         let promised = self.promised(forks);
         let descends = |block, ancestor| forks.ancestry(block).any(|it| it == ancestor);
         let is_rooted = forks.root() == Some(asked)
@@ -94,7 +105,9 @@ impl Finality {
         let status = match promised.or(forks.awaited_start()).or(forks.root()) {
             _ if is_rooted => {
                 // During a halt, the only way to correct a mistyped root is to name the true one again.
-                self.last_named = forks.root().filter(|&root| root == asked).or(self.last_named);
+                if forks.root() == Some(asked) {
+                    self.rooted_call = self.calls;
+                }
                 return Ok(RootStatus::Rooted);
             }
             Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
@@ -120,12 +133,13 @@ impl Finality {
             self.premature = Some(asked.slot);
             return Err(RootError::Future(asked.slot));
         }
-        (self.premature, self.last_named) = (None, Some(asked));
+        self.premature = None;
         if forks.awaited_start() == Some(asked) {
             // Roots that were named earlier would keep the start out of the trail's window.
             self.trail.forget_before(asked.slot);
         }
-        let at = *self.waiting.entry(asked).or_insert(env.now);
+        let naming = Naming { first_at: env.now, call: self.calls };
+        let at = self.waiting.entry(asked).or_insert(naming).first_at;
         self.trail.add(asked, NamedRoot { block: asked, at });
         if self.waiting.len() > MAX_WAITING {
             self.waiting.pop_first();
@@ -168,7 +182,8 @@ impl Finality {
     ) {
         assert_eq!(self.writing.take(), path.last().copied(), "the store confirmed another root");
         for block in path {
-            self.waiting.remove(block);
+            let call = self.waiting.remove(block).map_or(0, |naming| naming.call);
+            self.rooted_call = self.rooted_call.max(call);
             out.emit(Event::Rooted(*block));
         }
         self.pruning.add(env, out, forks.advance(path));
@@ -193,17 +208,18 @@ impl Finality {
         !lost.is_empty()
     }
 
-    /// Gives up on the roots that no peer has shown, if the client has since rooted an earlier block.
-    /// Without this, one mistyped id would leave the node catching up for ever.
-    pub(crate) fn refuse_doubtful(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
-        let is_doubtful = |(&root, &named_at): (&BlockRef, &Time)| {
-            let is_unseen = !forks.holds(root) && !self.trail.is_traced(root);
-            (is_unseen && env.now >= named_at + DOUBTFUL_AFTER).then_some(root)
+    /// Gives up on the roots that peers have been asked for in vain, if the client has since rooted an
+    /// earlier block. Without this, one mistyped id would leave the node catching up for ever. Returns
+    /// whether there were any.
+    pub(crate) fn refuse_doubtful(&mut self, env: &Env, out: &mut Outputs) -> bool {
+        let is_doubtful = |root: &BlockRef| {
+            self.waiting.get(root).is_some_and(|naming| {
+                naming.call < self.rooted_call && env.now >= naming.first_at + DOUBTFUL_AFTER
+            })
         };
-        if self.last_named.is_some() && self.last_named == forks.root() {
-            let doubtful = Vec::from_iter(self.waiting.iter().filter_map(is_doubtful));
-            doubtful.into_iter().for_each(|root| self.refuse(out, root));
-        }
+        let doubtful = Vec::from_iter(self.trail.untraceable.iter().copied().filter(is_doubtful));
+        doubtful.iter().for_each(|&root| self.refuse(out, root));
+        !doubtful.is_empty()
     }
 
     /// Gives up on a root that the client has named.
@@ -213,7 +229,7 @@ impl Finality {
             out.emit(Event::RootRefused(root));
         }
         // Another named root may have joined the trail as an ancestor of this one.
-        for (&block, &at) in &self.waiting {
+        for (&block, &Naming { first_at: at, .. }) in &self.waiting {
             self.trail.add(block, NamedRoot { block, at });
         }
     }

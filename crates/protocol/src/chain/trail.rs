@@ -58,6 +58,8 @@ pub(crate) struct Trail {
     blocks: BTreeMap<BlockRef, Entry>,
     /// The named roots that have turned out not to descend from the root, until they are taken.
     lost: Vec<BlockRef>,
+    /// The blocks of the window whose headers the last round of repair found no peer to have.
+    pub(crate) untraceable: Vec<BlockRef>,
 }
 
 impl Trail {
@@ -75,10 +77,6 @@ impl Trail {
 
     pub(crate) fn note_traced(&mut self, block: BlockRef, traced: Traced) {
         self.blocks.entry(block).and_modify(|entry| entry.traced = Some(traced));
-    }
-
-    pub(crate) fn is_traced(&self, block: BlockRef) -> bool {
-        self.blocks.get(&block).is_some_and(|entry| entry.traced.is_some())
     }
 
     /// Every block on the trail, oldest first.

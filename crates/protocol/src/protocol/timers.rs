@@ -117,7 +117,8 @@ impl Protocol {
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
             };
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
-            if self.finality.refuse_traced_as_lost(&mut self.out) {
+            let has_lost_roots = self.finality.refuse_traced_as_lost(&mut self.out);
+            if self.finality.refuse_doubtful(&self.env, &mut self.out) || has_lost_roots {
                 self.follow_roots();
                 self.update_readiness();
             }
@@ -144,7 +145,6 @@ impl Protocol {
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         self.release_unopened();
         self.deadlines.sweep(&self.env);
-        self.finality.refuse_doubtful(&self.env, &mut self.out, &self.forks);
         self.follow_roots();
         self.parked.sweep(now);
         self.write_queue.end_fault_if_over(&self.env, &mut self.out);

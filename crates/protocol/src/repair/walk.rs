@@ -232,10 +232,10 @@ impl<'a> Round<'a> {
         self.priority = Priority::Tracing;
         let frontier = loop {
             let frontier = trail.frontier(self.held.forks);
-            let mut traces = frontier
-                .to_trace
-                .iter()
-                .filter_map(|&(block, since)| Some((block, self.trace(block, since)?)));
+            trail.untraceable.clear();
+            let mut traces = frontier.to_trace.iter().filter_map(|&(block, since)| {
+                Some((block, self.trace(block, since, &mut trail.untraceable)?))
+            });
             match traces.next() {
                 Some((block, traced)) => trail.note_traced(block, traced),
                 None => break frontier,
@@ -258,19 +258,37 @@ impl<'a> Round<'a> {
 
     /// Reads the parent and the length of a block from its headers, and asks for any that are lacking.
     /// Shreds that wait for their slot to be opened can be used once this has covered their sets.
-    fn trace(&mut self, block: BlockRef, since: Time) -> Option<Traced> {
+    fn trace(
+        &mut self,
+        block: BlockRef,
+        since: Time,
+        untraceable: &mut Vec<BlockRef>,
+    ) -> Option<Traced> {
         if !self.env.awaits_opening(block.slot) && !self.trees_are_done(block.slot, since) {
             return None;
         }
         let (mut step, mut bytes) = (Step::last_set_of(block), 0);
         loop {
-            let header = self.find_header(step, self.oldest_lacking_slot())?;
+            let Some(header) = self.find_header(step, self.oldest_lacking_slot()) else {
+                untraceable.extend(self.is_sought_in_vain(step).then_some(block));
+                return None;
+            };
             bytes += u64::from(header.len);
             let Some(earlier) = Step::before(&header) else {
                 return Some(Traced { needs: header.parent(), bytes });
             };
             step = earlier;
         }
+    }
+
+    /// Whether a header that [`Self::find_header`] has just failed to give is not to be expected: it is
+    /// known and does not fit, or peers have often failed to send it, or there is no peer.
+    fn is_sought_in_vain(&self, Step { slot, number, set }: Step) -> bool {
+        let is_known = self.catalogue.contains_key(&set)
+            || self.held.assembly.find(slot, number, set).is_some();
+        let is_alone = self.env.cluster.epoch_at(self.env.now).members().len() == 1;
+        self.steps > 0
+            && (is_known || is_alone || self.requests.is_hopeless(RequestKey::Headers(slot, set)))
     }
 
     fn oldest_lacking_slot(&self) -> Slot {
