@@ -105,10 +105,12 @@ impl Protocol {
     }
 
     /// Uses the waiting shreds of the sets that an id from the client has just covered. An engine may
-    /// finalize a block without ever opening its slot.
+    /// finalize a block without ever opening its slot. A shred that fails now would fail in every later
+    /// round too, so it is not tried again while its set stays covered.
     pub(super) fn use_covered_sets(&mut self) {
-        if self.repair.has_covered_sets() {
-            let packets = self.unopened.copy_sets(|set| self.repair.cover(set).is_some());
+        let sets = self.repair.take_newly_covered();
+        if !sets.is_empty() {
+            let packets = self.unopened.copy_sets(|set| sets.contains(&set));
             self.handle_kept(packets);
         }
     }

@@ -14,7 +14,7 @@ pub(crate) mod status;
 pub(crate) mod walk;
 pub(crate) mod wants;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use std::time::Duration;
 
@@ -52,6 +52,8 @@ pub(crate) struct Repair {
     catalogue: BTreeMap<SetId, Header>,
     /// The keys of `catalogue`, oldest first.
     catalogue_order: VecDeque<SetId>,
+    /// The keys of `covered` that the last round added, or gave a stronger cover.
+    newly_covered: BTreeSet<SetId>,
     /// The unseen sets whose ids the last round traced from an id that the client gave, or from the rooted
     /// chain. The steps of a round bound it.
     covered: BTreeMap<SetId, Cover>,
@@ -88,8 +90,9 @@ impl Repair {
         self.covered.get(&set).copied()
     }
 
-    pub(crate) fn has_covered_sets(&self) -> bool {
-        !self.covered.is_empty()
+    /// Takes the sets that the last round covered, and that the one before did not cover as well.
+    pub(crate) fn take_newly_covered(&mut self) -> BTreeSet<SetId> {
+        std::mem::take(&mut self.newly_covered)
     }
 
     /// Notes that the client is still waiting for `block`.
@@ -217,10 +220,13 @@ impl Repair {
     /// Runs one round: finds what is lacking, most important first, and sends the requests that are
     /// due.
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings, trail: &mut Trail) {
+        let before = std::mem::take(&mut self.covered);
         self.wants.sweep(env.now, held.forks);
         self.requests.sweep(env.now);
         let round = Round::new(env, out, held, &self.wants, &self.catalogue, &mut self.requests);
         let (wake_at, covered) = round.run(trail, self.shred_window);
         (self.wake_at, self.covered) = (wake_at.max(env.now + ROUND_DELAY), covered);
+        let newly_covered = self.covered.iter().filter(|&(set, it)| before.get(set) < Some(it));
+        self.newly_covered = newly_covered.map(|(&set, _)| set).collect();
     }
 }
