@@ -126,6 +126,7 @@ impl Protocol {
         if self.forks.parent_of_start() == Some(info.block) {
             return self.filled(info);
         }
+        let is_crowded = self.is_disk_crowded();
         let (block, env, out) = (info.block, &self.env, &mut self.out);
         // A block can be written more than once, and may have been rooted between the writes (D2,
         // I6).
@@ -161,7 +162,8 @@ impl Protocol {
 
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
         match self.repair.want_chain(&self.forks, block, inherited) {
-            Trace::Connected if self.finality.latest_waiting().is_none() => {}
+            // The way to a root, and a gap on a crowded disk, are fetched forwards.
+            Trace::Connected if self.finality.latest_waiting().is_none() && !is_crowded => {}
             Trace::Connected | Trace::Lacks(_) => self.repair.schedule_round(env.now),
             Trace::Lost => self.finality.refuse_lost(out, &self.forks),
         }

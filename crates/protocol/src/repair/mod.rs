@@ -223,7 +223,8 @@ impl Repair {
         let before = std::mem::take(&mut self.covered);
         self.wants.sweep(env.now, held.forks);
         self.requests.sweep(env.now);
-        let round = Round::new(env, out, held, &self.wants, &self.catalogue, &mut self.requests);
+        let round =
+            Round::new(env, out, held, &mut self.wants, &self.catalogue, &mut self.requests);
         let (wake_at, covered) = round.run(trail, self.shred_window);
         (self.wake_at, self.covered) = (wake_at.max(env.now + ROUND_DELAY), covered);
         let newly_covered = self.covered.iter().filter(|&(set, it)| before.get(set) < Some(it));

@@ -143,7 +143,7 @@ pub(super) struct Round<'a> {
     held: Holdings<'a>,
     /// How long after a slot's end its repair may start.
     delay: Duration,
-    wants: &'a Wants,
+    wants: &'a mut Wants,
     catalogue: &'a BTreeMap<SetId, Header>,
     requests: &'a mut Requests,
     /// The unseen sets that were visited for the client or the store.
@@ -164,7 +164,7 @@ impl<'a> Round<'a> {
         env: &'a Env,
         out: &'a mut Outputs,
         held: Holdings<'a>,
-        wants: &'a Wants,
+        wants: &'a mut Wants,
         catalogue: &'a BTreeMap<SetId, Header>,
         requests: &'a mut Requests,
     ) -> Self {
@@ -205,9 +205,10 @@ impl<'a> Round<'a> {
         self.mend(recent);
         self.follow(trail);
         self.priority = Priority::Asked(Cover::Asked);
-        self.wants.awaited().for_each(|block| self.block(block, None));
+        let awaited = self.wants.awaited().map(|block| (block, None));
         let asked = self.wants.iter().filter(|&(_, reason)| reason == Reason::Asked);
-        asked.for_each(|(block, reason)| self.block(block, Some(reason)));
+        let named = Vec::from_iter(awaited.chain(asked.map(|(block, why)| (block, Some(why)))));
+        named.into_iter().for_each(|(block, reason)| self.block(block, reason));
         self.unasked(Priority::Normal);
         if self.held_back {
             self.window = self.window.min(LEFTOVER_WINDOW);
@@ -386,12 +387,21 @@ impl<'a> Round<'a> {
         }
         if self.trees_are_done(block.slot, Time::NEVER) {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
-            self.walk(Step::last_set_of(block), oldest, |round, parent| {
-                forks.lacks(parent)
+            let is_passing = self.held.is_crowded && !is_asked;
+            let start = self.wants.resume_at(block).filter(|_| is_passing).unwrap_or(block);
+            let (mut deepest, steps) = (start, self.steps);
+            self.walk(Step::last_set_of(start), oldest, |round, parent| {
+                let enters = forks.lacks(parent)
                     && round.wants.reason(parent) < reason
                     && is_worth_fetching(parent.slot)
-                    && round.trees_are_done(parent.slot, Time::NEVER)
+                    && round.trees_are_done(parent.slot, Time::NEVER);
+                deepest = if enters { parent } else { deepest };
+                enters
             });
+            if is_passing && steps - self.steps >= STEPS_PER_WALK {
+                self.wants.set_resume_at(block, deepest);
+                self.wake_at = if deepest == start { self.wake_at } else { env.now };
+            }
         } else if is_asked && env.awaits_opening(block.slot) {
             let mut step = Some(Step::last_set_of(block));
             while let Some(header) = step.and_then(|step| self.find_header(step, block.slot)) {
@@ -406,7 +416,7 @@ impl<'a> Round<'a> {
         &mut self,
         start: Step,
         oldest: Slot,
-        enter: impl Fn(&mut Self, BlockRef) -> bool,
+        mut enter: impl FnMut(&mut Self, BlockRef) -> bool,
     ) -> Option<u16> {
         let (mut step, mut reached) = (start, None);
         for _ in 0..STEPS_PER_WALK {
@@ -463,7 +473,8 @@ impl<'a> Round<'a> {
         let is_asked = matches!(self.priority, Priority::Asked(_));
         let Holdings { is_crowded, forks, .. } = self.held;
         if is_crowded && !is_asked && !forks.is_slot_connected(header.parent_slot) {
-            return None;
+            // The set could not be stored, but its header leads on to an ancestor that can (D8).
+            return Some(header);
         }
         // Unfinished versions count towards the limit too, since they take memory and disk.
         let has_too_many =

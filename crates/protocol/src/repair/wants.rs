@@ -40,6 +40,8 @@ pub(crate) struct Wants {
     reasons: BTreeMap<BlockRef, Reason>,
     /// The blocks that the client is waiting for, without their ancestors, and when it last said so.
     awaited: BTreeMap<BlockRef, Time>,
+    /// For some of the wanted blocks, the lacking ancestor from which the next walk is to go on.
+    resume_at: BTreeMap<BlockRef, BlockRef>,
 }
 
 impl Wants {
@@ -102,6 +104,16 @@ impl Wants {
         self.reasons.get(&block).copied()
     }
 
+    /// Has the walks from the wanted `block` begin at `ancestor`, until that is held. A crowded disk takes
+    /// only the oldest block of a gap, and the gap may be longer than one walk (D8).
+    pub(super) fn set_resume_at(&mut self, block: BlockRef, ancestor: BlockRef) {
+        self.resume_at.insert(block, ancestor);
+    }
+
+    pub(super) fn resume_at(&self, block: BlockRef) -> Option<BlockRef> {
+        self.resume_at.get(&block).copied()
+    }
+
     /// The held blocks that are being fetched again.
     pub(crate) fn damaged(&self) -> impl Iterator<Item = BlockRef> {
         self.iter().filter(|&(_, reason)| reason == Reason::Damaged).map(|(block, _)| block)
@@ -127,6 +139,7 @@ impl Wants {
             Reason::Damaged => true,
             _ => forks.lacks(block),
         });
+        self.resume_at.retain(|block, at| self.reasons.contains_key(block) && forks.lacks(*at));
     }
 
     /// The wants, latest first.
