@@ -33,12 +33,13 @@ pub struct History {
 /// [`fill_from`](crate::Node::fill_from), made before the node has heard any peer.
 #[derive(Clone, Debug)]
 pub struct Start {
-    /// A recent block that consensus has finalized; `id.into()` will do. It is ignored once the node
-    /// has a root.
+    /// A recent block that consensus has finalized; `id.into()` will do. Until the node has a root,
+    /// it replaces any start that an earlier process was given. After that it is ignored.
     pub block: BlockRef,
     /// The validator set that governs that block's slot, unless it is the validator file's.
     pub epoch: Option<EpochSpec>,
-    /// If this is set, the earlier blocks from this slot on are filled in.
+    /// If this is set, the earlier blocks from this slot on are filled in. A stored request for an
+    /// earlier slot stands.
     pub fill_from: Option<Slot>,
 }
 

@@ -38,6 +38,7 @@ pub(crate) fn open(
     let (now, wall) = read_clock();
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
     let identity = Identity { key: config.key.clone(), seed };
+    let stored_fill = recovered.instructions.fill_from;
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
     for lost in protocol.cluster().lost_epochs() {
         tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
@@ -48,7 +49,9 @@ pub(crate) fn open(
         let limit_bytes = history.local_limit_bytes;
         protocol.set_disk_room(now, DiskRoom { limit_bytes, free_bytes: 0, is_freeing: true });
     }
-    if let Some(start) = config.start.clone() {
+    if let Some(mut start) = config.start.clone() {
+        // The configuration is applied at every start, and must not undo a call that asked for more.
+        start.fill_from = start.fill_from.map(|slot| slot.min(stored_fill.unwrap_or(slot)));
         join_late(&mut protocol, &store.reader(), now, start).map_err(StartError::Start)?;
     }
     Ok(Opened { store, protocol })
@@ -70,7 +73,7 @@ fn join_late(
             answer => answer?,
         }
     }
-    if protocol.root().is_none() {
+    if !protocol.has_root() {
         protocol.start_from(now, start.block)?;
     }
     if let Some(slot) = start.fill_from {

@@ -31,8 +31,10 @@ impl Protocol {
     /// come yet. On a node that already has a root, this is the same as [`set_root`](Self::set_root),
     /// because a chain has no gaps.
     pub fn start_from(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
-        let has_root = self.forks.root().or(self.finality.promised(&self.forks)).is_some();
-        if has_root || !block.is_consistent() || self.env.schedule().is_premature(block.slot, now) {
+        if self.has_root()
+            || !block.is_consistent()
+            || self.env.schedule().is_premature(block.slot, now)
+        {
             return self.set_root(now, block);
         }
         if let Some(replaced) = self.forks.await_start(Some(block)).filter(|&it| it != block) {
@@ -41,6 +43,11 @@ impl Protocol {
         self.records.instructions.start = Some(block);
         self.records.write_next(&mut self.out);
         self.set_root(now, block)
+    }
+
+    /// Whether the node has a root, or is writing its first. Its start can then no longer be replaced.
+    pub fn has_root(&self) -> bool {
+        self.forks.root().or(self.finality.promised(&self.forks)).is_some()
     }
 
     /// Fetches this version and its ancestors, however many other versions of their slots are held.
