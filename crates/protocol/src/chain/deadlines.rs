@@ -96,6 +96,7 @@ impl Deadlines {
     /// slot, the rooted chain gives the verdict.
     pub(crate) fn note_opened(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
         if !forks.is_final(slot) {
+            self.opened.retain(|&(_, opened)| opened != slot);
             self.opened.push_back((env.schedule().missing_at(slot), slot));
             self.settled.extend((forks.versions(slot) > 0).then_some(slot));
         } else if forks.first_rooted_from(slot).is_some_and(|info| info.block.slot != slot) {

@@ -165,8 +165,10 @@ impl Schedule {
         knows_leader: impl FnOnce() -> bool,
     ) -> bool {
         self.openings.as_ref().is_some_and(|it| {
-            it.may_yet_open(slot)
-                && !(knows_leader() && (it.is_rooted(slot) || it.live(slot).contains(&now)))
+            // A slot that is open has no known leader if an epoch has since removed the one named.
+            let has_come =
+                || it.leader(slot).is_some() || it.is_rooted(slot) || it.live(slot).contains(&now);
+            it.may_yet_open(slot) && !(knows_leader() && has_come())
         })
     }
 

@@ -64,12 +64,11 @@ pub(crate) struct Openings {
 }
 
 impl Openings {
-    /// Opens `slot`, or changes its leader if it is open already. Returns whether it is new. A slot
+    /// Opens `slot`, afresh if it was open for another leader. Returns whether it did. A slot
     /// that the root has reached is passed at once, and is live only so that this node can still relay the
     /// shreds that it has kept.
     pub(crate) fn open(&mut self, now: Time, slot: Slot, leader: PublicKey) -> bool {
-        if let Some(opened) = self.slots.get_mut(&slot) {
-            opened.leader = leader;
+        if self.leader(slot) == Some(&leader) {
             return false;
         }
         let passed = if self.is_rooted(slot) { now } else { Time::NEVER };
@@ -136,11 +135,10 @@ impl Openings {
         Some(&self.slots.get(&slot)?.leader)
     }
 
-    /// Whether the client has not opened `slot`, and is still likely to. An engine's call to open a slot may
+    /// Whether `slot` is recent enough for the client to open it. An engine's call to open a slot may
     /// come just after its call to root it.
     pub(super) fn may_yet_open(&self, slot: Slot) -> bool {
-        let is_recent = slot.0.saturating_add(NEARBY_SLOTS) >= self.root.unwrap_or_default().0;
-        is_recent && !self.slots.contains_key(&slot)
+        slot.0.saturating_add(NEARBY_SLOTS) >= self.root.unwrap_or_default().0
     }
 
     pub(super) fn is_rooted(&self, slot: Slot) -> bool {
