@@ -73,6 +73,8 @@ fn a_root_that_goes_back_or_leaves_the_chain_is_refused() {
     assert_eq!(set_root(&mut net, even[0]), Ok(RootStatus::Rooted));
     let misnamed = BlockRef { slot: Slot(6), ..base };
     assert_eq!(set_root(&mut net, misnamed), Err(RootError::WrongSlot(misnamed)));
+    let node = &net.nodes[1].protocol;
+    assert_eq!((node.root(), node.readiness(net.now)), (Some(even[0]), Ok(())), "nothing changed");
     let future = BlockRef::made_up(Slot(1000), 1);
     assert_eq!(set_root(&mut net, future), Err(RootError::Future(Slot(1000))));
 }
