@@ -106,13 +106,21 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
 }
 
 /// Whether a node that completed a block is right, by `at`, to say that it lacks it: it has lost its
-/// disk since, or it has restarted since it was named a root to which the block has lost.
+/// disk since, or it has restarted since it was named a root to which the block has lost, and has
+/// taken such a root.
 fn has_forgotten(script: &Script, history: &History, done: Completion, at: Micros) -> bool {
-    let lost = history.entries.iter().find(|(_, event)| {
-        matches!(**event, RecordEvent::SetRoot { root } if has_lost(script, done.block, Some(root)))
+    let has_won = |root| has_lost(script, done.block, Some(root));
+    let mut entries = history.entries.iter();
+    let named = entries.find(|it| matches!(*it.1, RecordEvent::SetRoot { root } if has_won(root)));
+    let restarted = named.and_then(|it| history.first(it.0.max(done.at), &RecordEvent::Up));
+    // A restart forgets a root that was only named. One that became durable just before the crash has no
+    // event, and shows in the pruning that follows the restart.
+    let has_taken_root = history.entries.iter().any(|&(when, event)| match *event {
+        RecordEvent::Rooted { root } => when <= at && has_won(root),
+        RecordEvent::Pruned { block } => when <= at + ON_TIME && block == done.block,
+        _ => false,
     });
-    let restarted = lost.and_then(|&(lost, _)| history.first(lost.max(done.at), &RecordEvent::Up));
-    restarted.is_some_and(|restarted| restarted <= at)
+    (has_taken_root && restarted.is_some_and(|restarted| restarted <= at))
         || history.touched_by(Span::new(done.at, at), FaultKind::loses_data)
 }
 

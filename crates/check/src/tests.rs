@@ -127,6 +127,16 @@ fn a_fork_that_came_on_time_may_be_called_missing_only_once_it_has_lost_and_is_f
         add(&mut record, called_at * SECOND, RecordEvent::Missing { slot: Slot(slot) });
         expect(&record, broken);
     }
+
+    // A node that was only named the roots still has the block.
+    let mut record = with_fault(&format!("{fork}, {{ {crash} }}"));
+    let node = bystander(&record);
+    record.parts[0].entries.retain(|it| {
+        let is_taken = matches!(it.event, RecordEvent::Rooted { .. } | RecordEvent::Pruned { .. });
+        !(is_taken && it.node == node && it.at <= 10 * SECOND)
+    });
+    add(&mut record, 9 * SECOND, RecordEvent::Missing { slot: Slot(2) });
+    assert!(check(&record).finding_counts.contains_key(&Concern::Timeliness));
 }
 
 #[test]
