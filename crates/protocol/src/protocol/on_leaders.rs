@@ -167,7 +167,9 @@ impl Protocol {
 fn contradicts(cluster: &Cluster, first: Slot, rooted: BlockInfo) -> bool {
     let (slot, signer) = (rooted.block.slot, rooted.signer);
     let is_governed = cluster.epoch(slot).spec().first_slot == first && cluster.governs(slot);
-    let may_lead = match cluster.signer(slot) {
+    // A leader that the client has named is no part of the epoch, and may be the client's mistake.
+    let is_fixed = cluster.schedule().follows_wall_clock() || cluster.listed_leader(slot).is_some();
+    let may_lead = match cluster.signer(slot).filter(|_| is_fixed) {
         Some(&leader) => leader == signer,
         None => cluster.staked_index(slot, &signer).is_some(),
     };
