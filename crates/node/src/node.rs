@@ -162,7 +162,8 @@ impl Node {
 
     /// Promises that this validator has never signed `lowest` or any later slot. The node then signs no
     /// earlier slot, ever. The call returns once that is on disk, and a lower value than an earlier
-    /// call gave changes nothing.
+    /// call gave changes nothing. A block of an earlier slot that has been begun, and is not fully
+    /// signed yet, is given up.
     ///
     /// If slots follow consensus, a node whose disk records no signed slot does not lead until it
     /// has been told this. Give 0 at the cluster's launch. After a disk has been lost or restored

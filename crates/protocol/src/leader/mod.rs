@@ -149,6 +149,17 @@ impl Leader {
         }
     }
 
+    /// Gives up the blocks below a new signing floor that still have a set to be signed (S3).
+    pub(crate) fn raise_floor(&mut self, out: &mut Outputs, lowest: Slot) {
+        for (&slot, publication) in self.publications.range_mut(..lowest) {
+            if matches!(publication.feed, Feed::Open | Feed::Closed) {
+                publication.give_up();
+                let why = PublishError::BelowSigningFloor { slot, lowest };
+                out.emit(Event::PublishFailed(slot, why));
+            }
+        }
+    }
+
     /// Takes the result of recording on disk that this node leads `slot`.
     pub(crate) fn recorded(
         &mut self,

@@ -273,10 +273,12 @@ impl Protocol {
     }
 
     /// Takes the client's word that this validator has never signed `lowest` or any later slot, and may
-    /// have signed any earlier one. A lower value than an earlier call gave changes nothing.
+    /// have signed any earlier one. A lower value than an earlier call gave changes nothing. A block of an
+    /// earlier slot that is not fully signed yet ends in [`Event::PublishFailed`](crate::Event::PublishFailed).
     pub fn allow_signing_from(&mut self, lowest: Slot) {
         let floor = &mut self.records.instructions.signing_floor;
         *floor = (*floor).max(Some(lowest));
+        self.leader.raise_floor(&mut self.out, lowest);
         self.records.write_next(&mut self.out);
     }
 
