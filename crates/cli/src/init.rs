@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Outcome {
     }
     if args.consensus_slots {
         println!(
-            "\nThen have your engine call OpenSlot at each node, as docs/integration.md shows."
+            "\nThen have your engine call OpenSlot at each node, as docs/consensus-slots.md shows."
         );
         return Ok(ExitCode::SUCCESS);
     }
