@@ -118,3 +118,21 @@ def test_an_engine_brings_in_a_newcomer_at_the_last_moment(make_cluster):
         founders[0].restart_on("empty")
         founders[0].add_epoch(epoch)
         engine.wait_for_progress()
+
+
+def test_a_joiner_keeps_the_ancestors_of_its_start_that_it_had_completed(make_cluster):
+    cluster = make_cluster([1000] * 4, schedule="consensus")
+    node = cluster.start(cluster.nodes[1:]).nodes[0]
+    with Engine(cluster, BLOCK_BYTES, quorum=3) as engine:
+        engine.wait_for_progress(12)
+        node.start("empty")
+        # A gap parts these from the start, so the node cannot tell that they are its ancestors.
+        for block in cluster.chain()[3:6]:
+            assert node.open_slot(slot_of(block)).code == node.await_block(block).code == "OK"
+        start = cluster.root
+        assert node.start_from(start).code == "OK"
+        engine.attached.add(node)
+        wait_for(lambda: len(node.blocks("rooted")) > 3, "the root to move on from the start")
+        node.restart_alone()
+        assert node.fill_from(0).code == "OK"
+        wait_for_start(node, None)
