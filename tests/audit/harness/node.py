@@ -177,6 +177,9 @@ class Node:
             code, reply = attempt(lambda: collect(call(request, within)))
         except ValueError:
             code, reply = "CHANNEL_CLOSED", None
+        # The node ends a call at its deadline too, with another code, and may be the first to.
+        if code == "CANCELLED" and time.time() - fields["began"] > 0.9 * within:
+            code = "DEADLINE_EXCEEDED"
         return fields | dict(code=code), reply
 
     def status(self):
