@@ -2,6 +2,7 @@
 //! format.
 
 use std::io;
+use std::ops::{Bound, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -151,16 +152,24 @@ impl Folder {
         Ok(slots)
     }
 
-    /// The slots after `root` that have a file.
-    pub fn slots_after(&self, root: Option<Slot>) -> Result<Vec<Slot>> {
+    /// The slots in `range` that have a file, in order.
+    pub fn slots_in(&self, range: impl RangeBounds<Slot>) -> Result<Vec<Slot>> {
         let mut slots = Vec::new();
         for first in self.numbers(BLOCKS)? {
-            if Some(Slot(first.0.saturating_add(BUCKET_SLOTS - 1))) > root {
+            let last = Slot(first.0.saturating_add(BUCKET_SLOTS - 1));
+            let is_reached = (range.start_bound(), Bound::Unbounded).contains(&last);
+            if is_reached && (Bound::Unbounded, range.end_bound()).contains(&first) {
                 let bucket = self.numbers(self.bucket(first))?;
-                slots.extend(bucket.into_iter().filter(|&slot| Some(slot) > root));
+                slots.extend(bucket.into_iter().filter(|slot| range.contains(slot)));
             }
         }
         Ok(slots)
+    }
+
+    /// The size of these slots' files.
+    pub fn slot_bytes(&self, slots: &[Slot]) -> Result<u64> {
+        let size = |path: PathBuf| self.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path);
+        slots.iter().map(|&slot| size(self.slot_file(slot))).sum()
     }
 
     /// Opens a file to read, if it exists.

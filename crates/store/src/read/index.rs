@@ -76,9 +76,9 @@ pub struct Tables {
     pub rebuilt_pages: BTreeMap<i64, Vec<BlockInfo>>,
     /// Which archive has the old blocks, and how far they have moved.
     pub archived: ArchiveRecord,
-    /// Whether a local rooted block has been mended or filled in since the archiver last counted
-    /// the files' sizes.
-    pub was_mended: bool,
+    /// The lowest slot from `archived.before` on that has been opened since the archiver last
+    /// measured the files.
+    pub lowest_opened: Option<Slot>,
     /// The manifests of closed slots, the most recently used first.
     cache: VecDeque<(Slot, Arc<Manifest>)>,
 }

@@ -29,7 +29,8 @@ pub struct FolderScan {
 impl FolderScan {
     pub fn new(folder: Folder, access: Access) -> Result<Self> {
         let state = State::load(&folder)?;
-        let above = folder.slots_after(state.chain.root().map(|root| root.slot))?;
+        let above =
+            folder.slots_in(state.chain.root().map_or(Slot(0), |root| root.slot.next())..)?;
         let index = Arc::new(Index::new(folder, access, state.chain.clone()));
         index.lock().archived = ArchiveRecord::load(&index.folder)?;
         index.lock().proofs = index.folder.proofs()?.into_iter().collect();

@@ -4,8 +4,8 @@
 //! archive must give back the very bytes of the local copy, and must be this folder's own archive
 //! both before and after it does so. Then the folder durably records that archive, and that the
 //! chain has moved to it up to that block. Only then is the slot's file removed. A file that is
-//! found before the recorded slot, because of a crash or because the block was fetched again, goes
-//! through the same steps again.
+//! found before the recorded slot is a *leftover*: a crash came, or the block was fetched again, or
+//! the file held another version too. It goes through the same steps again.
 
 use std::io;
 use std::sync::Arc;
@@ -18,13 +18,14 @@ use kestrel_shred::{BlockRef, Slot};
 use parking_lot::Mutex;
 
 use crate::archive_id::ArchiveId;
-use crate::error::{At, Error, Result};
+use crate::error::Result;
 use crate::format::archived::{self, ObjectWriter};
 use crate::format::folder::BLOCKS;
 use crate::io::files::Files;
 use crate::read::archive_link::{ArchiveLink, Visit};
 use crate::read::index::Index;
 use crate::read::reader::Reader;
+use crate::write::tally::Tally;
 
 /// How many blocks are moved at once, all but one by further threads. One connection to S3 is too slow
 /// to send and read back a full block in every slot.
@@ -37,9 +38,6 @@ const HEADROOM_SHARE: u64 = 16;
 /// While this many leftovers wait, the disk counts as having no room. Every measurement looks at
 /// each of them, and filling in the chain could otherwise make any number.
 const MAX_LEFTOVERS: usize = 256;
-
-/// The blocks that are counted with the lock on [`Counted`] held.
-const COUNT_BLOCKS: usize = 256;
 
 /// What an [`Archiver`] has done since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,15 +55,6 @@ pub struct ArchiveCounts {
     pub damaged: u64,
 }
 
-/// The size of the files of the rooted blocks from `archived_before` up to, but not including,
-/// `end`. It is kept up to date as the chain grows, and is counted afresh only after a block has
-/// been mended.
-#[derive(Debug)]
-struct Counted {
-    end: Slot,
-    bytes: u64,
-}
-
 /// Keeps a store's blocks within a limit. See [`Store::archive_to`](crate::Store::archive_to).
 ///
 /// It works beside the store's writer, and never makes the writer wait for the archive. Once the
@@ -77,7 +66,7 @@ pub struct Archiver {
     limit_bytes: u64,
     /// How much of the limit it tries to keep free.
     headroom_bytes: u64,
-    counted: Mutex<Counted>,
+    tally: Mutex<Tally>,
     /// This lock is held for the whole of a step, so steps never overlap.
     files: Mutex<Files>,
     moved_blocks: AtomicU64,
@@ -87,18 +76,17 @@ pub struct Archiver {
 impl Archiver {
     pub(crate) fn new(index: Arc<Index>, link: Arc<ArchiveLink>, limit_bytes: u64) -> Self {
         let record = index.archive_record();
-        let counted = Mutex::new(Counted { end: record.before, bytes: 0 });
         let mut files = Files::new(index.folder.disk.clone());
         // This creates the record while the disk has room. If it fails, the first move tries again.
         let _ = record.save(&index.folder, &mut files);
         let files = Mutex::new(files);
-        let (moved_blocks, uploads) = Default::default();
+        let (tally, moved_blocks, uploads) = Default::default();
         Self {
             reader: Reader::new(index),
             link,
             limit_bytes,
             headroom_bytes: limit_bytes / HEADROOM_SHARE,
-            counted,
+            tally,
             files,
             moved_blocks,
             uploads,
@@ -119,9 +107,11 @@ impl Archiver {
     /// Like [`Self::local_bytes`], and also the room that is left. The room counts as being freed
     /// if any block can move. Then either blocks are moving, or the headroom is free.
     pub fn measure(&self) -> Result<(u64, DiskRoom)> {
-        let (unarchived_bytes, leftovers) = (self.unarchived_bytes()?, self.leftover_slots()?);
-        let leftover_bytes = leftovers.iter().map(|&slot| self.file_bytes(slot));
-        let local_bytes = unarchived_bytes + leftover_bytes.sum::<Result<u64>>()?;
+        let (index, mut tally) = (self.index(), self.tally.lock());
+        let before = self.reader.archived_before();
+        let leftovers = self.leftover_slots(before)?;
+        let local_bytes = tally.bytes_from(index, before)? + index.folder.slot_bytes(&leftovers)?;
+        drop(tally);
         let limit_bytes = self.limit_bytes;
         let waiting = leftovers.iter().filter(|&&slot| self.is_settled(slot)).count();
         let free_bytes =
@@ -130,35 +120,13 @@ impl Archiver {
         Ok((local_bytes, DiskRoom { limit_bytes, free_bytes, is_freeing }))
     }
 
-    /// The size of the files from the recorded slot on.
-    fn unarchived_bytes(&self) -> Result<u64> {
-        loop {
-            let mut counted = self.counted.lock();
-            if std::mem::take(&mut self.index().lock().was_mended) {
-                *counted = Counted { end: self.reader.archived_before(), bytes: 0 };
-            }
-            let blocks = self.reader.chain(counted.end.., COUNT_BLOCKS)?;
-            let settled = blocks.iter().map(|info| info.block.slot);
-            let settled = Vec::from_iter(settled.take_while(|&slot| self.is_settled(slot)));
-            for &slot in &settled {
-                counted.bytes += self.file_bytes(slot)?;
-                counted.end = slot.next();
-            }
-            if settled.len() < COUNT_BLOCKS {
-                let last_counted = counted.end.0.checked_sub(1).map(Slot);
-                let later = self.index().folder.slots_after(last_counted)?;
-                let later_bytes = later.into_iter().map(|slot| self.file_bytes(slot));
-                return Ok(counted.bytes + later_bytes.sum::<Result<u64>>()?);
-            }
-        }
-    }
-
     /// Moves a few blocks to the archive, if any need to go, and returns whether it moved any. After
     /// an error, the blocks that did not move are still on the local disk.
     pub fn step(&self) -> Result<bool> {
         let mut files = self.files.lock();
         // One leftover block that cannot be moved must not hold up the rest of the chain.
-        let leftovers = self.leftover_slots().and_then(|slots| self.movable(&slots, BATCH_BLOCKS));
+        let leftovers = self.leftover_slots(self.reader.archived_before());
+        let leftovers = leftovers.and_then(|slots| self.movable(&slots, BATCH_BLOCKS));
         let leftovers = leftovers.and_then(|blocks| self.move_blocks(&mut files, &blocks));
         let oldest = self.move_blocks(&mut files, &self.oldest_over_limit()?)?;
         Ok(oldest || leftovers?)
@@ -182,11 +150,10 @@ impl Archiver {
         }
     }
 
-    /// The slots that count as archived, and yet have a local file. This also removes the
-    /// directories that have been emptied.
-    fn leftover_slots(&self) -> Result<Vec<Slot>> {
-        let (folder, before) = (&self.index().folder, self.reader.archived_before());
-        let mut leftovers = Vec::new();
+    /// The slots that count as archived, being earlier than `before`, and yet have a local file. This
+    /// also removes the directories that have been emptied.
+    fn leftover_slots(&self, before: Slot) -> Result<Vec<Slot>> {
+        let (folder, mut leftovers) = (&self.index().folder, Vec::new());
         for first in folder.numbers(BLOCKS)?.into_iter().filter(|&first| first < before) {
             let bucket = folder.bucket(first);
             let slots = folder.numbers(&bucket)?;
@@ -208,11 +175,13 @@ impl Archiver {
         settled.filter_map(|&slot| self.reader.rooted(slot).transpose()).take(most).collect()
     }
 
-    /// The oldest blocks that have not moved yet, and can. The root is never among them.
+    /// The oldest blocks that have not moved yet. The root is never among them.
+    ///
+    /// A slot whose file holds another version too does not stop the rest. Cleaning that file takes
+    /// free space, which on a full disk only the moving of later blocks can make.
     fn oldest(&self, most: usize) -> Result<Vec<BlockInfo>> {
         let Some(root) = self.reader.root() else { return Ok(Vec::new()) };
-        let end = root.slot.min(self.counted.lock().end);
-        self.reader.chain(self.reader.archived_before()..end, most)
+        self.reader.chain(self.reader.archived_before()..root.slot, most)
     }
 
     /// The oldest local blocks that must go for the headroom to be free.
@@ -222,7 +191,7 @@ impl Archiver {
         let mut blocks = Vec::new();
         for info in self.oldest(BATCH_BLOCKS)? {
             if excess > 0 {
-                excess = excess.saturating_sub(self.file_bytes(info.block.slot)?);
+                excess = excess.saturating_sub(self.index().folder.slot_bytes(&[info.block.slot])?);
                 blocks.push(info);
             }
         }
@@ -241,8 +210,8 @@ impl Archiver {
         // No result is believed before this, since the archive may have been swapped or emptied.
         visit.check(&record)?;
         let safe = &blocks[..results.iter().take_while(|result| result.is_ok()).count()];
-        let removed_any = self.remove_local(files, archive, safe)?;
-        results.into_iter().collect::<Result<()>>().map(|()| removed_any)
+        let has_moved = self.remove_local(files, archive, safe)?;
+        results.into_iter().collect::<Result<()>>().map(|()| has_moved)
     }
 
     fn archive_all(&self, visit: &Visit<'_>, blocks: &[BlockInfo]) -> Vec<Result<()>> {
@@ -313,20 +282,13 @@ impl Archiver {
     ) -> Result<bool> {
         let (index, is_open) = (self.index(), self.index().is_open.lock());
         let Some(last) = blocks.last().filter(|_| *is_open) else { return Ok(false) };
-        if !index.is_archived(last.block.slot) {
+        let mut has_moved = !index.is_archived(last.block.slot);
+        if has_moved {
             let mut record = index.archive_record();
             blocks.iter().for_each(|info| record.advance(archive, info.block));
             record.save(&index.folder, files)?;
-            let mut counted = self.counted.lock();
-            let slots = blocks.iter().map(|info| info.block.slot).filter(|&it| it < counted.end);
-            let bytes = slots.map(|slot| self.file_bytes(slot)).sum::<Result<u64>>()?;
-            *counted = Counted {
-                end: counted.end.max(record.before),
-                bytes: counted.bytes.saturating_sub(bytes),
-            };
             index.lock().archived = record;
         }
-        let mut removed_any = false;
         for slot in blocks.iter().map(|info| info.block.slot) {
             let path = index.folder.slot_file(slot);
             // The file stays open, so the slow part of removing it happens after the lock is
@@ -337,19 +299,14 @@ impl Archiver {
                 files.remove(&path)?;
                 tables.uncache(slot);
                 self.moved_blocks.fetch_add(1, Ordering::Relaxed);
-                removed_any = true;
+                has_moved = true;
             }
         }
-        Ok(removed_any)
+        Ok(has_moved)
     }
 
     fn is_settled(&self, slot: Slot) -> bool {
         self.index().lock().is_settled(slot)
-    }
-
-    fn file_bytes(&self, slot: Slot) -> Result<u64, Error> {
-        let path = self.index().folder.slot_file(slot);
-        self.index().folder.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path)
     }
 
     fn index(&self) -> &Index {

@@ -21,11 +21,13 @@ pub struct DropWriter {
     file: Option<Box<dyn DiskFile>>,
     /// The pages that may differ on disk from the log in memory, because their write failed.
     unsaved: BTreeSet<usize>,
+    /// The entries whose drop has failed, and is going to be tried again.
+    unconfirmed: BTreeSet<Dropped>,
 }
 
 impl DropWriter {
     pub fn new(index: Arc<Index>) -> Self {
-        Self { index, file: None, unsaved: BTreeSet::new() }
+        Self { index, file: None, unsaved: BTreeSet::new(), unconfirmed: BTreeSet::new() }
     }
 
     /// Opens the log's file, and takes all the space that it will ever need.
@@ -42,8 +44,23 @@ impl DropWriter {
 
     /// Durably records entries that are about to be dropped while the root is at `root`.
     pub fn record(&mut self, files: &mut Files, root: Slot, entries: &[Dropped]) -> Result<()> {
+        self.unconfirmed.extend(entries);
         self.unsaved.extend(self.index.dropped.lock().record(root, entries));
         self.save(files)
+    }
+
+    /// Notes that what these entries name has been dropped, so that the client is told of it.
+    pub fn confirm(&mut self, entries: &[Dropped]) {
+        entries.iter().for_each(|entry| _ = self.unconfirmed.remove(entry));
+    }
+
+    /// Records the unconfirmed entries again, before the root moves to `root`. A drop that failed may
+    /// have taken effect, and after a crash a subscriber asks only for what followed its last root.
+    pub fn carry_over(&mut self, files: &mut Files, root: Slot) -> Result<()> {
+        if self.unconfirmed.is_empty() {
+            return Ok(());
+        }
+        self.record(files, root, &Vec::from_iter(self.unconfirmed.iter().copied()))
     }
 
     /// Durably erases the entries of blocks that are about to be rooted. Readers can then tell
@@ -52,6 +69,7 @@ impl DropWriter {
         if blocks.is_empty() {
             return Ok(());
         }
+        self.unconfirmed.retain(|entry| entry.block().is_none_or(|it| !blocks.contains(&it)));
         self.unsaved.extend(self.index.dropped.lock().erase(blocks));
         self.save(files)
     }

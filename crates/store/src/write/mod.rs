@@ -6,3 +6,4 @@ pub(crate) mod drop_writer;
 pub(crate) mod recovery;
 pub(crate) mod slot_writer;
 pub(crate) mod store;
+pub(crate) mod tally;

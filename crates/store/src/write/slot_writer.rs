@@ -59,10 +59,11 @@ impl SlotWriter {
         let (folder, mut tables) = (&self.index.folder, self.index.lock());
         if !tables.open.contains_key(&slot) {
             let manifest = tables.manifest(folder, slot)?;
-            let path = folder.slot_file(slot);
-            let size = folder.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path)?;
-            let end = page::padded(size as usize).max(manifest.end);
+            let end = page::padded(folder.slot_bytes(&[slot])? as usize).max(manifest.end);
             tables.open.insert(slot, OpenSlot { manifest, end, ..OpenSlot::default() });
+            if slot >= tables.archived.before {
+                tables.lowest_opened = Some(tables.lowest_opened.map_or(slot, |it| it.min(slot)));
+            }
         }
         Ok(())
     }
@@ -184,8 +185,6 @@ impl SlotWriter {
         let mut tables = self.index.lock();
         if is_fork {
             tables.forks.insert(info.block, info);
-        } else if slot >= tables.archived.before {
-            tables.was_mended = true;
         }
         if is_done {
             tables.close(slot);

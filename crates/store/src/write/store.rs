@@ -294,14 +294,12 @@ impl Store {
         // commit.
         self.commit += 1;
         self.drops.erase(&mut self.slots.files, &newly_rooted)?;
+        self.drops.carry_over(&mut self.slots.files, root.unwrap_or_default())?;
         state.chain.spill(&self.index.folder, &mut self.slots.files)?;
         state.save(&self.index.folder, &mut self.slots.files)?;
 
         let mut tables = self.index.lock();
         tables.forks.retain(|block, _| !rooted.contains(block));
-        let old_start = self.state.chain.start.map(|start| start.block.slot);
-        let mut filled_in = newly_rooted.iter().filter(|block| Some(block.slot) < old_start);
-        tables.was_mended |= filled_in.any(|block| block.slot >= tables.archived.before);
         tables.chain = Arc::new(state.chain.clone());
         self.state = state;
         Ok(())
@@ -345,7 +343,7 @@ impl Store {
             }
         }
         // This also makes the removals above durable.
-        self.prune(forks)
+        self.prune(forks).map(|()| self.drops.confirm(entries))
     }
 
     fn prune(&mut self, mut forks: Vec<BlockRef>) -> Result<()> {

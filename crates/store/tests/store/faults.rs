@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{Instructions, Recovered, Write};
+use kestrel_protocol::{Dropped, Instructions, Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Disk, Error, Store};
 use kestrel_testkit::{FrailDisk, Image};
@@ -128,6 +128,29 @@ fn a_block_whose_drop_failed_and_which_was_then_rooted_is_not_listed_as_dropped(
         store_rooted(&mut store, std::slice::from_ref(&block));
         assert_eq!(open(disk.machine().image.after_power_cut(seed)).2.dropped, []);
     }
+}
+
+#[test]
+fn a_prune_that_failed_after_it_took_effect_is_listed_from_any_later_root() {
+    let (blocks, loser) = (chain(0..4, None, 100), Block::new(1, None, 50));
+    let mut were_removed = 0;
+    for step in 0..10 {
+        let (disk, mut store, _) = open(Image::default());
+        apply(&mut store, &loser.writes());
+        store_rooted(&mut store, &blocks[..2]);
+        let failing = disk.machine().steps + step;
+        disk.machine().failing = failing..failing + 1;
+        let has_failed = store.apply(&[prune([&loser])])[0].is_err();
+        disk.machine().failing = 0..0;
+        store_rooted(&mut store, &blocks[2..]);
+
+        let (_, store, recovered) = open(disk.machine().image.after_power_cut(0));
+        if has_failed && recovered.blocks.is_empty() {
+            assert_eq!(store.reader().dropped_since(Slot(3)), [Dropped::Pruned(loser.info.block)]);
+            were_removed += 1;
+        }
+    }
+    assert!(were_removed > 0);
 }
 
 #[test]
