@@ -125,6 +125,7 @@ impl Protocol {
 
     /// Begins the rooted chain with the start's parent, which the store has made durable.
     pub(super) fn filled(&mut self, parent: BlockInfo) {
+        self.deadlines.settle(parent.block.slot);
         let losers = self.forks.extend_backwards(parent);
         self.finality.prune(&self.env, &mut self.out, &self.forks, losers);
         self.follow_roots();
