@@ -10,7 +10,7 @@ use kestrel_shred::BlockRef;
 
 use crate::clients::client::{Client, Naming};
 use crate::clients::consensus::clients;
-use crate::plan::{SLOT_FILE_BYTES, ms};
+use crate::plan::{LIMIT_SLACK_BYTES, ms};
 use crate::story::{Checked, Failure, Weight, require};
 use crate::world::World;
 
@@ -19,9 +19,6 @@ const PATIENCE: Duration = ms(40_000);
 
 /// The chain goes on for at least this long in the calm, so that mistaken roots can be given up.
 const CALM_TIME: Duration = ms(4000);
-
-/// By how much a node may pass its limit, for the blocks that were on their way when it was met.
-const LIMIT_SLACK_BYTES: u64 = 8 * SLOT_FILE_BYTES;
 
 /// The most packets a second that a node with nothing to do may send.
 const IDLE_PACKETS_PER_SECOND: u64 = 150;
@@ -101,7 +98,14 @@ fn has_settled(client: &Client, when: &str) -> Checked {
     let readiness = protocol.readiness(world.now());
     let is_joining = root.is_none() && client.engine().joins_late;
     require!(readiness.is_ok() || is_joining, "never becomes ready", "{when}: {readiness:?}");
-    require!(!protocol.has_disk_fault(), "never recovers from a disk fault", "{when}");
+    // The root and the blocks above it must stay, so only a later root helps if they fill the disk.
+    let is_stuck =
+        || machine.is_nearly_full() && machine.slot_files().first().copied() >= model.root_slot();
+    require!(
+        !protocol.has_disk_fault() || is_stuck(),
+        "never recovers from a disk fault",
+        "{when}"
+    );
     let lacking = model.stored.first.and_then(|first| ledger.parent(first));
     let is_filled = model.stored.fill_from.zip(lacking).is_none_or(|(from, it)| it.slot < from);
     require!(is_filled, "never fills in", "{when}: it lacks {}", lacking.unwrap());

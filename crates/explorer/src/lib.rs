@@ -33,4 +33,4 @@ mod world;
 
 pub use run::run;
 pub use search::search;
-pub use story::{Failure, Story};
+pub use story::{Counts, Failure, Story};

@@ -24,6 +24,9 @@ pub const ROUND_BITS: u32 = 16;
 /// About the most that one slot's file takes on a disk.
 pub const SLOT_FILE_BYTES: u64 = 20_000;
 
+/// By how much a node may pass its limit, for the blocks that were on their way when it was met.
+pub const LIMIT_SLACK_BYTES: u64 = 8 * SLOT_FILE_BYTES;
+
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }

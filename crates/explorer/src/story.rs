@@ -1,6 +1,7 @@
 //! The record of a run: every fault, call, answer and event, and what failed.
 
 use std::fmt::Write;
+use std::ops::AddAssign;
 use std::time::Duration;
 
 /// How many lines about the node that failed an abridged story has.
@@ -44,6 +45,37 @@ struct Line {
     text: String,
 }
 
+/// How much was done and judged. It shows that runs without failures were not empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// The blocks that were finalized.
+    pub finalized: u64,
+    /// The answers to calls.
+    pub answers: u64,
+    /// The answers that gave a whole block, whose bytes were compared.
+    pub blocks_read: u64,
+    /// The events that nodes reported.
+    pub events: u64,
+    /// The events and pieces of blocks that subscribers were given.
+    pub delivered: u64,
+    /// The starts of nodes, first ones included.
+    pub starts: u64,
+    /// The local copies that were removed in favour of an archive.
+    pub moves: u64,
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, other: Self) {
+        self.finalized += other.finalized;
+        self.answers += other.answers;
+        self.blocks_read += other.blocks_read;
+        self.events += other.events;
+        self.delivered += other.delivered;
+        self.starts += other.starts;
+        self.moves += other.moves;
+    }
+}
+
 /// What happened in one run.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Story {
@@ -51,8 +83,8 @@ pub struct Story {
     pub seed: u64,
     /// The first failure of each kind, in order. Later ones may be effects of the first.
     pub failures: Vec<Failure>,
-    /// How many blocks were finalized.
-    pub finalized: usize,
+    /// How much was done and judged.
+    pub counts: Counts,
     pub(crate) setting: String,
     lines: Vec<Line>,
     first_failure_line: Option<usize>,

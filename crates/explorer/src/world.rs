@@ -1,6 +1,6 @@
 //! The rig and the model together. Tasks share one world, and never hold a borrow while they wait.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -14,12 +14,12 @@ use kestrel_testkit::{FrailArchive, Image};
 use crate::model::ledger::Ledger;
 use crate::model::node::{NodeModel, Stored};
 use crate::model::subscriber::Subscriber;
-use crate::plan::{GENESIS_MS, Plan, SLOT_FILE_BYTES, ms};
+use crate::plan::{GENESIS_MS, LIMIT_SLACK_BYTES, Plan, ms};
 use crate::rig::machine::Machine;
 use crate::rig::network::Network;
 use crate::rig::process::Thread;
 use crate::rig::tasks::Tasks;
-use crate::story::{Checked, Story, Weight, require};
+use crate::story::{Checked, Counts, Story, Weight, require};
 
 const BEGINNING: Time = Time::from_unix_ms(GENESIS_MS - 1000);
 
@@ -122,6 +122,10 @@ impl World {
         self.story.borrow_mut().note(self.now() - BEGINNING, node.into(), weight, text);
     }
 
+    pub fn counts(&self) -> RefMut<'_, Counts> {
+        RefMut::map(self.story.borrow_mut(), |story| &mut story.counts)
+    }
+
     pub fn judge(&self, node: impl Into<Option<usize>>, checked: Checked) {
         if let Err(failure) = checked {
             self.story.borrow_mut().fail(self.now() - BEGINNING, node.into(), failure);
@@ -158,7 +162,7 @@ impl World {
             Thread::Packets => self.turn(node, machine),
             Thread::Worker(worker) => {
                 process.node.work(worker);
-                if worker == Worker::Write && machine.is_nearly_full(4 * SLOT_FILE_BYTES) {
+                if worker == Worker::Write && machine.is_nearly_full() {
                     self.nodes[node].model.borrow_mut().excuse_disk(now + RECOVERY_TIME);
                 }
             }
@@ -186,6 +190,7 @@ impl World {
             let (rng, to) = (&mut self.rng.borrow_mut(), transmit.to.get());
             self.network.borrow_mut().send(rng, now, node, to, &transmit.packet);
         }
+        self.counts().events += turn.events.len() as u64;
         for event in &turn.events {
             describe(event).into_iter().for_each(|text| self.note(node, Weight::Detail, text));
             self.check(node, |model, ledger| model.observe(ledger, now, event));
@@ -202,7 +207,10 @@ impl World {
     }
 
     fn archive(&self, node: usize, machine: &mut Machine) {
-        let Some(mount) = machine.mount.clone() else { return };
+        let Some((mount, archiving)) = machine.mount.clone().zip(self.plan.archiving[node]) else {
+            return;
+        };
+        machine.keep_room_for_blocks(archiving.limit_bytes + LIMIT_SLACK_BYTES);
         let before = machine.slot_files();
         let process = machine.process.as_mut().expect("the node is up");
         let Some(rest) = process.node.archive() else { return };
@@ -215,6 +223,7 @@ impl World {
         let has_crashed = machine.has_crashed();
         for &slot in before.difference(&machine.slot_files()).filter(|_| !has_crashed) {
             self.note(node, Weight::Detail, format!("removes its copy of slot {slot}"));
+            self.counts().moves += 1;
             self.check(node, |model, ledger| model.check_move(ledger, slot, object));
         }
     }

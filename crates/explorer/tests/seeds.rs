@@ -2,17 +2,19 @@
 
 use std::num::NonZeroUsize;
 
-use kestrel_explorer::{run, search};
+use kestrel_explorer::{Counts, run, search};
 
 #[test]
 fn whole_nodes_keep_their_promises_under_random_calls_and_faults() {
-    let (mut failures, mut finalized) = (Vec::new(), 0);
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
     search(0..48, NonZeroUsize::new(2).unwrap(), |story| {
-        finalized += story.finalized;
+        counts += story.counts;
         failures.extend((!story.failures.is_empty()).then(|| story.abridged()));
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(finalized > 1000, "only {finalized} blocks were finalized");
+    let Counts { finalized, blocks_read, delivered, starts, moves, .. } = counts;
+    assert!(finalized > 1000 && blocks_read > 5000 && delivered > 20_000, "{counts:?}");
+    assert!(starts > 250 && moves > 500, "{counts:?}");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
+use kestrel_explorer::Counts;
 
 use crate::Outcome;
 
@@ -33,7 +34,7 @@ pub fn run(Args { seeds, seed, full, threads }: Args) -> Outcome {
     let end = seed.checked_add(seeds).context("--seed is too large")?;
     let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let bar = ProgressBar::new(seeds);
-    let (mut failed, mut finalized) = (0, 0);
+    let (mut failed, mut counts) = (0, Counts::default());
     let mut kinds = BTreeMap::<_, Vec<u64>>::new();
     kestrel_explorer::search(seed..end, threads, |story| {
         if full {
@@ -43,7 +44,7 @@ pub fn run(Args { seeds, seed, full, threads }: Args) -> Outcome {
         }
         story.failures.iter().for_each(|it| kinds.entry(it.kind).or_default().push(story.seed));
         failed += usize::from(!story.failures.is_empty());
-        finalized += story.finalized;
+        counts += story.counts;
         bar.inc(1);
     });
     bar.finish_and_clear();
@@ -51,8 +52,12 @@ pub fn run(Args { seeds, seed, full, threads }: Args) -> Outcome {
         seeds.sort();
         println!("{:>6}  {kind}: {:?}", seeds.len(), &seeds[..seeds.len().min(LISTED_SEEDS)]);
     }
+    let Counts { finalized, answers, blocks_read, events, delivered, starts, moves } = counts;
     println!(
-        "{failed} of {seeds} seeds failed, from seed {seed} on; {finalized} blocks were finalized"
+        "{finalized} blocks were finalized, {moves} were archived, and nodes started {starts} times"
     );
+    println!("{answers} calls were answered, {blocks_read} of them with a block");
+    println!("nodes reported {events} events, and subscribers were given {delivered}");
+    println!("{failed} of {seeds} seeds failed, from seed {seed} on");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

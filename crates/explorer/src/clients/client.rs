@@ -77,6 +77,7 @@ impl Client {
         self.engine().calls.push(what.clone());
         let pending = Pending(self, what);
         let answer = call.await;
+        self.world.counts().answers += 1;
         let outcome = answer.as_ref().map_or_else(|error| error.to_string(), |_| "ok".into());
         self.world.note(self.me, Weight::Detail, format!("... {}: {outcome}", pending.1));
         answer
@@ -175,6 +176,7 @@ impl Client {
             Ok((reader.info(), reader.is_rooted(), reader.read_to_end().await?))
         };
         let answer = self.call(format!("read {block} ({naming:?})"), call).await;
+        self.world.counts().blocks_read += u64::from(answer.is_ok());
         self.check(|model, ledger, _| {
             model.check_read(ledger, (block.slot, id), (asked_at, &before), &answer)
         });

@@ -157,6 +157,7 @@ async fn subscribe(client: &Client) {
         cursor.begin(&client.model());
         while !world.mishap(0.015) {
             let timed = events.next().await;
+            world.counts().delivered += 1;
             let mut is_sound = false;
             client.check(|model, ledger, now| {
                 is_sound = timed.is_err();

@@ -8,6 +8,8 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::clients::client::{Client, Naming};
 use crate::clients::engine;
+use crate::model::reads::check_piece;
+use crate::model::subscriber::Cursor;
 use crate::plan::{KEEPER, ms};
 use crate::story::{Weight, require};
 
@@ -29,7 +31,13 @@ pub async fn run(client: &Client) {
 /// Makes a call that only reads.
 async fn look(client: &Client) {
     let world = &client.world;
-    match (world.draw(0..=11), any_block(client)) {
+    match (world.draw(0..=14), any_block(client)) {
+        (12, _) => follow_bytes(client).await,
+        (13, _) => follow_live_events(client).await,
+        (14, _) => {
+            _ = client.call("stats".into(), client.node.stats()).await;
+            _ = client.call("cluster".into(), client.node.cluster()).await;
+        }
         (0, _) => client.forks().await,
         (1, _) => client.proofs().await,
         (2, _) => _ = client.call("ready".into(), client.node.ready()).await,
@@ -42,6 +50,38 @@ async fn look(client: &Client) {
             _ = client.read(BlockRef { slot, ..block }, Naming::SlotOnly).await;
         }
         (_, Some(block)) => _ = client.read(block, Naming::SlotAndId).await,
+    }
+}
+
+/// Takes a few pieces of blocks as they arrive.
+async fn follow_bytes(client: &Client) {
+    let call = client.call("follow_bytes".into(), client.node.follow_bytes());
+    let (Ok(mut stream), mut given) = (call.await, Vec::new()) else { return };
+    for _ in 0..client.world.draw(1..=20) {
+        let piece = stream.next().await;
+        client.world.counts().delivered += 1;
+        client.check(|_, ledger, _| check_piece(ledger, &given, &piece));
+        given.extend(piece.map(|piece| piece.set));
+    }
+}
+
+/// Takes a few events of a subscription that has no replay.
+async fn follow_live_events(client: &Client) {
+    let mut cursor = Cursor::before(&client.model(), &client.ledger());
+    let call = client.call("subscribe".into(), client.node.subscribe(None));
+    let Ok(mut events) = call.await else { return };
+    cursor.begin(&client.model());
+    for _ in 0..client.world.draw(1..=20) {
+        let timed = events.next().await;
+        client.world.counts().delivered += 1;
+        client.check(|model, ledger, now| {
+            require!(
+                timed.as_ref().is_ok_and(|it| !it.replayed),
+                "ends a subscription",
+                "{timed:?}"
+            );
+            timed.iter().try_for_each(|timed| cursor.check(model, ledger, now, timed))
+        });
     }
 }
 

@@ -1,6 +1,6 @@
 //! Crashes, and the disks that nodes come back on: kept, old, empty or damaged.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use kestrel_node::Start;
@@ -12,6 +12,7 @@ use crate::clients::client::Client;
 use crate::clients::engine;
 use crate::model::node::Stored;
 use crate::plan::{KEEPER, ms};
+use crate::rig::machine::PROOFS;
 use crate::story::{Failure, Weight};
 use crate::world::{Engine, World};
 
@@ -119,7 +120,13 @@ pub fn damage(world: &World, node: usize) {
         }
     };
     stored.is_damaged = true;
+    stored.damaged_proofs.extend(slot_of_proof(&path));
     world.note(node, Weight::Fault, format!("{how} {}", path.display()));
+}
+
+fn slot_of_proof(path: &Path) -> Option<Slot> {
+    let (slot, _) = path.strip_prefix(PROOFS).ok()?.to_str()?.split_once('-')?;
+    slot.parse().ok().map(Slot)
 }
 
 /// Starts the node, and goes on trying for as long as a fault explains why it does not start.
@@ -181,6 +188,7 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
     let from =
         start.as_ref().map_or(String::new(), |it| format!(", told to start from {}", it.block));
     world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
+    world.counts().starts += 1;
     world.check(node, |model, ledger| model.restart(ledger, stepped.protocol(), &stepped.reader()));
     engine::start(&Client::of(world, node).expect("it has started"));
 }

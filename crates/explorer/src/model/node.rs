@@ -22,6 +22,8 @@ pub struct Stored {
     pub proofs: BTreeSet<Slot>,
     /// The proofs that were reported while the disk was failing, and may never have been stored.
     pub unsure_proofs: BTreeSet<Slot>,
+    /// The proofs whose files have been damaged. They may be listed and not served.
+    pub damaged_proofs: BTreeSet<Slot>,
     /// The later epochs, by their index in the plan.
     pub epochs: BTreeSet<usize>,
     pub epochs_asked: BTreeSet<usize>,

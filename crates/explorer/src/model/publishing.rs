@@ -82,6 +82,8 @@ impl NodeModel {
             PublishError::BelowSigningFloor { lowest, .. } => {
                 slot < *lowest && Some(*lowest) <= attempt.floor_asked.max(self.stored.floor_asked)
             }
+            // A node that has lost an epoch's file knows that the epoch before it has ended.
+            PublishError::NoEpoch(_) => self.stored.is_damaged && !self.has_epoch_of(plan, slot),
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1,
             PublishError::BadParent => version.parent.map(|it| it.slot) < root_asked,
             PublishError::DiskFault => is_disk_troubled,

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use kestrel_node::{Error, Forks, Status};
+use kestrel_node::{Error, Forks, Piece, Status};
 use kestrel_protocol::{BlockInfo, Time};
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Slot};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, SetId, Slot};
 
 use crate::model::events::check_info;
 use crate::model::ledger::Ledger;
@@ -27,6 +27,22 @@ pub struct Binding {
     held: Option<BlockRef>,
     lacking_root: Option<BlockRef>,
     start_slot: Slot,
+}
+
+/// Checks a piece from `follow_bytes`. `given` has the sets of the stream's earlier pieces.
+pub fn check_piece(ledger: &Ledger, given: &[SetId], piece: &Result<Piece, Error>) -> Checked {
+    require!(piece.is_ok(), "ends a stream of bytes", "{piece:?}");
+    let Piece { slot, number, set, previous, offset, last, data, .. } = piece.as_ref().unwrap();
+    let is_true = ledger.version_of_set(*set).is_some_and(|version| {
+        let (header, rest) = (version.sets[usize::from(*number)].header(), *offset as usize..);
+        (header.id(), header.slot, header.previous, header.last) == (*set, *slot, *previous, *last)
+            && header.len as usize == data.len()
+            && version.bytes.get(rest).is_some_and(|rest| rest.starts_with(data))
+    });
+    require!(is_true, "returns other bytes", "set {number} of slot {slot}");
+    let follows = *number == 0 || given.contains(previous);
+    require!(follows, "streams a version without its beginning", "slot {slot}");
+    Ok(())
 }
 
 impl NodeModel {

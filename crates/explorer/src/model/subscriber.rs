@@ -123,7 +123,8 @@ impl Subscriber {
         let mut forks = stored.forks.iter().filter(|fork| fork.slot >= first.slot);
         let untold = forks.find(|fork| !self.held.contains(fork));
         require!(untold.is_none(), "a subscriber misses a completion", "{}", untold.unwrap());
-        let untold = stored.proofs.difference(&self.proofs).next();
+        let untold =
+            stored.proofs.difference(&self.proofs).find(|it| !stored.damaged_proofs.contains(it));
         require!(untold.is_none(), "a subscriber misses a proof", "slot {}", untold.unwrap());
 
         let from = first.slot.max(stored.highest_start);

@@ -11,12 +11,13 @@ use kestrel_protocol::{Time, Uncached, WallOffset};
 use kestrel_shred::Slot;
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
-use crate::plan::Plan;
+use crate::plan::{Plan, SLOT_FILE_BYTES};
 use crate::rig::mount::Mount;
 use crate::rig::process::{Latency, Process};
 
 const FOLDER: &str = "/data";
 const BLOCKS: &str = "/data/blocks";
+pub const PROOFS: &str = "/data/proofs";
 
 /// What a small disk holds, besides one and a half times the limit on its blocks.
 const SMALL_DISK_EXTRA_BYTES: u64 = 450_000;
@@ -92,10 +93,20 @@ impl Machine {
         self.disk.machine().image.clone()
     }
 
-    pub fn is_nearly_full(&self, margin: u64) -> bool {
-        let disk = self.disk.machine();
+    pub fn is_nearly_full(&self) -> bool {
+        let (disk, margin) = (self.disk.machine(), 4 * SLOT_FILE_BYTES);
         disk.capacity
             .is_some_and(|it| disk.image.bytes_under(Path::new(FOLDER)) + margin as usize > it)
+    }
+
+    /// Enlarges a small disk if its other files leave less than `bytes` for blocks. The limit does not
+    /// count proofs, which are never removed, so it is the operator who must make room for them.
+    pub fn keep_room_for_blocks(&self, bytes: u64) {
+        let disk = &mut *self.disk.machine();
+        if let Some(capacity) = &mut disk.capacity {
+            let [all, blocks] = [FOLDER, BLOCKS].map(|dir| disk.image.bytes_under(Path::new(dir)));
+            *capacity = (all - blocks + bytes as usize).max(*capacity);
+        }
     }
 
     pub fn block_bytes(&self) -> u64 {
