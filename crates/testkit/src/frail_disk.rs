@@ -173,6 +173,8 @@ pub struct Machine {
     pub steps: usize,
     /// The steps that fail.
     pub failing: Range<usize>,
+    /// Whether a sync that has nothing to save succeeds even then.
+    pub spares_idle_syncs: bool,
     /// While this is set, no file can be created or grow. Files can still be overwritten.
     pub is_full: bool,
     /// If present, gets the image before each step.
@@ -226,6 +228,11 @@ impl FrailDisk {
         *steps += 1;
         if fails { Err(ErrorKind::StorageFull.into()) } else { Ok(machine) }
     }
+
+    fn sync_step(&self, is_idle: impl FnOnce(&Image) -> bool) -> io::Result<()> {
+        let (result, machine) = (self.step().map(drop), self.machine());
+        if machine.spares_idle_syncs && is_idle(&machine.image) { Ok(()) } else { result }
+    }
 }
 
 impl Disk for FrailDisk {
@@ -262,7 +269,9 @@ impl Disk for FrailDisk {
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        let mut machine = self.step()?;
+        let is_idle = |image: &Image| image.unsynced.iter().all(|it| it.0.parent() != Some(dir));
+        self.sync_step(is_idle)?;
+        let mut machine = self.machine();
         machine.syncs += 1;
         machine.image.find(dir)?;
         let Image { durable, unsynced, .. } = &mut machine.image;
@@ -346,7 +355,7 @@ impl DiskFile for FrailFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let result = self.disk.step().map(drop);
+        let result = self.disk.sync_step(|image| image.inodes[self.inode].unsynced.is_empty());
         let mut machine = self.disk.machine();
         machine.syncs += 1;
         let inode = &mut machine.image.inodes[self.inode];

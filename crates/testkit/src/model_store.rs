@@ -169,13 +169,14 @@ impl ModelStore {
         sets.map(|id| self.is_sound(id).then(|| self.sets[id].data())).collect()
     }
 
-    /// What was dropped while the root was at or after `root` and is not held again, oldest first.
+    /// What was dropped and is replayed from `root`, oldest first, unless it is held again.
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
         let is_held = |entry: &Dropped| match *entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.holds(block),
             Dropped::ProofVoided(slot) => self.proofs.contains_key(&slot),
         };
-        let since = self.dropped.iter().filter(|&&(at, _)| at >= root).map(|&(_, entry)| entry);
+        let since =
+            self.dropped.iter().filter(|(at, it)| it.is_replayed(*at, root)).map(|&(_, it)| it);
         since.filter(|entry| !is_held(entry)).collect()
     }
 

@@ -28,7 +28,7 @@ pub trait Subject {
     /// Opens the store again, as a new process would.
     fn reopen(&mut self) -> Recovered;
 
-    /// What was dropped while the root was at or after this slot, and is not held again.
+    /// What was dropped and is replayed from this slot, unless it is held again.
     fn dropped_since(&self, root: Slot) -> Vec<Dropped>;
 }
 
@@ -68,7 +68,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         the_latest_instructions_replace_the_earlier,
         blocks_before_the_start_stay_held_until_they_are_adopted_or_pruned,
         a_rooted_block_is_never_dropped,
-        what_was_dropped_is_listed_by_the_root_of_its_time,
+        what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time,
         what_is_held_again_is_not_listed_as_dropped,
         only_the_latest_drops_are_remembered,
         a_proof_replaces_that_of_another_signer,
@@ -183,17 +183,19 @@ fn a_rooted_block_is_never_dropped(store: &mut dyn Subject) {
     assert_eq!(store.reopen().dropped, []);
 }
 
-fn what_was_dropped_is_listed_by_the_root_of_its_time(store: &mut dyn Subject) {
+fn what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time(
+    store: &mut dyn Subject,
+) {
     let [voided, root, pruned, absent] = [9, 3, 2, 1].map(|slot| Block::new(slot, None, b"end"));
     apply(store, [&voided, &root, &pruned].map(Block::writes).concat());
     let early = vec![Dropped::Voided(voided.id()), Dropped::ProofVoided(Slot(8))];
     let late = vec![Dropped::Pruned(pruned.id()), Dropped::Pruned(absent.id())];
     apply(store, [Write::Proof(proof(8)), Write::Drop(early.clone())]);
     apply(store, [Write::Root(vec![root.id()]), Write::Drop(late.clone())]);
-    let all = [early, late.clone()].concat();
+    let all = [early.clone(), late].concat();
     for _ in 0..2 {
-        let listed = [0, 1, 3, 4].map(|root| store.dropped_since(Slot(root)));
-        assert_eq!(listed, [all.clone(), late.clone(), late.clone(), vec![]]);
+        let listed = [0, 3, 4, 9, 10].map(|root| store.dropped_since(Slot(root)));
+        assert_eq!(listed, [&all[..], &all, &early, &early, &early[1..]]);
         assert_eq!(store.reader().proof(Slot(8)), None);
         assert!(!voided.is_held(store) && !pruned.is_held(store));
         let recovered = store.reopen();

@@ -55,6 +55,13 @@ impl Dropped {
             Self::ProofVoided(_) => None,
         }
     }
+
+    /// Whether a subscriber that resumes from the root of slot `from` must hear of this, which was
+    /// dropped while the root was at `at`. It may not have heard yet. Or an earlier replay from `from`
+    /// may have told it of the block or the proof again, and have been cut off before the drop.
+    pub fn is_replayed(&self, at: Slot, from: Slot) -> bool {
+        at >= from || self.block().is_none_or(|block| block.slot >= from)
+    }
 }
 
 /// One change to the store. Every write except `Set` and `Discard` must be durable before it is

@@ -11,32 +11,51 @@ use crate::io::page::{self, PAGE, Pages};
 
 /// The record has a directory to itself, so that replacing it never shares a scratch file with the
 /// store's writer.
-const PATH: &str = "archive/before";
+pub const ARCHIVE_RECORD: &str = "archive/before";
 
 /// An archive must have one of this many blocks that moved last. With one, the loss of a single
 /// object would need an operator. With more, an older copy of the archive would pass.
 const LAST_MOVED: usize = 2;
 
+/// The most blocks that may be owed. Every step of the archiver tries each of them.
+const MAX_OWED: usize = 16;
+
 #[derive(Clone, Debug, Default)]
 pub struct ArchiveRecord {
-    /// Every rooted block before this slot has been verified in the archive, and need not be local.
+    /// Every rooted block before this slot that is not owed has been verified in the archive, and
+    /// need not be local.
     pub before: Slot,
     /// The archive that has those blocks. Until a block has moved, any archive will do.
     pub archive: Option<ArchiveId>,
     /// The latest blocks that have moved to that archive, newest first.
     pub last_moved: Vec<BlockRef>,
+    /// The slots of the blocks that were damaged when their turn came. They move once they are mended.
+    pub owed: Vec<Slot>,
 }
 
 impl ArchiveRecord {
-    /// Notes that the next block of the chain is in `archive`.
-    pub fn advance(&mut self, archive: ArchiveId, block: BlockRef) {
-        (self.before, self.archive) = (block.slot.next(), Some(archive));
-        self.last_moved.insert(0, block);
-        self.last_moved.truncate(LAST_MOVED);
+    /// Notes that a block is in the archive. It is either the next of the chain, or an earlier one.
+    pub fn note_moved(&mut self, block: BlockRef) {
+        self.owed.retain(|&slot| slot != block.slot);
+        if block.slot >= self.before {
+            self.before = block.slot.next();
+            self.last_moved.insert(0, block);
+            self.last_moved.truncate(LAST_MOVED);
+        }
+    }
+
+    /// Passes over the next block of the chain, unless too many are owed. Returns whether it did.
+    pub fn owe(&mut self, slot: Slot) -> bool {
+        let has_room = self.owed.len() < MAX_OWED;
+        if has_room {
+            self.before = slot.next();
+            self.owed.push(slot);
+        }
+        has_room
     }
 
     pub fn load(folder: &Folder) -> Result<Self> {
-        let path = folder.path.join(PATH);
+        let path = folder.path.join(ARCHIVE_RECORD);
         let Some(file) = folder.file(&path)? else { return Ok(Self::default()) };
         let mut copies = Vec::new();
         let mut end = file.size().at(&path)?;
@@ -51,7 +70,7 @@ impl ArchiveRecord {
     /// has filled during an outage of the archive can still be emptied. The two copies are
     /// overwritten in turn, so a crash tears at most one.
     pub fn save(&self, folder: &Folder, files: &mut Files) -> Result<()> {
-        let (path, payload) = (folder.path.join(PATH), self.encode());
+        let (path, payload) = (folder.path.join(ARCHIVE_RECORD), self.encode());
         if folder.file(&path)?.is_none() {
             return files.replace(&path, &Pages::twice(folder.salt, &payload));
         }
@@ -67,6 +86,8 @@ impl ArchiveRecord {
         bytes.put_u64_le(self.before.0);
         if let Some(archive) = self.archive {
             bytes.put_u128_le(archive.0);
+            bytes.put_u8(self.owed.len() as u8);
+            self.owed.iter().for_each(|slot| bytes.put_u64_le(slot.0));
             self.last_moved.iter().for_each(|block| bytes.put_slice(&block.id.0));
         }
         bytes
@@ -75,7 +96,10 @@ impl ArchiveRecord {
     fn decode(mut bytes: &[u8]) -> Option<Self> {
         let before = Slot(bytes.try_get_u64_le().ok()?);
         let archive = bytes.try_get_u128_le().ok().map(ArchiveId);
+        let owed = (0..bytes.try_get_u8().unwrap_or(0))
+            .map(|_| bytes.try_get_u64_le().ok().map(Slot))
+            .collect::<Option<_>>()?;
         let last_moved = bytes.as_chunks().0.iter().map(|&id| BlockId(id).into()).collect();
-        Some(Self { before, archive, last_moved })
+        Some(Self { before, archive, last_moved, owed })
     }
 }

@@ -68,10 +68,12 @@ impl DropLog {
         erased.filter_map(|(place, cell)| cell.map(|_| place / PAGE_CELLS)).collect()
     }
 
-    /// The entries that were recorded while the root was at or after `root`, oldest first. One that
+    /// The entries that [are replayed](Dropped::is_replayed) from `root`, oldest first. One that
     /// was recorded several times is given once, in its latest place.
     pub fn since(&self, root: Slot) -> Vec<Dropped> {
-        let mut cells = Vec::from_iter(self.cells.iter().flatten().filter(|it| it.root >= root));
+        let mut cells = Vec::from_iter(
+            self.cells.iter().flatten().filter(|it| it.entry.is_replayed(it.root, root)),
+        );
         cells.sort_unstable_by_key(|cell| std::cmp::Reverse(cell.sequence));
         let mut seen = BTreeSet::new();
         cells.retain(|cell| seen.insert(cell.entry));

@@ -178,7 +178,7 @@ impl Index {
         self.lock().chain.clone()
     }
 
-    /// What was dropped while the root was at or after `root`, and is not held again.
+    /// What was dropped and is replayed from `root`, unless it is held again.
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
         // The log names no rooted block. Its lock is kept, so that none is rooted meanwhile.
         let log = self.dropped.lock();

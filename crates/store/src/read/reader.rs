@@ -137,7 +137,7 @@ impl Reader {
         Ok(self.index.lock().proofs.keys().copied().collect())
     }
 
-    /// The blocks and proofs that were dropped while the root was at or after `root`, oldest first,
+    /// The blocks and proofs that were dropped and [are replayed](Dropped::is_replayed) from `root`, oldest first,
     /// without those that are held again. Only the latest [`Dropped::KEPT`] are remembered. What
     /// was dropped before the first root counts as dropped at slot 0.
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {

@@ -17,8 +17,8 @@ use kestrel_protocol::{BlockInfo, DiskRoom};
 use kestrel_shred::{BlockRef, Slot};
 use parking_lot::Mutex;
 
-use crate::archive_id::ArchiveId;
-use crate::error::Result;
+use crate::error::{Error, Result};
+use crate::format::archive_record::ArchiveRecord;
 use crate::format::archived::{self, ObjectWriter};
 use crate::format::folder::BLOCKS;
 use crate::io::files::Files;
@@ -124,12 +124,25 @@ impl Archiver {
     /// an error, the blocks that did not move are still on the local disk.
     pub fn step(&self) -> Result<bool> {
         let mut files = self.files.lock();
-        // One leftover block that cannot be moved must not hold up the rest of the chain.
-        let leftovers = self.leftover_slots(self.reader.archived_before());
-        let leftovers = leftovers.and_then(|slots| self.movable(&slots, BATCH_BLOCKS));
-        let leftovers = leftovers.and_then(|blocks| self.move_blocks(&mut files, &blocks));
+        // An earlier block that cannot be moved must not hold up the rest of the chain.
+        let earlier = self.move_earlier(&mut files);
         let oldest = self.move_blocks(&mut files, &self.oldest_over_limit()?)?;
-        Ok(oldest || leftovers?)
+        Ok(oldest || earlier?)
+    }
+
+    /// Moves a few leftovers, and the owed blocks that have been mended.
+    fn move_earlier(&self, files: &mut Files) -> Result<bool> {
+        let record = self.index().archive_record();
+        let mut blocks = self.movable(&self.leftover_slots(record.before)?, BATCH_BLOCKS)?;
+        for &slot in &record.owed {
+            blocks.extend(self.reader.rooted(slot)?);
+        }
+        let moves = blocks.chunks(BATCH_BLOCKS).map(|batch| self.move_blocks(files, batch));
+        let moves = Vec::from_iter(moves);
+        if moves.iter().any(|it| matches!(it, Ok(true))) {
+            return Ok(true);
+        }
+        moves.into_iter().find(Result::is_err).unwrap_or(Ok(false))
     }
 
     /// Checks that the archive answers, and is this folder's own. A step does so only if it has
@@ -169,9 +182,10 @@ impl Archiver {
         Ok(leftovers)
     }
 
-    /// The first rooted blocks of `slots` whose files can be removed.
+    /// The first rooted blocks of `slots` that are not owed, and whose files can be removed.
     fn movable(&self, slots: &[Slot], most: usize) -> Result<Vec<BlockInfo>> {
-        let settled = slots.iter().filter(|&&slot| self.is_settled(slot));
+        let owed = self.index().archive_record().owed;
+        let settled = slots.iter().filter(|&&slot| self.is_settled(slot) && !owed.contains(&slot));
         settled.filter_map(|&slot| self.reader.rooted(slot).transpose()).take(most).collect()
     }
 
@@ -198,19 +212,33 @@ impl Archiver {
         Ok(blocks)
     }
 
-    /// Archives `blocks`, and removes the local copies of those before the first that fails.
+    /// Archives `blocks`, and removes the local copies of those that are then safe. They are either
+    /// the oldest blocks that have not moved yet, in order, or all before the recorded slot.
+    ///
+    /// A damaged block is passed over and owed. Mending it takes free space, which on a full disk only
+    /// the moving of later blocks can make.
     fn move_blocks(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
         if blocks.is_empty() {
             return Ok(false);
         }
         let (visit, mut record) = (self.link.visit()?, self.index().archive_record());
-        let archive = visit.check(&record)?;
-        record.archive = Some(archive);
+        record.archive = Some(visit.check(&record)?);
         let results = self.archive_all(&visit, blocks);
         // No result is believed before this, since the archive may have been swapped or emptied.
         visit.check(&record)?;
-        let safe = &blocks[..results.iter().take_while(|result| result.is_ok()).count()];
-        let has_moved = self.remove_local(files, archive, safe)?;
+        let mut safe = Vec::new();
+        for (&BlockInfo { block, .. }, result) in blocks.iter().zip(&results) {
+            match result {
+                Ok(()) => {
+                    record.note_moved(block);
+                    safe.push(block.slot);
+                }
+                Err(_) if block.slot < record.before => {}
+                Err(Error::Damaged(_)) if record.owe(block.slot) => {}
+                Err(_) => break,
+            }
+        }
+        let has_moved = self.remove_local(files, record, &safe)?;
         results.into_iter().collect::<Result<()>>().map(|()| has_moved)
     }
 
@@ -272,24 +300,24 @@ impl Archiver {
         Ok(object.finish())
     }
 
-    /// Records that `blocks` are in `archive`, and then removes their files. They are either the
-    /// oldest blocks that were not archived yet, in order, or leftovers.
+    /// Saves the record if blocks have moved or are owed, and then removes the files of `slots`.
     fn remove_local(
         &self,
         files: &mut Files,
-        archive: ArchiveId,
-        blocks: &[BlockInfo],
+        record: ArchiveRecord,
+        slots: &[Slot],
     ) -> Result<bool> {
         let (index, is_open) = (self.index(), self.index().is_open.lock());
-        let Some(last) = blocks.last().filter(|_| *is_open) else { return Ok(false) };
-        let mut has_moved = !index.is_archived(last.block.slot);
+        if !*is_open {
+            return Ok(false);
+        }
+        let old = index.archive_record();
+        let mut has_moved = (record.before, &record.owed) != (old.before, &old.owed);
         if has_moved {
-            let mut record = index.archive_record();
-            blocks.iter().for_each(|info| record.advance(archive, info.block));
             record.save(&index.folder, files)?;
             index.lock().archived = record;
         }
-        for slot in blocks.iter().map(|info| info.block.slot) {
+        for &slot in slots {
             let path = index.folder.slot_file(slot);
             // The file stays open, so the slow part of removing it happens after the lock is
             // released. The removal needs no sync: a file that comes back is only a leftover.

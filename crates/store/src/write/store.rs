@@ -112,8 +112,8 @@ impl Store {
     /// moved and is absent from `archive` then counts as damaged, and is fetched when it is read.
     pub fn adopt_archive(&mut self, archive: &dyn Archive) -> Result<ArchiveId> {
         let id = archive_id(archive)?;
-        let before = self.index.lock().archived.before;
-        let record = ArchiveRecord { before, archive: Some(id), last_moved: Vec::new() };
+        let old = self.index.archive_record();
+        let record = ArchiveRecord { archive: Some(id), last_moved: Vec::new(), ..old };
         record.save(&self.index.folder, &mut self.slots.files)?;
         self.index.lock().archived = record;
         Ok(id)

@@ -217,8 +217,21 @@ fn a_store_opens_on_a_disk_that_takes_no_writes() {
     for (step, (image, ledger)) in (0..).zip(instants) {
         let disk = FrailDisk::new(image.after_power_cut(step));
         disk.machine().failing = 0..usize::MAX;
+        disk.machine().spares_idle_syncs = true;
         let (store, recovered) = try_open(&disk).unwrap();
         ledger.check(&script, &store, &recovered);
+    }
+}
+
+#[test]
+fn a_store_whose_syncs_fail_after_a_kill_recovers_nothing_that_a_power_cut_would_take() {
+    for (image, _) in every_instant(&Script::new()) {
+        let disk = FrailDisk::new(image);
+        disk.machine().failing = 0..usize::MAX;
+        disk.machine().spares_idle_syncs = true;
+        if let Ok((_, recovered)) = try_open(&disk) {
+            assert_eq!(recovered, open(disk.machine().image.after_power_cut(0)).2);
+        }
     }
 }
 
