@@ -36,6 +36,11 @@ impl Records {
         self.saved == Some(self.instructions)
     }
 
+    /// Has the instructions written once more, to find out whether the disk works.
+    pub(crate) fn save_again(&mut self) {
+        self.saved = None;
+    }
+
     pub(crate) fn has_room_for(&self, epoch: &EpochSpec) -> bool {
         self.epochs.len() < MAX_WAITING_EPOCHS || self.epochs.contains(epoch)
     }

@@ -56,6 +56,8 @@ pub(crate) struct Frontier {
 #[derive(Default)]
 pub(crate) struct Trail {
     blocks: BTreeMap<BlockRef, Entry>,
+    /// The slots of the blocks that the latest frontier had to fetch.
+    next_slots: Vec<Slot>,
     /// The named roots that have turned out not to descend from the root, until they are taken.
     lost: Vec<BlockRef>,
     /// The blocks of the window whose headers the last round of repair found no peer to have.
@@ -89,8 +91,20 @@ impl Trail {
         self.blocks().take(WINDOW_BLOCKS)
     }
 
+    /// Whether `slot` has one of the oldest blocks, and that is known to lead on from the root. A named
+    /// root that is still being traced may be any distance away.
+    pub(crate) fn is_next(&self, slot: Slot) -> bool {
+        self.next_slots.contains(&slot)
+    }
+
     /// Follows the links that are known, and returns what it takes to go further.
     pub(crate) fn frontier(&mut self, forks: &Forks) -> Frontier {
+        let frontier = self.find_frontier(forks);
+        self.next_slots = frontier.to_fetch.iter().map(|(block, ..)| block.slot).collect();
+        frontier
+    }
+
+    fn find_frontier(&mut self, forks: &Forks) -> Frontier {
         if let Some(start) = forks.awaited_start() {
             let lacking = self.blocks.get(&start).filter(|_| !forks.holds(start));
             let to_fetch = Vec::from_iter(lacking.map(|entry| (start, entry.leads_to.at, 0)));
@@ -121,6 +135,10 @@ impl Trail {
             };
             self.note_traced(block, Traced { needs, bytes });
             if forks.is_connected(needs) || needs.is_some_and(|it| will_connect.contains(&it)) {
+                // A held parent is now known to be final. Rooting it may be what makes room for the rest.
+                if let Some(held) = needs.filter(|&it| forks.holds(it)) {
+                    self.add(held, leads_to);
+                }
                 will_connect.insert(block);
                 frontier.to_fetch.extend((!forks.holds(block)).then_some((
                     block,

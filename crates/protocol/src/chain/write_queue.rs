@@ -19,6 +19,9 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// that a nearly full disk does not make it come and go with every write.
 const FAILURE_BACKOFF: Duration = ms(500);
 
+/// A disk that has failed, and has had nothing to write for this long since, is tried again.
+const IDLE_AFTER_FAILURE: Duration = ms(2000);
+
 /// About what a block takes on disk beyond its bytes: its manifest, and padding to whole pages.
 pub(crate) const BLOCK_OVERHEAD_BYTES: u64 = 8192;
 
@@ -32,6 +35,30 @@ pub struct DiskRoom {
     /// Whether more room is going to be freed without any further write, unless there is room for
     /// a few of the largest blocks already.
     pub is_freeing: bool,
+}
+
+/// How much of a disk's limit is taken by blocks that do not connect to the root (D8). No archive can
+/// free those, so if they filled the disk, the node could never fetch the blocks that connect them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Crowding {
+    None,
+    OverHalf,
+    OverThreeQuarters,
+}
+
+impl Crowding {
+    pub(crate) fn of(loose_bytes: u64, limit_bytes: u64) -> Self {
+        match loose_bytes {
+            bytes if bytes > limit_bytes / 4 * 3 => Self::OverThreeQuarters,
+            bytes if bytes > limit_bytes / 2 => Self::OverHalf,
+            _ => Self::None,
+        }
+    }
+
+    /// Whether there is room for another such block, which the client may have asked for.
+    pub(crate) fn has_room(self, is_asked: bool) -> bool {
+        self == Self::None || (self == Self::OverHalf && is_asked)
+    }
 }
 
 #[derive(Default)]
@@ -48,6 +75,11 @@ pub(crate) struct WriteQueue {
 impl WriteQueue {
     pub(crate) fn has_fault(&self) -> bool {
         self.failed_at.is_some()
+    }
+
+    /// Whether only a write can end the disk fault, and none seems to be coming. That happens in a halt.
+    pub(crate) fn needs_trial(&self, now: Time) -> bool {
+        !self.has_written_since && self.failed_at.is_some_and(|at| now > at + IDLE_AFTER_FAILURE)
     }
 
     /// Whether repair should fetch more. It stops at a quarter of the queue's limit, to leave room

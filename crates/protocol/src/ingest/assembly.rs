@@ -287,6 +287,18 @@ impl Assembly {
             .sum()
     }
 
+    /// The blocks that have been handed to the store, and that the node still `lacks`.
+    pub(crate) fn blocks_being_written(
+        &self,
+        lacks: impl Fn(BlockRef) -> bool + Copy,
+    ) -> impl Iterator<Item = BlockInfo> {
+        self.slots.values().flat_map(move |state| {
+            let ends =
+                state.sets().filter(move |it| it.claimed && it.header.block().is_some_and(lacks));
+            ends.filter_map(|last| Some(state.block(last)?.0))
+        })
+    }
+
     /// The checked shreds of a set that is known and not yet rebuilt.
     pub(crate) fn verified_shreds(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
         match &self.find(slot, None, id)?.stage {

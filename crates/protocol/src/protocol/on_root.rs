@@ -3,7 +3,7 @@
 
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, DiskRoom};
+use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, Crowding, DiskRoom};
 use crate::io::action::Event;
 use crate::io::errors::{RootError, RootStatus};
 use crate::io::storage::{BlockInfo, Write};
@@ -149,13 +149,17 @@ impl Protocol {
         }
     }
 
-    /// Whether blocks that do not connect to the root have used up their half of a disk with a limit (D8).
-    pub(super) fn is_disk_crowded(&self) -> bool {
-        self.write_queue.limit_bytes().is_some_and(|limit| {
+    /// How much of a disk with a limit is taken by blocks that do not connect to the root (D8). That
+    /// leaves out `offered` bytes, which have been rebuilt and not yet stored. If they counted, repair
+    /// could find room for a set that the store then had none for, and fetch it for ever.
+    pub(super) fn crowding(&self, offered: u32) -> Crowding {
+        self.write_queue.limit_bytes().map_or(Crowding::None, |limit| {
             let loose = self.forks.iter().filter(|(_, is_connected)| !is_connected);
-            let bytes: u64 =
-                loose.map(|(info, _)| u64::from(info.len) + BLOCK_OVERHEAD_BYTES).sum();
-            bytes + self.assembly.unclaimed_bytes() > limit / 2
+            let coming = self.assembly.blocks_being_written(|block| self.forks.lacks(block));
+            let blocks = loose.map(|(info, _)| info).chain(coming);
+            let bytes: u64 = blocks.map(|info| u64::from(info.len) + BLOCK_OVERHEAD_BYTES).sum();
+            let unclaimed = self.assembly.unclaimed_bytes().saturating_sub(offered.into());
+            Crowding::of(bytes + unclaimed, limit)
         })
     }
 }

@@ -42,9 +42,9 @@ impl Protocol {
         self.write_queue.limit_bytes().is_none()
             || self.forks.is_slot_connected(header.parent_slot)
             || header.signer == self.env.public_key
-            || self.repair.wants().is_asked(header.slot)
-            || self.finality.trail.window().any(|block| block.slot == header.slot)
-            || !self.is_disk_crowded()
+            || self.repair.wants().is_refetching(header.slot)
+            || self.finality.trail.is_next(header.slot)
+            || self.crowding(header.len).has_room(self.repair.wants().is_asked(header.slot))
     }
 
     /// Handles the result of an [`Action::Write`](crate::Action::Write).
@@ -126,7 +126,7 @@ impl Protocol {
         if self.forks.parent_of_start() == Some(info.block) {
             return self.filled(info);
         }
-        let is_crowded = self.is_disk_crowded();
+        let is_crowded = !self.crowding(0).has_room(false);
         let (block, env, out) = (info.block, &self.env, &mut self.out);
         // A block can be written more than once, and may have been rooted between the writes (D2,
         // I6).

@@ -104,7 +104,7 @@ impl Protocol {
     }
 
     fn repair_round(&mut self) {
-        if self.env.cluster.settings().repair && self.write_queue.has_room(self.env.now) {
+        if self.env.cluster.settings().repair {
             let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
             let held = Holdings {
                 assembly: &self.assembly,
@@ -112,8 +112,9 @@ impl Protocol {
                 deadlines: &self.deadlines,
                 equivocations: &self.equivocations,
                 long_over: self.status_poller.reached_by(self.env.now - delay),
+                may_fetch: self.write_queue.has_room(self.env.now),
                 catch_up_bytes: self.write_queue.catch_up_bytes(&self.env),
-                is_crowded: self.is_disk_crowded(),
+                crowding: self.crowding(0),
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
             };
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
@@ -158,6 +159,9 @@ impl Protocol {
         self.equivocations.sweep(&self.env, &mut self.out);
         self.server.sweep(&self.env);
         self.fill_next();
+        if self.write_queue.needs_trial(now) {
+            self.records.save_again();
+        }
         // The last write of a root or of a record may have failed.
         self.finality.write_next(&mut self.out, &self.forks);
         self.records.write_next(&mut self.out);

@@ -39,7 +39,7 @@ const CATALOGUE_SIZE: usize = 4096;
 /// Answers come in bursts, so after one packet the next round waits this long for the rest.
 const ROUND_DELAY: Duration = ms(3);
 
-/// How long after a skipped round the next is tried.
+/// How long after a round that could fetch nothing the next is tried.
 const SKIPPED_ROUND_DELAY: Duration = ms(100);
 
 #[derive(Default)]
@@ -210,8 +210,7 @@ impl Repair {
         self.requests.peers.answered(peer, round_trip);
     }
 
-    /// Skips a round, because repair is switched off or the disk could not take what it would
-    /// bring.
+    /// Skips a round, because repair is switched off.
     pub(crate) fn skip_round(&mut self, now: Time, forks: &Forks) {
         self.wants.sweep(now, forks);
         self.wake_at = now + SKIPPED_ROUND_DELAY;
@@ -220,13 +219,18 @@ impl Repair {
     /// Runs one round: finds what is lacking, most important first, and sends the requests that are
     /// due.
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings, trail: &mut Trail) {
-        let before = std::mem::take(&mut self.covered);
         self.wants.sweep(env.now, held.forks);
         self.requests.sweep(env.now);
         let round =
             Round::new(env, out, held, &mut self.wants, &self.catalogue, &mut self.requests);
         let (wake_at, covered) = round.run(trail, self.shred_window);
-        (self.wake_at, self.covered) = (wake_at.max(env.now + ROUND_DELAY), covered);
+        self.wake_at = wake_at.max(env.now + ROUND_DELAY);
+        if !held.may_fetch {
+            self.wake_at = self.wake_at.min(env.now + SKIPPED_ROUND_DELAY);
+            self.newly_covered.clear();
+            return;
+        }
+        let before = std::mem::replace(&mut self.covered, covered);
         let newly_covered = self.covered.iter().filter(|&(set, it)| before.get(set) < Some(it));
         self.newly_covered = newly_covered.map(|(&set, _)| set).collect();
     }

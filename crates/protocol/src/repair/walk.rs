@@ -20,8 +20,8 @@ use kestrel_shred::{BlockRef, Header, SetId, Slot};
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
-use crate::chain::trail::{Traced, Trail};
-use crate::chain::write_queue::BLOCK_OVERHEAD_BYTES;
+use crate::chain::trail::{Frontier, Traced, Trail};
+use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, Crowding};
 use crate::equivocation::Equivocations;
 use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::env::Env;
@@ -92,10 +92,11 @@ pub(crate) struct Holdings<'a> {
     pub(crate) equivocations: &'a Equivocations,
     /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
     pub(crate) long_over: Option<Slot>,
+    /// Whether the store can take more sets. If not, a round only traces, which needs no disk.
+    pub(crate) may_fetch: bool,
     /// How many bytes of finalized blocks the disk has room for.
     pub(crate) catch_up_bytes: u64,
-    /// Whether the disk has no more room for blocks that do not connect to the root.
-    pub(crate) is_crowded: bool,
+    pub(crate) crowding: Crowding,
     /// On a disk with a limit, the blocks up to this slot are fetched only along the trail.
     pub(crate) left_to_trail: Option<Slot>,
 }
@@ -193,6 +194,10 @@ impl<'a> Round<'a> {
         trail: &mut Trail,
         shred_window: Option<usize>,
     ) -> (Time, BTreeMap<SetId, Cover>) {
+        if !self.held.may_fetch {
+            self.trace_trail(trail);
+            return (self.wake_at, self.covered);
+        }
         if let Some(window) = shred_window {
             let awaited = self.requests.awaited_shreds(self.env.now);
             self.window_left = Some(window.saturating_sub(awaited));
@@ -228,10 +233,10 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Traces the way to the named roots backwards, and fetches its oldest blocks (D8).
-    fn follow(&mut self, trail: &mut Trail) {
+    /// Traces the way to the named roots backwards, as far as the known headers allow.
+    fn trace_trail(&mut self, trail: &mut Trail) -> Frontier {
         self.priority = Priority::Tracing;
-        let frontier = loop {
+        loop {
             let frontier = trail.frontier(self.held.forks);
             trail.untraceable.clear();
             let mut traces = frontier.to_trace.iter().filter_map(|&(block, since)| {
@@ -239,9 +244,14 @@ impl<'a> Round<'a> {
             });
             match traces.next() {
                 Some((block, traced)) => trail.note_traced(block, traced),
-                None => break frontier,
+                None => return frontier,
             }
-        };
+        }
+    }
+
+    /// Traces the trail, and fetches its oldest blocks (D8).
+    fn follow(&mut self, trail: &mut Trail) {
+        let frontier = self.trace_trail(trail);
         self.priority = Priority::Asked(Cover::Final);
         let mut room = self.held.catch_up_bytes;
         for (block, since, bytes) in frontier.to_fetch {
@@ -379,15 +389,16 @@ impl<'a> Round<'a> {
         let is_worth_fetching = |slot| {
             let is_reached = Some(slot) <= env.schedule().running(env.now)
                 || env.schedule().live(slot).contains(&env.now);
-            let has_room = forks.versions(slot) < MAX_VERSIONS && Some(slot) > left_to_trail;
-            is_reached && slot >= forks.first_slot() && (is_asked || has_room)
+            let is_left = Some(slot) <= left_to_trail && !(is_asked && slot == block.slot);
+            let has_room = is_asked || forks.versions(slot) < MAX_VERSIONS;
+            is_reached && slot >= forks.first_slot() && has_room && !is_left
         };
         if !is_worth_fetching(block.slot) {
             return;
         }
         if self.trees_are_done(block.slot, Time::NEVER) {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
-            let is_passing = self.held.is_crowded && !is_asked;
+            let is_passing = !self.has_room_for(block.slot);
             let start = self.wants.resume_at(block).filter(|_| is_passing).unwrap_or(block);
             let (mut deepest, steps) = (start, self.steps);
             self.walk(Step::last_set_of(start), oldest, |round, parent| {
@@ -466,13 +477,18 @@ impl<'a> Round<'a> {
         is_sound.then_some(header)
     }
 
+    /// Whether the disk would take a block of `slot` even if it does not connect.
+    fn has_room_for(&self, slot: Slot) -> bool {
+        self.priority == Priority::Asked(Cover::Final)
+            || self.held.crowding.has_room(self.wants.is_asked(slot))
+    }
+
     /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not
     /// go on.
     fn visit(&mut self, step @ Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
         let header = self.find_header(step, oldest)?;
         let is_asked = matches!(self.priority, Priority::Asked(_));
-        let Holdings { is_crowded, forks, .. } = self.held;
-        if is_crowded && !is_asked && !forks.is_slot_connected(header.parent_slot) {
+        if !self.has_room_for(slot) && !self.held.forks.is_slot_connected(header.parent_slot) {
             // The set could not be stored, but its header leads on to an ancestor that can (D8).
             return Some(header);
         }
