@@ -43,6 +43,7 @@ async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
     world.sleep_ms(1000..=1000).await;
     for client in clients(world) {
         client.spawn(async |client| watch_limit(&client).await);
+        client.spawn(async |client| grow_disk_if_stuck(&client).await);
     }
     if world.is_halted.get() {
         until_all(world, |client| {
@@ -98,14 +99,7 @@ fn has_settled(client: &Client, when: &str) -> Checked {
     let readiness = protocol.readiness(world.now());
     let is_joining = root.is_none() && client.engine().joins_late;
     require!(readiness.is_ok() || is_joining, "never becomes ready", "{when}: {readiness:?}");
-    // The root and the blocks above it must stay, so only a later root helps if they fill the disk.
-    let is_stuck =
-        || machine.is_nearly_full() && machine.slot_files().first().copied() >= model.root_slot();
-    require!(
-        !protocol.has_disk_fault() || is_stuck(),
-        "never recovers from a disk fault",
-        "{when}"
-    );
+    require!(!protocol.has_disk_fault(), "never recovers from a disk fault", "{when}");
     let lacking = model.stored.first.and_then(|first| ledger.parent(first));
     let is_filled = model.stored.fill_from.zip(lacking).is_none_or(|(from, it)| it.slot < from);
     require!(is_filled, "never fills in", "{when}: it lacks {}", lacking.unwrap());
@@ -125,6 +119,30 @@ async fn watch_limit(client: &Client) {
     }
     let detail = format!("{} bytes, where the limit is {}", local_bytes(), archiving.limit_bytes);
     client.world.judge(client.me, Err(Failure { kind: "goes over its disk limit", detail }));
+}
+
+/// Grows a disk that has filled while the root stood still, as the operator must if the node can free
+/// nothing: it has no block before its root, and lacks the next one. Blocks that do not connect must
+/// stay within the limit, so they are no excuse.
+async fn grow_disk_if_stuck(client: &Client) {
+    let Some(archiving) = client.world.plan.archiving[client.me] else { return };
+    loop {
+        client.world.sleep_ms(2000..=2000).await;
+        let (model, ledger) = (client.model(), client.ledger());
+        let machine = client.world.nodes[client.me].machine.borrow();
+        let next = ledger.chain.values().find(|&&block| Some(block) > model.stored.root);
+        let loose = model.stored.forks.difference(&model.running.connected).map(|it| it.slot);
+        if machine.is_nearly_full()
+            && machine.slot_files().first().copied() >= model.root_slot()
+            && next.is_none_or(|next| !model.stored.forks.contains(next))
+            && machine.bytes_of(loose.collect()) <= archiving.limit_bytes
+        {
+            client.world.note(client.me, Weight::Fault, "has its full disk grown".into());
+            client.world.counts().grown_disks += 1;
+            machine.disk.machine().capacity = None;
+            return;
+        }
+    }
 }
 
 /// Reads every rooted block back, through the API and then with its signatures.

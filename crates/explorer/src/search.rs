@@ -14,7 +14,8 @@ use crate::run::run;
 use crate::story::{Failure, Story};
 
 /// A run takes well under a second. Virtual time cannot show a loop that never yields, so a run
-/// that takes this long in real time is reported, and its thread is left behind.
+/// that takes this long in real time is reported. Its thread cannot be stopped and may be filling the
+/// memory, so that also ends the search.
 const HANG: Duration = Duration::from_secs(120);
 
 /// The seeds that are yet to be run, and those that are running, with when each began.
@@ -23,27 +24,28 @@ struct Queue {
     running: BTreeMap<u64, Instant>,
 }
 
-/// Runs each of the seeds, and gives `report` each story as its run ends.
+/// Runs each of the seeds, unless one hangs, and gives `report` each story as its run ends.
 pub fn search(seeds: Range<u64>, threads: NonZeroUsize, mut report: impl FnMut(Story)) {
     let mut unreported = seeds.end - seeds.start;
     let queue = Arc::new(Mutex::new(Queue { waiting: seeds, running: BTreeMap::new() }));
     let (sender, stories) = mpsc::sync_channel(threads.get());
-    let add_thread = || {
+    for _ in 0..threads.get() {
         let (queue, sender) = (queue.clone(), sender.clone());
         thread::spawn(move || work(&queue, &sender));
-    };
-    (0..threads.get()).for_each(|_| add_thread());
+    }
     while unreported > 0 {
-        let mut ended = Vec::from_iter(stories.recv_timeout(Duration::from_secs(1)));
-        for (seed, _) in queue.lock().running.extract_if(.., |_, began| began.elapsed() > HANG) {
+        if let Ok(story) = stories.recv_timeout(Duration::from_secs(1)) {
+            unreported -= 1;
+            report(story);
+        }
+        let is_hung = |(_, began): &(&u64, &Instant)| began.elapsed() > HANG;
+        let hung = queue.lock().running.iter().find(is_hung).map(|(&seed, _)| seed);
+        if let Some(seed) = hung {
             let mut story = Story::new(seed);
             let detail = format!("seed {seed} is still running after {HANG:?}");
             story.fail(Duration::ZERO, None, Failure { kind: "hangs", detail });
-            ended.push(story);
-            add_thread();
+            return report(story);
         }
-        unreported -= ended.len() as u64;
-        ended.into_iter().for_each(&mut report);
     }
 }
 
@@ -56,8 +58,8 @@ fn work(queue: &Mutex<Queue>, stories: &mpsc::SyncSender<Story>) {
     };
     while let Some(seed) = take() {
         let story = run(seed);
-        let is_awaited = queue.lock().running.remove(&seed).is_some();
-        if !is_awaited || stories.send(story).is_err() {
+        queue.lock().running.remove(&seed);
+        if stories.send(story).is_err() {
             return;
         }
     }

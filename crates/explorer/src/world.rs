@@ -190,13 +190,16 @@ impl World {
             let (rng, to) = (&mut self.rng.borrow_mut(), transmit.to.get());
             self.network.borrow_mut().send(rng, now, node, to, &transmit.packet);
         }
+        // Filling in causes no events, and may have moved the start before any of these.
+        let start = process.node.protocol().start().map(|start| start.block);
+        self.nodes[node].model.borrow_mut().note_first(&self.ledger.borrow(), start);
         self.counts().events += turn.events.len() as u64;
         for event in &turn.events {
             describe(event).into_iter().for_each(|text| self.note(node, Weight::Detail, text));
             self.check(node, |model, ledger| model.observe(ledger, now, event));
         }
         self.check(node, |model, ledger| {
-            model.note_first(ledger, process.node.protocol().start().map(|start| start.block));
+            model.note_first(ledger, start);
             require!(
                 process.restless_turns < MAX_RESTLESS_TURNS,
                 "spins",

@@ -152,6 +152,9 @@ pub async fn boot(world: &Rc<World>, node: usize) {
         }
         let Err(error) = started else { return check_start(world, node, start) };
         world.note(node, Weight::Fault, format!("does not start: {error}"));
+        if member.machine.borrow().has_stale_cache {
+            stop(world, node);
+        }
         let (is_damaged, is_excused) = {
             let model = member.model.borrow();
             (

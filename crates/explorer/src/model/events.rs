@@ -115,8 +115,10 @@ impl NodeModel {
 
     /// Whether the client has since given another start, or named an earlier root that is now rooted.
     fn has_taken_back(&self, root: BlockRef) -> bool {
-        let is_replaced = self.may_start_at(root)
-            && self.stored.starts_asked.last().is_some_and(|&start| start != root);
+        let is_confirmed = self.stored.start == Some(root);
+        let mut later =
+            self.stored.starts_asked.iter().skip_while(|&&it| it != root && !is_confirmed);
+        let is_replaced = later.any(|&start| start != root);
         let mut since = self.running.roots_asked.iter().rev().take_while(|&&it| it != root);
         is_replaced || since.any(|&it| Some(it) <= self.stored.root)
     }

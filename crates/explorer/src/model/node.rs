@@ -34,6 +34,8 @@ pub struct Stored {
     pub start: Option<BlockRef>,
     /// The starts that were asked for since the last one was confirmed.
     pub starts_asked: Vec<BlockRef>,
+    /// Every start that was ever asked for. Damage to the state can bring one back.
+    pub all_starts: BTreeSet<BlockRef>,
     /// The slot of the latest start that was ever asked for. No verdict is owed before it.
     pub highest_start: Slot,
     pub fill_from: Option<Slot>,
@@ -85,6 +87,7 @@ pub struct NodeModel {
 impl Stored {
     pub fn ask_start(&mut self, start: BlockRef) {
         self.starts_asked.push(start);
+        self.all_starts.insert(start);
         if start.is_consistent() && self.root.is_none() {
             self.highest_start = self.highest_start.max(start.slot);
         }

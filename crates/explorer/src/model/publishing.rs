@@ -16,6 +16,7 @@ pub struct Attempt {
     floor: Option<Slot>,
     has_floor: bool,
     was_ready: bool,
+    had_epoch: bool,
     /// The highest floor that the node may have had, before this attempt raised it.
     floor_asked: Option<Slot>,
 }
@@ -29,6 +30,7 @@ impl NodeModel {
             floor: self.stored.floor,
             has_floor: self.stored.floor.is_some() || self.stored.has_published,
             was_ready: self.running.was_ready,
+            had_epoch: self.has_epoch_of(&ledger.plan, slot),
             floor_asked: self.stored.floor_asked,
         };
         self.stored.floor_asked = self.stored.floor_asked.map(|floor| floor.max(slot.next()));
@@ -84,6 +86,8 @@ impl NodeModel {
             }
             // A node that has lost an epoch's file knows that the epoch before it has ended.
             PublishError::NoEpoch(_) => self.stored.is_damaged && !self.has_epoch_of(plan, slot),
+            // One late epoch can take the slot away, although the next gives it back.
+            PublishError::Deposed(_) => !attempt.had_epoch,
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1,
             PublishError::BadParent => version.parent.map(|it| it.slot) < root_asked,
             PublishError::DiskFault => is_disk_troubled,

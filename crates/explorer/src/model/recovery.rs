@@ -37,6 +37,12 @@ impl NodeModel {
         stored.epochs = on_disk.map_or_else(|_| epochs.clone(), Iterator::collect);
         stored.epochs_asked = epochs;
         stored.proofs = proofs;
+        // Losing the latest save of the state brings back the start of the save before.
+        let awaited = node.start_slot();
+        if stored.is_damaged && stored.root.is_none() {
+            stored.starts_asked.extend(stored.all_starts.iter().filter(|it| it.slot == awaited));
+            stored.start.take_if(|start| start.slot != awaited);
+        }
         checked
     }
 

@@ -122,8 +122,18 @@ impl Machine {
 
     /// The slots that have a file.
     pub fn slot_files(&self) -> BTreeSet<Slot> {
-        let files = self.disk.machine().image.files().into_keys();
-        let blocks = files.filter(|path| path.starts_with(BLOCKS));
-        blocks.filter_map(|path| path.file_name()?.to_str()?.parse().ok().map(Slot)).collect()
+        self.slot_sizes().map(|(slot, _)| slot).collect()
+    }
+
+    /// The size of these slots' files.
+    pub fn bytes_of(&self, slots: BTreeSet<Slot>) -> u64 {
+        self.slot_sizes().filter(|(slot, _)| slots.contains(slot)).map(|(_, size)| size).sum()
+    }
+
+    fn slot_sizes(&self) -> impl Iterator<Item = (Slot, u64)> {
+        let files = self.disk.machine().image.files().into_iter();
+        files.filter(|(path, _)| path.starts_with(BLOCKS)).filter_map(|(path, size)| {
+            Some((Slot(path.file_name()?.to_str()?.parse().ok()?), size as u64))
+        })
     }
 }
