@@ -98,11 +98,16 @@ impl WriteQueue {
         Some(self.room?.limit_bytes)
     }
 
+    /// Whether less room is left than a block of the largest size takes.
+    pub(crate) fn is_at_limit(&self, env: &Env) -> bool {
+        self.room.is_some_and(|room| room.free_bytes < largest_block(env))
+    }
+
     /// How many bytes of old blocks may be fetched now (D8). Room is left for the next new block. If no
     /// more is going to be freed, waiting would not help, so one block is always allowed.
     pub(crate) fn catch_up_bytes(&self, env: &Env) -> u64 {
         let Some(DiskRoom { free_bytes, is_freeing, .. }) = self.room else { return u64::MAX };
-        let largest_block = env.cluster.max_block_bytes() as u64 + BLOCK_OVERHEAD_BYTES;
+        let largest_block = largest_block(env);
         free_bytes.saturating_sub(largest_block).max(if is_freeing { 0 } else { largest_block })
     }
 
@@ -151,4 +156,8 @@ impl WriteQueue {
             out.emit(Event::DiskRecovered);
         }
     }
+}
+
+fn largest_block(env: &Env) -> u64 {
+    env.cluster.max_block_bytes() as u64 + BLOCK_OVERHEAD_BYTES
 }

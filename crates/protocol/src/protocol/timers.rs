@@ -115,6 +115,7 @@ impl Protocol {
                 may_fetch: self.write_queue.has_room(self.env.now),
                 catch_up_bytes: self.write_queue.catch_up_bytes(&self.env),
                 crowding: self.crowding(0),
+                is_at_limit: self.write_queue.is_at_limit(&self.env),
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
             };
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);

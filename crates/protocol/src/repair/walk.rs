@@ -97,6 +97,8 @@ pub(crate) struct Holdings<'a> {
     /// How many bytes of finalized blocks the disk has room for.
     pub(crate) catch_up_bytes: u64,
     pub(crate) crowding: Crowding,
+    /// Whether another block could take the disk over its limit.
+    pub(crate) is_at_limit: bool,
     /// On a disk with a limit, the blocks up to this slot are fetched only along the trail.
     pub(crate) left_to_trail: Option<Slot>,
 }
@@ -399,6 +401,11 @@ impl<'a> Round<'a> {
         if self.trees_are_done(block.slot, Time::NEVER) {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
             let is_passing = !self.has_room_for(block.slot);
+            if is_passing && self.held.is_at_limit {
+                // No more of the gap fits until the client has rooted what is connected.
+                self.walk(Step::last_set_of(block), block.slot, |_, _| false);
+                return;
+            }
             let start = self.wants.resume_at(block).filter(|_| is_passing).unwrap_or(block);
             let (mut deepest, steps) = (start, self.steps);
             self.walk(Step::last_set_of(start), oldest, |round, parent| {
