@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::time::Duration;
 
 use kestrel_node::Start;
 use kestrel_shred::Slot;
@@ -15,6 +16,9 @@ use crate::plan::{KEEPER, ms};
 use crate::rig::machine::PROOFS;
 use crate::story::{Failure, Weight};
 use crate::world::{Engine, World};
+
+/// For how long a node keeps the sets of a block that has not completed, with some room.
+const UNFINISHED_BLOCK_TIME: Duration = ms(15_000);
 
 /// Has the machine crash before one of its disk's next steps.
 pub fn crash_soon(world: &World, node: usize, within_steps: u64) {
@@ -92,7 +96,8 @@ pub fn back_up(world: &World, node: usize) {
 /// Changes a byte of one of the node's files, cuts the file short, or removes it.
 pub fn damage(world: &World, node: usize) {
     let machine = world.nodes[node].machine.borrow();
-    let stored = &mut world.nodes[node].model.borrow_mut().stored;
+    let model = &mut *world.nodes[node].model.borrow_mut();
+    let stored = &mut model.stored;
     let image = &mut machine.disk.machine().image;
     // The documents let a node that has lost both state files sign a slot twice.
     let is_state = |path: &PathBuf| path.to_string_lossy().contains("state");
@@ -121,6 +126,12 @@ pub fn damage(world: &World, node: usize) {
     };
     stored.is_damaged = true;
     stored.damaged_proofs.extend(slot_of_proof(&path));
+    // A block cannot be stored if a set that was written for it has gone bad, and that is a disk fault.
+    let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
+    let is_fork = stored.forks.iter().any(|fork| Some(fork.slot) == slot);
+    if is_block(&path) && machine.process.is_some() && !is_fork && slot > model.root_slot() {
+        model.excuse_disk(world.now() + UNFINISHED_BLOCK_TIME);
+    }
     world.note(node, Weight::Fault, format!("{how} {}", path.display()));
 }
 

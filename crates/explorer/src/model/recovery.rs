@@ -41,7 +41,8 @@ impl NodeModel {
         let awaited = node.start_slot();
         if stored.is_damaged && stored.root.is_none() {
             stored.starts_asked.extend(stored.all_starts.iter().filter(|it| it.slot == awaited));
-            stored.start.take_if(|start| start.slot != awaited);
+            let in_doubt = stored.start.take_if(|start| start.slot != awaited);
+            stored.starts_asked.splice(..0, in_doubt);
         }
         checked
     }
