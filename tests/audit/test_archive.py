@@ -184,3 +184,19 @@ def test_a_node_catches_up_on_a_disk_smaller_than_the_chain(make_cluster, schedu
             for block in cluster.chain():
                 wait_for(lambda: node.read(block).code == "OK", f"the node to get {block}")
         assert not node.told("disk_fault")
+
+
+def test_an_engine_that_awaits_each_proposal_lets_its_node_catch_up_within_the_limit(make_cluster):
+    cluster = make_cluster([1000] * 4, schedule="consensus", limit=BLOCK_BYTES)
+    node, limit = cluster.nodes[0], 20 * BLOCK_BYTES
+    archive = Archive([node], limit)
+    cluster.mount_tmpfs(node.data.parent, 3 * limit // 2)
+    cluster.start(cluster.nodes[1:])
+    with Engine(cluster, BLOCK_BYTES, quorum=3, proposers=[1, 2, 3]) as engine:
+        engine.wait_for_progress(400)
+        cluster.network.lose(15)
+        node.start("empty")
+        with archive.measuring(node):
+            engine.attached.add(node)
+            far = cluster.root
+            wait_for(lambda: far in node.blocks("rooted"), "the node to catch up")
