@@ -88,11 +88,10 @@ class Archive:
     def _watch(self):
         while not self._stopped.wait(0.2):
             for node in self.nodes:
-                process, life = node.process, node.life
-                rooted = {e.block for e in node.told("rooted") if e.life == life} - self._archived
+                process, rooted = node.process, node.blocks("rooted") - self._archived
                 lacking = [block for block in rooted if not self._has_a_copy(node, block)]
                 # A disk that the test replaced meanwhile has lost its blocks for a reason.
-                if lacking and process and node.process is process and node.following():
+                if lacking and process and node.process is process:
                     node.note("copies", lacking=lacking)
                     self._archived.update(lacking)
 

@@ -63,6 +63,7 @@ class Node:
     def start(self, disk="kept"):
         """Starts the node on its folder as it is, which `disk` describes, and follows it."""
         self.note("start", life=self.life + 1, disk=disk)
+        self.events = []
         if self._start_in_config and disk == "empty":
             start = dict(block=self._start_in_config, start=True)
             self.note("ask_root", **start)
@@ -74,7 +75,7 @@ class Node:
             )  # fmt: skip
         wait_for(self._listens, f"node {self.index} to start")
         self._channel, self.api = connect(f"unix:{self.folder}/api.sock")
-        self.life, self.disk, self.events = self.life + 1, self.disk + (disk != "kept"), []
+        self.life, self.disk = self.life + 1, self.disk + (disk != "kept")
         stream = self.api.Subscribe(pb.SubscribeRequest(from_slot=0))
         self._follower = threading.Thread(target=attempt, args=[lambda: self._follow(stream)])
         self._follower.start()
