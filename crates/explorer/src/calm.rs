@@ -122,7 +122,7 @@ async fn watch_limit(client: &Client) {
 }
 
 /// Grows a disk that has filled while the root stood still, as the operator must if the node can free
-/// nothing: it has no block before its root, and lacks the next one. Blocks that do not connect must
+/// nothing: no block before its root can go, and it lacks the next one. Blocks that do not connect must
 /// stay within the limit, so they are no excuse.
 async fn grow_disk_if_stuck(client: &Client) {
     let Some(archiving) = client.world.plan.archiving[client.me] else { return };
@@ -132,8 +132,11 @@ async fn grow_disk_if_stuck(client: &Client) {
         let machine = client.world.nodes[client.me].machine.borrow();
         let next = ledger.chain.values().find(|&&block| Some(block) > model.stored.root);
         let loose = model.stored.forks.difference(&model.running.connected).map(|it| it.slot);
+        // Taking a rival version out of a slot's file needs free space too.
+        let must_stay =
+            |slot| Some(slot) >= model.root_slot() || ledger.versions_at(slot).count() > 1;
         if machine.is_nearly_full()
-            && machine.slot_files().first().copied() >= model.root_slot()
+            && machine.slot_files().into_iter().all(must_stay)
             && next.is_none_or(|next| !model.stored.forks.contains(next))
             && machine.bytes_of(loose.collect()) <= archiving.limit_bytes
         {
