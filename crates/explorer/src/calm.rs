@@ -205,9 +205,13 @@ fn is_idle(client: &Client, is_writing: bool) -> [Checked; 3] {
     };
     let disk = || {
         require!(!is_writing, "never stops writing", "");
-        let bytes = world.nodes[client.me].machine.borrow().block_bytes();
+        let (machine, model) = (world.nodes[client.me].machine.borrow(), client.model());
+        let bytes = machine.block_bytes();
+        // The root stays, and so do the blocks before a late start until they are filled in.
+        let kept = model.stored.forks.iter().chain(&model.stored.root).map(|block| block.slot);
+        let is_bare = machine.slot_files().is_subset(&kept.collect());
         let fits = world.plan.archiving[client.me].is_none_or(|it| bytes <= it.limit_bytes);
-        require!(fits, "stays over its disk limit", "{bytes} bytes");
+        require!(fits || is_bare, "stays over its disk limit", "{bytes} bytes");
         Ok(())
     };
     [calls(), disk(), engine.subscriber.check_agrees(&client.model(), &client.ledger())]

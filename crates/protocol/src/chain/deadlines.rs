@@ -70,6 +70,9 @@ impl Deadlines {
         // A root from the future shows that the clock is slow, and that its slots have been judged.
         let future_root = recovered.root.filter(|root| schedule.is_premature(root.slot, env.now));
         let next = future_root.map_or(clock.first_undue(env.now), |root| root.slot.next());
+        // Damage may have kept the store from reading the chain as far back as those deadlines.
+        let unread = recovered.recently_rooted.first().and_then(|earliest| earliest.parent);
+        let next = unread.map_or(next, |block| next.max(block.slot.next()));
         let next = if schedule.kind().is_clock() { next } else { Slot(u64::MAX) };
         Self {
             clock,
