@@ -161,6 +161,21 @@ fn a_restart_just_after_rooting_still_accounts_for_the_skipped_slots() {
 }
 
 #[test]
+fn a_restart_that_could_read_only_the_end_of_the_chain_calls_no_rooted_slot_missing() {
+    let mut net = Net::of(3);
+    let chain = net.chain(0..4, 100);
+    net.run(300);
+    net.set_root(1, chain[3]);
+    let disk = net.nodes[1].disk.clone();
+    let mut recovered = disk.recovered();
+    recovered.recently_rooted.drain(..3);
+    net.nodes[1] = net.boot_from(1, recovered, disk);
+    net.run(4000);
+    let missing = [0, 1, 2, 3, 4].map(|slot| net.nodes[1].saw(&Event::Missing(Slot(slot))));
+    assert_eq!(missing, [false, false, false, false, true]);
+}
+
+#[test]
 fn damage_that_is_reported_just_after_its_block_was_pruned_is_ignored() {
     let (mut net, _, odd, even) = forked();
     (0..3).for_each(|node| net.set_root(node, even[1]));
