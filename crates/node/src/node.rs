@@ -205,7 +205,7 @@ impl Node {
     /// connected and rooted, as far as it is; each proof; and each decided slot without a block as
     /// missing, which under consensus means those opened since the node started.
     /// Before those come the blocks and proofs that were pruned or voided, out of the latest 4,096. A
-    /// block before `from` is left out if the root, too, was before `from` when it was dropped.
+    /// block before `from` is left out if it was dropped under a root that is before `from` too.
     ///
     /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
     /// before `from`, because those can be reported after a later root. A proof or a missing slot

@@ -188,14 +188,15 @@ fn what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time(
 ) {
     let [voided, root, pruned, absent] = [9, 3, 2, 1].map(|slot| Block::new(slot, None, b"end"));
     apply(store, [&voided, &root, &pruned].map(Block::writes).concat());
-    let early = vec![Dropped::Voided(voided.id()), Dropped::ProofVoided(Slot(8))];
+    let rootless = Dropped::Voided(BlockRef::made_up(Slot(1), 0));
+    let early = vec![rootless, Dropped::ProofVoided(Slot(8)), Dropped::Voided(voided.id())];
     let late = vec![Dropped::Pruned(pruned.id()), Dropped::Pruned(absent.id())];
-    apply(store, [Write::Proof(proof(8)), Write::Drop(early.clone())]);
-    apply(store, [Write::Root(vec![root.id()]), Write::Drop(late.clone())]);
+    apply(store, [Write::Proof(proof(8)), Write::Drop(vec![rootless])]);
+    apply(store, [Write::Root(vec![root.id()]), Write::Drop([&early[1..], &late].concat())]);
     let all = [early.clone(), late].concat();
     for _ in 0..2 {
         let listed = [0, 3, 4, 9, 10].map(|root| store.dropped_since(Slot(root)));
-        assert_eq!(listed, [&all[..], &all, &early, &early, &early[1..]]);
+        assert_eq!(listed, [&all[..], &all, &early, &early, &early[..2]]);
         assert_eq!(store.reader().proof(Slot(8)), None);
         assert!(!voided.is_held(store) && !pruned.is_held(store));
         let recovered = store.reopen();

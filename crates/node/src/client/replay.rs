@@ -165,11 +165,14 @@ impl Snapshot {
             .iter()
             .filter_map(|it| if let Event::Rooted(block) = *it { Some(block) } else { None });
         let unremembered = rooted.filter(|&block| !self.remembered.contains(&Fact::Rooted(block)));
+        // A subscriber resumes from such a root, so the missing slots before it must come first too.
+        let last_root = unremembered.clone().next_back().map(|block| block.slot);
         let whole =
             Vec::from_iter(unremembered.flat_map(|it| [Fact::Complete(it), Fact::Connected(it)]));
         events.retain(|event| {
             let fact = &facts(event)[0];
-            !self.remembered.contains(fact) || whole.contains(fact)
+            let is_passed = matches!(*event, Event::Missing(slot) if Some(slot) < last_root);
+            !self.remembered.contains(fact) || whole.contains(fact) || is_passed
         });
         events.into_iter().map(|event| TimedEvent { at: Time(0), event, replayed: true }).collect()
     }

@@ -59,8 +59,11 @@ impl Dropped {
     /// Whether a subscriber that resumes from the root of slot `from` must hear of this, which was
     /// dropped while the root was at `at`. It may not have heard yet. Or an earlier replay from `from`
     /// may have told it of the block or the proof again, and have been cut off before the drop.
+    ///
+    /// What was dropped before the first root has `at` 0, and is always replayed. A node that fills in
+    /// its chain replays roots that it never reported, so a subscriber's root does not show that it has heard.
     pub fn is_replayed(&self, at: Slot, from: Slot) -> bool {
-        at >= from || self.block().is_none_or(|block| block.slot >= from)
+        at >= from || at == Slot(0) || self.block().is_none_or(|block| block.slot >= from)
     }
 }
 
