@@ -86,7 +86,10 @@ impl NodeModel {
             let is_wrong = plan.is_clock()
                 || told.is_some_and(|told| told != leader)
                 || (had_epoch && !has_stake(leader));
-            self.running.opened.insert(slot, (leader, now));
+            // A slot that is opened for another leader is newly opened.
+            if self.running.opened.insert(slot, (leader, now)).is_some_and(|it| it.0 != leader) {
+                self.running.owed.remove(&slot);
+            }
             self.expect_verdict(now, slot);
             require!(!is_wrong, "accepts a wrong opening", "slot {slot}, leader {leader}");
         } else {
