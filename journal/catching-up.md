@@ -16,7 +16,9 @@ the oldest 1,024 and a sample of the rest, and each gap is traced again when the
 
 **The first try overshot.** With room for 100 blocks, the node held 141. The ordinary repair of missing parents went on fetching
 backwards beside the trail. With a limit, blocks up to the named root are now left to the trail, and blocks that do not connect may
-take only half of the disk.
+take only half of the disk. [The explorer](explorer.md) then found four ways past that half: blocks that the client fetched or awaited, named roots
+that were not traced yet, blocks on their way to the disk, and a gap that was fetched forwards before any root was named. All now count.
+The node's own blocks still do not.
 
 **An engine that replays old heights one by one** waited 1.2 s for each, because every named block first gave its trees time to deliver.
 A named block is now fetched at once if the last three polled peers had reached its slot a repair delay ago. With round trips of

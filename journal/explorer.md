@@ -23,3 +23,82 @@ so the rig would have had to poll every node in every millisecond.
 
 The model does not predict a node's answers, since most depend on timing. It keeps what a node was *asked*, which excuses it, and what it
 *confirmed*, which binds it. An answer is wrong if it was wrong both when the call was made and when it returned.
+
+## What it found in the code that was not yet fixed
+
+An early version of the explorer ran on `4108a70`, with only the two changes that the rig needs, so all 31 defects were there to find.
+**It found 18, which misses the aim of two thirds.** That was in the first 830 seeds or so, of which 826 failed. The model was written after
+the review, by someone who had read it, so this was no blind test. Each kind of failure was matched to a defect by reading a few of its stories.
+Two failures that drowned others were silenced: the replay of slots that were never opened where slots are dense, and the subscriber's final check
+where they are sparse.
+
+| defect | how it showed | seeds |
+| --- | --- | --- |
+| An empty or wrong folder is taken for the archive. | deletes a block that its archive lacks | 23 |
+| An object with a wrong signature counts as verified. | deletes a block whose archived copy differs | 50 |
+| A node that is further behind than its disk holds fills it. | goes over its disk limit; also, never catches up | 19 |
+| A signing floor on the clock does nothing. | signs below its floor | 59 |
+| A block that its leader did not sign stays after the opening. | keeps a block that its leader did not sign | 1 |
+| A liar's signature is stored and served. | stores or sends a forged signature | 142 |
+| A restart walks every slot of a gap. | hangs, in a separate run from height 2⁴⁰ without subscribers | 2 |
+| A replay reports every slot of a gap, and opened slots get no verdict. | calls a slot missing that never began; one run took 92 GB | 540 |
+| A root in the unknown slot makes the node spin. | spins | 60 |
+| A late start prunes its ancestors. | prunes a finalized block | 47 |
+| A joiner calls earlier slots missing. | calls a slot before its start missing | 171 |
+| After a wrong start, the right one hangs. | never catches up | at least 4 |
+| Filling in refuses the right earlier epoch. | refuses a right epoch | up to 23 |
+| A slot cannot be opened again after an epoch has removed its leader. | refuses a right opening | 12 |
+| A restarted node never becomes ready during a halt. | never becomes ready | up to 25 |
+| A node says ready while it is behind. | says ready while it is behind | 504 |
+| Awaiting a pruned block hangs. | a call never returns | up to 358 |
+| A subscriber that resumes is not told of pruned forks. | a subscriber misses a dropped block | 71 |
+
+| defect that it did not find | why |
+| --- | --- |
+| An unmount in the middle of a write; memory with 8 MB blocks; the simplex validator's start | It has no real file system, no large blocks, and its own engine. |
+| Blocks that every node has lost hold up repair. | The keeper loses nothing. |
+| A relay does not forward shreds that it took by id. | It judges no deadline under a second. |
+| Past epochs void finalized blocks for a while. | The model lets a node void what it has been misinformed about. |
+| A false disk fault while mending; signing twice after a restored backup, and after a lost state file; a root frozen by a made-up block; a block that comes during an epoch's write; a proof hidden by four others; rooting by id after the peers restart | No story that was read showed them. They need rarer sequences, and the commoner failures may have hidden them. |
+
+## What it found in the fixed code
+
+With all 31 mended, 28 of the next 2,000 seeds still failed.
+
+| what was wrong | test |
+| --- | --- |
+| An unfinished version in a rooted slot stopped the archiver for 10 s, and on a full disk for ever. | `a_slot_that_holds_an_unfinished_version` |
+| So did a damaged block, which a full disk had no room to mend. | `a_block_that_is_lost_locally` |
+| Blocks before a late start were not counted against the limit. | `the_measured_size_is_that_of_all_files` |
+| Fetched and awaited blocks could fill the disk, and leave no room to connect them. | `fetching_a_long_chain` |
+| So could named roots, and a burst of blocks that were still being written. | `loose_blocks_count_against_the_limit` |
+| A node with a full disk did not trace its root, and so never rooted the ancestors that it held. | `a_node_that_can_store_no_more` |
+| A disk fault never ended during a halt, since nothing was written. | `a_disk_fault_ends_with_its_cause` |
+| After a kill, a start on a failing disk took unsynced blocks and roots for durable. | `a_store_whose_syncs_fail` |
+| A prune that failed after it took effect was never told, if a crash followed. | `a_prune_that_failed_after_it_took_effect` |
+| A replay that repeated a block, and was cut off before its prune, hid that prune after a restart. | `what_was_dropped_is_listed_until`, in the store's contract |
+| So did a replay of a chain that had been filled in, for a block that was voided before the first root. | the same |
+| A replay gave a missing slot only after a later root, so a subscriber that was cut off between them never heard of it. | none but seed 6016996 |
+| A block that had just been filled in was called missing. | `a_recent_block_that_has_been_filled_in` |
+| So were rooted blocks, after the loss of the chain's file. | `a_restart_that_could_read_only_the_end` |
+
+While it was being written, it also showed that a replay could not be cut off at every point, and that the data folder's own name might never be synced.
+
+The model was changed where it asked for more than the documents promise. A proof with both copies damaged is not served. A lost epoch file
+stops a node from leading. A late epoch can take a slot away although the next gives it back. A slot that is opened for another leader gets a new deadline.
+Losing the latest state brings back an earlier
+start. Damage to an unfinished block is a disk fault. Blocks before a late start stay whatever the limit. And a disk that is full of proofs, or of
+blocks above the root, needs an operator.
+
+**No run of 20,000 fresh seeds has passed yet.** In the last, from seed 6,000,000, four failed. Three showed the last two faults of the replay
+above, and one was the model's. All four pass now, but that run has not been repeated on fresh seeds. It finalized 948,404 blocks, archived 670,992
+copies, started nodes 163,977 times, and judged 20.6 million answers, 6.5 million of them whole blocks, and 27.0 million events. One disk had to be grown.
+
+## What is still open
+
+Storms of 100 to 400 s, which the explorer does not draw, failed on all four seeds that were tried. In the one that was examined, a node was far behind
+for minutes and went on leading. Its own blocks are stored whatever the limit, and were 39 of the 59 that filled its disk. Refusing to lead
+on a parent that is not connected, once the disk is crowded, would end that.
+
+Those storms were an attempt to judge memory, by dropping a node at the end and seeing how much the heap shrank. It was 4.8 to 5.2 MB after 100 s
+and 5.3 to 6.4 MB after 400 s. That says little, since the bounded tables fill only after 16,384 slots, and the model is too slow to go that far.
