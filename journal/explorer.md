@@ -91,7 +91,8 @@ start. Damage to an unfinished block is a disk fault. Blocks before a late start
 blocks above the root, needs an operator.
 
 **No run of 20,000 fresh seeds has passed yet.** In the last, from seed 6,000,000, four failed. Three showed the last two faults of the replay
-above, and one was the model's. All four pass now, but that run has not been repeated on fresh seeds. It finalized 948,404 blocks, archived 670,992
+above, and one was the model's. All four pass now, as do 3,000 fresh seeds from 7,000,000.
+The long run finalized 948,404 blocks, archived 670,992
 copies, started nodes 163,977 times, and judged 20.6 million answers, 6.5 million of them whole blocks, and 27.0 million events. One disk had to be grown.
 
 ## What is still open
