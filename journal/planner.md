@@ -11,7 +11,9 @@ invented probe results, and returns each wave's duty and number of shreds. Each 
 
 What is left to model is chance. A shred that never passes its head is lacked by everyone, and one that is lost further down by
 few. For each degree of the shared luck, the model finds the binomial chance that one node is short of a set. It lets the nodes that
-rebuild the set relay what they had missed, for three rounds. It has no time and no queues, and puts all nodes in one zone.
+rebuild the set relay what they had missed, for three rounds. It has no time and no queues. Each sample puts the validators
+in places drawn from mainnet's, so the leader's code forms zones, but the model then takes all their relays to be one layer. The later waves are
+four equal ones, which together send the most that a member is due of each set.
 
 An attacker is described by two numbers, its stake and its keys, since the duty caps make either one useless alone.
 
@@ -20,6 +22,12 @@ An attacker is described by two numbers, its stake and its keys, since the duty 
 The tests against the simulator were rewritten with the model, and are looser than version 1's. A cliff in loss may be 12 points wide
 (it was 8 or 10), and one in withholding 24 (it was 16). The traffic tests leave out the later waves. Small stakes, unnoticed deaths, a
 sudden outage and the loss of the largest validators are no longer compared with the simulator.
+
+Since leaders form zones at every size, the tests of cliffs turn zones off. With zones they check only the traffic, and the withholding that is
+called safe. Blocks may begin to fail 3 points of withholding stake, or two keys, later than the planner says. After a wide failure a member is
+also sent what others are due, which the model leaves out: one traced block had 672 shreds of a set sent where it counts 456.
+
+The figures below are those of the earlier design, with four later waves at fixed times.
 
 ## Withholding, against the simulator
 
@@ -69,14 +77,14 @@ these checks with small blocks, and also checks the cliffs of loss and of a fixe
 - **Its largest block is cautious,** since it keeps a tenth of the link free. On 1 Gbit/s it gives 21.8 MB at 15% loss, where 40
   simulated nodes held at 24 MB and failed at 28. At 1% loss it gives 27.3 MB, and they held at 30 MB and had a late block at 33.
 - **It is optimistic at extreme loss.** Among 60 nodes with relays it took 50% loss to be safe. The simulator held at 46%, and
-  at 50% left up to 8% of the nodes short.
+  at 50% left up to 8% of the nodes short. With zones and continuous later waves it takes 53% to be safe, and blocks were late there.
 
 ## Wrong guesses
 
 - **Random withholders harm all zones alike.** On that guess 37% of the stake was safe at 2,000 nodes, and the simulated block was
   late at 3% of the nodes. The safe figure now assumes that the first wave brings some zone nothing, which is more cautious than these runs need.
 - **Every head of a later wave has its map.** At 54% loss one block in eight was late where none was predicted. A head misses all
-  three copies of the map one time in six there, and the model now counts that.
+  three copies of the map one time in six there, and the model counted that for as long as waves had fixed times. A head now has time to ask.
 - **One attacked block shows the worst.** With no slot before or after it, the block has the links to itself, and 20 nodes had no
   late block. The runs above attack the slot before, and go on to the slot after.
 

@@ -206,7 +206,7 @@ def test_a_leader_that_signs_a_round_twice_is_reported_by_all_that_opened_it(mak
         with engine.halted():
             slot = engine.skip_round(rogue.index)
             versions = [rogue.sign(slot, cluster.root, [[n, 9]]) for n in (1, 2)]
-            rogue.send(0, [version.sets[0][0] for version in versions], wire.PUSHED)
+            rogue.send(0, [version.sets[0][0] for version in versions], wire.LATER_WAVE)
             each(cluster.nodes, lambda node: node.open_slot(slot))
         cluster.due("equivocation", slot)
         for node in cluster.nodes:

@@ -222,7 +222,7 @@ def test_an_honest_leader_cannot_be_framed(make_cluster):
     ]
     for node in cluster.nodes:
         for rival in rivals:
-            for kind in wire.HALF_PROOF, wire.TREE, wire.ANSWER, wire.PUSHED:
+            for kind in wire.HALF_PROOF, wire.TREE, wire.ANSWER, wire.LATER_WAVE:
                 rogue.send(node.index, [true[slot, 0], rival], kind)
             time.sleep(0.1)
     cluster.root = cluster.publish(leader, blocks[1], BODY)

@@ -184,7 +184,7 @@ def test_late_and_replayed_shreds_change_nothing(make_cluster):
 
     def replay():
         for node in cluster.nodes:
-            for kind in wire.TREE, wire.ANSWER, wire.HALF_PROOF, wire.PUSHED, wire.ANCESTOR + 1:
+            for kind in wire.TREE, wire.ANSWER, wire.HALF_PROOF, wire.LATER_WAVE, wire.ANCESTOR + 1:
                 rogue.send(node.index, flat(loser.sets + winner.sets), kind)
             rogue.send(node.index, [s.bare for s in flat(loser.sets + winner.sets)], wire.BARE)
             # Also what the nodes said: back at themselves, and at each other.
@@ -242,7 +242,7 @@ def test_a_flooding_leader_grows_neither_memory_nor_disk_and_stops_no_honest_blo
     rogue, chance = cluster.rogue, random.Random(6)
     full = shreds.encode(bytes(SET), 32, 32)
     kinds = [wire.TREE, wire.TREE, wire.ANSWER, wire.HALF_PROOF] * 2
-    kinds += [wire.TREE + 3, wire.PUSHED, wire.BARE, wire.ANCESTOR + 4]
+    kinds += [wire.TREE + 3, wire.LATER_WAVE, wire.BARE, wire.ANCESTOR + 4]
 
     def signed_set(slot, number):
         fields = dict(slot=slot, parent_slot=max(0, slot - 1), number=number, k=32, r=32)

@@ -11,7 +11,7 @@ import pytest
 
 from harness import CORES, sleep_until, wait_for
 from harness.flood import Flood
-from spec import shreds, wire
+from spec import maps, shreds, wire
 from spec.trees import Trees
 
 K = 32
@@ -154,11 +154,13 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
                 rogue.raw(node.index, forge(link, shred, false, chance.choice(ids)))
 
     # Every set is under way before any can fail, since a failure ends the trust for a while.
-    later = []
+    later, due = [], set()
     for whole in sets:
         k = whole[0].header.k
         true = chance.sample([shred for shred in whole if hops.parent(shred) != crook], k)
         never = [shred for shred in whole if shred not in true]
+        certain = maps.default_map(cluster.rules).shape.certain(cluster.rules, k, len(whole) - k)
+        due |= {*true, *whole[:certain]}
         early, few = true[1 : k // 2], k // 4
         rogue.raw(node.index, hops.whole_datagram(true[0]))
         drain(rogue, node)
@@ -180,7 +182,7 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
     assert bool(node.counter("sets_rechecked")) == (form == "bare"), "it trusts only bare shreds"
     genuine = set(itertools.chain(*sets))
     assert {heard.body for heard in rogue.shreds_heard([wire.ANSWER])} <= genuine
-    owed = {onward.hop(shred) for shred in genuine if onward.parent(shred) == node.index}
+    owed = {onward.hop(shred) for shred in due if onward.parent(shred) == node.index}
     wait_for(lambda: len(rogue.shreds_heard()) >= len(owed), "all that is owed to be relayed")
     drain(rogue, node)
     relayed = [(heard.kind, heard.body) for heard in rogue.shreds_heard()]

@@ -7,7 +7,7 @@ import pytest
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from spec import duty, maps, shreds, wire
+from spec import coding, duty, maps, shreds, wire
 from spec.cluster import Rules
 from spec.trees import Trees
 
@@ -48,18 +48,19 @@ def test_datagrams_match(sets):
         "pair_key": link.pair_key.hex(),
         "probe": link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE, CHALLENGE)).hex(),
         "set_0_shred_200_under_map_0": link.seal(wire.TREE, sets[0][200]).hex(),
-        "set_1_shred_8_under_map_5": link.seal(wire.TREE + 5, sets[1][8]).hex(),
+        "set_1_shred_8_under_map_30": link.seal(wire.TREE + 30, sets[1][8]).hex(),
         "set_1_shred_11_bare_under_map_1": link.seal(wire.BARE + 1, sets[1][11].bare).hex(),
-        "set_1_shred_20_pushed": link.seal(wire.PUSHED, sets[1][20]).hex(),
+        "set_1_shred_20_as_an_answer": link.seal(wire.ANSWER, sets[1][20]).hex(),
+        "set_1_shred_21_to_compare": link.seal(wire.HALF_PROOF, sets[1][21]).hex(),
         "set_1_shred_0_as_an_ancestor_of_slot_7": link.seal(wire.ANCESTOR + 2, sets[1][0]).hex(),
     }
 
 
 def test_messages_match():
     block = wire.u64(PARENT[0]) + PARENT[1]
-    report = wire.encode_report(wire.Report([0, 35, None, 900], 83, False, {2, 17}))
+    report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}))
     header = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0].header
-    partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2))
+    partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2, shortfall=41))
     made = {
         "probe": (wire.PROBE, NONCE, CHALLENGE),
         "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
@@ -75,7 +76,7 @@ def test_messages_match():
         "no_tip": (wire.TIP, NONCE, b"\x00"),
         "ask_relay_map": (wire.ASK_RELAY_MAP, NONCE, wire.u64(3) + b"\1"),
         "ack_of_sets_0_to_61": (wire.ACK, 3, wire.encode_ack(wire.Ack(range(62)))),
-        "ack_of_sets_0_1_3_12_without_slot_1": (wire.ACK, 3, partial_ack),
+        "ack_of_sets_0_1_3_12_short_by_41_without_slot_1": (wire.ACK, 3, partial_ack),
     }
     assert {name: wire.message(*it).hex() for name, it in made.items()} == VECTORS["messages"]
 
@@ -101,6 +102,9 @@ def test_trees_match(wave):
     assert trees.map.id == wave["id"]
     assert trees.duty.head_chance == wave["head_chance"]
     assert trees.duty.relay_chance == wave["relay_chance"]
+    for k, certain in wave["certain_shreds_by_k"].items():
+        shape = coding.shape(1024 * int(k), RULES.coding)
+        assert trees.map.shape.certain(RULES, *shape) == certain
     for vector in wave["trees"]:
         tree = trees.tree(vector["set"], vector["index"])
         assert (tree.parents, sorted(tree.with_duty)) == (vector["parents"], vector["with_duty"])

@@ -13,7 +13,7 @@ from spec.trees import Trees
 
 SET = 32 * 1024
 BODY = [["body", 2 * SET + 5000]]
-LATER = (wire.PUSHED, *(wire.TREE + map_id for map_id in maps.LATER_WAVES))
+LATER = [wire.TREE + map_id for map_id in maps.LATER_WAVES]
 
 
 def sets_heard(rogue, slot, **options):
@@ -35,7 +35,8 @@ def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
     rogue.wait_live(slot)
     rogue.send(0, first + middle[:31] + last)
     assert wait_for(lambda: acks_heard(rogue, slot, 0), "an ack")[0].sets <= {0, 2}
-    wait_for(lambda: wire.Ack({0, 2}, age=2) in acks_heard(rogue, slot, 0), "a partial ack")
+    partial = wire.Ack({0, 2}, age=2, shortfall=1)
+    wait_for(lambda: partial in acks_heard(rogue, slot, 0), "a partial ack")
     rogue.send(0, middle)
     whole = wire.Ack({0, 1, 2}, age=2)
     wait_for(lambda: acks_heard(rogue, slot, 0).count(whole) > 1, "a repeated ack of the block")
@@ -45,8 +46,8 @@ def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
 
 @pytest.mark.parametrize("acknowledged", [set(), {0, 2}, {0, 1, 2}], ids=["none", "some", "all"])
 def test_later_waves_bring_only_the_sets_that_are_not_acknowledged(make_cluster, acknowledged):
-    """The audit acknowledges before the block is finished, so nothing depends on its speed."""
-    cluster = make_cluster([1000] * 4, rogue=True, leaders=[0], coding="32:32").start()
+    """The audit is a follower, since a head that relays nothing would leave the others short too."""
+    cluster = make_cluster([1000] * 3 + [0], rogue=True, leaders=[0], coding="32:32").start()
     rogue, leader = cluster.rogue, cluster.nodes[0]
 
     def publish():
@@ -67,12 +68,12 @@ def test_later_waves_bring_only_the_sets_that_are_not_acknowledged(make_cluster,
     assert sets_heard(rogue, slot, kinds=LATER) == lacking
 
 
-def test_no_wave_goes_to_a_silent_address_or_to_a_validator_that_declines(make_cluster):
-    cluster = make_cluster([1000] * 4, rogue=True, leaders=[0], coding="32:32").start()
+def test_a_silent_address_is_sent_no_more_than_its_allowance_until_it_answers(make_cluster):
+    cluster = make_cluster([1000] * 4, rogue=True, leaders=[0], coding="32:32")
     rogue, answer = cluster.rogue, cluster.rogue.answer
 
     def is_left_out():
-        cluster.root = cluster.publish(cluster.nodes[0], cluster.root, BODY)
+        cluster.root = cluster.publish(cluster.nodes[0], cluster.root, [["body", 8 * SET]])
         cluster.wait_complete(cluster.root)
         time.sleep(1)
         return not sets_heard(rogue, slot_of(cluster.root))
@@ -81,11 +82,13 @@ def test_no_wave_goes_to_a_silent_address_or_to_a_validator_that_declines(make_c
         answer(asker, request, nonce, wire.u64(1) if request == wire.PROBE else rest)
 
     rogue.answer = answer_without_the_challenge
-    wait_for(is_left_out, "the leader to give up the address")
+    cluster.start()
+    wait_for(is_left_out, "every node to give up the address")
+    for node in cluster.nodes:
+        heard = (h.datagram for h in rogue.shreds_heard() if h.sender == node.index)
+        assert sum(map(len, heard)) <= 32 * 2**20 // len(cluster.rules.members)
     rogue.answer = answer
-    wait_for(lambda: not is_left_out(), "the leader to send waves again")
-    rogue.report = rogue.report._replace(declines=True)
-    wait_for(is_left_out, "the leader to heed the report")
+    wait_for(lambda: not is_left_out(), "the waves to come again")
 
 
 def test_a_head_asks_for_a_map_that_it_missed_and_then_relays(make_cluster):
@@ -111,13 +114,47 @@ def test_a_head_asks_for_a_map_that_it_missed_and_then_relays(make_cluster):
     assert {(heard.kind, heard.body) for heard in rogue.shreds_heard()} == owed
 
 
+def test_a_head_relays_nothing_more_once_the_first_waves_map_is_contested(make_cluster):
+    """The audit plays the leader, and a follower that is the wave's only recipient."""
+    cluster = make_cluster([1000, 900, 0], rogue=True, leaders=[1], slot_ms=60_000, coding="32:32")
+    head, leader, rogue = *cluster.nodes, cluster.rogue
+    head.start("empty")
+    link = wire.Link(cluster.rules.id, cluster.keys[1], cluster.key(0))
+    block, sets = cluster.sign_as(leader.index, 0, None, BODY)
+    sleep_until(cluster.rules.start_of(0))
+
+    def announce(shreds_per_set):
+        relay_map = maps.RelayMap(maps.FIRST_WAVE, maps.Shape(1, shreds_per_set), b"\x80\x00\x01")
+        (part,) = maps.sign_map(cluster.rules.id, cluster.keys[1], 0, relay_map)
+        rogue.say(head.index, wire.RELAY_MAP, 0, bytes(part))
+        return part
+
+    def hand(some):
+        for shred in some:
+            rogue.raw(head.index, link.seal(wire.TREE + maps.FIRST_WAVE, shred))
+
+    earlier = announce(40)
+    hand(sets[0][:8])
+    wait_for(lambda: len(rogue.shreds_heard()) == 8, "the shreds to be relayed")
+    rogue.parts.clear()
+    announce(41)
+    wait_for(lambda: earlier in rogue.parts, "the rival map to be shown")
+    # These are enough to rebuild every set, but neither R1 nor R3 may send anything.
+    hand(shred for each in sets for shred in each[8:44])
+    cluster.wait_complete(block)
+    time.sleep(1)
+    assert len(rogue.shreds_heard()) == 8
+    cluster.root = block
+
+
 def test_a_hoarded_parent_comes_down_the_next_leaders_ancestor_wave(make_cluster):
     """Repair is off, so nothing else can bring the parent."""
     cluster = make_cluster([1000] * 6, rogue=True, leaders=[5, 0], coding="32:32", repair=False)
     rogue, successor = cluster.start().rogue, cluster.nodes[0]
     parent = rogue.sign(rogue.next_slot(), None, BODY)
     rogue.wait_live(slot_of(parent.block))
-    rogue.send(successor.index, [shred for each in parent.sets for shred in each], wire.PUSHED)
+    hoard = [shred for each in parent.sets for shred in each]
+    rogue.send(successor.index, hoard, wire.LATER_WAVE)
     cluster.wait_complete(parent.block, [successor])
     sleep_until(cluster.rules.start_of(slot_of(parent.block)))
 

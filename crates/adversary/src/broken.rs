@@ -41,7 +41,7 @@ pub(crate) fn bad_sets_one_by_one(plot: &Plot, start: Micros) -> Sends {
             // The trees take about twice as long as the direct path.
             let at = sent_at + plot.script.world.one_way(plot.scripted.leader, victim);
             let shreds = set.shreds().take(set.header().shape.data());
-            sends.extend(shreds.map(|it| (at, victim, Body::Shred(Route::Pushed, it.into()))));
+            sends.extend(shreds.map(|it| (at, victim, Body::Shred(Route::LATER_WAVE, it.into()))));
         }
     }
     sends

@@ -27,7 +27,7 @@ pub(crate) fn empty_trees(plot: &Plot, start: Micros) -> Sends {
     let parts = map.sign(script.cluster, &key, slot, id);
     let map = parts.into_iter().map(|part| Message::RelayMap(part).encode());
     let sets = plot.sets_of(&plot.scripted);
-    let shreds = sets[..sets.len() - 1].iter().map(|set| first_shred(set, Route::Pushed));
+    let shreds = sets[..sets.len() - 1].iter().map(|set| first_shred(set, Route::LATER_WAVE));
     map.chain(shreds).flat_map(|body| to_everyone(plot, start, body)).collect()
 }
 
@@ -45,7 +45,7 @@ pub(crate) fn mislabel(plot: &Plot, start: Micros) -> Sends {
     let (script, own) = (&plot.script, &plot.scripted);
     let block = plot.sets_of(own);
     let shreds = block.iter().flat_map(CodedSet::shreds);
-    let pushed = shreds.map(|shred| Body::Shred(Route::Pushed, shred.into()));
+    let pushed = shreds.map(|shred| Body::Shred(Route::LATER_WAVE, shred.into()));
     let mut sends = Vec::from_iter(pushed.flat_map(|body| to_everyone(plot, start, body)));
 
     let previous = own.parent.and_then(|parent| script.slot(parent.slot));

@@ -19,6 +19,9 @@ use kestrel_shred::{CodedSet, SetId, Shred, Slot};
 
 use crate::outbox::Outbox;
 
+/// A first wave sends at least this many spare shreds of a short set, if the set has them (L2).
+const FEWEST_SPARE: usize = 20;
+
 /// A shred's position in a block: its set's number, and its index in that set.
 type Place = (u16, u8);
 
@@ -42,7 +45,7 @@ pub(crate) struct Equivocator {
     versions: Vec<Version>,
     /// The places that the first wave has sent.
     sent: BTreeSet<Place>,
-    /// The places of the last set that it has yet to send. It sends all of those.
+    /// The places of the last set that it has yet to send, and that it sends under any relay map.
     unsent: BTreeSet<Place>,
     /// The shreds that [`EquivocationStyle::Late`] has still to send of the later versions, in
     /// order. There is at most one entry for each position.
@@ -144,7 +147,9 @@ impl Equivocator {
             let (mut ids, mut sets) = (Vec::new(), Vec::new());
             for set in self.script.shredder(&self.scripted).sets(&bytes) {
                 let header = set.header();
-                let indices = header.shape.indices().filter(|_| header.last);
+                let is_short = header.shape.data() < self.script.settings.coding.full().data();
+                let certain = header.shape.data() + usize::from(is_short) * FEWEST_SPARE;
+                let indices = header.shape.indices().take(certain).filter(|_| header.last);
                 self.unsent.extend(indices.map(|index| (header.number, index)));
                 ids.push(header.id());
                 sets.extend((!is_passed).then_some(set));

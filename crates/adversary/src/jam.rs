@@ -70,7 +70,7 @@ impl Jammer {
         let span = Span::new(start, start + script.jam_time(jam));
         Some(Self {
             jam,
-            wave: if jam.frame { RelayMapId::LATER_WAVES[0] } else { RelayMapId::FIRST_WAVE },
+            wave: if jam.frame { RelayMapId::later_wave(0) } else { RelayMapId::FIRST_WAVE },
             script: script.clone(),
             cluster: cluster.clone(),
             scripted: scripted.clone(),

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Ack, Body, Cluster, LANDMARK_CHALLENGE, Message, Report, ValidatorIndex};
+use kestrel_protocol::{Ack, Body, Cluster, Message, Report, ValidatorIndex};
 use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::Slot;
@@ -54,7 +54,7 @@ impl Liar {
     pub fn replace(&mut self, now: Micros, to: usize, body: &Body, out: &mut Outbox) -> bool {
         let Body::Message(bytes) = body else { return false };
         match Message::parse(bytes) {
-            Ok(Message::Alive(_, LANDMARK_CHALLENGE, _)) if now < self.span.until => {
+            Ok(Message::Alive(_, _, None)) if now < self.span.until => {
                 let is_rich = self.plan(now, to).is_some_and(|(plan, rank)| rank < plan.first_poor);
                 self.delayed.extend(is_rich.then(|| (now + LANDMARK_DELAY, to, body.clone())));
                 return is_rich;
@@ -90,7 +90,6 @@ impl Liar {
         Some(Report {
             position: plan.positions[rank]?,
             delivery_percent: Some(100),
-            declines_waves: false,
             suspects: plan.accused.clone(),
         })
     }

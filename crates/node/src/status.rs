@@ -49,7 +49,7 @@ pub struct Status {
     /// How many bytes of blocks a second the network is thought to carry. A leader's client should
     /// keep each block within one slot's worth of this, or the block may be late everywhere.
     pub capacity_bytes_per_second: u64,
-    /// Whether the node cannot keep up with the broadcast, and fetches blocks by repair instead.
+    /// Whether the waves have failed the node in most of the recent slots, as when it cannot keep up.
     pub overloaded: bool,
     /// The slots that it leads and that have not started: up to 16, among the next 4,096.
     pub next_leader_slots: Vec<Slot>,
@@ -83,7 +83,7 @@ impl Status {
             validators: epoch.members().len(),
             max_block_bytes: cluster.max_block_bytes(),
             capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
-            overloaded: protocol.declines_waves(),
+            overloaded: protocol.is_overloaded(now),
             next_leader_slots: Vec::new(),
         }
     }

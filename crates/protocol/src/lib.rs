@@ -8,18 +8,20 @@
 //! | module | what it holds |
 //! | --- | --- |
 //! | `time`, `rate_limiter` | monotonic time, the slot clock, and the one rate limiter |
+//! | `policy` | the constants of the control loop |
 //! | `schedule` | when each slot is: by the wall clock, or as consensus opens it |
 //! | `wire` | the formats of packets, messages and relay maps |
 //! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
+//! | `peers` | what probes have shown: confirmed addresses, round trips, liveness and loss |
 //! | `tree` | who relays which shred to whom |
 //! | `io` | what the parts read (`Env`) and produce (`Outputs`), and the store's contract |
 //! | `chain` | completed blocks: forks, the root, pruning, and reports of missing slots |
 //! | `equivocation` | keeping and spreading proofs that a leader signed two versions of a slot |
 //! | `relay` | sending shreds on down their trees |
 //! | `ingest` | collecting shreds into sets, and sets into blocks |
-//! | `feedback` | what a node tells the leaders: acknowledgements, its position, and failed relays |
+//! | `feedback` | probing, judging each slot, and what a node tells the leaders |
 //! | `repair` | asking peers for what the trees did not bring, and answering their requests |
-//! | `overload` | noticing that the node or the network cannot keep up, and declining the waves |
+
 //! | `readiness` | deciding whether the node has caught up with its peers |
 //! | `leader` | signing and sending this node's own blocks |
 //! | `protocol` | [`Protocol`], which hands each packet, write result and timer to those parts |
@@ -34,7 +36,8 @@ mod feedback;
 mod ingest;
 mod io;
 mod leader;
-mod overload;
+mod peers;
+mod policy;
 mod protocol;
 mod rate_limiter;
 mod readiness;
@@ -52,7 +55,7 @@ pub use cluster::epoch::{
 };
 pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
-pub use feedback::landmarks::LANDMARK_CHALLENGE;
+
 pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};
@@ -62,8 +65,8 @@ pub use io::query::{Answer, Query};
 pub use io::storage::{
     BlockInfo, Dropped, Instructions, Recovered, StoreReader, Write, WriteFailed,
 };
-pub use leader::WATCH_BEFORE_SLOT;
 pub use leader::forecast;
+pub use policy::WATCH_BEFORE_SLOT;
 pub use protocol::{Identity, Protocol};
 pub use relay::forward::packets_owed;
 pub use schedule::{Schedule, ScheduleKind};

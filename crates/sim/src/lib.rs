@@ -23,7 +23,7 @@ pub mod sweep;
 mod transit;
 mod worker_pool;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -74,6 +74,8 @@ pub struct Run {
     pub record: Record,
     /// The protocol's own counters by name, summed over the processes that were running at the end.
     pub counters: BTreeMap<&'static str, u64>,
+    /// The nodes among those whose status has ever said that they are overloaded.
+    pub overloaded: BTreeSet<usize>,
 }
 
 /// Simulates `scenario`. `progress` is called with the virtual time, and the earliest time at which
@@ -103,8 +105,9 @@ pub fn run(
     let threads = options.threads.map_or(worthwhile, usize::from).min(nodes);
     let (end, shards) = play(&shared, threads, progress);
 
-    let (mut notes, mut counters) = (Vec::new(), BTreeMap::new());
+    let (mut notes, mut counters, mut overloaded) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
     for outcome in finish(shards, end) {
+        overloaded.extend(outcome.has_been_overloaded.then_some(outcome.node));
         notes.extend(outcome.notes.into_iter().map(|(at, note)| (at, outcome.node, note)));
         for (counter, count) in outcome.counters.iter().flat_map(Counters::iter) {
             *counters.entry(counter.name()).or_default() += count;
@@ -119,7 +122,7 @@ pub fn run(
             }
         }
     }
-    Ok(Run { record: recorder.finish(end)?, counters })
+    Ok(Run { record: recorder.finish(end)?, counters, overloaded })
 }
 
 /// Runs every step, and returns the time of the last one, with the shards.

@@ -31,6 +31,7 @@ pub(crate) struct Outcome {
     pub node: usize,
     pub notes: Vec<(Micros, RecordItem)>,
     pub counters: Option<kestrel_protocol::Counters>,
+    pub has_been_overloaded: bool,
 }
 
 pub(crate) struct Machine {
@@ -264,6 +265,8 @@ impl Machine {
         let on_link = Counters { bytes_addressed: addressed[*node], ..link.counters() };
         client.note(end, RecordEvent::Counters(on_link));
         let counters = self.process.as_ref().map(|process| process.counters().clone());
-        Outcome { node: *node, notes: std::mem::take(&mut client.notes), counters }
+        let has_been_overloaded = self.process.as_ref().is_some_and(|it| it.has_been_overloaded);
+        let notes = std::mem::take(&mut client.notes);
+        Outcome { node: *node, notes, counters, has_been_overloaded }
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct Process {
     /// When the send threads are.
     senders: Nanos,
     sent_this_turn: usize,
+    /// Whether its status has ever said that it is overloaded.
+    pub has_been_overloaded: bool,
 }
 
 impl Process {
@@ -85,6 +87,7 @@ impl Process {
             thread,
             senders: thread,
             sent_this_turn: 0,
+            has_been_overloaded: false,
         })
     }
 
@@ -165,6 +168,7 @@ impl Process {
         self.charge_for_shredding(handed);
         if self.protocol.next_deadline() <= clock {
             self.protocol.tick(clock);
+            self.has_been_overloaded |= self.protocol.is_overloaded(clock);
         }
         self.transmit(with, out);
         self.act(with);

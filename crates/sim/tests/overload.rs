@@ -1,4 +1,4 @@
-//! Nodes, and whole networks, that cannot take the stream of blocks (O1 to O3).
+//! Nodes, and whole networks, that cannot take the stream of blocks (O1, O2).
 
 use std::num::NonZeroUsize;
 
@@ -13,10 +13,10 @@ fn run(scenario: Scenario) -> kestrel_sim::Run {
     kestrel_sim::run(scenario, &options, |_, _| {}).unwrap()
 }
 
-/// The report of a run, and how many times its nodes declined the waves.
-fn simulate(scenario: Scenario) -> (Report, u64) {
+/// The report of a run, and how many of its nodes have said that they are overloaded.
+fn simulate(scenario: Scenario) -> (Report, usize) {
     let run = run(scenario);
-    (check(&run.record), run.counters["waves_declined"])
+    (check(&run.record), run.overloaded.len())
 }
 
 /// A shipped scenario, with some keys replaced so that it runs quickly.
@@ -34,55 +34,56 @@ const SMALL_CLUSTER: &str = "
     network = { jitter_ms = 5, loss = 0.01, link_mbit = 1000 }
 ";
 
-fn small_cluster(rest: &str) -> (Report, u64) {
+fn small_cluster(rest: &str) -> (Report, usize) {
     simulate(Scenario::parse(&format!("{SMALL_CLUSTER}{rest}")).unwrap())
 }
 
 #[test]
-fn a_node_with_half_the_link_or_processor_completes_a_third_of_the_blocks_and_harms_nobody() {
-    let (report, _) = simulate(shipped(HALF_CAPACITY, &["validators.count=20"]));
+fn a_node_with_half_the_link_or_processor_says_so_harms_nobody_and_catches_up() {
+    let (report, overloaded) = simulate(shipped(HALF_CAPACITY, &["validators.count=20"]));
     assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
-    assert_eq!(report.slowed_nodes.len(), 4);
+    assert_eq!((report.slowed_nodes.len(), overloaded), (4, 4));
     for node in &report.slowed_nodes {
         // More than two thirds would mean that the fault was too mild to prove anything.
-        assert!((node.blocks..2 * node.blocks).contains(&(3 * node.completed)), "{node:?}");
+        assert!(3 * node.completed < 2 * node.blocks, "{node:?}");
         assert!(node.catch_up_ms.is_some_and(|ms| ms < 10_000.0), "{node:?}");
     }
 }
 
 #[test]
-fn a_node_that_declined_the_waves_is_on_time_for_the_first_block_after_its_fault() {
+fn an_overloaded_node_is_on_time_for_the_first_block_after_its_fault() {
     for (seed, fault) in (0..).zip(["link_mbit = 26", "link_mbit = 5", "cpu_share = 0.0075"]) {
-        let (report, declines) = small_cluster(&format!(
+        let (report, overloaded) = small_cluster(&format!(
             "seed = {seed}\nslots = 24
              fault = [{{ kind = 'slow', from_slot = 3, until_slot = 18, count = 2, {fault} }}]"
         ));
-        assert!(declines >= 2, "{fault}");
         assert!(report.passed() && report.worst_block_on_time == 1.0, "{fault}: {report}");
+        assert!(overloaded >= 2, "{fault}: the nodes did not say that they were overloaded");
     }
 }
 
 #[test]
-fn a_node_that_empties_its_socket_before_a_ping_has_shown_it_takes_the_waves_again() {
-    let (report, declines) = small_cluster(
+fn a_node_whose_socket_is_full_when_its_fault_ends_is_on_time_for_the_next_block() {
+    let (report, overloaded) = small_cluster(
         "seed = 8\nslots = 24
          fault = [{ kind = 'slow', from_slot = 3, until_slot = 18, count = 2, cpu_share = 0.0075 }]",
     );
-    assert!(declines > 0 && report.passed() && report.worst_block_on_time == 1.0, "{report}");
+    assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
+    assert!(overloaded > 0, "no node said that it was overloaded");
 }
 
 #[test]
-fn waves_that_fail_without_filling_a_link_make_nobody_decline() {
+fn waves_that_fail_without_filling_a_link_break_no_promise() {
     for fault in [
         "kind = 'truncate'",
         "kind = 'weather', loss = 0.6",
         "kind = 'withhold', stake = 0.8",
         "kind = 'slow', count = 2, delay_ms = 300",
     ] {
-        let (report, declines) = small_cluster(&format!(
+        let (report, _) = small_cluster(&format!(
             "slots = 16\nfault = [{{ from_slot = 3, until_slot = 12, {fault} }}]"
         ));
-        assert!(declines == 0 && report.passed(), "{fault}: {report}");
+        assert!(report.passed(), "{fault}: {report}");
     }
 }
 
@@ -104,9 +105,9 @@ fn leaders_of_an_overloaded_network_are_told_a_rate_that_it_does_carry() {
     assert!(told.iter().all(|rate| (1_000_000..4_000_000).contains(rate)), "{told:?}");
 
     let heeding = format!("blocks.size='{}B'", told[told.len() / 2] * 400 / 1000);
-    let (report, declines) = simulate(shipped(OVERLOADED, &[changes[0], changes[2], &heeding]));
+    let (report, overloaded) = simulate(shipped(OVERLOADED, &[changes[0], changes[2], &heeding]));
     let (completed, blocks) = (report.slowed_nodes.iter())
         .fold((0, 0), |(completed, blocks), it| (completed + it.completed, blocks + it.blocks));
     // The last blocks of the fault are still on their way when it ends.
-    assert!(declines == 0 && 10 * completed >= 9 * blocks, "{completed} of {blocks}: {report}");
+    assert!(overloaded == 0 && 10 * completed >= 9 * blocks, "{completed} of {blocks}: {report}");
 }

@@ -55,7 +55,8 @@ fn no_block_is_faster_than_light_or_than_the_leaders_link() {
 fn the_report_shows_a_rate_that_rises_with_the_loss() {
     let last_rate = |loss| {
         let report = report(&format!("slots = 6\nblocks.size = '300kB'\nnetwork.loss = {loss}"));
-        assert!(report.per_block.iter().all(|block| block.zone_sizes == Some(vec![19])));
+        let mut zones = report.per_block.iter().map(|block| block.zone_sizes.as_ref().unwrap());
+        assert!(zones.all(|sizes| sizes.iter().sum::<usize>() == 19));
         report.per_block[5].rate.unwrap()
     };
     assert!(last_rate(0.15) > last_rate(0.0) + 0.1);

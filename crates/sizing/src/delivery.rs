@@ -6,13 +6,14 @@
 //! takes the nodes to be independent of each other.
 //!
 //! Nodes that do rebuild a set then relay the first wave's shreds that they had missed, which helps
-//! others to rebuild it. The model follows that for a few rounds.
+//! others to rebuild it. The model follows that for a few rounds. It takes all the relays to be one
+//! layer, whatever their zones.
 
-use kestrel_protocol::forecast::{RELAY_MAP_COPIES, Wave};
+use kestrel_protocol::forecast::Wave;
 use kestrel_protocol::{Cluster, duty::ONE};
 
 use crate::odds::{any_of, either, falls_short, more_than, normal_values};
-use crate::sample::{Role, Sample, epoch};
+use crate::sample::{Role, Sample};
 use crate::traffic;
 
 /// How many times rebuilt shreds can help others to rebuild, before the second is over.
@@ -33,7 +34,7 @@ impl Waves {
     /// The waves that every node can rely on. Withholders can claim a place in one zone and become
     /// nearly all of its relays, and then the first wave brings that zone nothing.
     pub(crate) fn reliable(cluster: &Cluster, has_withholders: bool) -> Self {
-        let has_zones = cluster.settings().uses_zones(epoch(cluster).members().len());
+        let has_zones = cluster.settings().uses_zones();
         if has_zones && has_withholders { Self::LaterOnly } else { Self::All }
     }
 }
@@ -93,15 +94,18 @@ impl Path {
             let failing: u64 = failing.map(|(chance, _)| chance).sum();
             1.0 - failing as f64 / chances.iter().sum::<u64>().max(ONE) as f64
         };
-        let has_relays = wave.duty.zones.iter().any(|zone| zone.leaves() > 0);
+        let has_relays = wave.is_behind_relays.contains(&true);
+        let relay_chances = wave.duty.relay_chance.iter().zip(&wave.is_behind_relays);
+        let relay_chances =
+            Vec::from_iter(relay_chances.map(|(&it, &counts)| it * u64::from(counts)));
         let leader_is_head = wave.duty.head_chance.iter().all(|&chance| chance == 0);
         Self {
             working_heads: working(&wave.duty.head_chance),
             to_head: if leader_is_head { 1.0 } else { hop(twice_to_head) },
             relays: has_relays.then(|| Relays {
-                working: working(&wave.duty.relay_chance),
+                working: working(&relay_chances),
                 reached: hop(wave.twice_to_relays),
-                own_share: typical_chance(sample, &wave.duty.relay_chance),
+                own_share: typical_chance(sample, &relay_chances),
             }),
             last_hop: hop(false),
         }
@@ -203,10 +207,8 @@ fn sets<'a>(
         let first_wave_shreds = if waves == Waves::LaterOnly { 0 } else { next_index };
         let mut later_waves = vec![Lack { one: 1.0, two: 1.0 }; shape.total()];
         for wave in forecast.later_waves.iter().filter(|_| waves != Waves::First) {
-            let mut sending =
+            let sending =
                 Path::new(sample, wave, loss, wave.twice_to_head).sending(Receiver::Leaf, 0.0);
-            // A head that misses every copy of a later wave's map has no time to ask for it.
-            sending.shared *= 1.0 - loss.powi(RELAY_MAP_COPIES as i32);
             for index in next_index..next_index + wave.shreds[kind] {
                 let lack = &mut later_waves[index % shape.total()];
                 *lack = lack.after(sending);

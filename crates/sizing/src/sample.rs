@@ -3,12 +3,14 @@
 //! A validator file does not say where validators are or which of them will fail, so the planner
 //! averages over several such samples. Their draws are fixed, so one question has one answer.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use kestrel_protocol::forecast::{Forecast, Situation};
-use kestrel_protocol::{Cluster, Epoch};
+use kestrel_protocol::{Cluster, Epoch, Position};
 use kestrel_scenario::rng;
+use kestrel_scenario::scenario::Scenario;
+use kestrel_scenario::world::World;
 use kestrel_shred::Slot;
 use rayon::prelude::*;
 
@@ -17,8 +19,12 @@ use crate::conditions::Conditions;
 /// How many slots are sampled for each figure.
 const SAMPLES: u64 = 16;
 
-/// The round trips from the leader, in ms. Only their order matters much: it decides who are heads.
-const ROUND_TRIPS_MS: std::ops::Range<u64> = 20..200;
+/// Each member is put in the place of one of these nodes, which are spread as mainnet's validators are.
+static PLACES: LazyLock<World> = LazyLock::new(|| {
+    let mut scenario = Scenario::default();
+    scenario.validators.count = 500;
+    World::new(&scenario, 1).expect("the default scenario is valid")
+});
 
 /// What a member does in a sample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,12 +104,21 @@ impl Sample {
             }
         }
 
+        let mut places = Vec::from_iter(members.iter().map(|_| rng.usize(..PLACES.nodes.len())));
+        let home = places[leader(slot)];
+        (0..members.len()).filter(|&rank| is_attacker(rank)).for_each(|rank| places[rank] = home);
         let round_trips = Vec::from_iter((0..members.len()).map(|rank| {
-            let ms = if is_attacker(rank) { 1 } else { rng.u64(ROUND_TRIPS_MS) };
-            (roles[rank] != Role::Down).then(|| Duration::from_millis(ms))
+            let time =
+                if is_attacker(rank) { Duration::ZERO } else { round_trip(home, places[rank]) };
+            (roles[rank] != Role::Down).then_some(time)
         }));
         let Conditions { block_bytes, loss, .. } = *conditions;
-        let situation = Situation { block_bytes, loss, round_trips: &round_trips };
+        let situation = Situation {
+            block_bytes,
+            loss,
+            round_trips: &round_trips,
+            positions: &positions(epoch, &places),
+        };
         Self { roles, forecast: Forecast::new(cluster, slot, situation) }
     }
 
@@ -111,6 +126,18 @@ impl Sample {
     pub(crate) fn receivers(&self) -> usize {
         self.roles.iter().filter(|&&role| role == Role::Honest).count()
     }
+}
+
+fn round_trip(from: usize, to: usize) -> Duration {
+    Duration::from_micros((PLACES.one_way(from, to) + PLACES.one_way(to, from)) as u64)
+}
+
+/// By rank: what the members that are in these places measure of the landmarks.
+fn positions(epoch: &Epoch, places: &[usize]) -> Vec<Position> {
+    let ranks = epoch.landmarks().iter().filter_map(|&landmark| epoch.rank(landmark));
+    let landmarks = Vec::from_iter(ranks.map(|rank| places[rank]));
+    let position = |&from| Position::new(landmarks.iter().map(|&to| Some(round_trip(from, to))));
+    places.iter().map(position).collect()
 }
 
 /// The mean of one figure over the samples.

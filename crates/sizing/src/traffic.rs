@@ -82,7 +82,7 @@ impl Stream {
     /// The bytes that the member of this rank is sent.
     fn received_by(&self, forecast: &Forecast, rank: usize) -> f64 {
         let wave = &forecast.first_wave;
-        let has_relays = wave.duty.zones.iter().any(|zone| zone.leaves() > 0);
+        let has_relays = wave.is_behind_relays[rank];
         let as_head = share(wave.duty.head_chance[rank]);
         let as_relay =
             if has_relays { share(wave.duty.relay_chance[rank]) * (1.0 - as_head) } else { 0.0 };

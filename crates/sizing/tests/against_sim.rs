@@ -21,10 +21,12 @@ const SMALL: &str = "
     protocol.repair = false
 ";
 
-/// Heads serve everyone, or there are relays between heads and leaves. Zones are off, because in
-/// so small a cluster they would be too small to have relays.
-const TREE_SHAPES: [&str; 2] =
-    ["protocol.fanout = 200", "protocol.fanout = 8\nprotocol.zones = false"];
+/// Heads serve everyone, or there are relays between heads and leaves. Zones are off, because with
+/// them the leader chooses the shape.
+const TREE_SHAPES: [&str; 2] = [
+    "protocol.fanout = 200\nprotocol.zones = false",
+    "protocol.fanout = 8\nprotocol.zones = false",
+];
 
 /// Leaders before this slot have not measured the network yet.
 const FIRST_MEASURED_SLOT: u64 = 5;
@@ -75,14 +77,13 @@ impl Case {
         check(&kestrel_sim::run(self.scenario.clone(), &options, |_, _| {}).unwrap().record)
     }
 
-    /// The share of the simulated blocks that `fail`, over four seeds. Each run has just two blocks
+    /// The share of eight simulated blocks of honest leaders that `fail`. Each run has at most two blocks
     /// that count, so that withholders are not voted out.
     fn failures(&self, fail: fn(&BlockReport) -> bool) -> f64 {
         let short = self.set(&format!("slots={}", FIRST_MEASURED_SLOT + 2));
-        let blocks =
-            (0..4).flat_map(|seed| short.set(&format!("seed={seed}")).simulate().per_block);
+        let blocks = (0..).flat_map(|seed| short.set(&format!("seed={seed}")).simulate().per_block);
         let blocks = blocks.filter(|block| block.slot.0 >= FIRST_MEASURED_SLOT && block.pairs > 0);
-        let failures = Vec::from_iter(blocks.map(|block| f64::from(fail(&block))));
+        let failures = Vec::from_iter(blocks.take(8).map(|block| f64::from(fail(&block))));
         failures.iter().sum::<f64>() / failures.len() as f64
     }
 }
@@ -94,10 +95,11 @@ fn is_late(block: &BlockReport) -> bool {
     block.on_time < 0.99
 }
 
-/// Checks both sides of the cliff, which must be at most `width` wide.
+/// Checks both sides of the cliff, which must be at most `width` wide. Blocks may begin to fail `slack`
+/// later than the planner says, but never sooner.
 fn agree_on_the_cliff(
     steps: impl Iterator<Item = u32>,
-    width: u32,
+    (width, slack): (u32, u32),
     (chance, fail): Failure,
     case: impl Fn(u32) -> Case,
 ) {
@@ -105,7 +107,7 @@ fn agree_on_the_cliff(
     let safe = chances.iter().rfind(|(_, chance)| *chance < 1e-4).unwrap().0;
     let doomed = chances.iter().find(|(_, chance)| *chance > 0.999).unwrap().0;
     assert!(safe.abs_diff(doomed) <= width, "from {safe} to {doomed}");
-    let failures = [safe, doomed].map(|step| case(step).failures(fail));
+    let failures = [safe, doomed + slack].map(|step| case(step).failures(fail));
     assert!(failures[0] == 0.0 && failures[1] >= 0.7, "{failures:?} at {safe} and {doomed}");
 }
 
@@ -117,8 +119,21 @@ fn percent(step: u32) -> f64 {
 
 #[test]
 fn it_finds_the_loss_at_which_blocks_become_late() {
-    let case = |step| Case::new("", Conditions { loss: percent(step), ..CALM });
-    agree_on_the_cliff((30..70).step_by(2), 12, LATE, case);
+    let case = |step| Case::new(TREE_SHAPES[0], Conditions { loss: percent(step), ..CALM });
+    agree_on_the_cliff((30..70).step_by(2), (12, 0), LATE, case);
+}
+
+/// Withholders may or may not take over a zone, so with zones only the safe figure can be checked.
+#[test]
+fn with_zones_no_block_is_late_at_the_withholding_that_it_calls_safe() {
+    let case = |step| {
+        Case::new(
+            "validators.stake = 'equal'",
+            Conditions { withholding: percent(step), ..PROMISE },
+        )
+    };
+    let safe = case(0).plan().withholding.random_stake_percent.safe as u32;
+    assert!(safe >= 20 && case(safe).failures(is_late) == 0.0, "at {safe}%");
 }
 
 #[test]
@@ -129,18 +144,19 @@ fn it_finds_the_loss_that_is_too_much_for_a_first_wave_alone() {
             Case::new(&keys, Conditions { loss: percent(step), ..CALM })
                 .set("protocol.shreds_per_set=256")
         };
-        agree_on_the_cliff((10..50).step_by(2), 12, LATE, case);
+        agree_on_the_cliff((10..50).step_by(2), (12, 0), LATE, case);
     }
 }
 
 #[test]
 fn it_finds_the_fixed_rate_at_which_later_waves_are_needed() {
-    let needs_later_wave: Failure =
-        (|risk| risk.later_wave_chance, |block| block.later_wave_pairs > 0);
+    // Later waves are off, since one may also overtake a first wave that would have been enough.
+    let needs_later_wave: Failure = (|risk| risk.later_wave_chance, |block| block.on_time < 1.0);
     let case = |shreds| {
-        Case::new(&format!("protocol.shreds_per_set = {shreds}"), PROMISE).set("protocol.tail_ms=0")
+        let keys = format!("{}\nprotocol.shreds_per_set = {shreds}", TREE_SHAPES[0]);
+        Case::new(&keys, PROMISE).set("protocol.tail_ms=0").set("protocol.later_waves=false")
     };
-    agree_on_the_cliff((128..=220).rev().step_by(4), 32, needs_later_wave, case);
+    agree_on_the_cliff((128..=220).rev().step_by(4), (32, 0), needs_later_wave, case);
 }
 
 #[test]
@@ -148,13 +164,14 @@ fn it_finds_the_withholding_stake_that_is_too_much() {
     for shape in TREE_SHAPES {
         let keys = format!("{shape}\nvalidators.stake = 'equal'");
         let case = |step| Case::new(&keys, Conditions { withholding: percent(step), ..PROMISE });
-        agree_on_the_cliff((20..80).step_by(3), 24, LATE, case);
+        // The planner counts the shreds that a member is sure to be sent, and it is often sent more.
+        agree_on_the_cliff((20..80).step_by(3), (24, 3), LATE, case);
     }
 }
 
 /// Whether the block of slot 6 is late, when an attacker with `keys` keys and a fifth of the stake
 /// has withheld and lied since slot 5. Its keys stand in one city with the leader, and everyone
-/// else is across an ocean. Where there are zones, four more honest nodes share the attacker's.
+/// else is across an ocean. In a large cluster, four more honest nodes share the attacker's zone.
 /// It is `None` if no live, honest node led the slot.
 fn is_late_under_attack(case: &Case, keys: usize, seed: u64) -> Option<bool> {
     let count = case.scenario.validators.count;
@@ -167,7 +184,7 @@ fn is_late_under_attack(case: &Case, keys: usize, seed: u64) -> Option<bool> {
 
     // Who leads depends only on the seed and the stakes, so a cheap run shows it.
     let leader = attacked(case.set("blocks.size=1kB").simulate())?.leader;
-    let neighbours = if case.scenario.settings().unwrap().uses_zones(count) { 4 } else { 0 };
+    let neighbours = if case.scenario.settings().unwrap().uses_relays(count) { 4 } else { 0 };
     let is_near = |node| node == leader || node + neighbours + keys >= count;
     let sites = (0..count).map(|node| if is_near(node) { "Secaucus" } else { "Frankfurt" }.into());
     (case.scenario.network.sites, case.scenario.network.hosts) = (sites.collect(), count);
@@ -188,8 +205,8 @@ fn it_finds_how_many_keys_an_attacker_needs() {
         let (safe, fatal) = (keys.safe, keys.fatal.unwrap());
         assert!(fatal - safe <= count / 3, "{keys:?} of {count}");
         // The planner draws heads at random, but real trees spread them evenly, which among few
-        // nodes is worth about one key.
-        let late = [safe, fatal + 1].map(late_blocks);
+        // nodes is worth about one key. The shreds that a member is sent for others' sake are worth another.
+        let late = [safe, fatal + 2].map(late_blocks);
         assert!(
             late[0] == 0 && late[1] >= 3,
             "{late:?} of 4 blocks late, with {keys:?} of {count}"
@@ -199,7 +216,8 @@ fn it_finds_how_many_keys_an_attacker_needs() {
 
 #[test]
 fn it_predicts_the_first_waves_traffic_to_each_node() {
-    for (shape, conditions) in TREE_SHAPES.into_iter().flat_map(|it| [(it, CALM), (it, PROMISE)]) {
+    let shapes = TREE_SHAPES.into_iter().chain(["protocol.zones = true"]);
+    for (shape, conditions) in shapes.flat_map(|it| [(it, CALM), (it, PROMISE)]) {
         let case = Case::new(shape, conditions).set("blocks.size=2MB").set("slots=30");
         let case = case.set("protocol.later_waves=false");
         let predicted = case.plan().traffic.wire_bytes_per_block_byte;

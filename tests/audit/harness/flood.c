@@ -14,7 +14,7 @@
 #include <sys/socket.h>
 #include <time.h>
 
-enum { KINDS = 1024, BATCH = 32, LARGEST = 1432, VERSION = 3, TREE = 0x00, BARE = 0x09 };
+enum { KINDS = 1024, BATCH = 32, LARGEST = 1432, VERSION = 4, TREE = 0x00, BARE = 0x31 };
 // Offsets in a datagram: of a whole shred's fields, and of the slot in a bare shred's set id.
 enum { SLOT_AT = 18, NUMBER_AT = 34, PREVIOUS_SLOT_AT = 67, BARE_SLOT_AT = 44 };
 

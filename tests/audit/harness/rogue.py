@@ -26,7 +26,7 @@ class Rogue:
         self.links = [wire.Link(self.rules.id, self.key, cluster.key(n)) for n in range(index)]
         self.heard, self.served, self._flaws = [], {}, Counter()
         self.rank = self.rules.rank_of[cluster.key(index)]
-        self.parts, self.report = set(), wire.Report([], None, False, ())
+        self.parts, self.report = set(), wire.Report([], None, ())
         self._nonces = itertools.count()
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
@@ -96,7 +96,7 @@ class Rogue:
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL, wire.ASK_RELAY_MAP):
             self.say(asker, wire.NOTHING, nonce)
 
-    def shreds_heard(self, kinds=(*wire.IN_TREES, wire.PUSHED), since=0):
+    def shreds_heard(self, kinds=wire.IN_TREES, since=0):
         """By default, the shreds that came in any wave, whole or bare."""
         return [heard for heard in self.heard[since:] if heard.kind in kinds]
 

@@ -27,11 +27,15 @@ def budgets(rules):
     return [budget(member) for member in rules.members]
 
 
-def _share_out(total, caps, weight):
-    """Divides `total` among the ranks that `caps` has, in order."""
-    caps, shares = {i: min(ONE, cap) for i, cap in caps.items()}, {}
-    while sum(caps.values()) < total:
-        caps = {i: min(ONE, cap + cap // 16 + 1) for i, cap in caps.items()}
+def _share_out(total, ranks, cap, weight):
+    """Divides `total` among `ranks`. `cap` takes a rank and the document's `raised`."""
+    factor, shares = ONE, {}
+
+    def raised(x):
+        return max(1, x) * factor // ONE
+
+    while sum((caps := {i: min(ONE, cap(i, raised)) for i in ranks}).values()) < total:
+        factor += factor // 16
     while True:
         weights = sum(weight[i] for i in caps)
         capped = [i for i in caps if total * weight[i] >= caps[i] * weights]
@@ -97,17 +101,18 @@ class Duty:
 
     def _head_chances(self):
         heads, work = self._may(MAY_BE_HEAD, self._others), max(1, self._copies) * ONE
-        caps = {
-            i: min(self._share(len(heads)), self._budget[i] * self._spare(i) // work) for i in heads
-        }
-        return _share_out(ONE, caps, self._weight) if heads else {}
+
+        def cap(i, raised):
+            return raised(min(self._share(len(heads)), self._budget[i] * self._spare(i) // work))
+
+        return _share_out(ONE, heads, cap, self._weight) if heads else {}
 
     def _relay_chances(self, zone):
         if not zone.leaves:
             return dict.fromkeys(zone.members, ONE)
 
-        def cap(i):
-            left = max(0, self._budget[i] - self.head_chance[i] * self._copies)
-            return zone.relays * min(self._share(len(zone.able)), left // zone.leaves)
+        def cap(i, raised):
+            left = max(0, raised(self._budget[i]) - self.head_chance[i] * self._copies)
+            return zone.relays * min(raised(self._share(len(zone.able))), left // zone.leaves)
 
-        return _share_out(zone.relays * ONE, {i: cap(i) for i in zone.able}, self._weight)
+        return _share_out(zone.relays * ONE, zone.able, cap, self._weight)

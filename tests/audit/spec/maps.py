@@ -7,7 +7,7 @@ from dataclasses import astuple, dataclass, replace
 
 from spec.shreds import Malformed, verifies
 
-DEFAULT, FIRST_WAVE, LATER_WAVES, ANCESTOR_WAVE = 0, 1, range(2, 6), 6
+DEFAULT, FIRST_WAVE, LATER_WAVES, ANCESTOR_WAVE = 0, 1, range(2, 31), 31
 MAY_RELAY, MAY_BE_HEAD = 0x40, 0x80
 _FIELDS = struct.Struct("<BBBHHB")
 _RAW_DEFLATE = -15
@@ -26,6 +26,13 @@ class Shape:
     @property
     def ignores_stake(self):
         return bool(self.flags & 2)
+
+    def certain(self, rules, k, r):
+        """How many shreds of a set, from index 0, a first wave sends for certain."""
+        full = rules.coding[0]
+        spare = max(0, self.shreds_per_set - full)
+        short = k + max(20, math.isqrt(spare * spare * k // full))
+        return min(k + r, self.shreds_per_set if k == full else short)
 
 
 @dataclass(frozen=True)

@@ -77,7 +77,7 @@ class Trees:
         is_whole = (
             rank in self.tree(shred.header.number, shred.index).with_duty
             or self.map.id in maps.LATER_WAVES
-            or shred.index % ceil_div(shred.header.k, 10) == 0
+            or shred.index % ceil_div(shred.header.k, 6) == 0
             or not self._rules.protocol["bare_shreds"]
         )
         return (

@@ -8,13 +8,15 @@ from nacl import bindings
 from spec.cluster import kdf
 from spec.shreds import BareShred, Malformed, Shred
 
-VERSION, MAX_DATAGRAM = 3, 1432
+VERSION, MAX_DATAGRAM = 4, 1432
 # The id of a relay map is added to the first two kinds, and an ancestor's age to the third.
-TREE, BARE, ANCESTOR = 0x00, 0x08, 0x40
-ANSWER, HALF_PROOF, PUSHED, MESSAGE = 0x10, 0x11, 0x12, 0x20
-WHOLE_IN_TREES, BARE_IN_TREES = range(TREE, TREE + 6), range(BARE, BARE + 2)
+TREE, BARE, ANCESTOR = 0x00, 0x30, 0x40
+MESSAGE, ANSWER, HALF_PROOF = 0x20, 0x21, 0x22
+# The kind of the first later wave. As under any map, a node uses such a shred from any member (R1).
+LATER_WAVE = TREE + 2
+WHOLE_IN_TREES, BARE_IN_TREES = range(TREE, TREE + 31), range(BARE, BARE + 2)
 IN_TREES, ANCESTORS = (*WHOLE_IN_TREES, *BARE_IN_TREES), range(ANCESTOR + 1, ANCESTOR + 64)
-WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, PUSHED, *ANCESTORS)
+WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, *ANCESTORS)
 (
     PROBE, ALIVE, RELAY_MAP, ASK_SHREDS, ASK_HEADERS, ASK_TAIL,
     ASK_STATUS, NOTHING, HEADERS, TIP, ASK_RELAY_MAP, ACK,
@@ -22,8 +24,8 @@ WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, PUSHED, *ANCESTORS)
 _UNKNOWN, _LONGEST_BITMAP = 255, 1280
 
 # There is a round trip, in ms, for each of 32 landmarks. What is unknown is None.
-Report = namedtuple("Report", "round_trips delivery declines suspects")
-Ack = namedtuple("Ack", "sets age", defaults=[0])
+Report = namedtuple("Report", "round_trips delivery suspects")
+Ack = namedtuple("Ack", "sets age shortfall", defaults=[0, _UNKNOWN])
 
 
 def map_id(kind):
@@ -97,25 +99,26 @@ def ask_shreds(slot, set_id, held, count):
 def encode_report(report):
     position = (_UNKNOWN if ms is None else min(254, ms // 2) for ms in report.round_trips)
     delivery = _UNKNOWN if report.delivery is None else report.delivery
-    fixed = bytes(position).ljust(32, b"\xff") + bytes([delivery, report.declines])
+    fixed = bytes(position).ljust(32, b"\xff") + bytes([delivery])
     return fixed + bitmap(report.suspects)
 
 
 def decode_report(data):
-    if not 34 <= len(data) <= 34 + _LONGEST_BITMAP or 100 < data[32] < _UNKNOWN or data[33] > 1:
+    if not 33 <= len(data) <= 33 + _LONGEST_BITMAP or 100 < data[32] < _UNKNOWN:
         raise Malformed("a malformed report")
     round_trips = [None if byte == _UNKNOWN else 2 * byte for byte in data[:32]]
     delivery = None if data[32] == _UNKNOWN else data[32]
-    return Report(round_trips, delivery, bool(data[33]), bits(data[34:]))
+    return Report(round_trips, delivery, bits(data[33:]))
 
 
 def encode_ack(ack):
     first = min(set(range(len(ack.sets) + 1)) - set(ack.sets))
-    return struct.pack("<BH", ack.age, first) + bitmap([n - first for n in ack.sets if n > first])
+    beyond = bitmap([n - first for n in ack.sets if n > first])
+    return struct.pack("<BBH", ack.age, ack.shortfall, first) + beyond
 
 
 def decode_ack(data):
-    if not 3 <= len(data) <= 3 + _LONGEST_BITMAP or data[0] > 63:
+    if not 4 <= len(data) <= 4 + _LONGEST_BITMAP or data[0] > 63:
         raise Malformed("a malformed acknowledgement")
-    age, first = struct.unpack_from("<BH", data)
-    return Ack(set(range(first)) | {first + bit for bit in bits(data[3:])}, age)
+    age, shortfall, first = struct.unpack_from("<BBH", data)
+    return Ack(set(range(first)) | {first + bit for bit in bits(data[4:])}, age, shortfall)

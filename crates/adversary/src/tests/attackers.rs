@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::{Ack, Bitmap, LANDMARK_CHALLENGE, Position, RelayMap, Report, WaveTrees};
+use kestrel_protocol::{Ack, Bitmap, Position, RelayMap, Report, WaveTrees};
 
 use super::*;
 use crate::capture::{LANDMARK_DELAY, Plan};
@@ -69,7 +69,6 @@ fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_la
     let truth = Report {
         position: Position::UNKNOWN,
         delivery_percent: Some(40),
-        declines_waves: false,
         suspects: Bitmap::default(),
     };
     let (answer, ack) =
@@ -91,7 +90,7 @@ fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_la
 #[test]
 fn a_lying_landmark_answers_the_rich_late_and_the_poor_at_once() {
     let mut bench = Bench::liar();
-    let answer = Message::Alive(Nonce(1), LANDMARK_CHALLENGE, None).encode();
+    let answer = Message::Alive(Nonce(1), 7, None).encode();
     let (rich, poor) = (usize::from(bench.node == 0), 299);
     [rich, poor].into_iter().for_each(|to| bench.pass_to(0, to, answer.clone()));
     assert_eq!(bench.bodies_until(LANDMARK_DELAY - 1), [(poor, answer.clone())]);
@@ -122,7 +121,7 @@ fn a_hoarder_sends_and_serves_its_block_to_the_next_leader_alone() {
     assert_eq!(bench.adversary.poll_cheated(), Some(Slot(0)));
 
     let headers = Message::Headers(Nonce(1), vec![**shred.signed_header()]).encode();
-    let routes = [Route::Tree(RelayMapId::FIRST_WAVE), Route::Pushed, Route::Repair];
+    let routes = [Route::Tree(RelayMapId::FIRST_WAVE), Route::LATER_WAVE, Route::Repair];
     for to in 0..20 {
         let shreds = routes.map(|route| Body::Shred(route, shred.clone()));
         shreds.into_iter().for_each(|body| bench.pass_to(SECOND, to, body));
@@ -183,7 +182,7 @@ fn a_jammer_that_has_spent_its_first_wave_on_framing_jams_with_a_later_wave() {
     let mut bench =
         Bench::of(&JAM.replace("'jam'", "'jam', frame = true"), |script| script.slots[0].leader);
     let early = bench.bodies_until(bench.script.span_of(Slot(1)).from - 1);
-    assert_jams_the_next_slot(bench, &early, RelayMapId::LATER_WAVES[0]);
+    assert_jams_the_next_slot(bench, &early, RelayMapId::later_wave(0));
 }
 
 /// `early` is what the jammer sent in its own slot.

@@ -45,7 +45,7 @@ fn alive(report: Option<Report>) -> Message {
 fn one_attackers_keys_can_be_mute_and_stall_and_complain_at_once() {
     let mut bench = sybil(&["kind = 'stall'", "kind = 'mute'", "kind = 'complain'"]);
     let (position, suspects) = (Position::UNKNOWN, Bitmap::default());
-    let report = Report { position, delivery_percent: Some(99), declines_waves: false, suspects };
+    let report = Report { position, delivery_percent: Some(99), suspects };
     bench.pass_to(0, 0, Message::Ack(Slot(0), Ack::new([])).encode());
     bench.pass_to(0, 0, alive(Some(report.clone())).encode());
     assert_eq!(bench.bodies_until(79 * MILLI), []);
@@ -74,7 +74,7 @@ fn a_clique_passes_shreds_only_to_its_own() {
 fn empty_trees_are_announced_and_their_sets_begun_but_nothing_is_sent_down_them() {
     let mut bench = cheat("kind = 'empty-trees'");
     let to = bench.peer();
-    let begun = Vec::from_iter((0..8).map(|number| (Route::Pushed, number)));
+    let begun = Vec::from_iter((0..8).map(|number| (Route::LATER_WAVE, number)));
     assert_eq!(shreds_to(&mut bench, to, 4, 9 * SECOND), begun);
     assert_eq!(bench.adversary.poll_cheated(), Some(Slot(4)));
     assert_eq!(messages(cheat("kind = 'empty-trees'").bodies_until(9 * SECOND)).len(), 29);
@@ -104,7 +104,7 @@ fn a_made_up_parent_is_followed_by_the_honest_blocks_shreds_as_an_ancestor_wave(
 #[test]
 fn bad_sets_are_shown_one_by_one_to_the_poorest_nodes() {
     let shown = shreds_to(&mut cheat("kind = 'bad-code'\none_by_one = true"), 29, 4, 9 * SECOND);
-    let pushed = |number| shown.iter().filter(|&&it| it == (Route::Pushed, number)).count();
+    let pushed = |number| shown.iter().filter(|&&it| it == (Route::LATER_WAVE, number)).count();
     assert_eq!([pushed(0), pushed(1)], [128, 128]);
 }
 

@@ -129,7 +129,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             status.readiness.is_ok().into(),
         ),
         ("disk_fault", "1 while writes are failing.", status.disk_fault.into()),
-        ("overloaded", "1 while the node cannot keep up with the waves.", status.overloaded.into()),
+        ("overloaded", "1 while the waves fail the node in most slots.", status.overloaded.into()),
         (
             "capacity_bytes_per_second",
             "How many bytes of blocks a second the network is thought to carry.",

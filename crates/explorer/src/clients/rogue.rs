@@ -13,8 +13,8 @@ use crate::story::Weight;
 use crate::world::World;
 
 const ROUTES: [Route; 5] = [
-    Route::Pushed,
-    Route::Pushed,
+    Route::LATER_WAVE,
+    Route::LATER_WAVE,
     Route::Repair,
     Route::Evidence,
     Route::Tree(RelayMapId::DEFAULT),

@@ -98,7 +98,6 @@ pub struct AnyReport {
     round_trips: u8,
     delivery_percent: u8,
     suspects: u8,
-    declines_waves: bool,
 }
 
 #[derive(Default)]
@@ -130,7 +129,7 @@ impl Peers {
             PeerAction::Mutation { set, mutation } => return mutation.apply(rig, set),
             PeerAction::Shreds { set, which, route } => {
                 let route = match route % 16 {
-                    13 => Route::Pushed,
+                    13 => Route::LATER_WAVE,
                     14 => Route::Repair,
                     15 => Route::Evidence,
                     wave => route_of_wave(wave),
@@ -265,9 +264,8 @@ impl Reply {
         let Self::Alive { knows_challenge, report } = self else {
             return Message::Alive(nonce, probe.challenge, None);
         };
-        let AnyReport { round_trips, delivery_percent, suspects, declines_waves } = report;
+        let AnyReport { round_trips, delivery_percent, suspects } = report;
         let report = Report {
-            declines_waves,
             position: Position([round_trips; LANDMARKS]),
             delivery_percent: Some(delivery_percent).filter(|&percent| percent <= 100),
             suspects: bits(suspects).map(usize::from).collect(),

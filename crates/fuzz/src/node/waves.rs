@@ -50,14 +50,20 @@ impl From<AnyMap> for RelayMap {
     }
 }
 
+/// The later waves are all alike, so inputs name only a few. Their maps and shreds then often meet.
+const MAP_IDS: u8 = 8;
+
 pub fn relay_map_id(number: u8) -> RelayMapId {
-    RelayMapId::new(number % RelayMapId::COUNT as u8).unwrap()
+    match number % MAP_IDS {
+        last if last == MAP_IDS - 1 => RelayMapId::ANCESTOR,
+        number => RelayMapId::new(number).unwrap(),
+    }
 }
 
 /// The route down the trees of [`relay_map_id`]. What is left of `number` gives an ancestor's age.
 pub fn route_of_wave(number: u8) -> Route {
     match relay_map_id(number) {
-        RelayMapId::ANCESTOR => Route::Ancestor(1 + number / RelayMapId::COUNT as u8),
+        RelayMapId::ANCESTOR => Route::Ancestor(1 + number / MAP_IDS),
         id => Route::Tree(id),
     }
 }

@@ -156,6 +156,8 @@ pub struct Member {
 pub struct Epoch {
     spec: EpochSpec,
     members: Vec<Member>,
+    /// How many of them have stake.
+    staked_count: usize,
     /// The rank of each member, by validator index.
     ranks: Vec<Option<u32>>,
     /// By rank: the stake of this member and all before it.
@@ -195,6 +197,7 @@ impl Epoch {
         let landmarks = Vec::new();
         let epoch = Self {
             spec,
+            staked_count: members.partition_point(|member| member.stake > 0),
             members,
             ranks,
             stake_so_far,
@@ -231,6 +234,32 @@ impl Epoch {
         self.stake_so_far[self.members.len() - 1]
     }
 
+    /// The share of the say that the member of this rank has in a leader's decisions: the mean of its share
+    /// of the stake and its share of the keys. So neither a few rich keys nor many cheap ones have a
+    /// majority, and followers have no say.
+    pub(crate) fn voice(&self, rank: usize) -> f64 {
+        match self.members[rank].stake {
+            0 => 0.0,
+            stake => {
+                (stake as f64 / self.total_stake() as f64 + 1.0 / self.staked_count as f64) / 2.0
+            }
+        }
+    }
+
+    /// The voice of all the members whose ranks `picked` picks.
+    pub(crate) fn voice_of(&self, picked: impl Fn(usize) -> bool) -> f64 {
+        (0..self.staked_count).filter(|&rank| picked(rank)).map(|rank| self.voice(rank)).sum()
+    }
+
+    /// The median by voice of a value that some members, given by rank, have.
+    pub(crate) fn median<T: Ord + Copy>(&self, value: impl Fn(usize) -> Option<T>) -> Option<T> {
+        let weight = |rank| (self.voice(rank) * u32::MAX as f64) as u64;
+        weighted_quantile(
+            (0..self.staked_count).filter_map(|rank| Some((value(rank)?, weight(rank)))),
+            2,
+        )
+    }
+
     /// The link that an ordinary validator declares, in Mbit/s; `None` if it is not limited.
     pub fn common_link_mbit(&self) -> Option<u32> {
         Some(self.common_link).filter(|&mbit| mbit < u32::MAX)
@@ -253,7 +282,7 @@ impl Epoch {
 
     /// The members that have stake, by rank.
     pub fn staked(&self) -> &[Member] {
-        &self.members[..self.members.partition_point(|member| member.stake > 0)]
+        &self.members[..self.staked_count]
     }
 
     /// The rank of `validator`, if it is a member.

@@ -309,6 +309,11 @@ impl Cluster {
             || self.named_leader(slot).is_some()
     }
 
+    /// Whether the leaders of `epoch` are known before their slots are opened.
+    pub(crate) fn lists_leaders(&self, epoch: &Epoch) -> bool {
+        self.schedule.kind().is_clock() || !epoch.spec().leaders.is_empty()
+    }
+
     /// The leader of `slot`, if its epoch has a list of leaders.
     pub(crate) fn listed_leader(&self, slot: Slot) -> Option<&PublicKey> {
         let epoch = self.epoch(slot);

@@ -132,15 +132,15 @@ impl Settings {
         Self::from_table(toml::Table::deserialize(from)?).map_err(serde::de::Error::custom)
     }
 
-    /// Whether a first wave among this many members has a layer of relays below its heads.
+    /// Whether a first wave among this many members has a layer of relays even if they are all in one zone.
     pub fn uses_relays(&self, members: usize) -> bool {
         const MOST_SERVED_BY_HEADS: usize = 128;
         members - 1 > (self.fanout as usize).min(MOST_SERVED_BY_HEADS)
     }
 
-    /// Whether such a wave's recipients are sorted into zones.
-    pub fn uses_zones(&self, members: usize) -> bool {
-        self.relay_maps && self.zones && self.uses_relays(members)
+    /// Whether the first wave's recipients are sorted into zones.
+    pub fn uses_zones(&self) -> bool {
+        self.relay_maps && self.zones
     }
 
     pub(crate) fn check(&self) -> Result<(), BadSettings> {

@@ -15,21 +15,17 @@ use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::policy::{ACK_REPEATS, MOST_PARTIAL_ACKS, PARTIAL_ACKS_PER_SLOT};
 use crate::time::{Time, ms};
 use crate::wire::feedback::Ack;
 use crate::wire::message::Message;
 use crate::wire::packet::Route;
 
-/// An unfinished block is acknowledged this many times in the length of a slot, and at most this
-/// many times in all.
-const PARTIAL_ACKS_PER_SLOT: u32 = 3;
-const MOST_PARTIAL_ACKS: usize = 6;
-
-/// A whole block is acknowledged at once, and again after each of these pauses.
-const REPEAT_PAUSES: [Duration; 3] = [ms(10), ms(20), ms(70)];
-
 /// No leader is still listening this long after its slot.
 const LONGEST_DELAY: Duration = ms(2500);
+/// A node names a lacking ancestor only if its own chain ends within this many slots of it. One that is
+/// further behind gains nothing from a single block, and must catch up by repair.
+const NEARLY_CONNECTED_SLOTS: u64 = 4;
 
 struct Schedule {
     due: Time,
@@ -38,15 +34,15 @@ struct Schedule {
     sent: usize,
 }
 
-/// Holds an entry for each live slot of which a set has been rebuilt.
+/// Holds an entry for each live slot of which a set has been seen.
 #[derive(Default)]
 pub(crate) struct Acknowledger {
     slots: BTreeMap<Slot, Schedule>,
 }
 
 impl Acknowledger {
-    /// Notes that a set of `slot` has been rebuilt.
-    pub(crate) fn set_rebuilt(&mut self, env: &Env, assembly: &Assembly, slot: Slot) {
+    /// Notes that a set of `slot` has been seen for the first time, or rebuilt.
+    pub(crate) fn note_set(&mut self, env: &Env, assembly: &Assembly, slot: Slot) {
         // A leader rebuilds a set of its own if it has lost that set, and has nobody to tell.
         let is_own = env.me == Some(env.cluster.leader(slot));
         let is_late = env.now >= env.schedule().end(slot) + LONGEST_DELAY;
@@ -74,18 +70,16 @@ impl Acknowledger {
         out: &mut Outputs,
         assembly: &Assembly,
         forks: &Forks,
-        is_behind: bool,
     ) {
         for (&slot, schedule) in self.slots.iter_mut().filter(|(_, it)| it.due <= env.now) {
             let mut ack = Ack::new(assembly.whole_sets(slot));
-            // A node that is behind through overload lacks ancestors that others have, and a wave of
-            // them would crowd out the new blocks.
-            ack.lacking_ancestor = lacking_ancestor(assembly, forks, slot).filter(|_| !is_behind);
+            ack.shortfall = assembly.shortfall(slot, ack.first_lacking()).unwrap_or(u8::MAX);
+            ack.lacking_ancestor = lacking_ancestor(assembly, forks, slot);
             out.send_message(env, env.cluster.leader(slot), &Message::Ack(slot, ack));
             out.count(Counter::AcksSent);
             schedule.sent += 1;
             let pause = match schedule.is_whole {
-                true => REPEAT_PAUSES.get(schedule.sent - 1).copied(),
+                true => ACK_REPEATS.get(schedule.sent - 1).copied(),
                 false => (schedule.sent < MOST_PARTIAL_ACKS).then(|| partial_ack_period(env)),
             };
             schedule.due = pause.map_or(Time::NEVER, |pause| env.now + pause);
@@ -102,7 +96,11 @@ impl Acknowledger {
 fn lacking_ancestor(assembly: &Assembly, forks: &Forks, slot: Slot) -> Option<u8> {
     let first_set = assembly.sets(slot).next().filter(|set| set.header.number == 0)?;
     let Trace::Lacks(ancestor) = forks.trace(first_set.header.parent()?) else { return None };
-    let age = slot.0.checked_sub(ancestor.slot.0)?;
+    let tip = forks.tip().map_or(0, |tip| tip.slot.0);
+    let age = slot
+        .0
+        .checked_sub(ancestor.slot.0)
+        .filter(|_| ancestor.slot.0.saturating_sub(tip) <= NEARLY_CONNECTED_SLOTS)?;
     u8::try_from(age).ok().filter(|age| (1..=Route::OLDEST_ANCESTOR).contains(age))
 }
 

@@ -6,7 +6,6 @@
 //! which sets may enter, and so bounds the memory.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use kestrel_shred::{
     BlockRef, CodedSet, Header, Place, SetId, Shred, SignedHeader, Slot, Unhashed, VerifiedHeader,
@@ -19,12 +18,9 @@ use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Write};
 use crate::time::{Time, ms};
-use crate::wire::packet::{Route, UnhashedBarePacket};
-use crate::wire::relay_map::RelayMapId;
-use crate::wire::shred_bitmap::ShredBitmap;
+use crate::wire::packet::{KeyPrefix, Route, UnhashedBarePacket};
 
-/// A first wave's shred counts as late if it comes this long after the first of its set.
-const PUNCTUAL_WITHIN: std::time::Duration = ms(200);
+use crate::wire::shred_bitmap::ShredBitmap;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
 const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
@@ -61,14 +57,11 @@ pub(crate) struct SetState {
     pub(crate) header: VerifiedHeader,
     pub(crate) stage: Stage,
     pub(crate) witness: VerifiedShred,
-    /// When its first whole shred came.
-    pub(crate) first_seen: Time,
-    /// The indices that came under the first wave's announced map, within [`PUNCTUAL_WITHIN`] of that.
-    pub(crate) punctual: ShredBitmap,
-    /// Whether it has used a shred of the first wave, of a later wave, and of an answer to a request.
-    first_wave: bool,
+    /// The indices that have come in the first wave, whether or not the set had a use for them.
+    pub(crate) arrived: ShredBitmap,
+    /// Whether it has used a shred of a later wave, and of an answer to a request.
     later_wave: bool,
-    repaired: bool,
+    pub(crate) repaired: bool,
     /// Whether a block that has been handed to the store includes it.
     claimed: bool,
     /// Whether the disk had no room for it. It then takes only shreds that this node asks for.
@@ -81,34 +74,25 @@ impl SetState {
         matches!(&self.stage, Stage::PartialSet(partial) if !partial.has_verified(index))
     }
 
-    /// Whether the set, if it is rebuilt now, is rebuilt as part of the first wave. Any member can
-    /// label a shred as a later wave's, so the label is not believed while the first is still coming.
-    pub(crate) fn first_wave_sufficed(&self, now: Time) -> bool {
-        let is_still_coming = self.first_wave && now < self.first_seen + PUNCTUAL_WITHIN;
-        !self.repaired && (!self.later_wave || is_still_coming)
-    }
-
-    /// Whether [`Self::punctual`] is final.
-    pub(crate) fn first_wave_is_over(&self, now: Time) -> bool {
-        now >= self.first_seen + PUNCTUAL_WITHIN || (self.later_wave && !self.first_wave)
+    pub(crate) fn is_whole(&self) -> bool {
+        self.stage.is_whole()
     }
 
     /// Notes that a shred has come, whether or not the set has a use for it.
-    pub(crate) fn note_arrival(&mut self, now: Time, route: Route, index: u8) {
-        if route == Route::Tree(RelayMapId::FIRST_WAVE) && now < self.first_seen + PUNCTUAL_WITHIN {
-            self.punctual.insert(index);
+    pub(crate) fn note_arrival(&mut self, route: Route, index: u8) {
+        if matches!(route, Route::Tree(id) if !id.is_later_wave()) {
+            self.arrived.insert(index);
         }
     }
 
     /// Gives a shred to the set's [`PartialSet`] by `add`, and moves on to the next stage if it can.
     fn insert(
         &mut self,
-        now: Time,
         route: Route,
         index: u8,
         add: impl FnOnce(&mut PartialSet, &VerifiedHeader) -> InsertOutcome,
     ) -> InsertOutcome {
-        self.note_arrival(now, route, index);
+        self.note_arrival(route, index);
         if self.declined && !route.is_repair() {
             return InsertOutcome::Spare;
         }
@@ -124,7 +108,7 @@ impl SetState {
             InsertOutcome::Invalid(_) => self.stage = Stage::Invalid,
             InsertOutcome::New | InsertOutcome::Recheck(_) | InsertOutcome::Garbled => {}
         }
-        self.first_wave |= matches!(route, Route::Tree(id) if !id.is_later_wave());
+
         self.later_wave |= route.is_later_wave();
         self.repaired |= route.is_repair();
         outcome
@@ -146,6 +130,8 @@ struct SlotState {
     touched: Time,
     /// When the last useful shred came down a tree.
     fed_by_tree: Time,
+    /// How many of its sets have begun to search for garbled shreds.
+    searches: usize,
 }
 
 impl SlotState {
@@ -165,11 +151,10 @@ impl SlotState {
         }
     }
 
-    /// Slows the search that a set has just begun, if too many are under way.
+    /// Slows the search that a set has just begun, if the slot has had too many.
     fn limit_searches(&mut self, number: u16, id: SetId) {
-        let is_searching =
-            |set: &&SetState| matches!(&set.stage, Stage::PartialSet(it) if it.is_searching());
-        if self.sets().filter(is_searching).count() > MOST_QUICK_SEARCHES
+        self.searches += 1;
+        if self.searches > MOST_QUICK_SEARCHES
             && let Some(Stage::PartialSet(partial)) =
                 self.get_mut(number, id).map(|it| &mut it.stage)
         {
@@ -189,7 +174,7 @@ impl SlotState {
         self.places.get_mut(usize::from(number))?.iter_mut().find(|set| set.header.id() == id)
     }
 
-    fn entry(&mut self, now: Time, shred: &VerifiedShred) -> &mut SetState {
+    fn entry(&mut self, shred: &VerifiedShred) -> &mut SetState {
         let (number, id) = (usize::from(shred.signed_header().number), shred.signed_header().id());
         if self.places.len() <= number {
             self.places.resize_with(number + 1, Vec::new);
@@ -201,9 +186,7 @@ impl SlotState {
                 header: shred.header(),
                 stage: Stage::empty(),
                 witness: shred.clone(),
-                first_seen: now,
-                punctual: ShredBitmap::default(),
-                first_wave: false,
+                arrived: ShredBitmap::default(),
                 later_wave: false,
                 repaired: false,
                 claimed: false,
@@ -333,17 +316,21 @@ impl Assembly {
         self.slots.keys().copied()
     }
 
-    /// Of the slots in which a first wave began sets during `began`: how many have such a set that
-    /// the waves have not made whole, and how many there are in all.
-    pub(crate) fn stalled_slots(&self, began: Range<Time>) -> (usize, usize) {
-        // The waves of a leader that signs two versions fail on any network.
-        let of_one_version =
-            self.slots.values().filter(|it| it.places.iter().all(|v| v.len() <= 1));
-        let stalls = of_one_version.filter_map(|state| {
-            let sets = state.sets().filter(|it| it.first_wave && began.contains(&it.first_seen));
-            sets.map(|set| set.repaired || matches!(set.stage, Stage::PartialSet(_))).max()
-        });
-        stalls.fold((0, 0), |(stalled, all), stall| (stalled + usize::from(stall), all + 1))
+    /// How many more shreds the set with this number needs, if it is known.
+    pub(crate) fn shortfall(&self, slot: Slot, number: u16) -> Option<u8> {
+        let set = self.place(slot, number).first()?;
+        let Stage::PartialSet(partial) = &set.stage else { return Some(0) };
+        Some(set.header.shape.data().saturating_sub(partial.usable().count()) as u8)
+    }
+
+    /// Takes the bare shreds of these senders out of every set, since they have been found to garble.
+    pub(crate) fn purge(&mut self, garblers: &[KeyPrefix]) {
+        let sets = self.slots.values_mut().flat_map(|state| state.places.iter_mut().flatten());
+        for set in sets {
+            if let Stage::PartialSet(partial) = &mut set.stage {
+                partial.purge(garblers, set.header.shape.data());
+            }
+        }
     }
 
     /// The numbers of the sets of `slot` that have been rebuilt, in any version, rising.
@@ -369,10 +356,10 @@ impl Assembly {
         shred: VerifiedShred,
     ) -> InsertOutcome {
         let state = self.slots.entry(shred.signed_header().slot).or_default();
-        let (set, index) = (state.entry(env.now, &shred), shred.index());
+        let (set, index) = (state.entry(&shred), shred.index());
         let Header { slot, number, .. } = **set.header;
         let place = Place { slot, number, set: set.header.id(), index };
-        let outcome = set.insert(env.now, route, index, |partial, header| {
+        let outcome = set.insert(route, index, |partial, header| {
             partial.insert_verified(env, out, header, shred)
         });
         state.note_use(env, place, route, &outcome);
@@ -418,7 +405,7 @@ impl Assembly {
         if matches!(&set.stage, Stage::PartialSet(partial) if !accepts(partial)) {
             return None;
         }
-        let outcome = set.insert(env.now, route, index, |partial, header| {
+        let outcome = set.insert(route, index, |partial, header| {
             partial.insert_bare(env, out, header, bare, is_vetted)
         });
         state.note_use(env, bare.shred.place, route, &outcome);
@@ -426,9 +413,9 @@ impl Assembly {
     }
 
     /// Takes in a set that this node made as leader.
-    pub(crate) fn adopt(&mut self, now: Time, coded: &CodedSet) {
+    pub(crate) fn adopt(&mut self, coded: &CodedSet) {
         let state = self.slots.entry(coded.header().slot).or_default();
-        state.entry(now, &coded.shred(0)).stage = Stage::Writing;
+        state.entry(&coded.shred(0)).stage = Stage::Writing;
     }
 
     /// Hands to the store each block of `slot` that has become whole, if it is `welcome`.

@@ -126,9 +126,22 @@ impl PartialSet {
         if self.search.is_some() { self.verified_indices } else { self.held }
     }
 
-    /// Whether the set is searching for garbled shreds.
-    pub(crate) fn is_searching(&self) -> bool {
-        self.search.is_some()
+    /// Drops the bare shreds of these senders. If there were any, the set may be sound again, so the next
+    /// shred brings another try. A set that still holds the `needed` shreds goes on searching until then,
+    /// so that repair has something to ask for.
+    pub(crate) fn purge(&mut self, garblers: &[KeyPrefix], needed: usize) {
+        let held = self.bare.len();
+        self.bare.retain(|bare| !garblers.contains(&bare.sender));
+        if self.bare.len() < held {
+            self.recount();
+            let search = self.search.take().filter(|_| self.held.count() >= needed);
+            self.search = search.map(|it| Search { next_try: 0, ..Search::new(it.least_gap) });
+        }
+    }
+
+    fn recount(&mut self) {
+        self.held = self.verified_indices;
+        self.bare.iter().for_each(|bare| _ = self.held.insert(bare.index));
     }
 
     /// Has the search that has just begun make only a few tries.
@@ -262,8 +275,7 @@ impl PartialSet {
             return InsertOutcome::Garbled;
         }
         out.count(Counter::SetsRechecked);
-        self.held = self.verified_indices;
-        self.bare.iter().for_each(|bare| _ = self.held.insert(bare.index));
+        self.recount();
         let copies = std::mem::take(&mut self.copies);
         InsertOutcome::Recheck(
             unvetted.into_iter().map(|bare| bare.into_packet(header, &copies)).collect(),

@@ -71,8 +71,10 @@ pub enum Counter {
     AcksSent,
     /// Times that a relay delivered so little that this node began to report it to leaders.
     RelaysSuspected,
-    /// Times that this node could not keep up with the waves, and asked leaders to leave it out.
-    WavesDeclined,
+    /// Packets that were not sent, because their address has never answered a probe of this node's.
+    WithheldFromSilentAddresses,
+    /// Slots whose first waves this node stopped relaying, because their leaders signed two relay maps.
+    ConflictingRelayMaps,
     /// Shreds that had to wait for their relay map before they could be relayed.
     UnknownMapShreds,
     /// Packets that waited for the client to open their slots, and were dropped to make room.
@@ -109,10 +111,12 @@ pub enum Counter {
     RelayMaps,
     /// The validators to which its first waves gave no duty, added up.
     ValidatorsWithoutDuty,
-    /// Those of them that over a third of the stake had reported for failing to deliver.
+    /// Those of them that many members had reported for failing to deliver.
     RelaysDemoted,
-    /// Those of them that were sent nothing, because their addresses had long been silent.
-    SilentAddresses,
+    /// First waves that it sent in the safe gear.
+    SafeFirstWaves,
+    /// Slots in which its first wave failed so widely that it sent more to everyone.
+    WideFailures,
 }
 
 impl Counter {

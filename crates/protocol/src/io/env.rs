@@ -42,9 +42,9 @@ pub(crate) struct Env {
     pub(crate) me: Option<ValidatorIndex>,
     pub(crate) compute: Arc<dyn Compute>,
     /// The capacity of this node's link, as the running epoch declares it.
-    pub(crate) declared_link_rate: Rate,
-    /// The rate at which this node sends: the declared one, or less if it has proved to be overloaded.
     pub(crate) link_rate: Rate,
+    /// How late the timers that are running now have been started; zero for any other input.
+    pub(crate) lateness: Duration,
     /// When the cluster becomes idle, unless a block is seen first.
     idle_at: Time,
 }
@@ -66,10 +66,10 @@ impl Env {
             first_known_slot: Slot(0),
             public_key,
             compute,
-            declared_link_rate: UNLIMITED_LINK_RATE,
+            lateness: Duration::ZERO,
             link_rate: UNLIMITED_LINK_RATE,
         };
-        env.update_link_rate(None);
+        env.update_link_rate();
         env
     }
 
@@ -132,13 +132,10 @@ impl Env {
         }
     }
 
-    /// Reads this node's link capacity from the epoch that is running, and limits it to what has been
-    /// `measured`.
-    pub(crate) fn update_link_rate(&mut self, measured: Option<Rate>) {
+    /// Reads this node's link capacity from the epoch that is running.
+    pub(crate) fn update_link_rate(&mut self) {
         let member = self.me.and_then(|me| self.cluster.epoch_at(self.now).member(me));
         let declared = member.map(|member| member.link_mbit).filter(|&mbit| mbit > 0);
-        let declared = declared.map_or(UNLIMITED_LINK_RATE, |mbit| Rate::mbit(mbit.into()));
-        self.declared_link_rate = declared;
-        self.link_rate = measured.map_or(declared, |measured| measured.min(declared));
+        self.link_rate = declared.map_or(UNLIMITED_LINK_RATE, |mbit| Rate::mbit(mbit.into()));
     }
 }

@@ -3,7 +3,9 @@
 //! The queues are private, so every packet is sealed, counted and charged to the link in one place.
 //! The random source and the nonces are here too, since drawing from them changes them.
 
+use kestrel_shred::Slot;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::cluster::auth::{Authenticator, PairKey};
 use crate::cluster::epoch::ValidatorIndex;
@@ -12,22 +14,53 @@ use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
 use crate::io::query::Query;
 use crate::io::storage::Write;
+use crate::peers::Peers;
 use crate::rate_limiter::RateLimiter;
 use crate::time::Time;
 use crate::tree::WaveTrees;
 use crate::tree::summary::FirstWaveSummary;
+use crate::wire::feedback::Report;
 use crate::wire::freshness;
-use crate::wire::message::Message;
+use crate::wire::message::{Message, Probe};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES};
 
 /// What IPv4 and UDP add to each datagram.
 pub(crate) const IP_UDP_BYTES: usize = 28;
 
+/// The kinds of traffic that wait for this node's link, the most urgent first (R6).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Priority {
+    OwnBlock,
+    /// Relaying the first wave of the running slot.
+    RunningSlot,
+    /// Relaying the first wave of the slot before or after it.
+    NeighbouringSlot,
+    /// Relaying any other wave.
+    Spare,
+}
+
+impl Priority {
+    /// How far ahead of the link such traffic may run, which is what ranks it. Even the longest burst
+    /// passes a policer, which drops what would have to wait for more than about 2 ms.
+    fn burst(self) -> Duration {
+        Duration::from_micros(match self {
+            Self::OwnBlock => 1700,
+            Self::RunningSlot => 1500,
+            Self::NeighbouringSlot => 1300,
+            Self::Spare => 1100,
+        })
+    }
+}
+
+/// Traffic that has had to wait goes on when the link has drained by this much.
+const DRAIN_STEP: Duration = Duration::from_micros(1000);
+
 pub(crate) struct Outputs {
     /// The protocol's only source of randomness. One seed gives one trace.
     pub(crate) rng: fastrand::Rng,
     auth: Authenticator,
+    pub(crate) peers: Peers,
     counters: Counters,
     latest_first_wave: Option<FirstWaveSummary>,
     /// The driver drains this queue and `actions` after each batch of inputs, which bounds both.
@@ -39,8 +72,9 @@ pub(crate) struct Outputs {
 }
 
 impl Outputs {
-    pub(crate) fn new(now: Time, auth: Authenticator, seed: u64) -> Self {
+    pub(crate) fn new(now: Time, auth: Authenticator, peers: Peers, seed: u64) -> Self {
         Self {
+            peers,
             rng: fastrand::Rng::with_seed(seed),
             auth,
             counters: Counters::default(),
@@ -67,7 +101,55 @@ impl Outputs {
         self.send(env, to, message.encode());
     }
 
+    /// Sends a probe, and returns its nonce.
+    pub(crate) fn probe(
+        &mut self,
+        env: &Env,
+        to: ValidatorIndex,
+        report_for: Option<Slot>,
+    ) -> Nonce {
+        let nonce = self.nonce(env);
+        let probe = Probe { challenge: self.peers.challenge(to, nonce), report_for };
+        self.seal(env, to, Message::Probe(nonce, probe).encode(), false);
+        nonce
+    }
+
+    /// Answers a probe. An answer without a report is no longer than its probe, and so goes to any address.
+    pub(crate) fn answer_probe(
+        &mut self,
+        env: &Env,
+        to: ValidatorIndex,
+        nonce: Nonce,
+        challenge: u64,
+        report: Option<Report>,
+    ) {
+        let full = report.map(|report| Message::Alive(nonce, challenge, Some(report)).encode());
+        let full = full.filter(|body| self.admit(env, to, body));
+        self.seal(
+            env,
+            to,
+            full.unwrap_or_else(|| Message::Alive(nonce, challenge, None).encode()),
+            false,
+        );
+    }
+
     fn transmit(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
+        if self.admit(env, to, &body) {
+            self.seal(env, to, body, is_bulk);
+        }
+    }
+
+    /// Whether `body` may go to an address that may be a stranger's (T4).
+    fn admit(&mut self, env: &Env, to: ValidatorIndex, body: &Body) -> bool {
+        let admission = self.peers.admit(env.now, to, body);
+        if admission.must_probe {
+            self.probe(env, to, None);
+        }
+        self.count_many(Counter::WithheldFromSilentAddresses, usize::from(!admission.may_send));
+        admission.may_send
+    }
+
+    fn seal(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
         let packet = self.auth.seal(to, freshness::to_wire(body, env.cluster.clock().wall));
         debug_assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES, "the datagram would be fragmented");
         self.link.charge(env.now, env.link_rate.time_for(packet.wire_len() + IP_UDP_BYTES));
@@ -99,9 +181,11 @@ impl Outputs {
         self.counters.add(counter, amount);
     }
 
-    /// How far everything sent so far has filled this node's link.
-    pub(crate) fn link(&self) -> &RateLimiter {
-        &self.link
+    /// When traffic of this priority may go on, unless it may now. A node that has been kept from running
+    /// makes up for the time that its link stood idle.
+    pub(crate) fn link_busy_until(&self, env: &Env, priority: Priority) -> Option<Time> {
+        let is_busy = self.link.backlog(env.now) > priority.burst() + env.lateness;
+        is_busy.then(|| self.link.drains_to(priority.burst() - DRAIN_STEP))
     }
 
     /// A nonce that this process has not used. It is a monotonic time, and so also times the reply.

@@ -3,6 +3,7 @@
 //! A check is the costliest thing that one packet can cause. An honest peer never passes on a bad
 //! signature, so only failed checks are charged, and only to the peer that sent the signature.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_shred::{BadSignature, SignedHeader, VerifiedHeader};
@@ -19,11 +20,15 @@ use crate::time::ms;
 /// A peer may waste ten checks a second, and ten more in a burst.
 const FORGERY_COST: Duration = ms(100);
 const FORGERY_BURST: Duration = ms(1000);
+/// Enough for every set of the largest block.
+const REMEMBERED_HEADERS: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct SignatureBudget {
     /// The peers that have sent a forgery, so at most one entry for each validator.
     forgeries: FxHashMap<ValidatorIndex, RateLimiter>,
+    /// The latest [`REMEMBERED_HEADERS`] that [`Self::verify_once`] has checked.
+    verified: VecDeque<VerifiedHeader>,
 }
 
 impl SignatureBudget {
@@ -37,6 +42,23 @@ impl SignatureBudget {
         header: &SignedHeader,
     ) -> Result<VerifiedHeader, DropReason> {
         self.check(env, out, from, || env.compute.verify(header, env.cluster.id(), &header.signer))
+    }
+
+    /// The same for a header that the caller does not keep, and that many shreds will bring.
+    pub(crate) fn verify_once(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        header: &SignedHeader,
+    ) -> Result<VerifiedHeader, DropReason> {
+        if let Some(&known) = self.verified.iter().find(|known| known.id() == header.id()) {
+            return Ok(known);
+        }
+        let verified = self.verify_header(env, out, from, header)?;
+        self.verified.truncate(REMEMBERED_HEADERS - 1);
+        self.verified.push_front(verified);
+        Ok(verified)
     }
 
     /// Runs `verify` unless `from` has sent too many forgeries, and charges `from` for a failure.

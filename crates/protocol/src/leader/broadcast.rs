@@ -1,100 +1,117 @@
 //! The broadcast of one slot's block: its first wave, its later waves, and at last any ancestor that
 //! many validators turn out to lack.
+//!
+//! ```text
+//! FirstWave ─► LaterWaves ─► LackedAncestor ─► ReadingAncestor ─► AncestorWave ─► Finished
+//! ```
+//!
+//! Later waves are also sent beside the first.
 
 use std::sync::Arc;
 
 use kestrel_shred::{BlockRef, CodedSet, SecretKey, Slot};
 
-use super::liveness::probes::Probes;
+use super::Led;
+use super::outlook::Outlook;
 use super::publication::{Feed, Publication};
-use super::routing::{self, FirstWavePlan};
+use super::routing::FirstWavePlan;
 use super::send::ancestor_wave;
 use super::send::announcement::Announcement;
+use super::send::audience::Audience;
+use super::send::batch::Wave;
 use super::send::first_wave::FirstWave;
 use super::send::later_waves::LaterWaves;
-use super::send::spare_capacity::{Acks, Planning, SpareCapacityQueue};
 use crate::chain::forks::Forks;
+use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
+use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::io::query::{Lookup, Query};
+use crate::policy::PROMISED_WITHIN;
 use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
 use crate::time::Time;
+use crate::wire::feedback::Ack;
 use crate::wire::relay_map::RelayMapId;
 
 /// What all of a leader's broadcasts share.
 pub(super) struct Shared<'a> {
     pub key: &'a SecretKey,
-    pub probes: &'a Probes,
     pub maps: &'a mut RelayMaps,
     pub forks: &'a Forks,
     pub first_wave_pace: &'a mut RateLimiter,
     pub spare_capacity_pace: &'a mut RateLimiter,
-    /// The size of the largest recent block, if this node has completed any since it started.
-    pub recent_block_bytes: Option<usize>,
 }
 
 enum Stage {
-    FirstWave(FirstWave),
-    LaterWaves(BlockRef, LaterWaves),
-    /// The store has been asked for an ancestor. These are its sets, once it has answered.
+    FirstWave,
+    LaterWaves(BlockRef),
+    /// This ancestor is to be sent once its own waves are over.
+    LackedAncestor(BlockRef),
+    /// The store has been asked for the ancestor. These are its sets, once it has answered.
     ReadingAncestor(Option<Vec<Arc<CodedSet>>>),
-    AncestorWave(SpareCapacityQueue),
+    AncestorWave(Wave),
     Finished,
 }
 
 pub(super) struct Broadcast {
     slot: Slot,
     stage: Stage,
-    /// By rank: the relays that were voted out of the first wave.
-    demoted: Vec<bool>,
-    pub(super) acks: Acks,
+    first_wave: FirstWave,
+    later_waves: LaterWaves,
 }
 
 impl Broadcast {
     /// Plans the first wave of `slot`, and queues the announcement of its relay map.
-    /// `block_bytes` is the length that the block is expected to have, if it has been begun.
     pub(super) fn new(
         env: &Env,
         out: &mut Outputs,
         slot: Slot,
-        block_bytes: Option<usize>,
+        outlook: Outlook,
         shared: &mut Shared,
     ) -> Self {
         // Validators keep the first map that they get under an id. A process that started this late
         // may have had a predecessor that announced one, so it uses the default map.
         let is_too_young =
             env.started + Announcement::lead_time(env, slot) >= env.schedule().start(slot);
-        // Without notice of the slot, the announcement holds up the block. It must then cost the link
-        // less than the block does, and rest on fresh measurements (S6).
-        let is_worthwhile = env.schedule().follows_wall_clock()
-            || (shared.probes.loss(env.now).is_some()
-                && block_bytes >= Some(Announcement::expected_bytes(env, slot)));
-        let (plan, id, announcement) =
-            if is_too_young || !is_worthwhile || !env.cluster.settings().relay_maps {
-                (FirstWavePlan::without_measurements(env, slot), RelayMapId::DEFAULT, None)
-            } else {
-                let plan =
-                    routing::plan_first_wave(env, slot, shared.probes, shared.recent_block_bytes);
+        // Without notice of the slot, the announcement holds up the block, and must cost the link less (S6).
+        let is_worthwhile = env.schedule().kind().is_clock()
+            || outlook.likely_bytes >= Announcement::expected_bytes(env, slot);
+        let may_announce = env.cluster.settings().relay_maps && is_worthwhile && !is_too_young;
+        let (plan, id, announcement) = match out.peers.loss().filter(|_| may_announce) {
+            None => (FirstWavePlan::without_measurements(env, slot), RelayMapId::DEFAULT, None),
+            Some(loss) => {
+                let observations = out.peers.observations(env.now, env.cluster.epoch(slot));
+                let plan = FirstWavePlan::new(env, slot, loss, &observations, outlook);
                 plan.count(out);
+                out.count(Counter::RelayMaps);
                 let parts =
                     plan.map.sign(env.cluster.id(), shared.key, slot, RelayMapId::FIRST_WAVE);
                 shared.maps.insert_own(&parts);
-                let members = env.cluster.epoch(slot).members().iter().zip(&plan.map.members);
-                let recipients =
-                    members.filter(|(it, role)| role.zone().is_some() && Some(it.index) != env.me);
-                let announcement =
-                    Announcement::new(out, parts, recipients.map(|(it, _)| it.index).collect());
-                (plan, RelayMapId::FIRST_WAVE, Some(announcement))
-            };
-        let stage = Stage::FirstWave(FirstWave::new(env, slot, id, &plan, announcement));
-        Self { slot, stage, demoted: plan.demoted, acks: Acks::default() }
+                (plan, RelayMapId::FIRST_WAVE, Some(Announcement::new(env, slot, parts)))
+            }
+        };
+        let first_wave = FirstWave::new(env, slot, id, &plan, announcement);
+        let later_waves =
+            LaterWaves::new(Audience::new(env, &out.peers, first_wave.trees(), plan.demoted));
+        Self { slot, stage: Stage::FirstWave, first_wave, later_waves }
     }
 
     /// Whether the first wave is over.
     pub(super) fn has_sent_block(&self) -> bool {
-        !matches!(self.stage, Stage::FirstWave(_))
+        !matches!(self.stage, Stage::FirstWave)
+    }
+
+    pub(super) fn note_ack(&mut self, env: &Env, from: ValidatorIndex, ack: Ack) {
+        if let Some(rank) = env.cluster.epoch(self.slot).rank(from) {
+            self.later_waves.audience.progress[rank].note_ack(env.now, ack);
+        }
+    }
+
+    /// A new epoch governs the slot, so every member may have another rank.
+    pub(super) fn follow_epoch(&mut self, env: &Env) {
+        self.later_waves.restart(env.cluster.epoch(self.slot).members().len());
     }
 
     /// Takes the sets of the ancestor that the store was asked for, the last set first.
@@ -104,9 +121,85 @@ impl Broadcast {
         }
     }
 
-    /// Sends what is due, and adds the sets that it has had signed to `signed`. `publication` is the
+    /// Sends what is due, and adds what that produces to `led`. `publication` is the
     /// block, if it may be signed by now. Returns when to go on.
     pub(super) fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        shared: &mut Shared,
+        publication: Option<&mut Publication>,
+        led: &mut Led,
+    ) -> Option<Time> {
+        if publication.as_ref().is_some_and(|it| it.feed != Feed::Open) {
+            let audience = &mut self.later_waves.audience;
+            audience.last_byte_at = audience.last_byte_at.min(env.now);
+        }
+        if !self.has_sent_block() {
+            let go_on = self.send_first_wave(env, out, shared, publication, &mut led.signed);
+            if !self.has_sent_block() {
+                // Whatever the first wave leaves of the link goes to the later waves.
+                let has_begun = !self.first_wave.sets.is_empty();
+                let later = has_begun.then(|| self.send_later_waves(env, out, shared)).flatten();
+                return go_on.into_iter().chain(later).min();
+            }
+        }
+        loop {
+            self.stage = match &mut self.stage {
+                Stage::FirstWave | Stage::Finished => return None,
+                &mut Stage::LaterWaves(block) => match self.send_later_waves(env, out, shared) {
+                    Some(go_on) => return Some(go_on),
+                    None => {
+                        let sets = std::mem::take(&mut self.first_wave.sets).len();
+                        led.outcomes.extend(self.later_waves.audience.outcome(env, sets));
+                        out.count_many(
+                            Counter::WideFailures,
+                            self.later_waves.audience.has_failed_widely.into(),
+                        );
+                        let lacked = ancestor_wave::widely_lacked(
+                            env,
+                            self.slot,
+                            &self.later_waves.audience.progress,
+                        );
+                        let ancestor =
+                            lacked.and_then(|slot| shared.forks.ancestor_in(block, slot));
+                        ancestor.map_or(Stage::Finished, Stage::LackedAncestor)
+                    }
+                },
+                &mut Stage::LackedAncestor(ancestor) => {
+                    let due = env.schedule().end(ancestor.slot) + PROMISED_WITHIN;
+                    if env.now < due {
+                        return Some(due);
+                    }
+                    out.query(Query {
+                        peer: env.me?,
+                        lookup: Lookup::Ancestor { of: self.slot, ancestor },
+                    });
+                    Stage::ReadingAncestor(None)
+                }
+                Stage::ReadingAncestor(sets) => {
+                    let signer = (shared.key, &mut *shared.maps);
+                    Stage::AncestorWave(ancestor_wave::plan(
+                        env,
+                        out,
+                        signer,
+                        self.slot,
+                        &self.later_waves.audience,
+                        sets.as_ref()?,
+                    ))
+                }
+                Stage::AncestorWave(wave) => {
+                    match wave.send(env, out, shared.spare_capacity_pace) {
+                        Some(go_on) => return Some(go_on),
+                        None => Stage::Finished,
+                    }
+                }
+            };
+        }
+    }
+
+    /// Signs and sends sets for as long as there are bytes, and the pace allows. Returns when to go on.
+    fn send_first_wave(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -114,68 +207,39 @@ impl Broadcast {
         mut publication: Option<&mut Publication>,
         signed: &mut Vec<Arc<CodedSet>>,
     ) -> Option<Time> {
-        let Self { slot, demoted, acks, .. } = self;
-        let mut planning =
-            Planning { key: shared.key, probes: shared.probes, maps: shared.maps, acks, demoted };
         loop {
-            self.stage = match &mut self.stage {
-                Stage::FirstWave(wave) => {
-                    let go_on = wave.send(env, out, shared.first_wave_pace);
-                    let Some(publication) = publication.as_mut().filter(|_| go_on.is_none()) else {
-                        return go_on;
-                    };
-                    if let Feed::Signed(block) = publication.feed {
-                        publication.feed = Feed::Over;
-                        wave.report(env, out);
-                        out.emit(Event::Sent(block));
-                        Stage::LaterWaves(block, LaterWaves::new(env, *slot, wave.take_sets()))
-                    } else {
-                        let sets = publication.sign_next(env, out);
-                        sets.first()?;
-                        wave.push(env, out, &sets, publication.waiting_sets(env));
-                        signed.extend(sets);
-                        continue;
-                    }
-                }
-                Stage::LaterWaves(block, waves) => {
-                    match waves.tick(env, out, shared.spare_capacity_pace, &mut planning) {
-                        Some(go_on) => return Some(go_on),
-                        None => read_lacked_ancestor(env, out, shared.forks, *block, acks),
-                    }
-                }
-                Stage::ReadingAncestor(sets) => Stage::AncestorWave(ancestor_wave::plan(
-                    env,
-                    out,
-                    *slot,
-                    &mut planning,
-                    sets.as_ref()?,
-                )),
-                Stage::AncestorWave(wave) => {
-                    match wave.send(env, out, *slot, shared.spare_capacity_pace) {
-                        Some(go_on) => return Some(go_on),
-                        None => Stage::Finished,
-                    }
-                }
-                Stage::Finished => return None,
+            let go_on = self.first_wave.send(env, out, shared.first_wave_pace);
+            let Some(publication) = publication.as_mut().filter(|_| go_on.is_none()) else {
+                return go_on;
             };
+            if let Feed::Signed(block) = publication.feed {
+                publication.feed = Feed::Over;
+                self.first_wave.report(env, out);
+                out.emit(Event::Sent(block));
+                (self.stage, self.later_waves.audience.first_wave_ended) =
+                    (Stage::LaterWaves(block), env.now);
+                return None;
+            }
+            let sets = publication.sign_next(env, out);
+            sets.first()?;
+            self.first_wave.push(env, out, &sets, publication.waiting_sets(env));
+            signed.extend(sets);
         }
     }
-}
 
-/// Asks the store for the ancestor of `block` that many validators lack, if there is one.
-fn read_lacked_ancestor(
-    env: &Env,
-    out: &mut Outputs,
-    forks: &Forks,
-    block: BlockRef,
-    acks: &Acks,
-) -> Stage {
-    let lacked = ancestor_wave::widely_lacked(env, block.slot, acks);
-    let (Some(me), Some(ancestor)) =
-        (env.me, lacked.and_then(|slot| forks.ancestor_in(block, slot)))
-    else {
-        return Stage::Finished;
-    };
-    out.query(Query { peer: me, lookup: Lookup::Ancestor { of: block.slot, ancestor } });
-    Stage::ReadingAncestor(None)
+    fn send_later_waves(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        shared: &mut Shared,
+    ) -> Option<Time> {
+        let signer = (shared.key, &mut *shared.maps);
+        self.later_waves.tick(
+            env,
+            out,
+            signer,
+            shared.spare_capacity_pace,
+            &mut self.first_wave.sets,
+        )
+    }
 }

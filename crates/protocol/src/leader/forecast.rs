@@ -8,21 +8,28 @@ use std::time::Duration;
 
 use kestrel_shred::{Shape, Slot};
 
-use super::liveness::probes::{Liveness, Observation};
+use super::outlook::Outlook;
 use super::routing::{self, FirstWavePlan};
+use super::send::audience::budget;
 use super::send::first_wave::tail_extra;
-use super::send::later_waves::{budget, goes_by_stake, is_sent_twice, scheduled_shreds};
+use super::send::later_waves::goes_by_stake;
+use super::send::progress::most_shreds;
 use crate::cluster::Cluster;
 use crate::io::compute::Uncached;
 use crate::io::env::Env;
+use crate::peers::Observation;
 use crate::rate_limiter::Rate;
 use crate::relay::forward::whole_shred_spacing;
 use crate::time::ms;
+use crate::tree::certain_shreds;
 use crate::tree::duty::Duty;
-use crate::wire::relay_map::RelayMapId;
+use crate::wire::feedback::{Bitmap, Position, Report};
+use crate::wire::relay_map::RelayMap;
 
-pub use super::send::announcement::MOST_ROUNDS as RELAY_MAP_COPIES;
 pub use crate::tree::pace::USABLE_SHARE;
+
+/// The most that the later waves send a member is taken to be spread evenly over this many of them.
+const LATER_WAVES: usize = 4;
 
 /// What the leader is supposed to know when it plans its waves.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +40,8 @@ pub struct Situation<'a> {
     pub loss: f64,
     /// By rank: the round trip to each member, or `None` if the member has stopped answering.
     pub round_trips: &'a [Option<Duration>],
+    /// By rank: the position that each member reports.
+    pub positions: &'a [Position],
 }
 
 /// Those of a block's sets that have one shape.
@@ -51,12 +60,25 @@ pub struct Sets {
 pub struct Wave {
     /// Each member's duty in it.
     pub duty: Duty,
+    /// By rank: whether the member is in a zone that has relays between the heads and its leaves.
+    pub is_behind_relays: Vec<bool>,
     /// How many shreds it sends of each set, for each entry of [`Forecast::sets`].
     pub shreds: [usize; 2],
     /// Whether the leader wants to send each shred twice to its head.
     pub twice_to_head: bool,
     /// Whether a head sends each shred twice to its relays.
     pub twice_to_relays: bool,
+}
+
+impl Wave {
+    fn new(env: &Env, slot: Slot, map: &RelayMap, shreds: [usize; 2], twice_to_head: bool) -> Self {
+        let duty = Duty::new(&env.cluster, slot, map);
+        let has_leaves = |zone: usize| duty.zones[zone].leaves() > 0;
+        let is_behind_relays =
+            map.members.iter().map(|it| it.zone().is_some_and(has_leaves)).collect();
+        let twice_to_relays = map.shape.twice_to_relays;
+        Self { duty, is_behind_relays, shreds, twice_to_head, twice_to_relays }
+    }
 }
 
 /// The broadcast of one block, whose bytes reach the leader evenly over its slot.
@@ -66,11 +88,11 @@ pub struct Forecast {
     pub block_bytes: usize,
     /// The block's full sets, and then its last set.
     pub sets: [Sets; 2],
-    /// The first wave. All recipients are taken to be in one zone.
+    /// The first wave.
     pub first_wave: Wave,
     /// The extra shreds that the first wave gives to the block's last full sets, all together.
     pub tail_shreds: usize,
-    /// The later waves, if the first wave leaves many nodes short of every set.
+    /// The later waves, to the nodes that stay short of every set for as long as they last.
     pub later_waves: Vec<Wave>,
 }
 
@@ -84,10 +106,15 @@ impl Forecast {
             .epoch(slot)
             .common_link_mbit()
             .map_or(env.link_rate, |mbit| Rate::mbit(mbit.into()));
-        let observations = Vec::from_iter(situation.round_trips.iter().map(|&round_trip| {
-            let liveness = round_trip.map_or(Liveness::Unresponsive, |_| Liveness::Up);
-            Observation { liveness, round_trip, report: None }
-        }));
+        let report =
+            |&position| Report { position, delivery_percent: None, suspects: Bitmap::default() };
+        let reports = Vec::from_iter(situation.positions.iter().map(report));
+        let observations = Vec::from_iter(situation.round_trips.iter().zip(&reports).map(
+            |(&round_trip, report)| {
+                let is_up = round_trip.is_some();
+                Observation { is_up, round_trip, queueing: None, report: is_up.then_some(report) }
+            },
+        ));
 
         let (rule, block_bytes) = (settings.coding, situation.block_bytes);
         let last = rule.shape(block_bytes % rule.set_bytes());
@@ -117,40 +144,25 @@ fn first_wave(
 ) -> Wave {
     let FirstWavePlan { map, twice_to_head, .. } = if env.cluster.settings().relay_maps {
         let Situation { block_bytes, loss, .. } = situation;
-        routing::plan_from_observations(
-            env,
-            slot,
-            Some(loss),
-            observations.to_vec(),
-            Some(block_bytes),
-        )
+        let most_bytes = env.cluster.max_block_bytes();
+        let outlook = Outlook { likely_bytes: block_bytes, most_bytes, comes_whole: false };
+        FirstWavePlan::new(env, slot, loss, observations, outlook)
     } else {
         FirstWavePlan::without_measurements(env, slot)
     };
-    Wave {
-        duty: Duty::new(&env.cluster, slot, &map),
-        shreds: [map.shape.shreds_per_set.into(), last.total()],
-        twice_to_head,
-        twice_to_relays: map.shape.twice_to_relays,
-    }
+    let full = env.cluster.settings().coding.full().data();
+    let of_last = certain_shreds(map.shape, full, last.data()).min(last.total());
+    Wave::new(env, slot, &map, [map.shape.shreds_per_set.into(), of_last], twice_to_head)
 }
 
 fn later_waves(env: &Env, slot: Slot, observations: &[Observation], sets: [Sets; 2]) -> Vec<Wave> {
-    let mut budget = budget(env, slot);
-    let count = if env.cluster.settings().later_waves { RelayMapId::LATER_WAVES.len() } else { 0 };
-    let waves = (0..count).map(|number| {
-        let affordable = budget / (sets[0].count + sets[1].count);
-        let shreds = sets.map(|sets| scheduled_shreds(number, sets.shape.total()).min(affordable));
-        let all = sets[0].count * shreds[0] + sets[1].count * shreds[1];
-        budget -= all;
-        let avoided = goes_by_stake(number).then_some(&[][..]);
+    let affordable = budget(env, slot) / (sets[0].count + sets[1].count);
+    let shreds = sets.map(|sets| most_shreds(sets.shape.data()).min(affordable) / LATER_WAVES);
+    let count = if env.cluster.settings().later_waves { LATER_WAVES } else { 0 };
+    let waves = (0..count).map(|earlier| {
+        let avoided = goes_by_stake(earlier).then_some(&[][..]);
         let map = routing::later_wave_map(observations, avoided, |_| true);
-        Wave {
-            duty: Duty::new(&env.cluster, slot, &map),
-            shreds,
-            twice_to_head: is_sent_twice(env, all, true),
-            twice_to_relays: false,
-        }
+        Wave::new(env, slot, &map, shreds, false)
     });
     waves.collect()
 }

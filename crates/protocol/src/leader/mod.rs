@@ -7,7 +7,7 @@
 //!
 //! | module | its part |
 //! | --- | --- |
-//! | [`liveness`] | probes the validators around this node's slots |
+//! | [`outlook`] | guesses how large the block will be, and how it will be handed over |
 //! | [`routing`] | turns what the probes showed into a relay map for each wave |
 //! | [`send`] | paces the first wave, and pushes later waves to those who have not acknowledged |
 //! | [`publication`] | holds a block's bytes, and signs its sets |
@@ -16,25 +16,24 @@
 
 mod broadcast;
 pub mod forecast;
-mod liveness;
+mod outlook;
 mod publication;
 mod routing;
 mod send;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_shred::{BlockRef, CodedSet, SecretKey, Shredder, Slot};
 
 use self::broadcast::{Broadcast, Shared};
-use self::liveness::LivenessMonitor;
-pub use self::liveness::WATCH_BEFORE_SLOT;
-use self::liveness::probes::Probes;
+use self::outlook::RecentBlocks;
 use self::publication::{Feed, Publication};
 use self::send::announcement::Announcement;
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::feedback::outcome::SlotOutcome;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::errors::PublishError;
@@ -50,33 +49,35 @@ use crate::wire::feedback::Ack;
 const BEGIN_BY: Duration = ms(1000);
 const SEND_BY: Duration = ms(2500);
 
-/// The largest of this many recent blocks is taken as the size that the links must carry.
-const RECENT_BLOCKS: usize = 16;
+/// What one tick of the leader has produced for the rest of the node.
+#[derive(Default)]
+pub(crate) struct Led {
+    /// The sets that it has signed.
+    pub(crate) signed: Vec<Arc<CodedSet>>,
+    /// The outcomes of its slots whose waves have ended.
+    pub(crate) outcomes: Vec<SlotOutcome>,
+}
 
 pub(crate) struct Leader {
     key: SecretKey,
     /// A slot stays in both maps until it is too late to begin it again.
     publications: BTreeMap<Slot, Publication>,
     broadcasts: BTreeMap<Slot, Broadcast>,
-    liveness: LivenessMonitor,
     first_wave_pace: RateLimiter,
     spare_capacity_pace: RateLimiter,
-    recent_block_bytes: VecDeque<usize>,
+    recent_blocks: RecentBlocks,
     send_at: Time,
 }
 
 impl Leader {
-    pub(crate) fn new(env: &Env, out: &mut Outputs, key: SecretKey) -> Self {
-        let material = [key.seed().as_slice(), &out.rng.u64(..).to_le_bytes()].concat();
-        let challenge_key = blake3::derive_key("kestrel turbine v2 probe challenges", &material);
+    pub(crate) fn new(key: SecretKey) -> Self {
         Self {
             key,
             publications: BTreeMap::new(),
             broadcasts: BTreeMap::new(),
-            liveness: LivenessMonitor::new(env, challenge_key.as_chunks().0[0]),
             first_wave_pace: RateLimiter::default(),
             spare_capacity_pace: RateLimiter::default(),
-            recent_block_bytes: VecDeque::new(),
+            recent_blocks: RecentBlocks::default(),
             send_at: Time::NEVER,
         }
     }
@@ -87,7 +88,7 @@ impl Leader {
     }
 
     pub(crate) fn wake_at(&self) -> Time {
-        self.send_at.min(self.liveness.wake_at())
+        self.send_at
     }
 
     pub(crate) fn begin(
@@ -107,7 +108,7 @@ impl Leader {
         } else if schedule.follows_wall_clock() && schedule.start(slot) <= env.started {
             return Err(PublishError::BeforeStart(slot));
         }
-        self.liveness.watch(env, slot);
+
         let rule = env.cluster.settings().coding;
         let shredder = Shredder::new(env.cluster.id(), self.key.clone(), rule, slot, parent);
         self.publications.insert(slot, Publication::new(shredder));
@@ -180,20 +181,16 @@ impl Leader {
         }
     }
 
-    /// Where the answers to this node's probes go.
-    pub(crate) fn probes(&mut self) -> &mut Probes {
-        &mut self.liveness.probes
-    }
-
     /// Takes an acknowledgement of one of this node's blocks.
     pub(crate) fn handle_ack(
         &mut self,
+        env: &Env,
         from: ValidatorIndex,
         slot: Slot,
         ack: Ack,
     ) -> Result<(), DropReason> {
         let broadcast = self.broadcasts.get_mut(&slot).ok_or(DropReason::Unsolicited)?;
-        broadcast.acks.insert(from, ack);
+        broadcast.note_ack(env, from, ack);
         Ok(())
     }
 
@@ -205,10 +202,9 @@ impl Leader {
         }
     }
 
-    /// Notes the size of a block that has been completed here, whoever led it.
-    pub(crate) fn note_block(&mut self, bytes: usize) {
-        self.recent_block_bytes.truncate(RECENT_BLOCKS - 1);
-        self.recent_block_bytes.push_front(bytes);
+    /// Notes a block that has been completed here, whoever led it.
+    pub(crate) fn note_block(&mut self, env: &Env, slot: Slot, bytes: usize) {
+        self.recent_blocks.note(env, slot, bytes);
     }
 
     /// A new epoch governs the slots from `first` on. This node signs no more for those that it no longer
@@ -223,7 +219,7 @@ impl Leader {
         }
         let has_begun = |slot| self.publications.get(&slot).is_some_and(Publication::has_signed);
         self.broadcasts.retain(|&slot, _| slot < first || (has_begun(slot) && !is_lost(slot)));
-        self.liveness.reschedule(env.now, first);
+        self.broadcasts.range_mut(first..).for_each(|(_, it)| it.follow_epoch(env));
     }
 
     /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
@@ -232,13 +228,11 @@ impl Leader {
         let is_premature = |slot| env.now < env.schedule().live(slot).start;
         self.drop_slots(out, is_premature, PublishError::TooEarly);
         self.send_at = env.now;
-        self.liveness.follow_clock(env);
     }
 
-    /// The client has opened `slot`, which may be one that this node has begun or is to lead.
-    pub(crate) fn follow_opening(&mut self, env: &Env, slot: Slot) {
-        self.send_at = env.now;
-        self.liveness.follow_opening(env, slot);
+    /// Has the leader look at its slots again, since one has been opened or has come near.
+    pub(crate) fn wake(&mut self, now: Time) {
+        self.send_at = now;
     }
 
     fn drop_slots(
@@ -255,21 +249,19 @@ impl Leader {
         }
     }
 
-    /// Probes, plans, signs and sends whatever is due. Returns the sets that it signed.
+    /// Plans, signs and sends whatever is due. `own_slots` are the coming slots that this node leads.
     pub(crate) fn tick(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         maps: &mut RelayMaps,
         forks: &Forks,
-    ) -> Vec<Arc<CodedSet>> {
+        own_slots: &[Slot],
+    ) -> Led {
         let (now, schedule) = (env.now, env.schedule());
-        if now >= self.liveness.wake_at() {
-            self.liveness.tick(env, out);
-        }
         self.drop_slots(out, |slot| now >= schedule.end(slot) + SEND_BY, PublishError::TooLate);
         let open = self.publications.iter().filter(|(_, it)| it.feed != Feed::Over);
-        let coming = self.liveness.watched().filter(|&slot| now < schedule.start(slot));
+        let coming = own_slots.iter().copied().filter(|&slot| now < schedule.start(slot));
         let mut slots = Vec::from_iter(
             open.map(|(&slot, _)| slot).chain(coming).chain(self.broadcasts.keys().copied()),
         );
@@ -279,18 +271,15 @@ impl Leader {
         });
         slots.dedup();
 
-        let recent_block_bytes = self.recent_block_bytes.iter().copied().max();
-        let likely_bytes = recent_block_bytes.unwrap_or(env.cluster.max_block_bytes());
+        let usual = self.recent_blocks.outlook(env);
         let mut shared = Shared {
             key: &self.key,
-            probes: &self.liveness.probes,
             maps,
             forks,
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
-            recent_block_bytes,
         };
-        let mut signed = Vec::new();
+        let mut led = Led::default();
         self.send_at = Time::NEVER;
         for slot in slots {
             let start = schedule.start(slot);
@@ -298,25 +287,24 @@ impl Leader {
             // A slot that consensus opens cannot be planned ahead, so its plan waits for the block's
             // first bytes, which show how much a relay map may cost.
             let begun = self.publications.get(&slot).filter(|it| it.is_ready_to_sign(env));
-            let (is_planned, block_bytes) = (
-                self.broadcasts.contains_key(&slot),
-                begun.map(|it| it.expected_len(likely_bytes)),
-            );
+            let (is_planned, outlook) =
+                (self.broadcasts.contains_key(&slot), begun.map(|it| it.outlook(usual)));
             let go_on = if now < plan_at && !is_planned {
                 Some(plan_at)
-            } else if !is_planned && block_bytes.is_none() && !schedule.follows_wall_clock() {
+            } else if !is_planned && outlook.is_none() && !schedule.follows_wall_clock() {
                 None
             } else {
                 let broadcast = self.broadcasts.entry(slot);
-                let broadcast = broadcast
-                    .or_insert_with(|| Broadcast::new(env, out, slot, block_bytes, &mut shared));
+                let broadcast = broadcast.or_insert_with(|| {
+                    Broadcast::new(env, out, slot, outlook.unwrap_or(usual), &mut shared)
+                });
                 let publication =
                     self.publications.get_mut(&slot).filter(|it| it.is_recorded && now >= start);
-                broadcast.tick(env, out, &mut shared, publication, &mut signed)
+                broadcast.tick(env, out, &mut shared, publication, &mut led)
             };
             let otherwise = if now < start { start } else { schedule.end(slot) + SEND_BY };
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }
-        signed
+        led
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::{Buf, BytesMut};
 use kestrel_shred::{BlockRef, CodedSet, Shredder};
 
+use super::outlook::Outlook;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -54,9 +55,12 @@ impl Publication {
         self.is_recorded && (self.feed == Feed::Closed || self.waiting_sets(env) > 0)
     }
 
-    /// The block's length, or a guess from that of the `recent` blocks while it is still growing.
-    pub(super) fn expected_len(&self, recent: usize) -> usize {
-        if self.feed == Feed::Open { self.len.max(recent) } else { self.len }
+    /// What is to be expected of this block, where `usual` is expected of one that has not been begun.
+    pub(super) fn outlook(&self, usual: Outlook) -> Outlook {
+        match self.feed {
+            Feed::Open => Outlook { likely_bytes: self.len.max(usual.likely_bytes), ..usual },
+            _ => Outlook::of_given(self.len),
+        }
     }
 
     /// Signs nothing more. Returns whether the client is still waiting to hear of the block.

@@ -31,8 +31,10 @@ use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::feedback::acks::Acknowledger;
-use crate::feedback::deliveries::Deliveries;
-use crate::feedback::landmarks::Landmarks;
+use crate::feedback::outcome::Judge;
+use crate::feedback::probing::Probing;
+use crate::feedback::service::Service;
+use crate::feedback::suspects::Suspects;
 use crate::ingest::assembly::Assembly;
 use crate::ingest::parked::Parked;
 use crate::ingest::unopened::Unopened;
@@ -47,7 +49,7 @@ use crate::io::outputs::Outputs;
 use crate::io::signature_budget::SignatureBudget;
 use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
-use crate::overload::Overload;
+use crate::peers::Peers;
 use crate::readiness::{Observed, Readiness};
 use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
@@ -93,8 +95,10 @@ pub struct Protocol {
     vetting: Vetting,
     assembly: Assembly,
     acks: Acknowledger,
-    landmarks: Landmarks,
-    deliveries: Deliveries,
+    probing: Probing,
+    judge: Judge,
+    service: Service,
+    suspects: Suspects,
     write_queue: WriteQueue,
     deadlines: Deadlines,
     forks: Forks,
@@ -103,12 +107,14 @@ pub struct Protocol {
     /// Whether the store is extending the chain backwards by a block that it holds.
     is_extending: bool,
     equivocations: Equivocations,
-    overload: Overload,
+
     repair: Repair,
     server: Server,
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
+    /// The first slot of the epoch whose addresses the table of peers has.
+    addressed_by: Slot,
     /// Packets that were parked or must be vetted. It is empty between two received packets.
     to_handle_again: VecDeque<Packet>,
 }
@@ -130,12 +136,18 @@ impl Protocol {
         }
         let Identity { key, seed } = identity;
         let pair_keys = compute.pair_keys(cluster.id(), &key, cluster.keys());
-        let mut out = Outputs::new(now, Authenticator::with_keys(&key.public(), pair_keys), seed);
+        let secret = blake3::derive_key(
+            "kestrel turbine v3 probe challenges",
+            &[key.seed().as_slice(), &seed.to_le_bytes()].concat(),
+        );
+        let peers = Peers::new(secret.as_chunks().0[0], &cluster, now);
+        let mut out =
+            Outputs::new(now, Authenticator::with_keys(&key.public(), pair_keys), peers, seed);
         let env = Env::new(now, cluster, key.public(), compute);
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
-            server: Server::new(&key),
-            leader: Leader::new(&env, &mut out, key),
+            server: Server::default(),
+            leader: Leader::new(key),
             led: recovered.led.clone(),
 
             clock_at_start: *env.cluster.clock(),
@@ -145,8 +157,10 @@ impl Protocol {
             unopened: Unopened::default(),
             vetting: Vetting::default(),
             acks: Acknowledger::default(),
-            landmarks: Landmarks::default(),
-            deliveries: Deliveries::default(),
+            probing: Probing::default(),
+            judge: Judge::default(),
+            service: Service::default(),
+            suspects: Suspects::default(),
             assembly: Assembly::default(),
             write_queue: WriteQueue::default(),
             deadlines: Deadlines::new(&env, &recovered),
@@ -155,11 +169,12 @@ impl Protocol {
             records: Records::new(recovered.instructions),
             is_extending: false,
             equivocations: Equivocations::new(recovered.proofs),
-            overload: Overload::default(),
+
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, holds_blocks),
             sweep_at: now,
+            addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             to_handle_again: VecDeque::new(),
             signatures: SignatureBudget::default(),
             env,
@@ -244,9 +259,10 @@ impl Protocol {
         } else {
             self.check_signing_floor(slot)?;
             self.note_block_begun(slot, true);
-            self.leader
-                .begin(&self.env, &mut self.out, slot, parent)
-                .map(|()| self.env.expect_blocks())
+            self.leader.begin(&self.env, &mut self.out, slot, parent)?;
+            self.env.expect_blocks();
+            self.probing.note_slot(&self.env, slot);
+            Ok(())
         }
     }
 
@@ -351,15 +367,16 @@ impl Protocol {
         self.records.voided()
     }
 
-    /// How many bytes of blocks a second the network is thought to carry (O3). A leader's client
+    /// How many bytes of blocks a second the network is thought to carry (O2). A leader's client
     /// should keep each block within one slot's worth of this, or the block may be late everywhere.
     pub fn capacity_bytes_per_second(&self, now: Time) -> u64 {
-        self.overload.capacity.bytes_per_second(&self.env, now)
+        self.service.capacity(&self.env, now)
     }
 
-    /// Whether the node cannot keep up with the waves, and fetches blocks by repair instead (O2).
-    pub fn declines_waves(&self) -> bool {
-        self.overload.declines_waves()
+    /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's link or
+    /// processor cannot keep up with them (O1).
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.service.is_overloaded(now)
     }
 
     /// Whether writes are failing.

@@ -27,6 +27,7 @@ impl Protocol {
         self.env.now = now;
         self.env.set_wall_offset(wall);
         self.leader.follow_clock(&self.env, &mut self.out);
+        self.probing.reschedule(&self.env);
         self.deadlines.follow_clock(&self.env);
         self.repair.schedule_round(now);
         if wall.distance(before) > CLOCK_TOLERANCE {

@@ -79,6 +79,8 @@ impl Protocol {
         // The trees of these slots have changed, even where their leaders have not.
         self.forget_waves(|slot| slot >= first);
         self.leader.reschedule(&self.env, &mut self.out, first);
+        self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
+        self.probing.reschedule(&self.env);
         self.void_usurpers(first..=Slot(u64::MAX));
         self.repair.schedule_round(self.env.now);
         if self.env.now >= self.env.schedule().start(first) {
@@ -111,7 +113,8 @@ impl Protocol {
             self.env.expect_blocks();
         }
         self.repair.schedule_round(now);
-        self.leader.follow_opening(&self.env, slot);
+        self.probing.note_slot(&self.env, slot);
+        self.leader.wake(now);
         self.update_readiness();
         self.release_unopened();
         Ok(())

@@ -4,11 +4,11 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::Trace;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::feedback::landmarks::LANDMARK_CHALLENGE;
+use crate::feedback::probing;
 use crate::ingest::parked::Awaited;
 use crate::io::outcome::DropReason;
 use crate::io::query::{Answer, Found};
-use crate::overload::queue_gauge::PING_CHALLENGE;
+
 use crate::protocol::Protocol;
 use crate::readiness::survey;
 use crate::repair::server::Servable;
@@ -33,23 +33,17 @@ impl Protocol {
         match freshness::from_wire(message, env.cluster.clock().wall) {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from, nonce)?;
-                let answer = Message::Alive(nonce, challenge, report_for.map(|it| self.report(it)));
-                self.out.send_message(&self.env, from, &answer);
+                let report = report_for.map(|slot| self.report(slot));
+                self.out.answer_probe(&self.env, from, nonce, challenge, report);
             }
-            Message::Alive(nonce, LANDMARK_CHALLENGE, _) => {
-                self.landmarks.answered(env.now, from, nonce)
+            Message::Alive(nonce, challenge, report) => {
+                let has_stake =
+                    env.cluster.epoch_at(env.now).member(from).is_some_and(|it| it.stake > 0);
+                let is_genuine =
+                    out.peers.answered(env.now, from, has_stake, (nonce, challenge), report);
+                is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?
             }
-            Message::Alive(nonce, PING_CHALLENGE, _) => {
-                self.overload.gauge.answered(env.now, from, nonce)
-            }
-            Message::Alive(nonce, challenge, mut report) => {
-                report.iter_mut().for_each(|it| it.declines_waves &= !self.overload.is_shared());
-                let is_new =
-                    self.leader.probes().answered(env.now, from, (nonce, challenge), report);
-                let is_expected = is_new || self.server.addresses.confirm(env, from, challenge);
-                is_expected.then_some(()).ok_or(DropReason::Unsolicited)?
-            }
-            Message::Ack(slot, ack) => self.leader.handle_ack(from, slot, ack)?,
+            Message::Ack(slot, ack) => self.leader.handle_ack(env, from, slot, ack)?,
             Message::RelayMap(part) => {
                 let awaited = Awaited::RelayMap(part.slot, part.id);
                 if self.relay_maps.learn(env, out, &mut self.signatures, from, part)? {
@@ -79,10 +73,9 @@ impl Protocol {
     fn report(&self, slot: Slot) -> Report {
         let (now, epoch) = (self.env.now, self.env.cluster.epoch(slot));
         Report {
-            position: self.landmarks.position(&self.env, epoch),
-            delivery_percent: self.deliveries.percent(now),
-            declines_waves: self.overload.declines_waves(),
-            suspects: self.deliveries.suspects(now, epoch),
+            position: probing::position(&self.env, &self.out.peers, epoch),
+            delivery_percent: self.service.delivery_percent(now),
+            suspects: self.suspects.ranks(now, epoch),
         }
     }
 
@@ -115,7 +108,7 @@ impl Protocol {
             }
             self.update_readiness();
         }
-        self.overload.timed(from, now - nonce.time());
+
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
             self.server.show_rival(&mut self.out, from, tip);
         }

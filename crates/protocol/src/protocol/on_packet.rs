@@ -15,6 +15,7 @@ use crate::ingest::vetting::{self, Verdict};
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::outcome::{Accepted, DropReason};
+use crate::policy::WAVES_END_AFTER;
 use crate::protocol::Protocol;
 use crate::relay::UnknownMap;
 use crate::repair::walk::{Cover, MAX_VERSIONS};
@@ -164,7 +165,7 @@ impl Protocol {
         else {
             return false;
         };
-        set.note_arrival(env.now, route, index);
+        set.note_arrival(route, index);
         let needs_no_relay =
             |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
         route != Route::Evidence && route.wave(slot).is_none_or(needs_no_relay)
@@ -226,15 +227,17 @@ impl Protocol {
             {
                 self.relay_if_owed(from, route, packet, |this| {
                     let Self { env, out, signatures, .. } = this;
-                    signatures.verify_header(env, out, from, &header).ok()?.admit(shred)
+                    signatures.verify_once(env, out, from, &header).ok()?.admit(shred)
                 })
             }
             Err(_) => {}
         }
-        // Any member can label a shred as an ancestor wave's. Only a wanted one counts as repair.
-        let is_unwanted = matches!(route, Route::Ancestor(_))
-            && self.wanted_ancestors(header.slot).next().is_none();
-        let route = if is_unwanted { Route::Pushed } else { route };
+        // Any member can label a shred as an ancestor wave's. It counts as repair only if the block is
+        // wanted, and the block's own waves are over.
+        let is_mislabelled = matches!(route, Route::Ancestor(_))
+            && (self.env.now < self.env.schedule().end(header.slot) + WAVES_END_AFTER
+                || self.wanted_ancestors(header.slot).next().is_none());
+        let route = if is_mislabelled { Route::LATER_WAVE } else { route };
         let (env, out, shred) = (&self.env, &mut self.out, admitted?);
         let outcome = self.assembly.insert_whole(env, out, route, shred);
         if route == Route::Repair && !matches!(outcome, InsertOutcome::Spare) {
@@ -285,6 +288,9 @@ impl Protocol {
             InsertOutcome::Spare => return Err(DropReason::ShredSpare),
             InsertOutcome::New | InsertOutcome::Garbled => {}
             InsertOutcome::Rebuilt(coded, garblers) => {
+                if !garblers.is_empty() {
+                    self.assembly.purge(&garblers);
+                }
                 self.vetting.ban(self.env.now, garblers);
                 self.handle_rebuilt(&coded);
             }
@@ -300,18 +306,18 @@ impl Protocol {
     fn handle_rebuilt(&mut self, coded: &CodedSet) {
         let (env, out, header) = (&self.env, &mut self.out, coded.header());
         out.count(Counter::RebuiltSets);
-        // If this node needed more than the first wave, the leaves that it owed are being sent more.
+        // A set that had to be repaired is too late to be of use to the leaves.
         let set = self.assembly.find(header.slot, Some(header.number), header.id());
-        if env.cluster.settings().relay_rebuilt
-            && set.is_some_and(|set| set.first_wave_sufficed(env.now))
-        {
-            self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded);
+        if let Some(set) = set.filter(|set| env.cluster.settings().relay_rebuilt && !set.repaired) {
+            let first_wave_sufficed = set.arrived.count() as f64
+                >= crate::policy::kn("R3", 1.0) * header.shape.data() as f64;
+            self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
         }
         let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
         if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave) {
             out.note_first_wave(env, trees);
         }
-        self.acks.set_rebuilt(env, &self.assembly, header.slot);
+        self.acks.note_set(env, &self.assembly, header.slot);
         self.repair.got_set(env, header);
         self.store_set(coded);
     }
@@ -359,9 +365,11 @@ impl Protocol {
         let verified = self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
         if !route.is_repair() {
             self.note_block_begun(slot, false);
+            self.judge.set_seen(&self.env, slot);
         }
         self.env.expect_blocks();
-        self.deliveries.set_seen(&self.env, slot);
+
+        self.acks.note_set(&self.env, &self.assembly, slot);
         self.to_handle_again.extend(self.parked.release(Awaited::Header(header.id())));
         Ok(verified.admit(shred).expect("the header is the shred's own"))
     }

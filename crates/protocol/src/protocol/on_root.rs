@@ -112,7 +112,7 @@ impl Protocol {
             self.repair.schedule_round(self.env.now);
         }
         self.follow_roots();
-        self.leader.follow_opening(&self.env, root);
+        self.probing.note_slot(&self.env, root);
         self.update_readiness();
         self.fill_next();
     }

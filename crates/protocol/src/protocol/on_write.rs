@@ -157,7 +157,7 @@ impl Protocol {
         }
         let later_wave = self.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });
-        self.leader.note_block(info.len as usize);
+        self.leader.note_block(&self.env, info.block.slot, info.len as usize);
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
 
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);

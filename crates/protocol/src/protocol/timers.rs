@@ -5,26 +5,28 @@ use std::time::Duration;
 use kestrel_shred::Slot;
 use strum::VariantArray;
 
+use crate::leader::Led;
 use crate::protocol::Protocol;
 use crate::repair::walk::Holdings;
 use crate::time::{Time, ms};
 
 /// How often old state is dropped, and failed writes are tried again.
 const SWEEP_PERIOD: Duration = ms(500);
+/// A node that is run late makes up for at most this much of its link's time at once.
+const MOST_LATENESS: Duration = ms(25);
 
 /// The timers, in the order in which one tick runs them.
 #[derive(Clone, Copy, VariantArray)]
 enum Timer {
+    Probing,
     Leader,
     Relay,
     Acks,
     Parked,
-    Landmarks,
-    Deliveries,
+    Judge,
     Deadlines,
     StatusPoll,
     Readiness,
-    Overload,
     Repair,
     Pruning,
     Sweep,
@@ -34,11 +36,14 @@ impl Protocol {
     /// Does whatever has become due. Calling it early is harmless.
     pub fn tick(&mut self, now: Time) {
         self.env.now = now;
+        self.env.lateness =
+            (now - self.leader.wake_at().min(self.relay.wake_at())).min(MOST_LATENESS);
         for &timer in Timer::VARIANTS {
             if now >= self.due_at(timer) {
                 self.run(timer);
             }
         }
+        self.env.lateness = Duration::ZERO;
     }
 
     /// When [`tick`](Self::tick) is next needed.
@@ -52,12 +57,12 @@ impl Protocol {
             Timer::Relay => self.relay.wake_at(),
             Timer::Acks => self.acks.wake_at(),
             Timer::Parked => self.parked.wake_at(),
-            Timer::Landmarks => self.landmarks.wake_at(),
-            Timer::Deliveries => self.deliveries.wake_at(&self.env),
+            Timer::Probing => self.probing.wake_at(),
+            Timer::Judge => self.judge.wake_at(&self.env),
             Timer::Deadlines => self.deadlines.wake_at(),
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
-            Timer::Overload => self.overload.wake_at(),
+
             Timer::Repair => self.repair.wake_at(),
             Timer::Pruning => self.finality.wake_at(),
             Timer::Sweep => self.sweep_at,
@@ -69,13 +74,21 @@ impl Protocol {
         match timer {
             Timer::Leader => self.lead(),
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
-            Timer::Acks => {
-                self.acks.tick(env, out, &self.assembly, &self.forks, self.overload.is_behind())
-            }
+            Timer::Acks => self.acks.tick(env, out, &self.assembly, &self.forks),
             Timer::Parked => self.parked.tick(env, out),
-            Timer::Landmarks => self.landmarks.tick(env, out),
-            Timer::Deliveries => {
-                self.deliveries.tick(env, out, &self.assembly, &mut self.relay_maps)
+            Timer::Probing => {
+                self.probing.tick(env, out);
+                if !self.probing.own_slots().is_empty() {
+                    self.leader.wake(env.now);
+                }
+            }
+            Timer::Judge => {
+                if let Some(outcome) =
+                    self.judge.judge_next(env, &self.assembly, &mut self.relay_maps)
+                {
+                    self.service.note(env, &outcome);
+                    self.suspects.note(env, out, &outcome);
+                }
             }
             Timer::Deadlines => self.deadlines.tick(env, out, &self.forks),
             Timer::StatusPoll => {
@@ -83,22 +96,26 @@ impl Protocol {
                 self.update_readiness();
             }
             Timer::Readiness => self.update_readiness(),
-            Timer::Overload => {
-                self.overload.tick(env, out, &self.assembly, &self.repair);
-                self.repair.set_window(env.now, self.overload.repair_window(env.now));
-                self.env.update_link_rate(self.overload.measured_link());
-            }
             Timer::Repair => self.repair_round(),
             Timer::Pruning => self.finality.tick(env, out),
             Timer::Sweep => self.sweep(),
         }
     }
 
-    /// Lets the leader probe, sign and send, and stores the sets that it signed.
+    /// Lets the leader sign and send, and stores the sets that it signed.
     fn lead(&mut self) {
-        for coded in self.leader.tick(&self.env, &mut self.out, &mut self.relay_maps, &self.forks) {
+        let own_slots = self.probing.own_slots();
+        let Led { signed, outcomes } = self.leader.tick(
+            &self.env,
+            &mut self.out,
+            &mut self.relay_maps,
+            &self.forks,
+            own_slots,
+        );
+        outcomes.iter().for_each(|outcome| self.service.note(&self.env, outcome));
+        for coded in signed {
             self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
-            self.assembly.adopt(self.env.now, &coded);
+            self.assembly.adopt(&coded);
             self.store_set(&coded);
         }
     }
@@ -136,13 +153,18 @@ impl Protocol {
         self.relay_maps.forget(&doomed);
         self.relay.forget(&doomed);
         self.acks.forget(&doomed);
+        self.judge.forget(&doomed);
     }
 
     /// Drops the state that has expired, and retries the writes that failed.
     fn sweep(&mut self) {
         let now = self.env.now;
         self.sweep_at = now + SWEEP_PERIOD;
-        self.env.update_link_rate(self.overload.measured_link());
+        self.env.update_link_rate();
+        let running = self.env.cluster.epoch_at(now).spec().first_slot;
+        if std::mem::replace(&mut self.addressed_by, running) != running {
+            self.out.peers.follow_addresses(&self.env.cluster, now);
+        }
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         self.release_unopened();

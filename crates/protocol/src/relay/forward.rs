@@ -10,7 +10,7 @@ use crate::wire::relay_map::RelayMapId;
 
 /// A leaf is sent about this many whole shreds for each set's worth of data shreds. It needs just
 /// one of them, for the set's signed header.
-const WHOLE_SHREDS_PER_SET: usize = 10;
+const WHOLE_SHREDS_PER_SET: usize = 6;
 
 /// One index in this many of a set reaches a leaf whole.
 pub(crate) fn whole_shred_spacing(shape: Shape) -> usize {

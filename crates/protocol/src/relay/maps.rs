@@ -1,7 +1,11 @@
 //! The relay maps of the live slots, and the trees that follow from them.
 //!
 //! A part of a map is taken from anyone, if the slot's leader signed it. The first part under each
-//! number stands. A leader that signs two maps under one id spoils only its own slot.
+//! number stands.
+//!
+//! A leader could sign each relay a first wave's map of its own, in which that relay has all the duty, and
+//! so have them all flood one victim. So each node shows that map to a few peers, and a node that sees
+//! two relays no more of the wave (R4). This also brings the map to most nodes that missed it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,15 +13,19 @@ use std::sync::Arc;
 use kestrel_shred::Slot;
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::signature_budget::SignatureBudget;
 use crate::tree::{WaveTrees, default_map};
+use crate::wire::message::Message;
 use crate::wire::relay_map::{RelayMap, RelayMapId, RelayMapPart};
 
 /// Even a map that does not compress has room for this many members in each part.
 const MEMBERS_PER_PART: usize = 1024;
+/// How many peers are shown each first wave's map.
+const COMPARE_WITH: usize = 2;
 
 #[derive(Default)]
 struct KnownMap {
@@ -25,9 +33,16 @@ struct KnownMap {
     parts: Vec<Option<RelayMapPart>>,
     /// They are laid out when they are first needed. The inner `None` marks a malformed map.
     trees: Option<Option<Arc<WaveTrees>>>,
+    is_contested: bool,
 }
 
 impl KnownMap {
+    /// A known part that cannot belong to the same map as `part`.
+    fn rival_of(&self, part: &RelayMapPart) -> Option<&RelayMapPart> {
+        let mut known = self.parts.iter().flatten();
+        known.find(|it| it.count != part.count || (it.number == part.number && *it != part))
+    }
+
     fn is_whole(&self) -> bool {
         self.parts.iter().all(Option::is_some)
     }
@@ -58,21 +73,43 @@ impl RelayMaps {
         if env.now >= live.end || count > most_parts {
             return Err(DropReason::Unsolicited);
         }
-        let is_settled = |map: &KnownMap| map.parts.len() != count || map.parts[number].is_some();
-        if self.maps.get(&name).is_some_and(is_settled) {
+        let known = self.maps.get(&name);
+        let rival = known.and_then(|map| map.rival_of(&part)).cloned();
+        let is_new =
+            known.is_none_or(|map| map.parts.len() == count && map.parts[number].is_none());
+        let is_conflict = rival.is_some()
+            && part.id == RelayMapId::FIRST_WAVE
+            && known.is_some_and(|map| !map.is_contested);
+        if !is_new && !is_conflict {
             return Ok(false);
         }
         let leader = env.signer(part.slot)?;
         signatures.check(env, out, from, || part.verify(env.cluster.id(), &leader))?;
         let map = self.maps.entry(name).or_default();
+        if let Some(rival) = rival.filter(|_| is_conflict) {
+            out.count(Counter::ConflictingRelayMaps);
+            map.is_contested = true;
+            out.send_message(env, from, &Message::RelayMap(rival));
+            show_to_peers(env, out, part);
+            return Ok(false);
+        }
+        if part.id == RelayMapId::FIRST_WAVE {
+            show_to_peers(env, out, part.clone());
+        }
         map.parts.resize(count, None);
         map.parts[number] = Some(part);
         Ok(map.is_whole())
     }
 
+    /// Whether the leader of `slot` is known to have signed two maps under `id`.
+    pub(crate) fn is_contested(&self, slot: Slot, id: RelayMapId) -> bool {
+        self.maps.get(&(slot, id)).is_some_and(|map| map.is_contested)
+    }
+
     /// Keeps a map that this node has signed as leader, for peers that miss the announcement.
     pub(crate) fn insert_own(&mut self, parts: &[RelayMapPart]) {
-        let known = KnownMap { parts: parts.iter().cloned().map(Some).collect(), trees: None };
+        let known =
+            KnownMap { parts: parts.iter().cloned().map(Some).collect(), ..KnownMap::default() };
         self.maps.insert((parts[0].slot, parts[0].id), known);
     }
 
@@ -94,7 +131,7 @@ impl RelayMaps {
             true => self.maps.entry((slot, id)).or_default(),
             false => self.maps.get_mut(&(slot, id)).filter(|map| map.is_whole())?,
         };
-        let KnownMap { parts, trees } = known;
+        let KnownMap { parts, trees, .. } = known;
         let lay_out = || {
             let members = env.cluster.epoch(slot).members().len();
             let map = match is_default {
@@ -109,5 +146,14 @@ impl RelayMaps {
     /// Forgets the slots that `doomed` picks.
     pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.maps.retain(|&(slot, _), _| !doomed(slot));
+    }
+}
+
+fn show_to_peers(env: &Env, out: &mut Outputs, part: RelayMapPart) {
+    let body = Message::RelayMap(part).encode();
+    for _ in 0..COMPARE_WITH {
+        if let Some(peer) = out.any_peer(env) {
+            out.send(env, peer, body.clone());
+        }
     }
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use kestrel_shred::{CodedSet, Slot, VerifiedShred};
 
 use self::maps::RelayMaps;
-use self::queue::{RelayQueue, Wave};
+use self::queue::{Origin, RelayQueue, Wave};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -53,7 +53,7 @@ impl WaveRelay {
 
 #[derive(Default)]
 struct SlotRelay {
-    waves: [WaveRelay; RelayMapId::COUNT],
+    waves: BTreeMap<RelayMapId, WaveRelay>,
     /// Whether a parent has sent this node a shred under the default map.
     uses_default_map: bool,
 }
@@ -76,8 +76,12 @@ impl Account {
 }
 
 impl SlotRelay {
+    fn has_relayed(&self, id: RelayMapId, number: u16, index: u8) -> bool {
+        self.waves.get(&id).is_some_and(|wave| wave.has_relayed(number, index))
+    }
+
     fn waiting(&self) -> usize {
-        self.waves.iter().map(|wave| wave.queue.len()).sum()
+        self.waves.values().map(|wave| wave.queue.len()).sum()
     }
 }
 
@@ -106,7 +110,9 @@ impl Relay {
         (slot, id): (Slot, RelayMapId),
         (number, index): (u16, u8),
     ) -> Result<bool, UnknownMap> {
-        let Some(me) = env.me.filter(|_| env.schedule().live(slot).contains(&env.now)) else {
+        let is_relayed =
+            env.schedule().live(slot).contains(&env.now) && !maps.is_contested(slot, id);
+        let Some(me) = env.me.filter(|_| is_relayed) else {
             return Ok(false);
         };
         let trees = maps.trees(env, slot, id).ok_or(UnknownMap)?;
@@ -115,9 +121,7 @@ impl Relay {
         let is_from_parent = || tree.parent(me) == Some(from);
         let state = self.slots.entry(slot).or_default();
         state.uses_default_map |= id == RelayMapId::DEFAULT && is_from_parent();
-        Ok(tree.has_duty(me)
-            && !state.waves[id.get()].has_relayed(number, index)
-            && is_from_parent())
+        Ok(tree.has_duty(me) && !state.has_relayed(id, number, index) && is_from_parent())
     }
 
     /// Whether it is certain that this node need not send on the shred at this place in this wave.
@@ -129,7 +133,7 @@ impl Relay {
         (number, index): (u16, u8),
     ) -> bool {
         let (Some(me), Some(trees)) = (env.me, maps.trees(env, slot, id)) else { return false };
-        let has_relayed = |state: &SlotRelay| state.waves[id.get()].has_relayed(number, index);
+        let has_relayed = |state: &SlotRelay| state.has_relayed(id, number, index);
         !trees.tree(number, index).has_duty(me) || self.slots.get(&slot).is_some_and(has_relayed)
     }
 
@@ -143,12 +147,12 @@ impl Relay {
         shred: &VerifiedShred,
     ) {
         let (Some(me), Some(trees)) = (env.me, maps.trees(env, slot, id)) else { return };
-        let wave = &mut self.slots.entry(slot).or_default().waves[id.get()];
+        let wave = self.slots.entry(slot).or_default().waves.entry(id).or_default();
         let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
         let is_first = wave.claim(shred.signed_header().number, shred.index());
         assert!(is_first, "R2: a shred is relayed once in each wave");
         out.count(Counter::RelayedShreds);
-        wave.queue.push(env, shred.clone(), false);
+        wave.queue.push(env, shred.clone(), Origin::Parent);
         let due = wave.queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
         self.resume_at(out, due);
     }
@@ -171,16 +175,25 @@ impl Relay {
         out: &mut Outputs,
         maps: &mut RelayMaps,
         coded: &CodedSet,
+        first_wave_sufficed: bool,
     ) {
+        let origin = if first_wave_sufficed {
+            Origin::RebuiltFromFirstWave
+        } else {
+            Origin::RebuiltFromLaterWaves
+        };
         let (header, slot) = (coded.header(), coded.header().slot);
         let id = self.first_wave_id(env, maps, slot);
         let (Some(me), Some(state)) = (env.me, self.slots.get_mut(&slot)) else { return };
+        if maps.is_contested(slot, id) {
+            return;
+        }
         let Some(trees) = maps.trees(env, slot, id) else { return };
-        let wave = &mut state.waves[id.get()];
+        let wave = state.waves.entry(id).or_default();
         for index in trees.first_wave_indices(header) {
             if trees.tree(header.number, index).has_duty(me) && wave.claim(header.number, index) {
                 out.count(Counter::RelayedRebuiltShreds);
-                wave.queue.push(env, coded.shred(index), true);
+                wave.queue.push(env, coded.shred(index), origin);
             }
         }
         let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
@@ -198,7 +211,7 @@ impl Relay {
         for _ in MAX_WAITING..self.slots.values().map(SlotRelay::waiting).sum() {
             let fullest = self.slots.values_mut().max_by_key(|state| state.waiting());
             let waves = &mut fullest.expect("shreds are waiting").waves;
-            let latest = waves.iter_mut().rfind(|wave| !wave.queue.is_empty());
+            let latest = waves.values_mut().rfind(|wave| !wave.queue.is_empty());
             latest.expect("the slot has the most").queue.drop_newest(out);
         }
     }
@@ -211,16 +224,18 @@ impl Relay {
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, maps: &mut RelayMaps) {
         self.wake_at = Time::NEVER;
         let Some(me) = env.me else { return };
-        for id in (0..).map_while(RelayMapId::new) {
-            for (&slot, SlotRelay { waves, .. }) in &mut self.slots {
-                let queue = &mut waves[id.get()].queue;
-                if !queue.is_empty()
-                    && let Some(trees) = maps.trees(env, slot, id)
-                {
-                    let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
-                    let due = queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
-                    self.wake_at = self.wake_at.min(due);
-                }
+        let waves = self.slots.iter_mut().flat_map(|(&slot, state)| {
+            state.waves.iter_mut().map(move |(&id, wave)| (id, slot, &mut wave.queue))
+        });
+        let mut waiting = Vec::from_iter(waves.filter(|(_, _, queue)| !queue.is_empty()));
+        waiting.sort_by_key(|&(id, slot, _)| (id.is_later_wave(), slot, id));
+        for (id, slot, queue) in waiting {
+            if maps.is_contested(slot, id) {
+                *queue = RelayQueue::default();
+            } else if let Some(trees) = maps.trees(env, slot, id) {
+                let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
+                let due = queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
+                self.wake_at = self.wake_at.min(due);
             }
         }
     }

@@ -14,18 +14,13 @@ use super::forward::packets_owed;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::outputs::{Outputs, Priority};
 use crate::rate_limiter::RateLimiter;
 use crate::time::{Time, ms};
 use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, pace};
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 use crate::wire::relay_map::RelayMapId;
-
-/// How long a queue each kind of traffic may build on the link. A longer one is a higher priority.
-const RUNNING_SLOT_BACKLOG: Duration = ms(25);
-const NEIGHBOURING_SLOT_BACKLOG: Duration = ms(15);
-pub(crate) const SPARE_CAPACITY_BACKLOG: Duration = ms(4);
 
 /// An honest first wave has reached every relay this long after its slot.
 const FIRST_WAVE_TRAVEL_TIME: Duration = ms(300);
@@ -47,11 +42,20 @@ const MOST_CREDIBLE_DUTY: f64 = 2.0;
 /// How long a shred may wait. An older one would come too late to be of use.
 const LONGEST_WAIT: Duration = ms(300);
 
+/// How a shred came to this node. Those that are rebuilt here come many at once, and may leave after the
+/// shreds that are passing through.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Parent,
+    RebuiltFromFirstWave,
+    /// Such a shred is labelled as a later wave's, or it would hide from the leaves that the first wave failed.
+    RebuiltFromLaterWaves,
+}
+
 struct Waiting {
     shred: VerifiedShred,
     since: Time,
-    /// It was rebuilt here, with many others, and may leave after the shreds that are passing through.
-    is_rebuilt: bool,
+    origin: Origin,
     /// How many of its packets have been sent.
     sent: usize,
 }
@@ -85,8 +89,8 @@ impl RelayQueue {
         out.count(Counter::UnrelayedShreds);
     }
 
-    pub(super) fn push(&mut self, env: &Env, shred: VerifiedShred, is_rebuilt: bool) {
-        self.waiting.push_back(Waiting { shred, since: env.now, is_rebuilt, sent: 0 });
+    pub(super) fn push(&mut self, env: &Env, shred: VerifiedShred, origin: Origin) {
+        self.waiting.push_back(Waiting { shred, since: env.now, origin, sent: 0 });
     }
 
     /// Sends what the link and the slot's `inflow` allow. Returns when to go on.
@@ -100,20 +104,25 @@ impl RelayQueue {
         while self.waiting.pop_front_if(|oldest| env.now > oldest.since + LONGEST_WAIT).is_some() {
             out.count(Counter::UnrelayedShreds);
         }
-        let backlog = wave.allowed_backlog(env);
-        while let Some(Waiting { shred, is_rebuilt, sent, .. }) = self.waiting.front_mut() {
+        let priority = wave.priority(env);
+        while let Some(Waiting { shred, origin, sent, .. }) = self.waiting.front_mut() {
             if *sent == 0 && inflow.backlog(env.now) > INFLOW_BURST {
                 return inflow.drains_to(INFLOW_BURST);
             }
-            let owed = packets_owed(env.cluster.settings(), wave.trees, wave.id, wave.me, shred);
+            let label = if *origin == Origin::RebuiltFromLaterWaves {
+                RelayMapId::later_wave(0)
+            } else {
+                wave.id
+            };
+            let owed = packets_owed(env.cluster.settings(), wave.trees, label, wave.me, shred);
             for (child, body) in owed.skip(*sent) {
-                if out.link().backlog(env.now) > backlog {
-                    return out.link().drains_to(backlog / 2);
+                if let Some(go_on) = out.link_busy_until(env, priority) {
+                    return go_on;
                 }
                 if *sent == 0 {
                     inflow.charge(env.now, wave.inflow_cost(env, shred));
                 }
-                match *is_rebuilt || wave.id.is_later_wave() {
+                match *origin != Origin::Parent || wave.id.is_later_wave() {
                     true => out.send_bulk(env, child, body),
                     false => out.send(env, child, body),
                 }
@@ -126,13 +135,13 @@ impl RelayQueue {
 }
 
 impl Wave<'_> {
-    fn allowed_backlog(&self, env: &Env) -> Duration {
+    fn priority(&self, env: &Env) -> Priority {
         if self.is_spare_traffic(env) {
-            SPARE_CAPACITY_BACKLOG
+            Priority::Spare
         } else if self.is_running(env) {
-            RUNNING_SLOT_BACKLOG
+            Priority::RunningSlot
         } else {
-            NEIGHBOURING_SLOT_BACKLOG
+            Priority::NeighbouringSlot
         }
     }
 
@@ -153,12 +162,12 @@ impl Wave<'_> {
     fn inflow_cost(&self, env: &Env, shred: &VerifiedShred) -> Duration {
         let (duty, cluster) = (self.trees.duty(), &env.cluster);
         let rank = cluster.epoch(self.slot).rank(self.me).expect("only members have duty");
-        let is_head =
-            self.trees.tree(shred.signed_header().number, shred.index()).head() == self.me;
+        let tree = self.trees.tree(shred.signed_header().number, shred.index());
         let copies = if self.trees.shape().twice_to_relays { 2.0 } else { 1.0 };
-        let (chance, audience) = match is_head {
-            true => (duty.head_chance[rank], duty.share_served_by_heads() * copies),
-            false => (duty.relay_chance[rank], 1.0),
+        // A head that is also a relay serves leaves, and is held to what a relay may send them.
+        let (chance, audience) = match tree.serves_leaves(self.me) {
+            true => (duty.relay_chance[rank], 1.0),
+            false => (duty.head_chance[rank], duty.share_served_by_heads() * copies),
         };
         let rate = match self.is_running(env) {
             true => pace::common_link(cluster, self.slot),

@@ -2,11 +2,10 @@
 //!
 //! [`wants`] lists the blocks that are wanted by id. In each round, [`walk`] works out which shreds
 //! and headers those blocks and the overdue slots lack, [`requests`] paces and retries the requests
-//! for them, and [`peers`] chooses whom to ask. [`server`] is the other end, and [`addresses`] keeps
-//! its answers from flooding a stranger. [`status`] polls peers for their tips, which is how a node
+//! for them, and [`peers`] chooses whom to ask. [`server`] is the other end.
+//! [`status`] polls peers for their tips, which is how a node
 //! learns of blocks that it missed altogether.
 
-mod addresses;
 mod peers;
 mod requests;
 pub(crate) mod server;
@@ -57,8 +56,6 @@ pub(crate) struct Repair {
     /// The unseen sets whose ids the last round traced from an id that the client gave, or from the rooted
     /// chain. The steps of a round bound it.
     covered: BTreeMap<SetId, Cover>,
-    /// The most shreds that may be awaited at once, while the node is overloaded.
-    shred_window: Option<usize>,
 }
 
 impl Repair {
@@ -105,19 +102,6 @@ impl Repair {
     /// Schedules a round for the near future, because something has changed.
     pub(crate) fn schedule_round(&mut self, now: Time) {
         self.wake_at = self.wake_at.min(now + ROUND_DELAY);
-    }
-
-    /// Limits how many shreds may be awaited at once, or lifts the limit (O1).
-    pub(crate) fn set_window(&mut self, now: Time, shreds: Option<usize>) {
-        if self.shred_window.is_some_and(|old| shreds.is_none_or(|new| new > old)) {
-            self.schedule_round(now);
-        }
-        self.shred_window = shreds;
-    }
-
-    /// How many shreds have been asked for, and may still come.
-    pub(crate) fn awaited_shreds(&self, now: Time) -> usize {
-        self.requests.awaited_shreds(now)
     }
 
     /// Whether there is an open request for the shreds of this set.
@@ -223,7 +207,7 @@ impl Repair {
         self.requests.sweep(env.now);
         let round =
             Round::new(env, out, held, &mut self.wants, &self.catalogue, &mut self.requests);
-        let (wake_at, covered) = round.run(trail, self.shred_window);
+        let (wake_at, covered) = round.run(trail);
         self.wake_at = wake_at.max(env.now + ROUND_DELAY);
         if !held.may_fetch {
             self.wake_at = self.wake_at.min(env.now + SKIPPED_ROUND_DELAY);

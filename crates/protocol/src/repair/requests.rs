@@ -158,24 +158,6 @@ impl Requests {
         self.attempts.get(&key).is_some_and(|attempt| !attempt.awaited.is_empty())
     }
 
-    /// How many shreds have been asked for, and may still come.
-    pub(super) fn awaited_shreds(&self, now: Time) -> usize {
-        self.attempts.keys().map(|&key| self.awaited_shreds_of(key, now)).sum()
-    }
-
-    pub(super) fn awaited_shreds_of(&self, key: RequestKey, now: Time) -> usize {
-        let is_under_way =
-            |it: &&Attempt| now < it.retry_at && (it.packets_got > 0 || !it.awaited.is_empty());
-        let attempt = self.attempts.get(&key).filter(|_| matches!(key, RequestKey::Shreds(..)));
-        attempt.filter(is_under_way).map_or(0, |it| it.packets_asked.saturating_sub(it.packets_got))
-    }
-
-    /// When the first attempt that is under way times out.
-    pub(super) fn next_timeout(&self, now: Time) -> Time {
-        let timeouts = self.attempts.values().map(|attempt| attempt.retry_at);
-        timeouts.filter(|&at| now < at).min().unwrap_or(Time::NEVER)
-    }
-
     /// Whether no peer has answered the last attempt at all.
     fn timed_out(&self, key: RequestKey) -> bool {
         self.attempts.get(&key).is_some_and(|attempt| attempt.awaited == attempt.asked)
@@ -207,7 +189,6 @@ impl Requests {
         out: &mut Outputs,
         key: RequestKey,
         mut request: Request,
-        may_hedge_shreds: bool,
     ) -> Time {
         if let Some(attempt) = self.attempts.get(&key).filter(|attempt| env.now < attempt.retry_at)
         {
@@ -221,7 +202,7 @@ impl Requests {
         }
         let (slot, packets, hedge) = match request {
             Request::Shreds { slot, count, .. } => {
-                let is_hedged = count < FEW_SHREDS || (may_hedge_shreds && self.timed_out(key));
+                let is_hedged = count < FEW_SHREDS || self.timed_out(key);
                 (slot, count.into(), if is_hedged { SHREDS_HEDGE } else { 1 })
             }
             Request::Headers { slot, .. } => {
@@ -231,7 +212,7 @@ impl Requests {
             | Request::RelayMap(slot, _)
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
-        let rate = env.declared_link_rate.times(LINK_SHARE).min(MAX_RATE);
+        let rate = env.link_rate.times(LINK_SHARE).min(MAX_RATE);
         if !self.pace.admit(env.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
             return self.pace.drains_to(BURST / 2);
         }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, SecretKey, Shred};
+use kestrel_shred::{BlockRef, Header, Shred};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
@@ -20,7 +20,7 @@ use crate::io::outputs::Outputs;
 use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::relay::maps::RelayMaps;
-use crate::repair::addresses::Addresses;
+
 use crate::repair::wants::Wants;
 use crate::time::{Time, ms};
 use crate::wire::freshness::{FRESHNESS, PeerClock, SeenNonces};
@@ -131,8 +131,8 @@ pub(crate) struct Servable<'a> {
     pub(crate) is_ready: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Server {
-    pub(crate) addresses: Addresses,
     /// The peers that have asked lately; at most one entry for each validator.
     askers: FxHashMap<ValidatorIndex, Asker>,
     spent: RateLimiter,
@@ -142,16 +142,6 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub(crate) fn new(key: &SecretKey) -> Self {
-        Self {
-            addresses: Addresses::new(key),
-            askers: FxHashMap::default(),
-            spent: RateLimiter::default(),
-            open_queries: 0,
-            extra_reads: 0,
-        }
-    }
-
     /// Decides whether to answer a probe. Old ones are not charged to the prober; otherwise anyone
     /// could have this node taken for dead by replaying them.
     pub(crate) fn admit_probe(
@@ -222,9 +212,6 @@ impl Server {
                 }
                 let parts = relay_maps.parts(slot, number).cloned().map(Message::RelayMap);
                 let answers = Vec::from_iter(parts);
-                if !self.addresses.admit(env, out, peer, answers.len() * MAX_DATAGRAM_BYTES) {
-                    return Err(DropReason::OverBudget);
-                }
                 let nothing = answers.is_empty().then_some(Message::Nothing(nonce));
                 answers.iter().chain(&nothing).for_each(|it| out.send_message(env, peer, it));
                 return Ok(());
@@ -304,10 +291,7 @@ impl Server {
         // would otherwise fill the reserved half.
         let used = asker.favoured.backlog(env.now).div_duration_f64(share.time_for(LIGHT_BYTES));
         let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
-        if asker.spent.backlog(env.now) > PEER_BURST
-            || self.spent.backlog(env.now) > burst
-            || !self.addresses.admit(env, out, peer, bytes)
-        {
+        if asker.spent.backlog(env.now) > PEER_BURST || self.spent.backlog(env.now) > burst {
             return Err(DropReason::OverBudget);
         }
         if is_light {

@@ -9,9 +9,6 @@
 //! A leader can name ancestors that do not exist, or begin a block and never finish it. So the sets
 //! behind a *hopeless* set, one that no peer seems to have, get only the capacity that other walks
 //! leave over.
-//!
-//! An overloaded node may await only a few shreds at a time (O1). It spends them on the oldest blocks
-//! first, because new ones come faster than it can finish them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,13 +38,6 @@ const LEFTOVER_WINDOW: usize = 64;
 /// The most sets that one walk visits, and that all the walks of one round visit together.
 const STEPS_PER_WALK: usize = 512;
 const STEPS_PER_ROUND: usize = 4096;
-
-/// Once an overloaded node has asked for all the shreds that it may, it visits only this many more
-/// sets, to ask for the headers that it will need next.
-const STEPS_AHEAD: usize = 24;
-
-/// An overloaded node asks for one extra shred for each this many that it lacks.
-const LACKING_FOR_ONE_EXTRA: usize = 50;
 
 /// The most versions of a slot that are fetched without consensus having asked for them.
 pub(crate) const MAX_VERSIONS: usize = 4;
@@ -154,8 +144,6 @@ pub(super) struct Round<'a> {
     /// How many more sets may be requested, and how many more may be visited.
     window: usize,
     steps: usize,
-    /// How many more shreds may be requested, if the node is overloaded.
-    window_left: Option<usize>,
     priority: Priority,
     /// Whether a walk of normal priority has stopped at a hopeless set.
     held_back: bool,
@@ -182,7 +170,7 @@ impl<'a> Round<'a> {
             covered: BTreeMap::new(),
             window: WINDOW,
             steps: STEPS_PER_ROUND,
-            window_left: None,
+
             priority: Priority::Tracing,
             held_back: false,
             wake_at: Time::NEVER,
@@ -190,20 +178,11 @@ impl<'a> Round<'a> {
     }
 
     /// Sends the requests that are due. Returns when the next round is needed, and the unseen sets that
-    /// ids cover. `shred_window` is the most shreds to await at once.
-    pub(super) fn run(
-        mut self,
-        trail: &mut Trail,
-        shred_window: Option<usize>,
-    ) -> (Time, BTreeMap<SetId, Cover>) {
+    /// ids cover.
+    pub(super) fn run(mut self, trail: &mut Trail) -> (Time, BTreeMap<SetId, Cover>) {
         if !self.held.may_fetch {
             self.trace_trail(trail);
             return (self.wake_at, self.covered);
-        }
-        if let Some(window) = shred_window {
-            let awaited = self.requests.awaited_shreds(self.env.now);
-            self.window_left = Some(window.saturating_sub(awaited));
-            self.wake_at = self.wake_at.min(self.requests.next_timeout(self.env.now));
         }
         let mending = self.wants.iter().filter(|&(_, reason)| reason >= Reason::Fill);
         let root = self.held.forks.root().map(|root| root.slot);
@@ -316,17 +295,8 @@ impl<'a> Round<'a> {
         let (now, schedule) = (self.env.now, self.env.schedule());
         let next = schedule.running(now).map_or(Slot(0), Slot::next);
         self.wake_at = self.wake_at.min((schedule.end(next) + self.delay).max(now + self.delay));
-        let mut slots = schedule.live_slots(now);
+        schedule.live_slots(now).into_iter().for_each(|slot| self.slot(slot));
         let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
-        if self.window_left.is_some() {
-            // Slots stop being live and hints expire, so the blocks that were begun go first.
-            let begun = Vec::from_iter(self.held.assembly.slots());
-            begun.iter().for_each(|&slot| self.slot(slot));
-            wants.into_iter().rev().for_each(|(block, reason)| self.block(block, Some(reason)));
-            slots.retain(|slot| !begun.contains(slot));
-            return slots.into_iter().rev().for_each(|slot| self.slot(slot));
-        }
-        slots.into_iter().for_each(|slot| self.slot(slot));
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use
         // the limited request rate.
         self.out.rng.shuffle(&mut wants);
@@ -516,24 +486,13 @@ impl<'a> Round<'a> {
         if self.window == 0 {
             return;
         }
-        if self.window_left == Some(0) {
-            self.steps = self.steps.min(STEPS_AHEAD);
-            return;
-        }
         let (slot, have) = (header.slot, held.count());
         let lacking = header.shape.data() - have;
-        // The loss that an overloaded node has seen was its own doing, and a spare shred costs it a
-        // useful one.
-        let enough = match self.window_left {
-            Some(_) => lacking + lacking / LACKING_FOR_ONE_EXTRA,
-            None => self.requests.allow_for_loss(lacking),
-        };
+        let enough = self.requests.allow_for_loss(lacking);
         let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
         let key = RequestKey::Shreds(slot, set);
-        let awaited = self.requests.awaited_shreds_of(key, self.env.now);
+
         self.pursue(key, Request::Shreds { slot, set, held, count });
-        let added = self.requests.awaited_shreds_of(key, self.env.now).saturating_sub(awaited);
-        self.window_left = self.window_left.map(|spare| spare.saturating_sub(added));
         // A set that nobody seems to have does not count against the window, or it could block the
         // sets behind it.
         if have > 0 || self.requests.is_awaited(key) {
@@ -542,9 +501,7 @@ impl<'a> Round<'a> {
     }
 
     fn pursue(&mut self, key: RequestKey, request: Request) {
-        // On a full link, the second copy of an answer would take the place of a useful one.
-        let may_hedge = self.window_left.is_none();
-        let again = self.requests.pursue(self.env, self.out, key, request, may_hedge);
+        let again = self.requests.pursue(self.env, self.out, key, request);
         self.wake_at = self.wake_at.min(again);
     }
 }

@@ -180,14 +180,6 @@ impl Schedule {
         }
     }
 
-    /// Whether `slot` has started, or may start within `notice`.
-    pub(crate) fn is_near(&self, slot: Slot, now: Time, notice: Duration) -> bool {
-        match &self.openings {
-            None => now + notice >= self.clock.start(slot),
-            Some(_) => self.live(slot).contains(&now),
-        }
-    }
-
     /// Whether no honest node can have a block of `slot` yet. Only a clock can rule that out.
     pub(crate) fn is_premature(&self, slot: Slot, now: Time) -> bool {
         self.openings.is_none() && now < self.clock.live(slot).start

@@ -6,6 +6,7 @@
 //! integers, because every node must reach the same result (`docs/protocol.md`, section 7).
 
 use kestrel_shred::Slot;
+use std::iter::successors;
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, UNDECLARED_LINK_MBIT};
@@ -55,21 +56,24 @@ pub struct Duty {
 impl Duty {
     /// Shares out the duty of a wave of `slot`. `map` has an entry for each member of the epoch.
     pub fn new(cluster: &Cluster, slot: Slot, map: &RelayMap) -> Self {
-        let room = Capacity::with_undeclared_links(cluster, slot, map, UNDECLARED_LINK_MBIT);
+        let room = Capacity::new(cluster, slot, map);
         let (members, zones) = (map.members.len(), room.zones);
         let (mut relay_chance, mut head_chance) = (vec![0; members], vec![0; members]);
 
         let heads = Vec::from_iter(room.staked().filter(|&rank| map.members[rank].may_be_head()));
         if !heads.is_empty() {
             let share = room.largest_share(heads.len());
-            room.share_out(ONE, &heads, |rank| share.min(room.head_cap(rank)), &mut head_chance);
+            let caps = Vec::from_iter((0..members).map(|rank| share.min(room.head_cap(rank))));
+            room.share_out(ONE, &heads, |rank, raise| raise.of(caps[rank]), &mut head_chance);
         }
         let mut load = Vec::from_iter(head_chance.iter().map(|chance| chance * room.head_copies));
 
         for (zone, able) in zones.iter().zip(&room.able).filter(|(zone, _)| zone.leaves() > 0) {
             let (relays, leaves) = (zone.relays as u64, zone.leaves() as u64);
-            let by_link = |rank: usize| room.budgets[rank].saturating_sub(load[rank]) / leaves;
-            let cap = |rank| room.largest_share(able.len()).min(by_link(rank)) * relays;
+            let cap = |rank: usize, raise: Raise| {
+                let by_link = raise.of(room.budgets[rank]).saturating_sub(load[rank]) / leaves;
+                raise.of(room.largest_share(able.len())).min(by_link).min(ONE) * relays
+            };
             room.share_out(relays * ONE, able, cap, &mut relay_chance);
             able.iter().for_each(|&rank| load[rank] += relay_chance[rank] * leaves / relays);
         }
@@ -88,8 +92,27 @@ impl Duty {
     }
 }
 
+/// The factor by which all caps are raised, out of [`ONE`].
+#[derive(Clone, Copy)]
+struct Raise(u128);
+
+impl Raise {
+    const NONE: Self = Self(ONE as u128);
+
+    fn next(self) -> Self {
+        Self(self.0 + self.0 / 16)
+    }
+
+    /// Even a cap of 0 is raised in the end, since somebody must do the duty.
+    fn of(self, cap: u64) -> u64 {
+        (u128::from(cap.max(1)).saturating_mul(self.0) / Self::NONE.0)
+            .try_into()
+            .unwrap_or(u64::MAX)
+    }
+}
+
 /// The work that a map asks for, and the room that the declared links have for it.
-pub(crate) struct Capacity<'a> {
+struct Capacity<'a> {
     epoch: &'a Epoch,
     map: &'a RelayMap,
     /// The leader's rank.
@@ -99,9 +122,8 @@ pub(crate) struct Capacity<'a> {
     able: Vec<Vec<usize>>,
     /// What a head sends for one shred, counted in bare shreds.
     head_copies: u64,
-    /// By rank: the load that the member's link may be given.
-    declared_budgets: Vec<u64>,
-    /// The same, stretched if together they are too small for the wave.
+    /// By rank: the load that the member's link may be given, stretched if together they are too
+    /// small for the wave.
     budgets: Vec<u64>,
     /// By zone: the part of each budget that relaying leaves free, out of [`ONE`].
     spare: [u64; Assignment::ZONES],
@@ -110,22 +132,11 @@ pub(crate) struct Capacity<'a> {
 }
 
 impl<'a> Capacity<'a> {
-    /// The room that the links really have, in which one that is not limited cannot be filled.
-    pub(crate) fn new(cluster: &'a Cluster, slot: Slot, map: &'a RelayMap) -> Self {
-        Self::with_undeclared_links(cluster, slot, map, u32::MAX)
-    }
-
-    /// The room if each link that is not limited counts as `mbit`.
-    fn with_undeclared_links(
-        cluster: &'a Cluster,
-        slot: Slot,
-        map: &'a RelayMap,
-        mbit: u32,
-    ) -> Self {
+    fn new(cluster: &'a Cluster, slot: Slot, map: &'a RelayMap) -> Self {
         let epoch = cluster.epoch(slot);
         assert_eq!(map.members.len(), epoch.members().len(), "the map is for this epoch");
         let leader = epoch.rank(cluster.leader(slot)).expect("a leader is a member of its epoch");
-        let budgets = budgets(cluster, epoch, mbit);
+
         let mut room = Self {
             epoch,
             map,
@@ -133,8 +144,7 @@ impl<'a> Capacity<'a> {
             zones: [Zone::default(); Assignment::ZONES],
             able: vec![Vec::new(); Assignment::ZONES],
             head_copies: 0,
-            declared_budgets: budgets.clone(),
-            budgets,
+            budgets: link_budgets(cluster, epoch),
             spare: [ONE; Assignment::ZONES],
             set_share: (cluster.settings().duty_cap_percent / 100.0 * ONE as f64) as u64,
         };
@@ -193,32 +203,34 @@ impl<'a> Capacity<'a> {
     }
 
     /// The largest chance of being the head that the link of this member has room for.
-    pub(crate) fn head_cap(&self, rank: usize) -> u64 {
+    fn head_cap(&self, rank: usize) -> u64 {
         let spare = self.map.members[rank].zone().map_or(ONE, |zone| self.spare[zone]);
         let copies = u128::from(self.head_copies.max(1) * ONE);
         (u128::from(self.budgets[rank]) * u128::from(spare) / copies).min(ONE.into()) as u64
     }
 
-    /// The same if the member's link is filled to `times` its budget, before any stretching.
-    pub(crate) fn head_limit(&self, rank: usize, times: f64) -> u64 {
-        let more = (self.declared_budgets[rank] as f64 * times) as u64;
-        self.head_cap(rank) + more.saturating_sub(self.budgets[rank]) / self.head_copies.max(1)
-    }
-
     /// The most of a recipient's shreds that may depend on one of `count` heads or relays.
-    pub(crate) fn largest_share(&self, count: usize) -> u64 {
+    fn largest_share(&self, count: usize) -> u64 {
         self.set_share.max(ONE * 3 / 2 / count as u64)
     }
 
     /// Shares `total` among `ranks` by weight, giving nobody more than its cap, or than [`ONE`].
-    fn share_out(&self, total: u64, ranks: &[usize], cap: impl Fn(usize) -> u64, to: &mut [u64]) {
+    fn share_out(
+        &self,
+        total: u64,
+        ranks: &[usize],
+        cap: impl Fn(usize, Raise) -> u64,
+        to: &mut [u64],
+    ) {
         assert!(total <= ranks.len() as u64 * ONE);
         let stake = |rank: usize| self.epoch.members()[rank].stake;
         let weight = |rank| if self.map.shape.ignores_stake { 1 } else { u128::from(stake(rank)) };
-        let mut open = Vec::from_iter(ranks.iter().map(|&rank| (rank, cap(rank).min(ONE))));
-        while open.iter().map(|(_, cap)| cap).sum::<u64>() < total {
-            open.iter_mut().for_each(|(_, cap)| *cap = ONE.min(*cap + *cap / 16 + 1));
-        }
+        let caps =
+            |raise| Vec::from_iter(ranks.iter().map(|&rank| (rank, cap(rank, raise).min(ONE))));
+        let mut open = successors(Some(Raise::NONE), |raise| Some(raise.next()))
+            .map(caps)
+            .find(|caps| caps.iter().map(|(_, cap)| cap).sum::<u64>() >= total)
+            .expect("the raises never end");
         let mut left = u128::from(total);
         loop {
             let (offered, before) = (left, open.len());
@@ -251,17 +263,13 @@ pub fn stream_bits_per_slot(cluster: &Cluster) -> u64 {
 /// By rank: how many copies of a stream of full blocks the member may be asked to send, out of
 /// [`ONE`]. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`].
 pub fn link_budgets(cluster: &Cluster, epoch: &Epoch) -> Vec<u64> {
-    budgets(cluster, epoch, UNDECLARED_LINK_MBIT)
-}
-
-/// The same, if each link that is not limited counts as `undeclared_mbit`.
-fn budgets(cluster: &Cluster, epoch: &Epoch, undeclared_mbit: u32) -> Vec<u64> {
     let whole_job = epoch.members().len() as u128 * u128::from(ONE);
     let slot_ms = cluster.clock().slot_len.as_millis();
     let bits_per_mbit = slot_ms * 10 * u128::from(cluster.settings().link_cap_percent);
     let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(cluster));
     let budgets = epoch.members().iter().map(|member| {
-        let by_link = per_mbit * u128::from(epoch.credible_link(member).unwrap_or(undeclared_mbit));
+        let by_link =
+            per_mbit * u128::from(epoch.credible_link(member).unwrap_or(UNDECLARED_LINK_MBIT));
         let by_stake = MOST_DUTY_FOR_STAKE * whole_job * member.stake as u128 / epoch.total_stake();
         by_link.min(by_stake).min(whole_job) as u64
     });

@@ -34,6 +34,18 @@ pub fn default_map(cluster: &Cluster, slot: Slot) -> RelayMap {
     RelayMap { shape, members: vec![Assignment::new(Some(0), true, true); members] }
 }
 
+/// How many shreds a first wave sends of a set with `data` data shreds, where a full set has `full`.
+///
+/// Luck evens out less in a short set, so its spare shreds shrink only with the square root of its size.
+pub(crate) fn certain_shreds(shape: WaveShape, full: usize, data: usize) -> usize {
+    const FEWEST_SPARE_IN_A_SHORT_SET: usize = 20;
+    let spare = usize::from(shape.shreds_per_set).saturating_sub(full);
+    match data < full {
+        true => data + (spare * spare * data / full).isqrt().max(FEWEST_SPARE_IN_A_SHORT_SET),
+        false => shape.shreds_per_set.into(),
+    }
+}
+
 /// With fewer relays than the square root of the recipients, each would have more children than
 /// the head.
 pub(crate) fn fewest_relays(recipients: usize) -> usize {
@@ -65,6 +77,8 @@ pub struct WaveTrees {
     duty: Duty,
     seed: u64,
     sets_per_tree: u16,
+    /// How many shreds rebuild a full set.
+    data_shreds_per_set: usize,
     /// The zones that have members.
     zones: Vec<ZoneSpan>,
     /// Everyone but the leader, zone by zone, and last those that are not recipients. A *place* is
@@ -123,6 +137,7 @@ impl WaveTrees {
             duty,
             seed,
             sets_per_tree: cluster.settings().sets_per_tree,
+            data_shreds_per_set: cluster.settings().coding.full().data(),
             zones: Vec::new(),
             order: Vec::with_capacity(members.len()),
             seats: vec![None; cluster.keys().len()],
@@ -172,10 +187,13 @@ impl WaveTrees {
         &self.duty
     }
 
-    /// The indices of a set that a first wave sends for certain. It sends all of a block's last set.
+    /// The indices of a set that a first wave sends for certain.
     pub fn first_wave_indices(&self, header: &Header) -> impl Iterator<Item = u8> + use<> {
-        let count = if header.last { usize::MAX } else { self.shape.shreds_per_set.into() };
-        header.shape.indices().take(count)
+        header.shape.indices().take(certain_shreds(
+            self.shape,
+            self.data_shreds_per_set,
+            header.shape.data(),
+        ))
     }
 
     /// The tree of the shred at `index` in set `number`.
@@ -252,6 +270,13 @@ impl<'a> Tree<'a> {
         self.wave.find(validator).is_some_and(|(place, zone)| {
             let has_leaves = zone.is_some_and(|zone| zone.size.leaves() > 0);
             self.is_head(place) || (has_leaves && self.relay_number(place).is_some())
+        })
+    }
+
+    /// Whether `validator` is a relay in a zone with leaves.
+    pub(crate) fn serves_leaves(&self, validator: ValidatorIndex) -> bool {
+        self.wave.find(validator).is_some_and(|(place, zone)| {
+            zone.is_some_and(|zone| zone.size.leaves() > 0) && self.relay_number(place).is_some()
         })
     }
 

@@ -92,8 +92,6 @@ pub struct Report {
     pub position: Position,
     /// The share of recent first waves' shreds that reached it, in percent, if it has seen enough.
     pub delivery_percent: Option<u8>,
-    /// Whether the node cannot keep up, and would rather be sent no waves and fetch blocks by repair.
-    pub declines_waves: bool,
     /// The ranks of the relays that have lately failed to deliver what they owed it.
     pub suspects: Bitmap,
 }
@@ -104,7 +102,7 @@ impl Report {
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
         out.put_slice(&self.position.0);
         out.put_u8(self.delivery_percent.unwrap_or(Self::NO_DELIVERY));
-        out.put_u8(self.declines_waves.into());
+
         out.put_slice(&self.suspects.0);
     }
 
@@ -115,13 +113,7 @@ impl Report {
             percent @ ..=100 => Some(percent),
             _ => return None,
         };
-        let declines_waves = rest.try_get_u8().ok().filter(|&flag| flag <= 1)? == 1;
-        Some(Self {
-            position: Position(position),
-            delivery_percent,
-            declines_waves,
-            suspects: Bitmap::read(rest)?,
-        })
+        Some(Self { position: Position(position), delivery_percent, suspects: Bitmap::read(rest)? })
     }
 }
 
@@ -131,6 +123,9 @@ pub struct Ack {
     /// If the node lacks an ancestor of the block: how many slots earlier the latest such one is. It
     /// is from 1 to [`Route::OLDEST_ANCESTOR`].
     pub lacking_ancestor: Option<u8>,
+    /// How many more shreds the node needs for the first set that it lacks. It can only make a later wave
+    /// smaller than silence would.
+    pub shortfall: u8,
     /// The node has every set below this number.
     first_lacking: u16,
     /// The others that it has, counted from `first_lacking`.
@@ -145,13 +140,23 @@ impl Ack {
             first_lacking += 1;
         }
         let beyond = numbers.filter_map(|number| number.checked_sub(first_lacking));
-        Self { lacking_ancestor: None, first_lacking, beyond: beyond.map(usize::from).collect() }
+        Self {
+            lacking_ancestor: None,
+            shortfall: 0,
+            first_lacking,
+            beyond: beyond.map(usize::from).collect(),
+        }
     }
 
     /// Whether the set with this number is acknowledged.
     pub fn has(&self, number: usize) -> bool {
         let beyond = number.checked_sub(self.first_lacking.into());
         beyond.is_none_or(|offset| self.beyond.contains(offset))
+    }
+
+    /// The number of the first set that is not acknowledged.
+    pub fn first_lacking(&self) -> u16 {
+        self.first_lacking
     }
 
     /// Whether the first `sets` sets are all acknowledged.
@@ -167,14 +172,15 @@ impl Ack {
 
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
         out.put_u8(self.lacking_ancestor.unwrap_or(0));
+        out.put_u8(self.shortfall);
         out.put_u16_le(self.first_lacking);
         out.put_slice(&self.beyond.0);
     }
 
     pub(crate) fn read(mut bytes: &[u8]) -> Option<Self> {
         let age = bytes.try_get_u8().ok().filter(|&age| age <= Route::OLDEST_ANCESTOR)?;
-        let (lacking_ancestor, first_lacking) =
-            ((age > 0).then_some(age), bytes.try_get_u16_le().ok()?);
-        Some(Self { lacking_ancestor, first_lacking, beyond: Bitmap::read(bytes)? })
+        let (lacking_ancestor, shortfall) = ((age > 0).then_some(age), bytes.try_get_u8().ok()?);
+        let first_lacking = bytes.try_get_u16_le().ok()?;
+        Some(Self { lacking_ancestor, shortfall, first_lacking, beyond: Bitmap::read(bytes)? })
     }
 }

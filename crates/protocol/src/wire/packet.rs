@@ -13,17 +13,16 @@ pub const MAX_DATAGRAM_BYTES: usize = 1432;
 pub const ENVELOPE_BYTES: usize = 18;
 
 /// The version of the wire format, and the first byte of every datagram.
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 
 const _: () = assert!(ENVELOPE_BYTES + Shred::MAX_BYTES <= MAX_DATAGRAM_BYTES);
 
-// The kinds of datagram. The id of the shred's relay map is added to the first two.
+// The kinds of datagram. The id of the shred's relay map is added to the two that are in a tree.
 const WHOLE_IN_TREE: u8 = 0x00;
-const BARE_IN_TREE: u8 = 0x08;
-const REPAIR: u8 = 0x10;
-const EVIDENCE: u8 = 0x11;
-const PUSHED: u8 = 0x12;
 const MESSAGE: u8 = 0x20;
+const REPAIR: u8 = 0x21;
+const EVIDENCE: u8 = 0x22;
+const BARE_IN_TREE: u8 = 0x30;
 /// The age of the ancestor is added to this.
 const ANCESTOR: u8 = 0x40;
 
@@ -42,8 +41,6 @@ impl From<&PublicKey> for KeyPrefix {
 pub enum Route {
     /// It is on its way down its tree under this relay map.
     Tree(RelayMapId),
-    /// It is part of a later wave that the leader sends to its few recipients itself.
-    Pushed,
     /// It is on its way down the ancestor wave of a later slot: the one this many slots after its own.
     Ancestor(u8),
     /// It answers a request.
@@ -56,6 +53,9 @@ impl Route {
     /// The most slots by which an ancestor wave's block may come before the wave's own slot.
     pub const OLDEST_ANCESTOR: u8 = 63;
 
+    /// The route of the first later wave. A node uses a whole shred that comes by it from any member.
+    pub const LATER_WAVE: Self = Self::Tree(RelayMapId::later_wave(0));
+
     /// The slot and relay map of the wave that carries a shred of `slot` by this route, if any does.
     pub fn wave(self, slot: Slot) -> Option<(Slot, RelayMapId)> {
         match self {
@@ -63,7 +63,7 @@ impl Route {
             Self::Ancestor(age) => {
                 Some((Slot(slot.0.checked_add(age.into())?), RelayMapId::ANCESTOR))
             }
-            Self::Pushed | Self::Repair | Self::Evidence => None,
+            Self::Repair | Self::Evidence => None,
         }
     }
 
@@ -74,7 +74,7 @@ impl Route {
 
     /// Whether the shred belongs to one of the later waves.
     pub fn is_later_wave(self) -> bool {
-        self == Self::Pushed || matches!(self, Self::Tree(id) if id.is_later_wave())
+        matches!(self, Self::Tree(id) if id.is_later_wave())
     }
 }
 
@@ -100,6 +100,11 @@ impl Body {
         ENVELOPE_BYTES + len
     }
 
+    /// Whether it is a shred on its way down a tree.
+    pub(crate) fn is_in_wave(&self) -> bool {
+        matches!(self, Self::Bare(..) | Self::Shred(Route::Tree(_) | Route::Ancestor(_), _))
+    }
+
     /// The bytes that the hop's MAC covers. They depend on every byte of the body.
     pub(crate) fn covered(&self) -> &[u8] {
         match self {
@@ -114,7 +119,7 @@ impl Body {
             Self::Shred(Route::Tree(id), _) => WHOLE_IN_TREE + id.get() as u8,
             Self::Bare(id, _) => BARE_IN_TREE + id.get() as u8,
             Self::Shred(Route::Ancestor(age), _) => ANCESTOR + age,
-            Self::Shred(Route::Pushed, _) => PUSHED,
+
             Self::Shred(Route::Repair, _) => REPAIR,
             Self::Shred(Route::Evidence, _) => EVIDENCE,
             Self::Message(_) => MESSAGE,
@@ -192,7 +197,7 @@ impl<'a> UnhashedPacket<'a> {
             MESSAGE => Some(Self::Message { sender, tag, bytes: body }),
             REPAIR => whole(Route::Repair),
             EVIDENCE => whole(Route::Evidence),
-            PUSHED => whole(Route::Pushed),
+
             ANCESTOR.. => Some(kind - ANCESTOR)
                 .filter(|age| (1..=Route::OLDEST_ANCESTOR).contains(age))
                 .map(Route::Ancestor)

@@ -15,7 +15,7 @@ pub struct RelayMapId(u8);
 
 impl RelayMapId {
     /// How many maps a slot may have, and so how often a leader can have one shred relayed.
-    pub const COUNT: usize = 7;
+    pub const COUNT: usize = 32;
 
     /// The map that every node can work out for itself. A leader uses it for the first wave if it
     /// cannot announce one.
@@ -24,11 +24,19 @@ impl RelayMapId {
     /// The map that a leader announces for its first wave.
     pub const FIRST_WAVE: Self = Self(1);
 
-    /// The maps of the later waves, in order.
-    pub const LATER_WAVES: [Self; 4] = [Self(2), Self(3), Self(4), Self(5)];
-
+    /// How many later waves a slot may have.
+    pub const LATER_WAVES: usize = Self::COUNT - 3;
     /// The map of the wave in which a leader sends an ancestor of its block.
-    pub const ANCESTOR: Self = Self(6);
+    pub const ANCESTOR: Self = Self(Self::COUNT as u8 - 1);
+
+    /// The map of the later wave that has this many before it.
+    ///
+    /// # Panics
+    /// Unless `earlier` is below [`Self::LATER_WAVES`].
+    pub const fn later_wave(earlier: usize) -> Self {
+        assert!(earlier < Self::LATER_WAVES);
+        Self(2 + earlier as u8)
+    }
 
     /// The id with this number, if there is one.
     pub fn new(number: u8) -> Option<Self> {

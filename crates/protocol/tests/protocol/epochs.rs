@@ -326,7 +326,7 @@ fn an_epoch_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
     let unfinished = [4, 6].map(|slot| net.shred(slot, None, &bytes(200_000, slot)).remove(0));
     [3, 5].into_iter().for_each(|slot| send_stale_proof(&mut net, slot));
     for shred in unfinished.iter().flat_map(|set| set.shreds()) {
-        net.inject(0, 1, Body::Shred(Route::Pushed, shred.into()));
+        net.inject(0, 1, Body::Shred(Route::LATER_WAVE, shred.into()));
     }
     let held = |net: &mut Net| {
         let disk = &mut net.nodes[1].disk;

@@ -58,9 +58,7 @@ fn versions_are_never_combined_and_the_rooted_one_is_fetched() {
     let (first, second) = (bytes(300_000, 1), bytes(300_000, 2));
     let other = net.shred(0, None, &second);
     net.meddler = Box::new(move |from, to, body| match body {
-        Body::Shred(route @ (Route::Tree(_) | Route::Pushed), shred)
-            if from == 0 && to % 2 == 0 =>
-        {
+        Body::Shred(route @ Route::Tree(_), shred) if from == 0 && to % 2 == 0 => {
             let set = &other[usize::from(shred.signed_header().number)];
             Some(Body::Shred(route, set.shred(shred.index()).into()))
         }

@@ -9,7 +9,9 @@ use kestrel_protocol::{
     Report, Request, Route, Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape,
     WaveTrees, default_map, pair_key,
 };
-use kestrel_shred::{BareShred, BlockRef, CodedSet, EquivocationProof, Shredder, Slot};
+use kestrel_shred::{
+    BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, Shredder, Slot,
+};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
@@ -77,7 +79,7 @@ fn example_maps(cluster: &Cluster) -> Vec<(&'static str, u8, RelayMap)> {
         ("two zones with relays, two direct zones, and members in none", 1, zoned),
         ("budgets that must be stretched, and caps that must be raised", 1, strained),
         ("a later wave, whose heads are drawn equally", 3, to_a_few),
-        ("nobody may be a head, so the leader is", 6, headless),
+        ("nobody may be a head, so the leader is", 31, headless),
     ]
 }
 
@@ -92,12 +94,17 @@ fn wave_vector(cluster: &Cluster, (shows, id, map): (&str, u8, RelayMap)) -> Val
         json!({"set": set, "index": index, "parents": Vec::from_iter(parents),
             "with_duty": Vec::from_iter(with_duty)})
     });
+    let certain = [1, 40, 100, 128].map(|data| {
+        let sets = sets_of(cluster, &vec![0; data * PAYLOAD_BYTES]);
+        (data.to_string(), wave.first_wave_indices(sets[0].header()).count().into())
+    });
     json!({
         "shows": shows,
         "id": id.get(),
         "parts": Vec::from_iter(parts.into_iter().map(Message::RelayMap).map(|it| to_hex(&it))),
         "head_chance": wave.duty().head_chance,
         "relay_chance": wave.duty().relay_chance,
+        "certain_shreds_by_k": serde_json::Map::from_iter(certain),
         "trees": trees,
     })
 }
@@ -110,11 +117,12 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
     let report = Report {
         position: Position::new(round_trips),
         delivery_percent: Some(83),
-        declines_waves: false,
         suspects: Bitmap::from_iter([2, 17]),
     };
     let mut orphaned = Ack::new([0, 1, 3, 12]);
-    orphaned.lacking_ancestor = Some(2);
+    (orphaned.lacking_ancestor, orphaned.shortfall) = (Some(2), 41);
+    let mut whole = Ack::new(0..62);
+    whole.shortfall = u8::MAX;
     let ask = |request| Message::Request(NONCE, request);
     vec![
         ("probe", Message::Probe(NONCE, Probe { challenge, report_for: None })),
@@ -130,8 +138,8 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("tip", Message::Tip(NONCE, Some(PARENT), true)),
         ("no_tip", Message::Tip(NONCE, None, false)),
         ("ask_relay_map", ask(Request::RelayMap(slot, RelayMapId::FIRST_WAVE))),
-        ("ack_of_sets_0_to_61", Message::Ack(slot, Ack::new(0..62))),
-        ("ack_of_sets_0_1_3_12_without_slot_1", Message::Ack(slot, orphaned)),
+        ("ack_of_sets_0_to_61", Message::Ack(slot, whole)),
+        ("ack_of_sets_0_1_3_12_short_by_41_without_slot_1", Message::Ack(slot, orphaned)),
     ]
 }
 
@@ -178,9 +186,10 @@ fn vectors() -> Value {
         "from_the_leader_to_validator_11": {
             "pair_key": hex::encode(pair_key(cluster.id(), &leader_key, cluster.key(to))),
             "set_0_shred_200_under_map_0": datagram(whole(Route::Tree(RelayMapId::DEFAULT), 0, 200)),
-            "set_1_shred_8_under_map_5": datagram(whole(Route::Tree(RelayMapId::LATER_WAVES[3]), 1, 8)),
+            "set_1_shred_8_under_map_30": datagram(whole(Route::Tree(RelayMapId::later_wave(28)), 1, 8)),
             "set_1_shred_11_bare_under_map_1": datagram(bare),
-            "set_1_shred_20_pushed": datagram(whole(Route::Pushed, 1, 20)),
+            "set_1_shred_20_as_an_answer": datagram(whole(Route::Repair, 1, 20)),
+            "set_1_shred_21_to_compare": datagram(whole(Route::Evidence, 1, 21)),
             "set_1_shred_0_as_an_ancestor_of_slot_7": datagram(whole(Route::Ancestor(2), 1, 0)),
             "probe": datagram(messages(&cluster)[0].1.encode()),
         },
@@ -221,7 +230,7 @@ fn every_message_survives_the_wire() {
     let cluster = example_cluster();
     let parts = sign(&cluster, RelayMapId::FIRST_WAVE, &incompressible_map(MAX_VALIDATORS));
     let (position, suspects) = (Position::UNKNOWN, Bitmap::from_iter(0..MAX_VALIDATORS));
-    let report = Report { position, delivery_percent: None, declines_waves: true, suspects };
+    let report = Report { position, delivery_percent: None, suspects };
     let largest =
         [Message::Alive(NONCE, 1, Some(report)), Message::Ack(SLOT, Ack::new(1..=u16::MAX))];
     let usual = messages(&cluster).into_iter().map(|(_, message)| message);

@@ -122,7 +122,7 @@ fn only_its_parent_can_make_a_node_relay_a_shred() {
 #[test]
 fn a_relay_map_counts_only_if_its_slots_leader_signed_it() {
     let mut net = started(3);
-    let id = RelayMapId::LATER_WAVES[1];
+    let id = RelayMapId::later_wave(1);
     let forged = announcement(&net, 2, 0, id, &default_map(&net.cluster, Slot(0)));
     net.inject(2, 1, forged.clone());
     net.inject(0, 1, forged);
@@ -221,7 +221,7 @@ fn shreds_under_a_made_up_relay_map_do_not_cancel_a_relays_debts() {
 fn shreds_under_a_made_up_relay_map_do_not_push_out_those_that_wait_for_a_true_one() {
     let mut net = started(5);
     let sets = net.shred(0, None, &bytes(4_400_000, 1));
-    let [made_up @ .., id, _] = RelayMapId::LATER_WAVES;
+    let [made_up @ .., id] = [0, 1, 2].map(RelayMapId::later_wave);
     let head = trees(&net, id).tree(0, 0).head().get();
     net.inject(0, head, Body::Shred(Route::Tree(id), sets[0].shred(0).into()));
     for shred in sets.iter().flat_map(CodedSet::shreds) {

@@ -70,7 +70,6 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
             Route::Tree(map) => {
                 assert!(from == 0 || relayed.insert((to, map, place.set, place.index)))
             }
-            Route::Pushed => assert_eq!(from, 0),
             // The one exception: each node shows four peers the end of what it has completed.
             Route::Evidence => {
                 assert_eq!(place.set, block.id.into());

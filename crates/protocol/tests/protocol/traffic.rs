@@ -29,7 +29,7 @@ pub fn shred_in(body: &Body) -> Option<(Route, Place)> {
 /// The place of the shred that `body` carries, if that belongs to any of a leader's waves.
 pub fn wave_shred(body: &Body) -> Option<Place> {
     let (route, place) = shred_in(body)?;
-    matches!(route, Route::Tree(_) | Route::Pushed).then_some(place)
+    matches!(route, Route::Tree(_)).then_some(place)
 }
 
 /// The place of the shred that `body` carries, if that belongs to a first wave.

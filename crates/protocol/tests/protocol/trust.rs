@@ -57,7 +57,7 @@ fn a_set_that_holds_false_shreds_is_finished_by_a_later_wave() {
     let mut scene = Scene::new();
     scene.send_whole(0, 0);
     (1..100).for_each(|index| scene.forge(0, index));
-    scene.use_map(RelayMapId::LATER_WAVES[1]);
+    scene.use_map(RelayMapId::later_wave(1));
     for number in 0..3 {
         let needed = scene.sets[number].header().shape.data();
         (0..needed).for_each(|index| scene.send_whole(number, index as u8));
@@ -122,7 +122,10 @@ fn false_shreds_under_another_relay_map_do_not_divert_the_rebuilt_ones() {
 
 #[test]
 fn a_few_shreds_under_another_relay_map_do_not_divert_the_rebuilt_ones() {
-    for other in [RelayMapId::DEFAULT, RelayMapId::LATER_WAVES[1]] {
+    let first_wave = Route::Tree(RelayMapId::FIRST_WAVE);
+    // Shreds that the first wave alone could not have rebuilt carry a later wave's label, but keep to their trees.
+    let cases = [(RelayMapId::DEFAULT, first_wave), (RelayMapId::later_wave(1), Route::LATER_WAVE)];
+    for (other, label) in cases {
         let mut scene = Scene::new();
         let early = owed_and_unowed(&scene).1[..100].to_vec();
         scene.send_whole(0, early[0]);
@@ -132,8 +135,7 @@ fn a_few_shreds_under_another_relay_map_do_not_divert_the_rebuilt_ones() {
         let late = owed_and_unowed(&scene).1;
         late.iter().rev().take(28).for_each(|&index| scene.send_whole(0, index));
         assert!(scene.count(Counter::RelayedRebuiltShreds) > 0, "{other:?}");
-        let first_wave = Route::Tree(RelayMapId::FIRST_WAVE);
-        assert!(routes_sent(&mut scene).iter().all(|&route| route == first_wave));
+        assert!(routes_sent(&mut scene).iter().all(|&route| route == label));
     }
 }
 

@@ -87,15 +87,15 @@ fn random_loss_gets_no_relay_voted_out() {
 }
 
 #[test]
-fn only_a_majority_of_the_stake_or_a_third_of_it_with_most_keys_can_vote_a_relay_out() {
+fn a_third_of_the_stake_cannot_vote_a_relay_out_however_many_keys_it_has_but_half_can() {
     // The liars, the stake of each when an honest node has 1,000, and whether they prevail.
     for (liars, stake, prevail) in [
-        (21..40, 1000, false),   // Just under half of the keys and of the stake.
-        (10..40, 1, false),      // Three quarters of the keys, and no real stake.
-        (38..40, 17_000, false), // Two keys with just under half of the stake.
+        (27..40, 1000, false), // Just under a third of the keys and of the stake.
+        (10..40, 1, false),    // Three quarters of the keys, and no real stake.
+        (10..40, 166, false),  // Three quarters of the keys, and a third of the stake.
+        (38..40, 9500, false), // Two keys with a third of the stake.
         (19..40, 1000, true),
         (38..40, 20_000, true),
-        (15..40, 400, true),
     ] {
         let mut net = unaided((0..NODES).map(|n| if liars.contains(&n) { stake } else { 1000 }));
         accuse(&mut net, liars.clone(), 1..4);
@@ -104,7 +104,7 @@ fn only_a_majority_of_the_stake_or_a_third_of_it_with_most_keys_can_vote_a_relay
     }
 }
 
-/// Nodes 28 to 39 are a city of their own, in which eight liars vote out the four honest relays.
+/// Nodes 28 to 39 are a city of their own, in which eight liars accuse the four honest relays.
 /// Publishes twelve blocks while some of the liars withhold.
 fn captured_city(withholders: Range<usize>) -> (Net, Vec<BlockRef>) {
     let mut net = unaided([1; NODES]);
@@ -116,24 +116,35 @@ fn captured_city(withholders: Range<usize>) -> (Net, Vec<BlockRef>) {
     (net, blocks)
 }
 
-fn are_served_by_the_first_wave_again((net, blocks): (Net, Vec<BlockRef>)) -> bool {
-    net.nodes[..32].iter().all(|node| blocks[8..].iter().all(|&it| node.first_wave_sufficed(it)))
-}
-
 #[test]
-fn liars_who_vote_out_every_honest_relay_of_their_city_and_withhold_starve_nobody() {
-    let (net, blocks) = captured_city(32..40);
-    for node in &net.nodes[..32] {
-        assert!(blocks.iter().all(|&block| node.completed(block) == Some(false)));
+fn liars_who_accuse_every_honest_relay_of_their_city_and_withhold_starve_nobody() {
+    for withholders in [32..36, 32..40] {
+        let (net, blocks) = captured_city(withholders);
+        for node in &net.nodes[..32] {
+            assert!(blocks.iter().all(|&block| node.completed(block) == Some(false)));
+        }
     }
 }
 
 #[test]
-fn nodes_that_are_outvoted_about_withholders_are_moved_to_another_zone() {
-    assert!(are_served_by_the_first_wave_again(captured_city(32..36)));
+fn a_city_whose_relays_mostly_withhold_is_soon_served_by_the_first_wave_again() {
+    let (net, blocks) = captured_city(32..40);
+    for node in &net.nodes[..32] {
+        assert!(blocks[8..].iter().all(|&block| node.first_wave_sufficed(block)));
+    }
 }
 
 #[test]
-fn outvoted_nodes_are_moved_even_if_their_relays_send_them_nothing_at_all() {
-    assert!(are_served_by_the_first_wave_again(captured_city(32..40)));
+fn a_relay_is_suspected_for_two_bad_slots_only_if_they_are_close_together() {
+    for (second, is_suspected) in [(4, true), (40, false)] {
+        let mut net = unaided([1; NODES]);
+        withhold(&mut net, 1..2);
+        // The other blocks are too small to show anything of any relay.
+        for slot in 0..second + 4 {
+            let len = if slot == 3 || slot == second { 1_000_000 } else { 10 };
+            publish(&mut net, slot..slot + 1, len);
+        }
+        let suspicions = net.nodes.iter().map(|node| node.count(Counter::RelaysSuspected));
+        assert_eq!(suspicions.sum::<u64>() > 0, is_suspected, "slots 3 and {second}");
+    }
 }

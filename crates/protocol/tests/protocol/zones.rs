@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kestrel_protocol::{Event, RelayMap};
 
-use crate::net::{Net, Sent, bytes, file};
+use crate::net::{Net, Sent, bytes, file, with_links};
 use crate::traffic::{assignment, first_wave_map, wave_shred};
 
 /// Three cities of 30 nodes each. The leader, node 0, is in the first.
@@ -155,4 +155,19 @@ fn validators_that_are_a_detour_relay_only_to_each_other() {
     let is_detour =
         |sent: &Sent| sent.from >= 90 && sent.to < 90 && wave_shred(&sent.body).is_some();
     assert!(!net.recorded().iter().any(is_detour));
+}
+
+#[test]
+fn blocks_that_come_whole_get_more_heads_than_blocks_that_are_streamed() {
+    const NEAR: usize = 13;
+    let heads_after = |chunk_len| {
+        let mut net = Net::new(with_links(30, 1000));
+        net.distance = |a, b| if a.min(b) == 0 && a.max(b) >= NEAR { 17 } else { 2 };
+        net.stream(0, &bytes(4_000_000, 1), chunk_len);
+        let map = first_wave_map(&mut net, 3);
+        heads(&net, &map)
+    };
+    let (whole, streamed) = (heads_after(4_000_000), heads_after(60_000));
+    assert!(streamed.iter().all(|&head| head < NEAR), "{streamed:?}");
+    assert!(whole.len() > streamed.len(), "{whole:?} against {streamed:?}");
 }

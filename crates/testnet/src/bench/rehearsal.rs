@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Ack, Action, Authenticator, Bitmap, Body, Cluster, Compute, Event, Identity, Message, Packet,
-    PairKey, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report,
-    Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
+    Action, Authenticator, Bitmap, Body, Cluster, Compute, Identity, Message, Packet, PairKey,
+    Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report, Request,
+    Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
 };
 use kestrel_scenario::rng;
 use kestrel_shred::{ClusterId, PublicKey, SecretKey, Slot};
@@ -89,6 +89,8 @@ pub(super) fn rehearse(
     file.leaders = [vec![own], vec![next; others]].concat();
     // Its slot is the first, since later it would take the cluster for idle and stop probing.
     file.genesis_unix_ms = 2 * BEFORE_SLOT.as_millis() as u64;
+    // Nobody acknowledges here, and the later waves that this would cause would hold up the first.
+    file.protocol.later_waves = false;
 
     let cluster = Arc::new(Cluster::new(file).map_err(io::Error::other)?);
     let slot = Slot(0);
@@ -174,13 +176,12 @@ impl Rehearsal<'_> {
         while let Some(action) = self.leader.poll_action() {
             match action {
                 Action::Write(write) => self.leader.handle_write_result(self.now, write, Ok(())),
-                Action::Event(Event::Sent(_)) => self.acknowledge(),
                 Action::Event(_) | Action::Query(_) => {}
             }
         }
         while let Some(Transmit { to, packet, .. }) = self.leader.poll_transmit() {
             match packet.body {
-                Body::Shred(Route::Tree(id), shred) if !id.is_later_wave() => {
+                Body::Shred(Route::Tree(_), shred) => {
                     let place = (shred.signed_header().number, shred.index());
                     self.timetable.departures.entry(place).or_default().push(self.now - self.began);
                 }
@@ -196,8 +197,8 @@ impl Rehearsal<'_> {
         let (is_for_node, elapsed) = (to == self.node, self.now - self.began);
         match message {
             Message::Probe(nonce, probe) => {
-                // The probes by which any node finds its own position have no challenge.
-                if is_for_node && probe.challenge != 0 {
+                // The probes by which any node finds its own position ask for no report.
+                if is_for_node && probe.report_for.is_some() {
                     self.timetable.probes.push((elapsed, probe));
                 }
                 let report = probe.report_for.map(|_| self.report(to));
@@ -223,7 +224,6 @@ impl Rehearsal<'_> {
         Report {
             position: Position::new(round_trips),
             delivery_percent: Some((100.0 * (1.0 - self.cast.loss)) as u8),
-            declines_waves: false,
             suspects: Bitmap::default(),
         }
     }
@@ -235,15 +235,6 @@ impl Rehearsal<'_> {
         if arrives && self.cast.is_up(from, self.node) {
             let round_trip = self.cast.round_trip(self.cluster.leader(self.slot), from);
             self.send(self.now + round_trip, from, message);
-        }
-    }
-
-    /// Has everyone acknowledge the whole block, so that the leader sends no later wave.
-    fn acknowledge(&mut self) {
-        let sets = self.cluster.settings().coding.sets(BLOCK_BYTES) as u16;
-        let ack = Message::Ack(self.slot, Ack::new(0..sets));
-        for from in (0..self.cast.keys.len() as u32).map(ValidatorIndex) {
-            self.send(self.now, from, &ack);
         }
     }
 

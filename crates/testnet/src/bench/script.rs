@@ -20,7 +20,7 @@ use super::stage::Stage;
 /// The most jitter on one hop, in microseconds, as in the scenarios.
 const JITTER_US: u64 = 5000;
 
-/// If the first wave leaves the node short of a set, the leader pushes it the rest this much later.
+/// If the first wave leaves the node short of a set, a later wave brings the rest this much later.
 const LATER_WAVE_DELAY: Duration = Duration::from_millis(150);
 
 /// How often each validator probes one of the landmarks.
@@ -174,7 +174,7 @@ impl Writer<'_> {
     fn landmark_probes(&mut self) {
         let Stage { cluster, cast, node, .. } = self.stage;
         let (landmarks, clock) = (cluster.epoch(self.slot).landmarks(), cluster.clock());
-        if landmarks.contains(node) && cluster.settings().uses_zones(cast.keys.len()) {
+        if landmarks.contains(node) && cluster.settings().uses_zones() {
             let rounds = clock.slot_len.div_duration_f64(LANDMARK_PERIOD);
             for _ in 0..(rounds * cast.keys.len() as f64) as usize / landmarks.len() {
                 let due = clock.start(self.slot) + clock.slot_len.mul_f64(self.rng.f64());
@@ -219,14 +219,13 @@ impl Writer<'_> {
         }
 
         let arrived = Vec::from_iter(journeys.iter().filter(|it| !it.arrivals.is_empty()));
-        let is_enough = arrived.len() >= header.shape.data();
-        if !is_enough {
+        if arrived.len() < header.shape.data() {
             let last = arrived.iter().map(|it| it.arrivals[0]).max().unwrap_or(rebuilt_at);
             let held = Vec::from_iter(arrived.iter().map(|it| it.shred.index()));
             self.push_the_rest(set, &held, last + LATER_WAVE_DELAY);
         }
         for journey in &journeys {
-            if !journey.arrivals.is_empty() || (is_enough && is_sent_if_rebuilt(journey)) {
+            if !journey.arrivals.is_empty() || is_sent_if_rebuilt(journey) {
                 self.deliver(journey);
             }
         }
@@ -296,10 +295,10 @@ impl Writer<'_> {
 
     /// Stands in for a later wave, which at the rate that leaders choose is hardly ever needed.
     fn push_the_rest(&mut self, set: &CodedSet, held: &[u8], due: Time) {
+        let head = self.any_peer();
         for shred in set.shreds().filter(|shred| !held.contains(&shred.index())) {
-            let body = Body::Shred(Route::Pushed, shred.into());
-            self.cue(due, self.trees.leader(), body).shred =
-                Some((set.header().number.into(), None));
+            let body = Body::Shred(Route::LATER_WAVE, shred.into());
+            self.cue(due, head, body).shred = Some((set.header().number.into(), None));
         }
     }
 }

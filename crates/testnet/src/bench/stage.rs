@@ -112,10 +112,10 @@ mod tests {
     }
 
     #[test]
-    fn a_played_leader_probes_the_node_and_announces_zones_that_leave_out_the_dead() {
+    fn a_played_leader_probes_the_node_and_announces_zones_in_which_the_dead_have_no_duty() {
         let Timetable { map, announcements, probes, .. } = rehearsed(0.15);
         assert!(BTreeSet::from_iter(map.members.iter().filter_map(|it| it.zone())).len() > 2);
-        assert_eq!(map.members[99].zone(), None);
+        assert!(!map.members[99].may_relay() && !map.members[99].may_be_head());
         assert!(map.members[200].may_relay());
         assert!(!announcements.is_empty());
         assert!(probes.iter().any(|(_, probe)| probe.report_for.is_some()));

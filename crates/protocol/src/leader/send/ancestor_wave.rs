@@ -7,31 +7,38 @@
 
 use std::sync::Arc;
 
-use kestrel_shred::{CodedSet, Slot};
+use kestrel_shred::{CodedSet, SecretKey, Slot};
 
-use super::batch::{Run, SendBatch};
-use super::spare_capacity::{Acks, Planning, SpareCapacityQueue};
+use super::audience::Audience;
+use super::batch::{Run, Wave};
+use super::progress::Progress;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::leader::liveness::probes::Liveness;
 use crate::leader::routing;
+use crate::policy::MINORITY;
+use crate::relay::maps::RelayMaps;
 use crate::wire::packet::Route;
 use crate::wire::relay_map::RelayMapId;
-
-/// Repair serves an ancestor well enough unless one in this many validators lacks it, and at least two.
-const LACKED_BY_ONE_IN: usize = 50;
 
 /// How many sets' shreds are mixed on the leader's link.
 const MIXED_SETS: usize = 8;
 
-/// The slot of the ancestor that most acknowledgements of `slot` name, if enough of them do.
-pub(in crate::leader) fn widely_lacked(env: &Env, slot: Slot, acks: &Acks) -> Option<Slot> {
-    let mut votes = [0; Route::OLDEST_ANCESTOR as usize + 1];
-    acks.iter().filter_map(|ack| ack.lacking_ancestor).for_each(|age| votes[usize::from(age)] += 1);
-    let (votes, age) = votes.into_iter().zip(0..).max()?;
-    let enough = (env.cluster.epoch(slot).members().len() / LACKED_BY_ONE_IN).max(2);
-    slot.0.checked_sub(age).filter(|_| votes >= enough).map(Slot)
+/// The slot of the ancestor that most acknowledgements of `slot` name. Repair serves it well enough
+/// unless more than a minority lacks it.
+pub(in crate::leader) fn widely_lacked(
+    env: &Env,
+    slot: Slot,
+    progress: &[Progress],
+) -> Option<Slot> {
+    let (epoch, mut voices) = (env.cluster.epoch(slot), [0.0; Route::OLDEST_ANCESTOR as usize + 1]);
+    for (rank, progress) in progress.iter().enumerate() {
+        if let Some(age) = progress.ack.as_ref().and_then(|ack| ack.lacking_ancestor) {
+            voices[usize::from(age)] += epoch.voice(rank);
+        }
+    }
+    let (voice, age) = voices.into_iter().zip(0..).max_by(|(a, _), (b, _)| f64::total_cmp(a, b))?;
+    slot.0.checked_sub(age).filter(|_| voice > MINORITY).map(Slot)
 }
 
 /// Queues every shred of the ancestor whose sets are given, last set first. In that order each set is
@@ -39,24 +46,21 @@ pub(in crate::leader) fn widely_lacked(env: &Env, slot: Slot, acks: &Acks) -> Op
 pub(in crate::leader) fn plan(
     env: &Env,
     out: &mut Outputs,
+    signer: (&SecretKey, &mut RelayMaps),
     slot: Slot,
-    planning: &mut Planning,
+    audience: &Audience,
     sets: &[Arc<CodedSet>],
-) -> SpareCapacityQueue {
+) -> Wave {
     out.count(Counter::AncestorWaves);
-    let epoch = env.cluster.epoch(slot);
-    let observations = planning.probes.observations(env.now, epoch);
-    let is_recipient = |rank: usize| {
-        let ack = planning.acks.get(epoch.members()[rank].index);
-        observations[rank].liveness != Liveness::Silent
-            && ack.is_none_or(|it| it.lacking_ancestor.is_some())
+    let observations = out.peers.observations(env.now, env.cluster.epoch(slot));
+    let is_recipient = |rank: usize| match &audience.progress[rank].ack {
+        Some(ack) => ack.lacking_ancestor.is_some(),
+        None => observations[rank].is_up,
     };
-    let map = routing::later_wave_map(&observations, Some(planning.demoted), is_recipient);
-    let mut queue = SpareCapacityQueue::default();
-    let trees = queue.announce(env, out, planning, (slot, RelayMapId::ANCESTOR), &map);
+    let map = routing::later_wave_map(&observations, Some(&audience.demoted), is_recipient);
+    let mut wave = Wave::through_heads(env, out, signer, (slot, RelayMapId::ANCESTOR), &map);
     let whole =
         |set: &Arc<CodedSet>| Run { set: set.clone(), first: 0, count: set.header().shape.total() };
-    let batch = |sets: &[_]| SendBatch::new(sets.iter().map(whole).collect(), trees.clone(), false);
-    queue.batches.extend(sets.chunks(MIXED_SETS).map(batch));
-    queue
+    sets.chunks(MIXED_SETS).for_each(|sets| wave.push(sets.iter().map(whole).collect(), false));
+    wave
 }

@@ -1,28 +1,23 @@
-//! Telling the validators a wave's relay map, ahead of the shreds that need it.
+//! Telling the members the first wave's relay map, ahead of the shreds that need it.
 //!
-//! Nothing confirms an announcement, so it is repeated. A node that misses every copy asks for the
-//! map when the first shred comes, which costs it a round trip.
+//! Nothing confirms an announcement, so it is repeated for as long as that does not hold up the block. A
+//! node that misses every copy is usually shown the map by a peer, and otherwise asks for it.
 
 use std::time::Duration;
 
 use kestrel_shred::Slot;
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::io::counters::Counter;
+
 use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::outputs::{Outputs, Priority};
 use crate::time::{Time, ms};
 use crate::wire::message::Message;
 use crate::wire::packet::Body;
 use crate::wire::relay_map::RelayMapPart;
 
-/// The copies that each validator is sent, as far as they fit this many bytes in all.
-pub const MOST_ROUNDS: usize = 3;
-const BYTES_FOR_REPEATS: usize = 8_000_000;
-
-/// How long a queue an announcement may build on the link.
-const BACKLOG: Duration = ms(20);
-
+/// The most copies that each member is sent.
+const MOST_ROUNDS: usize = 3;
 /// A first wave's map is made this long before its announcement must have left.
 const SLACK: Duration = ms(50);
 const LONGEST_LEAD: Duration = ms(600);
@@ -31,41 +26,39 @@ pub(in crate::leader) struct Announcement {
     parts: Vec<Body>,
     /// The heaviest first.
     audience: Vec<ValidatorIndex>,
-    /// How many validators have been sent the map, counting each round anew, and how many are to be.
+    /// How many validators have been sent the map, counting each round anew.
     told: usize,
-    to_tell: usize,
+    /// No copy after the first is sent later than this.
+    repeat_until: Time,
 }
 
 impl Announcement {
-    pub(in crate::leader) fn new(
-        out: &mut Outputs,
-        parts: Vec<RelayMapPart>,
-        audience: Vec<ValidatorIndex>,
-    ) -> Self {
-        out.count(Counter::RelayMaps);
+    pub(in crate::leader) fn new(env: &Env, slot: Slot, parts: Vec<RelayMapPart>) -> Self {
         let parts = Vec::from_iter(parts.into_iter().map(|part| Message::RelayMap(part).encode()));
-        let round_bytes = audience.len() * parts.iter().map(Body::wire_len).sum::<usize>();
-        Self { to_tell: rounds(round_bytes) * audience.len(), told: 0, parts, audience }
+        let members = env.cluster.epoch(slot).members().iter().map(|member| member.index);
+        let audience = members.filter(|&member| Some(member) != env.me).collect();
+        Self { parts, audience, told: 0, repeat_until: env.schedule().start(slot).max(env.now) }
     }
 
     /// How long before `slot` its first wave's map is made. The later that is, the fresher the map.
     pub(in crate::leader) fn lead_time(env: &Env, slot: Slot) -> Duration {
-        (SLACK + env.link_rate.time_for(Self::expected_bytes(env, slot))).min(LONGEST_LEAD)
+        (SLACK + env.link_rate.time_for(MOST_ROUNDS * Self::expected_bytes(env, slot)))
+            .min(LONGEST_LEAD)
     }
 
-    /// About how many bytes it takes to announce the first wave's map of `slot`.
+    /// About how many bytes it takes to announce the first wave's map of `slot` once.
     pub(in crate::leader) fn expected_bytes(env: &Env, slot: Slot) -> usize {
         // A map compresses to about half a byte for each member.
         let members = env.cluster.epoch(slot).members().len();
-        let round_bytes = members * (members / 2 + 150);
-        rounds(round_bytes) * round_bytes
+        members * (members / 2 + 150)
     }
 
     /// Sends as much as the link allows. Returns when to go on, unless it has all been sent.
     pub(in crate::leader) fn send(&mut self, env: &Env, out: &mut Outputs) -> Option<Time> {
-        while self.told < self.to_tell {
-            if out.link().backlog(env.now) > BACKLOG {
-                return Some(out.link().drains_to(BACKLOG / 2));
+        let rounds = if env.now <= self.repeat_until { MOST_ROUNDS } else { 1 };
+        while self.told < rounds * self.audience.len() {
+            if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
+                return Some(go_on);
             }
             let validator = self.audience[self.told % self.audience.len()];
             self.parts.iter().for_each(|part| out.send(env, validator, part.clone()));
@@ -73,8 +66,4 @@ impl Announcement {
         }
         None
     }
-}
-
-fn rounds(round_bytes: usize) -> usize {
-    (BYTES_FOR_REPEATS / round_bytes.max(1)).clamp(1, MOST_ROUNDS)
 }

@@ -1,72 +1,39 @@
-//! The unit of a leader's sending: a run of indices from each of some sets, and where they go.
+//! The unit of a leader's sending: a run of indices from each of some sets, down the trees of one wave.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::CodedSet;
+use kestrel_shred::{CodedSet, SecretKey, Slot};
 
-use crate::cluster::epoch::ValidatorIndex;
+use crate::io::counters::Counter;
 use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
 use crate::rate_limiter::RateLimiter;
 use crate::relay::forward::packets_owed;
-use crate::time::{Time, ms};
-use crate::tree::WaveTrees;
-use crate::wire::packet::{Body, Route};
-use crate::wire::relay_map::RelayMapId;
+use crate::relay::maps::RelayMaps;
+use crate::time::Time;
+use crate::tree::{WaveTrees, pace};
+use crate::wire::message::Message;
+use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES};
+use crate::wire::relay_map::{RelayMap, RelayMapId};
 
 /// The shreds that may leave at once, ahead of the pace: a full set and a short one.
 const BURST_SHREDS: u32 = 320;
+/// How many copies of a later wave's map go ahead of each head's first shred.
+const MAP_COPIES: usize = 2;
 
 /// Consecutive indices of one set. After the set's last index they go on from 0.
-#[derive(Clone)]
 pub(super) struct Run {
     pub set: Arc<CodedSet>,
     pub first: usize,
     pub count: usize,
 }
 
-#[derive(Clone)]
-pub(super) enum Destination {
-    /// Each shred goes to the head of its own tree.
-    Trees(RelayMapId, Arc<WaveTrees>),
-    /// The shreds go straight to one validator, which sends them no further.
-    Validator(ValidatorIndex),
-}
-
-/// How fast a batch may leave.
-pub(super) struct Pacing<'a> {
-    /// Each shred that starts a tree is charged to this, since everyone downstream must carry it.
-    pub limiter: &'a mut RateLimiter,
-    pub time_per_shred: Duration,
-    /// How long a queue the batch may build on the leader's own link.
-    pub backlog: Duration,
-}
-
-impl Pacing<'_> {
-    /// Sends batches in order. Returns when to go on, unless they have all been sent.
-    pub(super) fn send(
-        mut self,
-        env: &Env,
-        out: &mut Outputs,
-        batches: &mut VecDeque<SendBatch>,
-    ) -> Option<Time> {
-        while let Some(batch) = batches.front_mut() {
-            if let Some(go_on) = batch.send(env, out, &mut self) {
-                return Some(go_on);
-            }
-            batches.pop_front();
-        }
-        None
-    }
-}
-
 /// A batch goes index by index, which spreads a run of losses over all its sets. If they share their
 /// trees, it also lets every relay hand them to the kernel at once. Second copies follow the first.
-pub(super) struct SendBatch {
+struct Batch {
     runs: Vec<Run>,
-    destination: Destination,
     /// The length of the longest run.
     rows: usize,
     /// How many rows have been sent, and how many are to be, counting second copies.
@@ -74,44 +41,117 @@ pub(super) struct SendBatch {
     to_send: usize,
 }
 
-impl SendBatch {
-    pub(super) fn new(runs: Vec<Run>, destination: Destination, is_twice: bool) -> Self {
-        let rows = runs.iter().map(|run| run.count).max().unwrap_or(0);
-        Self { runs, destination, rows, sent: 0, to_send: if is_twice { 2 * rows } else { rows } }
+/// One wave's trees, and the shreds that wait to go down them.
+pub(in crate::leader) struct Wave {
+    id: RelayMapId,
+    pub(super) trees: Arc<WaveTrees>,
+    /// Each shred that starts a tree is charged this much, since everyone downstream must carry it.
+    time_per_shred: Duration,
+    /// The map's parts, if only the heads need it, and by validator index whether each has been sent them.
+    map_for_heads: Vec<Body>,
+    has_map: Vec<bool>,
+    batches: VecDeque<Batch>,
+}
+
+impl Wave {
+    /// A wave whose map its recipients know, or are told by an announcement.
+    pub(super) fn new(id: RelayMapId, trees: Arc<WaveTrees>, time_per_shred: Duration) -> Self {
+        Self {
+            id,
+            trees,
+            time_per_shred,
+            map_for_heads: Vec::new(),
+            has_map: Vec::new(),
+            batches: VecDeque::new(),
+        }
     }
 
-    /// Sends as much as `pacing` allows. Returns when to go on, unless it has all been sent.
-    fn send(&mut self, env: &Env, out: &mut Outputs, pacing: &mut Pacing) -> Option<Time> {
-        let burst = pacing.time_per_shred * BURST_SHREDS;
-        while self.sent < self.to_send {
-            if out.link().backlog(env.now) > pacing.backlog {
-                return Some(out.link().drains_to(pacing.backlog - ms(2)));
+    /// Signs the map of a wave that has no relays. Each head is sent the map just before its first shred.
+    pub(super) fn through_heads(
+        env: &Env,
+        out: &mut Outputs,
+        (key, maps): (&SecretKey, &mut RelayMaps),
+        (slot, id): (Slot, RelayMapId),
+        map: &RelayMap,
+    ) -> Self {
+        out.count(Counter::RelayMaps);
+        let parts = map.sign(env.cluster.id(), key, slot, id);
+        maps.insert_own(&parts);
+        Self {
+            map_for_heads: parts.into_iter().map(|part| Message::RelayMap(part).encode()).collect(),
+            has_map: vec![false; env.cluster.keys().len()],
+            ..Self::new(
+                id,
+                env.compute.trees(&env.cluster, slot, id, map),
+                spare_time_per_shred(env, slot),
+            )
+        }
+    }
+
+    pub(super) fn push(&mut self, runs: Vec<Run>, is_twice: bool) {
+        let rows = runs.iter().map(|run| run.count).max().unwrap_or(0);
+        self.batches.push_back(Batch {
+            runs,
+            rows,
+            sent: 0,
+            to_send: if is_twice { 2 * rows } else { rows },
+        });
+    }
+
+    /// Sends what the link and the `pace` allow. Returns when to go on, unless it has all been sent.
+    pub(in crate::leader) fn send(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        pace: &mut RateLimiter,
+    ) -> Option<Time> {
+        let burst = self.time_per_shred * BURST_SHREDS + env.lateness;
+        while let Some(batch) = self.batches.front_mut() {
+            if batch.sent == batch.to_send {
+                self.batches.pop_front();
+                continue;
             }
-            let row = self.sent % self.rows;
-            let runs = self.runs.iter().filter(|run| row < run.count);
+            if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
+                return Some(go_on);
+            }
+            let row = batch.sent % batch.rows;
+            let runs = batch.runs.iter().filter(|run| row < run.count);
             // A second copy stops at the head, and so is no burden downstream.
-            let cost = pacing.time_per_shred * runs.clone().count() as u32;
-            if self.sent < self.rows && !pacing.limiter.admit(env.now, cost, burst) {
-                return Some(pacing.limiter.drains_to(burst * 3 / 4));
+            if batch.sent < batch.rows
+                && !pace.admit(env.now, self.time_per_shred * runs.clone().count() as u32, burst)
+            {
+                return Some(pace.drains_to(self.time_per_shred * BURST_SHREDS * 3 / 4));
             }
-            runs.for_each(|run| self.destination.send(env, out, run, row));
-            self.sent += 1;
+            for run in runs {
+                let shred =
+                    run.set.shred(((run.first + row) % run.set.header().shape.total()) as u8);
+                for (head, body) in packets_owed(
+                    env.cluster.settings(),
+                    &self.trees,
+                    self.id,
+                    self.trees.leader(),
+                    &shred,
+                ) {
+                    if self
+                        .has_map
+                        .get_mut(head.get())
+                        .is_some_and(|has_map| !std::mem::replace(has_map, true))
+                    {
+                        let copies = std::iter::repeat_n(&self.map_for_heads, MAP_COPIES).flatten();
+                        copies.for_each(|part| out.send(env, head, part.clone()));
+                    }
+                    out.send(env, head, body);
+                }
+            }
+            batch.sent += 1;
         }
         None
     }
 }
 
-impl Destination {
-    fn send(&self, env: &Env, out: &mut Outputs, run: &Run, row: usize) {
-        let shred = run.set.shred(((run.first + row) % run.set.header().shape.total()) as u8);
-        match self {
-            Self::Trees(id, trees) => {
-                let owed = packets_owed(env.cluster.settings(), trees, *id, trees.leader(), &shred);
-                owed.for_each(|(head, body)| out.send(env, head, body));
-            }
-            Self::Validator(to) => {
-                out.send_bulk(env, *to, Body::Shred(Route::Pushed, shred.into()))
-            }
-        }
-    }
+/// The pace at which a recipient may be sent whole shreds beside the running slot's first wave.
+pub(in crate::leader) fn spare_time_per_shred(env: &Env, slot: Slot) -> Duration {
+    pace::spare_rate(&env.cluster, slot)
+        .times(crate::policy::kn("SP", 1.0))
+        .time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES)
 }

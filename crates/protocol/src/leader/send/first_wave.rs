@@ -4,14 +4,13 @@
 //! The block's last sets decide how long everyone waits. When the block ends they are given more
 //! shreds, so that a leaf need not wait for its slowest paths, nor for shreds that relays rebuild.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_shred::{CodedSet, Shape, Slot};
 
 use super::announcement::Announcement;
-use super::batch::{Destination, Pacing, Run, SendBatch};
+use super::batch::{Run, Wave};
 use crate::cluster::epoch::weighted_quantile;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
@@ -19,6 +18,7 @@ use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::leader::routing::FirstWavePlan;
 use crate::leader::routing::rate::MEAN_PACKET_BYTES;
+
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
 use crate::tree::WaveTrees;
@@ -27,9 +27,6 @@ use crate::tree::pace::{self, USABLE_SHARE};
 use crate::tree::summary::FirstWaveSummary;
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 use crate::wire::relay_map::RelayMapId;
-
-/// How long a queue the first wave may build on the link. It is longer than relaying may.
-const BACKLOG: Duration = ms(30);
 
 /// Second copies are left out while they would hold up waiting sets by more than this.
 const LONGEST_DELAY_FOR_SECOND_COPIES: Duration = ms(10);
@@ -40,24 +37,23 @@ const LEAST_TAIL_EXTRA: f64 = 0.2;
 /// One part in this many of the duty may be with links that are slower than the pace.
 const DUTY_THAT_MAY_QUEUE: u128 = 5;
 
-/// A set that has been sent.
+/// A set that has been signed.
 pub(in crate::leader) struct SentSet {
     pub coded: Arc<CodedSet>,
     /// How many of its indices have been sent, from 0 on, counting those that went round again.
     pub indices_sent: usize,
+    /// When the first wave had sent it; [`Time::NEVER`] until then.
     pub sent_at: Time,
 }
 
-/// Holds one block's sets.
 pub(in crate::leader) struct FirstWave {
-    id: RelayMapId,
-    trees: Arc<WaveTrees>,
+    wave: Wave,
     announcement: Option<Announcement>,
     twice_to_head: bool,
     loss: f64,
     time_per_shred: Duration,
-    batches: VecDeque<SendBatch>,
-    sets: Vec<SentSet>,
+    /// The block's sets, in order.
+    pub(in crate::leader) sets: Vec<SentSet>,
 }
 
 impl FirstWave {
@@ -70,22 +66,26 @@ impl FirstWave {
         announcement: Option<Announcement>,
     ) -> Self {
         let trees = env.compute.trees(&env.cluster, slot, id, &plan.map);
+        let time_per_shred = fastest_pace(env, slot, &trees).time_for(MEAN_PACKET_BYTES);
+        let FirstWavePlan { twice_to_head, loss, .. } = *plan;
         Self {
-            id,
+            wave: Wave::new(id, trees, time_per_shred),
             announcement,
-            twice_to_head: plan.twice_to_head,
-            loss: plan.loss.unwrap_or(0.0),
-            time_per_shred: fastest_pace(env, slot, &trees).time_for(MEAN_PACKET_BYTES),
-            trees,
-            batches: VecDeque::new(),
+            twice_to_head,
+            loss,
+            time_per_shred,
             sets: Vec::new(),
         }
     }
 
+    pub(in crate::leader) fn trees(&self) -> &WaveTrees {
+        &self.wave.trees
+    }
+
     /// Tells the client the wave's rate and zones.
     pub(in crate::leader) fn report(&self, env: &Env, out: &mut Outputs) {
-        out.note_first_wave(env, &self.trees);
-        out.emit(Event::FirstWave(FirstWaveSummary::new(&env.cluster, &self.trees, env.me)));
+        out.note_first_wave(env, &self.wave.trees);
+        out.emit(Event::FirstWave(FirstWaveSummary::new(&env.cluster, &self.wave.trees, env.me)));
     }
 
     /// Queues newly signed sets, behind which the leader has the bytes for `waiting` more.
@@ -96,7 +96,7 @@ impl FirstWave {
         sets: &[Arc<CodedSet>],
         waiting: usize,
     ) {
-        let planned = usize::from(self.trees.shape().shreds_per_set);
+        let planned = usize::from(self.wave.trees.shape().shreds_per_set);
         // If the leader's own link is what holds the block up, recovery shreds make up for the first
         // hop's losses in less time than second copies do.
         let two_copies = 2 * env.link_rate.time_for(MAX_DATAGRAM_BYTES);
@@ -105,9 +105,13 @@ impl FirstWave {
         let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };
 
         let runs = Vec::from_iter(sets.iter().map(|set| {
-            let certain = self.trees.first_wave_indices(set.header()).count();
+            let certain = self.wave.trees.first_wave_indices(set.header()).count();
             let count = ((certain as f64 * make_up) as usize).min(set.header().shape.total());
-            self.sets.push(SentSet { coded: set.clone(), indices_sent: count, sent_at: env.now });
+            self.sets.push(SentSet {
+                coded: set.clone(),
+                indices_sent: count,
+                sent_at: Time::NEVER,
+            });
             Run { set: set.clone(), first: 0, count }
         }));
         self.queue(out, runs, is_twice);
@@ -118,7 +122,13 @@ impl FirstWave {
 
     fn queue_tail(&mut self, env: &Env, out: &mut Outputs) {
         let tail = ms(env.cluster.settings().tail_ms.into());
-        let recent = self.sets.iter_mut().rev().take_while(|set| env.now < set.sent_at + tail);
+        let most = 1 + self.sets.len().div_ceil(crate::policy::kn("TL", 1.0) as usize);
+        let recent = self
+            .sets
+            .iter_mut()
+            .rev()
+            .take(most)
+            .take_while(|set| !tail.is_zero() && env.now < set.sent_at + tail);
         let runs = Vec::from_iter(recent.map(|set| {
             let (shape, first) = (set.coded.header().shape, set.indices_sent);
             let count = tail_extra(shape, first);
@@ -130,8 +140,7 @@ impl FirstWave {
 
     fn queue(&mut self, out: &mut Outputs, runs: Vec<Run>, is_twice: bool) {
         out.count_many(Counter::FirstWaveShreds, runs.iter().map(|run| run.count).sum());
-        let destination = Destination::Trees(self.id, self.trees.clone());
-        self.batches.push_back(SendBatch::new(runs, destination, is_twice));
+        self.wave.push(runs, is_twice);
     }
 
     /// Sends the announcement and then the queued sets. Returns when to go on, if any are left.
@@ -144,23 +153,19 @@ impl FirstWave {
         if let Some(go_on) = self.announcement.as_mut().and_then(|it| it.send(env, out)) {
             return Some(go_on);
         }
-        Pacing { limiter, time_per_shred: self.time_per_shred, backlog: BACKLOG }.send(
-            env,
-            out,
-            &mut self.batches,
-        )
-    }
-
-    /// Hands over the sets, for the later waves.
-    pub(in crate::leader) fn take_sets(&mut self) -> Vec<SentSet> {
-        std::mem::take(&mut self.sets)
+        let go_on = self.wave.send(env, out, limiter);
+        if go_on.is_none() {
+            let unsent = self.sets.iter_mut().rev().take_while(|set| set.sent_at == Time::NEVER);
+            unsent.for_each(|set| set.sent_at = env.now);
+        }
+        go_on
     }
 }
 
 /// How many more shreds one of a block's last sets is given, after `sent` have been.
 pub(in crate::leader) fn tail_extra(shape: Shape, sent: usize) -> usize {
     let least = (shape.data() as f64 * LEAST_TAIL_EXTRA) as usize;
-    sent.saturating_sub(shape.data()).max(least).min(shape.total() - sent)
+    sent.saturating_sub(shape.data()).max(least).min(shape.total().saturating_sub(sent))
 }
 
 /// As fast as the declared links carry nearly all of the duty. The few tighter ones queue what they

@@ -2,7 +2,8 @@
 
 pub(super) mod ancestor_wave;
 pub(super) mod announcement;
+pub(super) mod audience;
 pub(super) mod batch;
 pub(super) mod first_wave;
 pub(super) mod later_waves;
-pub(super) mod spare_capacity;
+pub(super) mod progress;

@@ -1,0 +1,125 @@
+//! The one verdict on each slot's first wave, from which everything that a node learns follows.
+//!
+//! Trees are deterministic, so shortly after a slot a node can work out who owed it each shred: the
+//! tree's head, and its relay if this node was a leaf. A shred that was refused because its relay garbles
+//! counts as not delivered.
+
+use std::collections::BTreeSet;
+
+use kestrel_shred::{PAYLOAD_BYTES, Slot};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::ingest::assembly::{Assembly, SetState};
+use crate::io::env::Env;
+use crate::policy::JUDGE_AFTER;
+use crate::relay::maps::RelayMaps;
+use crate::time::Time;
+use crate::tree::WaveTrees;
+use crate::wire::relay_map::RelayMapId;
+
+/// Judging costs a search of the tree for each shred, so a large block's sets are sampled.
+const MOST_SETS_JUDGED: usize = 24;
+
+/// One shred that this node should have been sent.
+pub(crate) struct Owed {
+    /// Those who had to pass it on, leaving out the leader and this node.
+    pub(crate) head: Option<ValidatorIndex>,
+    pub(crate) relay: Option<ValidatorIndex>,
+    pub(crate) has_arrived: bool,
+}
+
+/// How one slot's first wave served this node.
+pub(crate) struct SlotOutcome {
+    /// Whether the waves have brought every set that the node knows of.
+    pub(crate) is_whole: bool,
+    /// The payload bytes that the first wave brought, counting no more than each set needed.
+    pub(crate) useful_bytes: Option<usize>,
+    /// A sample of the first wave's shreds. It is empty if the wave had no announced map.
+    pub(crate) owed: Vec<Owed>,
+}
+
+impl SlotOutcome {
+    /// A slot says nothing of the network if it is judged on fewer shreds than this.
+    const FEWEST_SHREDS: usize = 100;
+
+    /// The outcome of a slot that this node led, of which it knows only whether most members got the block.
+    pub(crate) fn of_own_slot(is_whole: bool) -> Self {
+        Self { is_whole, useful_bytes: None, owed: Vec::new() }
+    }
+
+    /// The share of the first wave that arrived, if it was large enough to tell.
+    pub(crate) fn delivery(&self) -> Option<f32> {
+        let arrived = self.owed.iter().filter(|shred| shred.has_arrived).count();
+        (self.owed.len() >= Self::FEWEST_SHREDS).then(|| arrived as f32 / self.owed.len() as f32)
+    }
+}
+
+/// The live slots of which a wave has brought shreds.
+#[derive(Default)]
+pub(crate) struct Judge {
+    waiting: BTreeSet<Slot>,
+    judged: BTreeSet<Slot>,
+}
+
+impl Judge {
+    /// Notes that a wave has brought a set of `slot`. If that comes too late, the slot is judged at once.
+    pub(crate) fn set_seen(&mut self, env: &Env, slot: Slot) {
+        if env.schedule().live(slot).contains(&env.now)
+            && env.schedule().end(slot) < Time::NEVER
+            && !self.judged.contains(&slot)
+        {
+            self.waiting.insert(slot);
+        }
+    }
+
+    pub(crate) fn wake_at(&self, env: &Env) -> Time {
+        self.waiting.first().map_or(Time::NEVER, |&slot| env.schedule().end(slot) + JUDGE_AFTER)
+    }
+
+    /// Forgets the slots that `doomed` picks.
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.waiting.retain(|&slot| !doomed(slot));
+        self.judged.retain(|&slot| !doomed(slot));
+    }
+
+    /// Judges the slot that is due, unless its leader has made that meaningless.
+    pub(crate) fn judge_next(
+        &mut self,
+        env: &Env,
+        assembly: &Assembly,
+        maps: &mut RelayMaps,
+    ) -> Option<SlotOutcome> {
+        let slot = self.waiting.pop_first()?;
+        self.judged.insert(slot);
+        let sets = Vec::from_iter(assembly.sets(slot));
+        // Relays send each index for one version only, so a leader that signs two would frame them.
+        if sets.is_empty()
+            || sets.windows(2).any(|pair| pair[0].header.number == pair[1].header.number)
+        {
+            return None;
+        }
+        let useful_shreds = |set: &&SetState| set.arrived.count().min(set.header.shape.data());
+        let trees = maps.trees(env, slot, RelayMapId::FIRST_WAVE).zip(env.me);
+        Some(SlotOutcome {
+            is_whole: sets.iter().all(|set| set.is_whole()),
+            useful_bytes: Some(sets.iter().map(useful_shreds).sum::<usize>() * PAYLOAD_BYTES),
+            owed: trees.map_or(Vec::new(), |(trees, me)| shreds_owed(trees, me, &sets)),
+        })
+    }
+}
+
+fn shreds_owed(trees: &WaveTrees, me: ValidatorIndex, sets: &[&SetState]) -> Vec<Owed> {
+    let sample = sets.iter().step_by(sets.len().div_ceil(MOST_SETS_JUDGED));
+    let owed = sample.flat_map(|set| {
+        trees.first_wave_indices(&set.header).filter_map(move |index| {
+            let tree = trees.tree(set.header.number, index);
+            let parent = tree.parent(me).filter(|&parent| parent != trees.leader())?;
+            Some(Owed {
+                head: Some(tree.head()).filter(|&head| head != trees.leader()),
+                relay: Some(parent).filter(|&parent| parent != tree.head()),
+                has_arrived: set.arrived.contains(index),
+            })
+        })
+    });
+    owed.collect()
+}

@@ -1,0 +1,96 @@
+//! How well the waves have lately served this node: the delivery that it reports to leaders, and the
+//! capacity that it tells its client (O1, O2).
+//!
+//! Both go by most of the recent slots, so that no one leader decides them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::outcome::SlotOutcome;
+use crate::io::env::Env;
+use crate::policy::{EVIDENCE_LIFETIME, SLOTS_REPORTED};
+use crate::time::{Time, ms};
+use crate::tree::pace::{self, USABLE_SHARE};
+
+/// The node is overloaded if the waves have failed it in at least `FAILED_SLOTS` of the latest `SLOTS_KEPT`.
+/// Leaders with a tenth of the stake hold that many once in 2,000 slots.
+const SLOTS_KEPT: usize = 8;
+const FAILED_SLOTS: usize = 5;
+/// What a first wave takes on a link for each byte of block, when the loss is low.
+const WIRE_BYTES_PER_BLOCK_BYTE: f64 = 1.4;
+/// This share of what a failing wave delivers can be data if a wave is to succeed. The rest is for
+/// recovery shreds, and for relays that send more than they receive.
+const DATA_SHARE: f64 = 0.5;
+/// After an overload the capacity doubles in this time, so that clients find out when the links mend.
+const DOUBLING_TIME: Duration = ms(10_000);
+/// The capacity is at least this share of what the declared links carry, so it recovers within a minute.
+const LEAST_SHARE_OF_DECLARED: f64 = 1.0 / 64.0;
+
+struct Verdict {
+    at: Time,
+    delivery: Option<f32>,
+    is_whole: bool,
+    useful_bytes: Option<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct Service {
+    /// The latest first, and at most [`SLOTS_KEPT`].
+    recent: VecDeque<Verdict>,
+    /// The bytes a second that the waves carried when they last failed, and when that was.
+    carried: Option<(f64, Time)>,
+}
+
+impl Service {
+    pub(crate) fn note(&mut self, env: &Env, outcome: &SlotOutcome) {
+        let SlotOutcome { is_whole, useful_bytes, .. } = *outcome;
+        self.recent.truncate(SLOTS_KEPT - 1);
+        self.recent.push_front(Verdict {
+            at: env.now,
+            delivery: outcome.delivery(),
+            is_whole,
+            useful_bytes,
+        });
+        if !is_whole && self.is_overloaded(env.now) {
+            let failed = self.fresh(env.now).filter(|verdict| !verdict.is_whole);
+            let bytes =
+                median(failed.filter_map(|verdict| verdict.useful_bytes).collect()).unwrap_or(0);
+            self.carried = Some((
+                DATA_SHARE * bytes as f64 / env.cluster.clock().slot_len.as_secs_f64(),
+                env.now,
+            ));
+        }
+    }
+
+    fn fresh(&self, now: Time) -> impl Iterator<Item = &Verdict> {
+        self.recent.iter().filter(move |verdict| now < verdict.at + EVIDENCE_LIFETIME)
+    }
+
+    /// The share of recent first waves that arrived, if any was large enough to tell.
+    pub(crate) fn delivery_percent(&self, now: Time) -> Option<u8> {
+        let shares = self.fresh(now).filter_map(|verdict| verdict.delivery).take(SLOTS_REPORTED);
+        median(shares.map(|share| (100.0 * share).round() as u8).collect())
+    }
+
+    /// Whether the waves have failed to bring most of the recent blocks.
+    pub(crate) fn is_overloaded(&self, now: Time) -> bool {
+        self.fresh(now).filter(|verdict| !verdict.is_whole).count() >= FAILED_SLOTS
+    }
+
+    /// How many bytes of blocks a second the network is thought to carry.
+    pub(crate) fn capacity(&self, env: &Env, now: Time) -> u64 {
+        let link = pace::common_link(&env.cluster, env.schedule().running(now).unwrap_or_default());
+        let declared = link.times(USABLE_SHARE).0 as f64 / 8.0 / WIRE_BYTES_PER_BLOCK_BYTE;
+        let measured = self.carried.map_or(declared, |(rate, at)| {
+            rate.max(declared * LEAST_SHARE_OF_DECLARED)
+                * (now - at).div_duration_f64(DOUBLING_TIME).exp2()
+        });
+        measured.min(declared) as u64
+    }
+}
+
+/// The higher one, if there are two.
+fn median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

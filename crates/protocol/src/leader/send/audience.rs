@@ -1,0 +1,190 @@
+//! The members to which a leader sends a block, and the rule for who is sent more of it (L3).
+//!
+//! A member is sent a *round* of further shreds of each set that it has not acknowledged when
+//!
+//! 1. it has been overdue with any set of this block, since the cause is likely to last; or
+//! 2. more than a minority has been overdue at once, since the distant members will then be short too.
+//!
+//! When the promise's second is running out there is no time to wait for an answer, so as a *last resort*
+//! the rounds follow each other without a pause.
+//!
+//! A member that answers neither probes nor the block is most likely dead, but the leader's path to it may
+//! merely be broken. It is sent one round, as a last resort.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use super::batch::spare_time_per_shred;
+use super::first_wave::SentSet;
+use super::progress::{Moment, Progress, shreds_for};
+use crate::cluster::epoch::{Epoch, weighted_quantile};
+use crate::feedback::acks::partial_ack_period;
+use crate::feedback::outcome::SlotOutcome;
+use crate::io::env::Env;
+use crate::peers::{Observation, Peers};
+use crate::policy::{HANDLING_TIME, LAST_RESORT_AFTER, MINORITY, UNKNOWN_ROUND_TRIP, kn};
+use crate::time::Time;
+use crate::tree::WaveTrees;
+
+/// A set is rebuilt without the shreds of its farthest heads, if they have one in this many.
+const FAR_HEADS_ONE_IN: u128 = 8;
+/// A set makes three hops and its acknowledgement one, and each may wait in a queue.
+const HOPS: u32 = 4;
+
+/// Who needs more shreds now, and of which sets.
+pub(super) struct Demand {
+    /// Their ranks, rising.
+    pub ranks: Vec<usize>,
+    /// By set number.
+    pub sets: Vec<bool>,
+}
+
+pub(in crate::leader) struct Audience {
+    pub(super) slot: Slot,
+    /// Both by rank.
+    pub(in crate::leader) progress: Vec<Progress>,
+    pub(super) demoted: Vec<bool>,
+    /// The round trip to the first wave's farther heads, by which its paths may be longer than the direct one.
+    detour: Duration,
+    /// Both are [`Time::NEVER`] until then.
+    pub(in crate::leader) first_wave_ended: Time,
+    pub(in crate::leader) last_byte_at: Time,
+    /// Whether more than a minority has been overdue at once.
+    pub(in crate::leader) has_failed_widely: bool,
+}
+
+impl Audience {
+    pub(in crate::leader) fn new(
+        env: &Env,
+        peers: &Peers,
+        first_wave: &WaveTrees,
+        demoted: Vec<bool>,
+    ) -> Self {
+        let members = env.cluster.epoch(first_wave.slot()).members();
+        let heads = members.iter().zip(&first_wave.duty().head_chance);
+        let farthest_first = heads
+            .filter_map(|(head, &chance)| Some((Reverse(peers.round_trip(head.index)?), chance)));
+        let detour = weighted_quantile(farthest_first, FAR_HEADS_ONE_IN);
+        Self {
+            slot: first_wave.slot(),
+            progress: vec![Progress::default(); members.len()],
+            demoted,
+            detour: detour.map_or(Duration::ZERO, |Reverse(round_trip)| round_trip),
+            first_wave_ended: Time::NEVER,
+            last_byte_at: Time::NEVER,
+            has_failed_widely: false,
+        }
+    }
+
+    /// Forgets all that is known by rank, since the slot's epoch now has these `members`.
+    pub(super) fn restart(&mut self, members: usize) {
+        (self.progress, self.demoted) = (vec![Progress::default(); members], vec![false; members]);
+    }
+
+    pub(super) fn is_last_resort(&self, now: Time) -> bool {
+        now >= self.first_wave_ended.max(
+            if kn("LB", 1.0) > 0.0 { self.last_byte_at } else { self.first_wave_ended }
+                + LAST_RESORT_AFTER,
+        )
+    }
+
+    /// Compares the acknowledgements with the `sets` that have been sent. Only members for which
+    /// `is_reachable` holds are in the answer.
+    pub(super) fn review(
+        &mut self,
+        env: &Env,
+        observations: &[Observation],
+        sets: &[SentSet],
+        is_reachable: impl Fn(usize) -> bool,
+    ) -> Demand {
+        let epoch = env.cluster.epoch(self.slot);
+        let others =
+            (0..observations.len()).filter(|&rank| Some(epoch.members()[rank].index) != env.me);
+        let moment = self.moments(env, epoch, observations);
+
+        let mut overdue_voice = 0.0;
+        for rank in others.clone() {
+            if self.progress[rank].review(moment(rank), sets) && !self.demoted[rank] {
+                overdue_voice += epoch.voice(rank);
+            }
+        }
+        self.has_failed_widely |= overdue_voice > MINORITY * kn("WIDE", 1.0);
+
+        let budget = budget(env, self.slot);
+        let candidates =
+            others.filter(|&rank| is_reachable(rank) && self.progress[rank].shreds_served < budget);
+        let mut wanted = vec![false; sets.len()];
+        let (mut ranks, content): (Vec<_>, Vec<_>) = candidates.partition(|&rank| {
+            let lacking = self.progress[rank].lacking(sets.len());
+            let due = lacking.filter(|&number| self.is_due(rank, moment(rank), sets, number));
+            due.inspect(|&number| wanted[number] = true).count() > 0
+        });
+        // The near members' acknowledgements tell what the distant ones need, so those are sent the same.
+        if self.has_failed_widely && kn("ALL", 1.0) > 0.0 {
+            ranks.extend(content.into_iter().filter(|&rank| {
+                let progress = &self.progress[rank];
+                progress.is_heard(moment(rank))
+                    && progress
+                        .lacking(sets.len())
+                        .any(|number| wanted[number] && progress.may_have_more(sets, number))
+            }));
+            ranks.sort_unstable();
+        }
+        Demand { ranks, sets: wanted }
+    }
+
+    /// How the waves of a block with this many `sets` went, by the word of the members that acknowledged any of it.
+    pub(in crate::leader) fn outcome(&self, env: &Env, sets: usize) -> Option<SlotOutcome> {
+        let has_all = |rank: usize| Some(self.progress[rank].ack.as_ref()?.has_all(sets));
+        env.cluster.epoch(self.slot).median(has_all).map(SlotOutcome::of_own_slot)
+    }
+
+    /// Whether the member of this rank is to be sent more of a set that it lacks.
+    fn is_due(&self, rank: usize, moment: Moment, sets: &[SentSet], number: usize) -> bool {
+        let (progress, set) = (&self.progress[rank], &sets[number]);
+        let served = progress.served(number);
+        if self.is_last_resort(moment.now) && kn("LR", 1.0) > 0.0 {
+            let one_round =
+                shreds_for(set.coded.header().shape.data() / 2) * kn("UH", 1.0) as usize;
+            return progress.may_have_more(sets, number)
+                && (progress.is_heard(moment) || served.shreds < one_round);
+        }
+        let is_sticky = progress.has_been_overdue
+            && (kn("ST", 1.0) > 0.0 || progress.has_had_time(moment, set.sent_at));
+        (is_sticky || self.has_failed_widely)
+            && progress.is_heard(moment)
+            && set.sent_at != Time::NEVER
+            && progress.may_have_more(sets, number)
+            && served.in_round() < progress.need(moment, sets, number)
+    }
+
+    /// Gives, for each rank, the delays by which that member is judged now.
+    fn moments<'a>(
+        &self,
+        env: &Env,
+        epoch: &Epoch,
+        observations: &'a [Observation],
+    ) -> impl Fn(usize) -> Moment + use<'a> {
+        let queueing = HOPS * epoch.median(|rank| observations[rank].queueing).unwrap_or_default();
+        let detour = self.detour;
+        let allowance = queueing.mul_f64(kn("QU", 1.0)) + HANDLING_TIME;
+        let (now, ack_period, first_wave_ended) =
+            (env.now, partial_ack_period(env), self.first_wave_ended);
+        move |rank| {
+            let Observation { is_up, round_trip, .. } = observations[rank];
+            let direct = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
+            // The way through a head and back takes between the longer of the two round trips and their sum.
+            let delay = direct.max(detour) + direct.min(detour).mul_f64(kn("DT", 0.5)) + allowance;
+            Moment { now, is_up, delay, ack_period, first_wave_ended }
+        }
+    }
+}
+
+/// How many shreds of the sets that it lacks all the later waves of `slot` may send to one member: what its
+/// link has spare in one slot. Loss may be the work of a full link, and more would then make it worse.
+pub(in crate::leader) fn budget(env: &Env, slot: Slot) -> usize {
+    let time = env.cluster.clock().slot_len.max(LAST_RESORT_AFTER);
+    time.div_duration_f64(spare_time_per_shred(env, slot)) as usize
+}

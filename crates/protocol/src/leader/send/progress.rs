@@ -1,0 +1,152 @@
+//! What a leader knows of one member's progress with its block, and when that member is *overdue*.
+//!
+//! Silence means "send". An acknowledgement can only take a set out of a member's later waves, or make
+//! them smaller. So if every acknowledgement were lost, everything would still be sent.
+
+use std::time::Duration;
+
+use super::first_wave::SentSet;
+use crate::policy::{FEWEST_LATER_SHREDS, MISSED_ACKS, SENT_FOR_ONE_LACKING, WHOLE_ACKS_TAKE, kn};
+use crate::time::Time;
+use crate::wire::feedback::Ack;
+
+/// The moment at which a leader looks at a member.
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    pub now: Time,
+    /// Whether the member answers probes.
+    pub is_up: bool,
+    /// How long after a shred has left the member's acknowledgement of it can arrive.
+    pub delay: Duration,
+    /// The time between two acknowledgements of an unfinished block.
+    pub ack_period: Duration,
+    /// When the first wave ended; [`Time::NEVER`] until it has.
+    pub first_wave_ended: Time,
+}
+
+/// How many shreds of one set the later waves have sent a member, and when they last sent any.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Served {
+    pub shreds: usize,
+    at: Time,
+    /// How many of them were sent before the present round. A round ends when it should have been acknowledged.
+    before_round: usize,
+}
+
+impl Served {
+    pub(super) fn in_round(self) -> usize {
+        self.shreds - self.before_round
+    }
+}
+
+#[derive(Clone, Default)]
+pub(in crate::leader) struct Progress {
+    pub(super) ack: Option<Ack>,
+    /// When that acknowledgement came.
+    heard_at: Time,
+    /// Whatever left the member short of one set is likely to do so again.
+    pub(super) has_been_overdue: bool,
+    /// By set number. It is empty until the member is in a later wave.
+    served: Vec<Served>,
+    /// The sum of those shreds.
+    pub(super) shreds_served: usize,
+}
+
+impl Progress {
+    /// Keeps `ack`, unless it was overtaken by one that covers more.
+    pub(in crate::leader) fn note_ack(&mut self, now: Time, ack: Ack) {
+        if self.ack.as_ref().is_none_or(|known| ack.count() >= known.count()) {
+            (self.ack, self.heard_at) = (Some(ack), now);
+        }
+    }
+
+    /// The numbers of the sets that the member has not acknowledged, among the first `sets`.
+    pub(super) fn lacking(&self, sets: usize) -> impl Iterator<Item = usize> {
+        let first = self.ack.as_ref().map_or(0, |ack| ack.first_lacking().into());
+        (first..sets).filter(|&number| self.lacks(number))
+    }
+
+    fn lacks(&self, number: usize) -> bool {
+        self.ack.as_ref().is_none_or(|ack| !ack.has(number))
+    }
+
+    /// Whether shreds that left at `sent_at` should have been acknowledged: either an acknowledgement has
+    /// come that could have covered them, or several have failed to come.
+    pub(super) fn has_had_time(&self, moment: Moment, sent_at: Time) -> bool {
+        let Moment { now, delay, ack_period, first_wave_ended, .. } = moment;
+        let silent_until = (sent_at + ack_period * MISSED_ACKS)
+            .min(sent_at.max(first_wave_ended) + WHOLE_ACKS_TAKE);
+        self.heard_at >= sent_at + delay || now >= silent_until + delay
+    }
+
+    /// Whether the first wave has left the member short of any set.
+    fn is_overdue(&self, moment: Moment, sets: &[SentSet]) -> bool {
+        self.lacking(sets.len())
+            .next()
+            .is_some_and(|first| self.has_had_time(moment, sets[first].sent_at))
+    }
+
+    /// How many shreds of a set the member is to be sent in one round, before the leader waits for its answer.
+    pub(super) fn need(&self, moment: Moment, sets: &[SentSet], number: usize) -> usize {
+        let data = sets[number].coded.header().shape.data();
+        let could_tell = |ack: &Ack| {
+            sets.get(usize::from(ack.first_lacking()))
+                .is_some_and(|set| self.heard_at >= set.sent_at + moment.delay)
+        };
+        let shortfall = match &self.ack {
+            Some(ack) if could_tell(ack) => usize::from(ack.shortfall).min(data),
+            None if self.is_overdue(moment, sets) => data,
+            _ => 0,
+        };
+        shreds_for(shortfall)
+    }
+
+    /// Whether the member answers probes, or has acknowledged anything of this block.
+    pub(super) fn is_heard(&self, moment: Moment) -> bool {
+        moment.is_up || self.ack.is_some()
+    }
+
+    /// Ends each round that should have been acknowledged by now. Returns whether the member is overdue.
+    pub(super) fn review(&mut self, moment: Moment, sets: &[SentSet]) -> bool {
+        for number in 0..self.served.len() {
+            if self.has_had_time(moment, self.served[number].at) {
+                self.served[number].before_round = self.served[number].shreds;
+            }
+        }
+        let is_overdue = self.is_heard(moment) && self.is_overdue(moment, sets);
+        self.has_been_overdue |= is_overdue;
+        is_overdue
+    }
+
+    /// Whether the member has been sent fewer than the [most](most_shreds) of a set.
+    pub(super) fn may_have_more(&self, sets: &[SentSet], number: usize) -> bool {
+        self.served(number).shreds < most_shreds(sets[number].coded.header().shape.data())
+    }
+
+    pub(super) fn served(&self, number: usize) -> Served {
+        self.served.get(number).copied().unwrap_or_default()
+    }
+
+    /// Notes that the member is being sent more shreds of a set, until the time `at`. They count only if it lacks the set.
+    pub(super) fn note_served(&mut self, number: usize, shreds: usize, at: Time) {
+        if !self.lacks(number) {
+            return;
+        }
+        self.served.resize(self.served.len().max(number + 1), Served::default());
+        let served = &mut self.served[number];
+        (served.shreds, served.at) = (served.shreds + shreds, at);
+        self.shreds_served += shreds;
+    }
+}
+
+/// How many shreds a round sends to a member that lacks `shortfall` of them.
+pub(in crate::leader) fn shreds_for(shortfall: usize) -> usize {
+    (kn("SF", SENT_FOR_ONE_LACKING as f64) * shortfall as f64
+        + kn("FEW", FEWEST_LATER_SHREDS as f64)) as usize
+}
+
+/// The most shreds of a set with `data` data shreds that all the rounds send to one member. That is enough
+/// for a member that has none, even if a third of the heads withhold.
+pub(in crate::leader) fn most_shreds(data: usize) -> usize {
+    shreds_for(data) * 3 / 2
+}

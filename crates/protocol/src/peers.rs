@@ -1,0 +1,278 @@
+//! The one table of peers: whose address is confirmed, who is up, how far away each is, and how lossy
+//! the network is. All of it comes from the answers to probes.
+//!
+//! A probe carries a challenge that only its receiver sees. An answer therefore shows that the peer
+//! really is at its listed address, and cannot be sent ahead of time to seem nearer.
+
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use kestrel_shred::Slot;
+use rustc_hash::FxHashMap;
+use siphasher::sip::SipHasher24;
+
+use crate::cluster::Cluster;
+use crate::cluster::epoch::{Epoch, ValidatorIndex};
+use crate::policy::{MINORITY, PROBE_RETRY, UNKNOWN_ROUND_TRIP, UNRESPONSIVE_AFTER};
+use crate::time::{Time, ms};
+use crate::wire::feedback::Report;
+use crate::wire::nonce::Nonce;
+use crate::wire::packet::Body;
+
+/// A member may list a stranger's address. So all the members together send an address about this many
+/// bytes until it answers them, but each may send at least enough for a whole set and one more (T4).
+const CLUSTER_ALLOWANCE_BYTES: usize = 32 << 20;
+const LEAST_ALLOWANCE_BYTES: usize = 256 << 10;
+/// Each challenge uses up one part in this many of the allowance, and the first follows when as much
+/// has been sent. So an address that stays silent is soon sent nothing but challenges.
+const CHALLENGES_IN_ALLOWANCE: usize = 8;
+const CHALLENGE_PERIOD: Duration = ms(150);
+/// A round trip is the least of this many samples, since queues only ever add to it.
+const ROUND_TRIP_SAMPLES: usize = 3;
+/// A peer is no longer hurried for a sample once it has left this many probes unanswered.
+const TRIES_FOR_A_SAMPLE: u32 = 8;
+/// The loss is an average over about this many probes, since runs of loss even out slowly.
+const LOSS_SAMPLES: u32 = 1000;
+const FEWEST_LOSS_SAMPLES: u32 = 30;
+
+/// What a packet for a peer may do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Admission {
+    pub(crate) may_send: bool,
+    /// Whether the peer is to be probed now, so that it can confirm its address.
+    pub(crate) must_probe: bool,
+}
+
+/// What is known of a peer's address. Every peer has one, so it is small.
+#[derive(Clone, Copy, Default)]
+struct Address {
+    /// A keyed hash of the address, by which a change is noticed.
+    mark: u32,
+    /// How much of the allowance is used, or [`Self::CONFIRMED`].
+    used_bytes: u32,
+    /// When the peer was last challenged, in wrapping milliseconds.
+    challenged_ms: u32,
+}
+
+impl Address {
+    const CONFIRMED: u32 = u32::MAX;
+}
+
+/// A peer that this node probes regularly.
+#[derive(Default)]
+struct Watched {
+    probed_at: Time,
+    /// When the latest probe that was answered had been sent.
+    answered_for: Time,
+    /// When the first probe since then was sent, and how many have been.
+    unanswered: Option<(Time, u32)>,
+    /// The latest last.
+    round_trips: ArrayVec<Duration, ROUND_TRIP_SAMPLES>,
+    /// The first slot of the epoch for which a report was last asked, and the latest such report.
+    report_for: Slot,
+    report: Option<Box<Report>>,
+}
+
+/// What the probes have shown of one member.
+#[derive(Clone, Copy)]
+pub(crate) struct Observation<'a> {
+    /// Whether it answers, or has not been asked yet. Only such a member is given duty.
+    pub is_up: bool,
+    pub round_trip: Option<Duration>,
+    /// How much longer its latest answer took.
+    pub queueing: Option<Duration>,
+    pub report: Option<&'a Report>,
+}
+
+pub(crate) struct Peers {
+    key: [u8; 16],
+    /// By validator index.
+    addresses: Vec<Address>,
+    allowance_bytes: usize,
+    /// At most one entry for each validator.
+    watched: FxHashMap<ValidatorIndex, Watched>,
+    /// The share of first probes that have lately gone unanswered, and how many that rests on.
+    first_probes_lost: f64,
+    loss_samples: u32,
+}
+
+impl Peers {
+    /// `key` is a secret of this process.
+    pub(crate) fn new(key: [u8; 16], cluster: &Cluster, now: Time) -> Self {
+        let (addresses, watched) = Default::default();
+        let mut peers = Self {
+            key,
+            addresses,
+            allowance_bytes: 0,
+            watched,
+            first_probes_lost: 0.0,
+            loss_samples: 0,
+        };
+        peers.follow_addresses(cluster, now);
+        peers
+    }
+
+    /// Starts afresh with every peer that is new, or whose address an epoch has changed.
+    pub(crate) fn follow_addresses(&mut self, cluster: &Cluster, now: Time) {
+        self.allowance_bytes = (CLUSTER_ALLOWANCE_BYTES / cluster.epoch_at(now).members().len())
+            .max(LEAST_ALLOWANCE_BYTES);
+        self.addresses.resize(cluster.keys().len(), Address::default());
+        for peer in (0..cluster.keys().len() as u32).map(ValidatorIndex) {
+            let mark = self.mac(cluster.address(peer, now)) as u32;
+            if self.addresses[peer.get()].mark != mark {
+                self.addresses[peer.get()] = Address { mark, ..Address::default() };
+                self.watched.remove(&peer);
+            }
+        }
+    }
+
+    /// Decides on a packet for `peer`.
+    ///
+    /// A relay may owe a leaf its whole allowance before any answer can come. So once the challenges have
+    /// begun, only they are charged for a wave's shreds. The trees already hold all senders together to one stream.
+    #[inline]
+    pub(crate) fn admit(&mut self, now: Time, peer: ValidatorIndex, body: &Body) -> Admission {
+        let address = &mut self.addresses[peer.get()];
+        if address.used_bytes == Address::CONFIRMED {
+            return Admission { may_send: true, must_probe: false };
+        }
+        let (used, challenge_bytes) =
+            (address.used_bytes as usize, self.allowance_bytes / CHALLENGES_IN_ALLOWANCE);
+        let now_ms = (now.0 / 1_000_000) as u32;
+        let must_probe = used >= challenge_bytes
+            && ms(now_ms.wrapping_sub(address.challenged_ms).into()) >= CHALLENGE_PERIOD;
+        if must_probe {
+            address.challenged_ms = now_ms;
+        }
+        let bytes = if body.is_in_wave() && used >= challenge_bytes { 0 } else { body.wire_len() };
+        address.used_bytes = (used + bytes + usize::from(must_probe) * challenge_bytes)
+            .min(self.allowance_bytes) as u32;
+        Admission { may_send: used < self.allowance_bytes, must_probe }
+    }
+
+    /// The challenge of the probe to `peer` that has this nonce.
+    pub(crate) fn challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
+        self.mac((peer.0, self.addresses[peer.get()].mark, nonce.0))
+    }
+
+    fn mac(&self, value: impl Hash) -> u64 {
+        let mut mac = SipHasher24::new_with_key(&self.key);
+        value.hash(&mut mac);
+        mac.finish()
+    }
+
+    /// When a peer that should answer once in every `gap` is next to be probed. Probes that go unanswered are
+    /// repeated sooner than that, but ever less often.
+    pub(crate) fn probe_due(&self, peer: ValidatorIndex, gap: Duration) -> Time {
+        let Some(watched) = self.watched.get(&peer) else { return Time(0) };
+        let retry =
+            |probes: u32| (PROBE_RETRY * (1 + probes * probes / 16)).min(gap.max(PROBE_RETRY));
+        match watched.unanswered {
+            Some((_, probes)) => watched.probed_at + retry(probes.min(1000)),
+            None => watched.probed_at.max(watched.answered_for + gap),
+        }
+    }
+
+    /// Notes a regular probe, which may ask for a report on the epoch that begins at `report_for`.
+    pub(crate) fn note_probe(
+        &mut self,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+        report_for: Option<Slot>,
+    ) {
+        let watched = self.watched.entry(peer).or_default();
+        let (since, probes) = watched.unanswered.unwrap_or((nonce.time(), 0));
+        (watched.probed_at, watched.unanswered) =
+            (nonce.time(), Some((since, probes.saturating_add(1))));
+        if let Some(first_slot) = report_for.filter(|&slot| slot != watched.report_for) {
+            (watched.report_for, watched.report) = (first_slot, None);
+        }
+    }
+
+    /// Takes the answer to a probe, and returns whether it was genuine. A replay changes nothing.
+    pub(crate) fn answered(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+        has_stake: bool,
+        (nonce, echoed): (Nonce, u64),
+        report: Option<Report>,
+    ) -> bool {
+        if echoed != self.challenge(peer, nonce) {
+            return false;
+        }
+        self.addresses[peer.get()].used_bytes = Address::CONFIRMED;
+        let Some(watched) = self.watched.get_mut(&peer).filter(|it| it.answered_for < nonce.time())
+        else {
+            return true;
+        };
+        watched.answered_for = nonce.time();
+        if watched.round_trips.is_full() {
+            watched.round_trips.remove(0);
+        }
+        watched.round_trips.push(now - nonce.time());
+        watched.report = report.map(Box::new).or(watched.report.take());
+        // Each exchange counts once, however many probes it took, so that a member who holds its answers
+        // back sways the estimate by no more than its share of the exchanges.
+        if let Some((first, _)) =
+            watched.unanswered.take_if(|&mut (first, _)| first <= nonce.time())
+            && has_stake
+        {
+            self.loss_samples = (self.loss_samples + 1).min(LOSS_SAMPLES);
+            let was_lost = f64::from(first < nonce.time());
+            self.first_probes_lost +=
+                (was_lost - self.first_probes_lost) / f64::from(self.loss_samples);
+        }
+        true
+    }
+
+    /// The share of packets that one hop loses; `None` if too few probes have been answered.
+    pub(crate) fn loss(&self) -> Option<f64> {
+        let round_trip_loss = self.first_probes_lost + 1.0 / f64::from(self.loss_samples);
+        (self.loss_samples >= FEWEST_LOSS_SAMPLES)
+            .then(|| 1.0 - (1.0 - round_trip_loss.min(1.0)).sqrt())
+    }
+
+    pub(crate) fn round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.watched.get(&peer)?.round_trips.iter().min().copied()
+    }
+
+    /// Whether the latest probe of `peer` has not been answered.
+    pub(crate) fn is_awaited(&self, peer: ValidatorIndex) -> bool {
+        self.watched.get(&peer).is_some_and(|it| it.unanswered.is_some())
+    }
+
+    /// Whether the round trip to `peer` is known as well as it will be, or the peer does not answer.
+    pub(crate) fn is_measured(&self, peer: ValidatorIndex) -> bool {
+        self.watched.get(&peer).is_some_and(|it| {
+            it.round_trips.is_full()
+                || it.unanswered.is_some_and(|(_, probes)| probes > TRIES_FOR_A_SAMPLE)
+        })
+    }
+
+    /// What is known of each member of `epoch`, by rank. If hardly anyone answers, it is this node that is
+    /// cut off or was paused, and then everyone counts as up.
+    pub(crate) fn observations(&self, now: Time, epoch: &Epoch) -> Vec<Observation<'_>> {
+        let mut all = Vec::from_iter(epoch.members().iter().map(|member| {
+            let watched = self.watched.get(&member.index);
+            let round_trip = watched.and_then(|it| it.round_trips.iter().min().copied());
+            let patience = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER;
+            Observation {
+                is_up: watched
+                    .and_then(|it| it.unanswered)
+                    .is_none_or(|(since, _)| now <= since + patience),
+                round_trip,
+                queueing: watched.and_then(|it| Some(*it.round_trips.last()? - round_trip?)),
+                report: watched
+                    .filter(|it| it.report_for == epoch.spec().first_slot)
+                    .and_then(|it| it.report.as_deref()),
+            }
+        }));
+        let has_answered = |rank: usize| all[rank].is_up && all[rank].round_trip.is_some();
+        if epoch.voice_of(has_answered) < MINORITY {
+            all.iter_mut().for_each(|observation| observation.is_up = true);
+        }
+        all
+    }
+}
