@@ -51,12 +51,15 @@ pub(crate) const POOR_SERVICE: f64 = 0.7;
 
 /// Bound: one head that fails, of this many, takes about as many shreds as the margin leaves spare.
 pub(crate) const FEWEST_HEADS: usize = 8;
-/// Tuned (`ambush`): a leader counts this delay, times the share of a member's shreds that one head or relay carries.
-pub(crate) const COST_OF_A_FAILURE: Duration = ms(200);
+/// Tuned (`small-ledger`, `rough-links`): a layout is charged these delays, times the share of a member's shreds
+/// that one head or one relay carries. A head's failure strikes every member.
+pub(crate) const COST_OF_A_FAILED_HEAD: Duration = ms(300);
+pub(crate) const COST_OF_A_FAILED_RELAY: Duration = ms(100);
+pub(crate) const LOSS_THAT_DOUBLES_FAILURES: f64 = 0.025;
 /// Tuned (`promise`): the share of a slot for which the largest block may fill a link.
 pub(crate) const FULLEST_LINK: f64 = 0.7;
-/// Tuned (`small-ledger`): the *tail* of a block, which is given extra shreds, is one in this many of its sets.
-pub(crate) const TAIL_ONE_IN: usize = 8;
+/// Tuned (`five-sites`): of a block that is streamed, about one part in this many is in a link's queue at its end.
+pub(crate) const STREAM_QUEUES_ONE_IN: usize = 8;
 
 // Acknowledgements and later waves.
 
@@ -83,7 +86,7 @@ pub(crate) const FEWEST_LATER_SHREDS: usize = 48;
 pub(crate) const REVIEW_PERIOD: Duration = ms(10);
 /// Tuned (`ambush`): the least time between the relay maps of two later waves.
 pub(crate) const WAVE_SPACING: Duration = ms(50);
-/// Derived: from this long after the first wave, a leader waits for no acknowledgement. That leaves
+/// Derived: from this long after a block's last byte, a leader waits for no acknowledgement. That leaves
 /// the time to send a node a whole block, and for it to cross the world.
 pub(crate) const LAST_RESORT_AFTER: Duration = ms(400);
 /// Derived: a shred that leaves later than this after the first wave may arrive too late.
@@ -125,15 +128,3 @@ const _: () = {
             <= in_ms(RECOVERY_TIME)
     );
 };
-
-/// For experiments only: the number in the environment variable `K_<name>`, by which a rule can be switched off.
-pub(crate) fn kn(name: &str, default: f64) -> f64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(key, value)| {
-                Some((key.strip_prefix("K_")?.to_owned(), value.parse().ok()?))
-            })
-            .collect()
-    });
-    KNOBS.iter().find(|(key, _)| key == name).map_or(default, |knob| knob.1)
-}

@@ -112,7 +112,7 @@ impl Probing {
             .filter(|_| !env.is_idle())
         {
             round.watch_closely(env.cluster.epoch(slot));
-        } else if may_lead_unannounced && !env.is_idle() && crate::policy::kn("SB", 1.0) > 0.0 {
+        } else if may_lead_unannounced && !env.is_idle() {
             let gap = (STANDBY_PROBE_SPACING * running.members().len() as u32).max(CLOSE_PROBE_GAP);
             round.watch(
                 running,

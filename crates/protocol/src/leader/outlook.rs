@@ -41,7 +41,7 @@ impl RecentBlocks {
         Outlook {
             likely_bytes: self.0.iter().map(|&(bytes, _)| bytes).max().unwrap_or(most_bytes),
             most_bytes,
-            comes_whole: 2.0 * early as f64 + crate::policy::kn("OL", 0.0) > self.0.len() as f64,
+            comes_whole: 2 * early > self.0.len(),
         }
     }
 }

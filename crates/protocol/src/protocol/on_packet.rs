@@ -309,8 +309,7 @@ impl Protocol {
         // A set that had to be repaired is too late to be of use to the leaves.
         let set = self.assembly.find(header.slot, Some(header.number), header.id());
         if let Some(set) = set.filter(|set| env.cluster.settings().relay_rebuilt && !set.repaired) {
-            let first_wave_sufficed = set.arrived.count() as f64
-                >= crate::policy::kn("R3", 1.0) * header.shape.data() as f64;
+            let first_wave_sufficed = set.arrived.count() >= header.shape.data();
             self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
         }
         let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);

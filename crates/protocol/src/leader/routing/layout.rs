@@ -14,7 +14,10 @@ use super::rate::MEAN_PACKET_BYTES;
 use crate::io::env::Env;
 use crate::leader::outlook::Outlook;
 use crate::peers::Observation;
-use crate::policy::{COST_OF_A_FAILURE, FEWEST_HEADS, FULLEST_LINK, TAIL_ONE_IN, kn};
+use crate::policy::{
+    COST_OF_A_FAILED_HEAD, COST_OF_A_FAILED_RELAY, FEWEST_HEADS, FULLEST_LINK,
+    LOSS_THAT_DOUBLES_FAILURES, STREAM_QUEUES_ONE_IN,
+};
 use crate::rate_limiter::Rate;
 use crate::tree::duty::{Duty, LARGEST_DIRECT_ZONE, ONE};
 use crate::wire::relay_map::{Assignment, RelayMap};
@@ -73,8 +76,7 @@ impl Chooser<'_> {
                 .map(|limit| (limit, sizes.iter().filter(|&&size| size <= limit).sum::<usize>())),
         );
         options.retain(|&(limit, served)| {
-            limit == LARGEST_DIRECT_ZONE
-                || (!self.env.cluster.settings().uses_relays(served.max(1)) && kn("DZ", 1.0) > 0.0)
+            limit == LARGEST_DIRECT_ZONE || !self.env.cluster.settings().uses_relays(served.max(1))
         });
         options.dedup_by_key(|&mut (_, served)| served);
         options.into_iter().map(move |(limit, _)| {
@@ -109,7 +111,7 @@ impl Chooser<'_> {
         };
         let overrun = time_for(outlook.most_bytes)
             .saturating_sub(cluster.clock().slot_len.mul_f64(FULLEST_LINK));
-        let parts = if outlook.comes_whole { 1 } else { TAIL_ONE_IN as u32 };
+        let parts = if outlook.comes_whole { 1 } else { STREAM_QUEUES_ONE_IN as u32 };
         time_for(outlook.likely_bytes) / parts + overrun * WEIGHT_OF_OVERRUN
     }
 
@@ -118,7 +120,8 @@ impl Chooser<'_> {
     fn risk(&self, heads: usize, duty: &Duty) -> Duration {
         let with_relays = duty.zones.iter().filter(|zone| zone.leaves() > 0);
         let relay_share = with_relays.map(|zone| 1.0 / zone.members as f64).fold(0.0, f64::max);
-        let shares = kn("HR", 3.0) / heads.max(1) as f64 + relay_share;
-        COST_OF_A_FAILURE.mul_f64(shares * (kn("RB", 0.5) + kn("RL", 20.0) * self.loss))
+        let delay = COST_OF_A_FAILED_HEAD / heads.max(1) as u32
+            + COST_OF_A_FAILED_RELAY.mul_f64(relay_share);
+        delay.mul_f64(1.0 + self.loss / LOSS_THAT_DOUBLES_FAILURES)
     }
 }

@@ -98,7 +98,7 @@ impl FirstWavePlan {
         let shreds_per_set = |has_relays: bool| {
             let expected = Path { has_relays, ..path }
                 .delivery()
-                .min(f64::from(reported.unwrap_or(100)) / 100.0 * crate::policy::kn("RD", 1.0));
+                .min(f64::from(reported.unwrap_or(100)) / 100.0);
             let delivery = if gear == Gear::Lean { expected } else { 0.0 };
             rate::shreds_per_set(env, slot, delivery, outlook.likely_bytes) as u16
         };
@@ -142,7 +142,7 @@ fn choose_gear(
             && percent.is_some_and(|it| f64::from(it) / 100.0 < POOR_SERVICE * expected_delivery)
     };
     let troubled = epoch.voice_of(|rank| demoted[rank] || is_poorly_served(&observations[rank]));
-    if troubled > MINORITY * crate::policy::kn("SG", 1.0) { Gear::Safe } else { Gear::Lean }
+    if troubled > MINORITY { Gear::Safe } else { Gear::Lean }
 }
 
 /// The ranks of the leader, and of the leaders just before and after it, whose own blocks come first on
@@ -151,7 +151,7 @@ fn busy_leaders(env: &Env, slot: Slot) -> impl Iterator<Item = usize> {
     let epoch = env.cluster.epoch(slot);
     let slots = [slot, slot.next(), Slot(slot.0.saturating_sub(1))]
         .into_iter()
-        .take(epoch.staked().len().div_ceil(2).min(crate::policy::kn("BL", 3.0) as usize));
+        .take(epoch.staked().len().div_ceil(2));
     slots.filter_map(|slot| epoch.rank(env.cluster.index_of(env.cluster.signer(slot)?)?))
 }
 

@@ -32,8 +32,7 @@ pub(super) fn shreds_per_set(env: &Env, slot: Slot, delivery: f64, block_bytes: 
     if settings.shreds_per_set > 0 {
         return usize::from(settings.shreds_per_set).clamp(shape.data(), shape.total());
     }
-    let wanted =
-        enough_shreds(shape.data(), delivery * (1.0 - crate::policy::kn("UN", UNNOTICED_FAILURES)));
+    let wanted = enough_shreds(shape.data(), delivery * (1.0 - UNNOTICED_FAILURES));
 
     // Loss may be caused by full links, and then more shreds would make it worse. If blocks of the
     // recent size do not fit at any rate, this block is presumably smaller.
@@ -56,6 +55,6 @@ impl Path {
 
 /// The `n` at which `n × delivery`, less [`MARGIN`] standard deviations, is `needed`.
 fn enough_shreds(needed: usize, delivery: f64) -> f64 {
-    let spread = crate::policy::kn("MG", MARGIN) * (1.0 - delivery).sqrt() / 2.0;
+    let spread = MARGIN * (1.0 - delivery).sqrt() / 2.0;
     (spread + (spread * spread + needed as f64).sqrt()).powi(2) / delivery
 }

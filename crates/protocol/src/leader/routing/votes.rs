@@ -17,10 +17,8 @@ pub(super) fn demoted(epoch: &Epoch, observations: &[Observation]) -> Vec<bool> 
         let suspects = observation.report.into_iter().flat_map(|report| report.suspects.iter());
         suspects.take_while(|&it| it < observations.len()).for_each(|it| against[it] += stake);
     }
-    let is_accused = |&rank: &usize| {
-        observations[rank].is_up
-            && against[rank] > crate::policy::kn("DM", STAKE_TO_DEMOTE) * voters
-    };
+    let is_accused =
+        |&rank: &usize| observations[rank].is_up && against[rank] > STAKE_TO_DEMOTE * voters;
     let mut accused = Vec::from_iter((0..observations.len()).filter(is_accused));
     accused.sort_by(|&a, &b| against[b].total_cmp(&against[a]));
 

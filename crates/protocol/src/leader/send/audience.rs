@@ -24,7 +24,7 @@ use crate::feedback::acks::partial_ack_period;
 use crate::feedback::outcome::SlotOutcome;
 use crate::io::env::Env;
 use crate::peers::{Observation, Peers};
-use crate::policy::{HANDLING_TIME, LAST_RESORT_AFTER, MINORITY, UNKNOWN_ROUND_TRIP, kn};
+use crate::policy::{HANDLING_TIME, LAST_RESORT_AFTER, MINORITY, UNKNOWN_ROUND_TRIP};
 use crate::time::Time;
 use crate::tree::WaveTrees;
 
@@ -84,10 +84,7 @@ impl Audience {
     }
 
     pub(super) fn is_last_resort(&self, now: Time) -> bool {
-        now >= self.first_wave_ended.max(
-            if kn("LB", 1.0) > 0.0 { self.last_byte_at } else { self.first_wave_ended }
-                + LAST_RESORT_AFTER,
-        )
+        now >= self.first_wave_ended.max(self.last_byte_at + LAST_RESORT_AFTER)
     }
 
     /// Compares the acknowledgements with the `sets` that have been sent. Only members for which
@@ -110,7 +107,7 @@ impl Audience {
                 overdue_voice += epoch.voice(rank);
             }
         }
-        self.has_failed_widely |= overdue_voice > MINORITY * kn("WIDE", 1.0);
+        self.has_failed_widely |= overdue_voice > MINORITY;
 
         let budget = budget(env, self.slot);
         let candidates =
@@ -122,7 +119,7 @@ impl Audience {
             due.inspect(|&number| wanted[number] = true).count() > 0
         });
         // The near members' acknowledgements tell what the distant ones need, so those are sent the same.
-        if self.has_failed_widely && kn("ALL", 1.0) > 0.0 {
+        if self.has_failed_widely {
             ranks.extend(content.into_iter().filter(|&rank| {
                 let progress = &self.progress[rank];
                 progress.is_heard(moment(rank))
@@ -145,15 +142,12 @@ impl Audience {
     fn is_due(&self, rank: usize, moment: Moment, sets: &[SentSet], number: usize) -> bool {
         let (progress, set) = (&self.progress[rank], &sets[number]);
         let served = progress.served(number);
-        if self.is_last_resort(moment.now) && kn("LR", 1.0) > 0.0 {
-            let one_round =
-                shreds_for(set.coded.header().shape.data() / 2) * kn("UH", 1.0) as usize;
+        if self.is_last_resort(moment.now) {
+            let one_round = shreds_for(set.coded.header().shape.data() / 2);
             return progress.may_have_more(sets, number)
                 && (progress.is_heard(moment) || served.shreds < one_round);
         }
-        let is_sticky = progress.has_been_overdue
-            && (kn("ST", 1.0) > 0.0 || progress.has_had_time(moment, set.sent_at));
-        (is_sticky || self.has_failed_widely)
+        (progress.has_been_overdue || self.has_failed_widely)
             && progress.is_heard(moment)
             && set.sent_at != Time::NEVER
             && progress.may_have_more(sets, number)
@@ -169,14 +163,14 @@ impl Audience {
     ) -> impl Fn(usize) -> Moment + use<'a> {
         let queueing = HOPS * epoch.median(|rank| observations[rank].queueing).unwrap_or_default();
         let detour = self.detour;
-        let allowance = queueing.mul_f64(kn("QU", 1.0)) + HANDLING_TIME;
+        let allowance = queueing + HANDLING_TIME;
         let (now, ack_period, first_wave_ended) =
             (env.now, partial_ack_period(env), self.first_wave_ended);
         move |rank| {
             let Observation { is_up, round_trip, .. } = observations[rank];
             let direct = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
             // The way through a head and back takes between the longer of the two round trips and their sum.
-            let delay = direct.max(detour) + direct.min(detour).mul_f64(kn("DT", 0.5)) + allowance;
+            let delay = direct.max(detour) + direct.min(detour) / 2 + allowance;
             Moment { now, is_up, delay, ack_period, first_wave_ended }
         }
     }

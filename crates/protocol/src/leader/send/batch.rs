@@ -151,7 +151,5 @@ impl Wave {
 
 /// The pace at which a recipient may be sent whole shreds beside the running slot's first wave.
 pub(in crate::leader) fn spare_time_per_shred(env: &Env, slot: Slot) -> Duration {
-    pace::spare_rate(&env.cluster, slot)
-        .times(crate::policy::kn("SP", 1.0))
-        .time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES)
+    pace::spare_rate(&env.cluster, slot).time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES)
 }

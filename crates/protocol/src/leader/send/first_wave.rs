@@ -122,12 +122,10 @@ impl FirstWave {
 
     fn queue_tail(&mut self, env: &Env, out: &mut Outputs) {
         let tail = ms(env.cluster.settings().tail_ms.into());
-        let most = 1 + self.sets.len().div_ceil(crate::policy::kn("TL", 1.0) as usize);
         let recent = self
             .sets
             .iter_mut()
             .rev()
-            .take(most)
             .take_while(|set| !tail.is_zero() && env.now < set.sent_at + tail);
         let runs = Vec::from_iter(recent.map(|set| {
             let (shape, first) = (set.coded.header().shape, set.indices_sent);

@@ -142,9 +142,5 @@ impl LaterWaves {
 
 /// Whether the later wave that has this many before it draws its heads by stake, or equally from all keys.
 pub(in crate::leader) fn goes_by_stake(earlier: usize) -> bool {
-    match crate::policy::kn("BS", 2.0) as u8 {
-        0 => false,
-        1 => true,
-        _ => earlier.is_multiple_of(2),
-    }
+    earlier.is_multiple_of(2)
 }

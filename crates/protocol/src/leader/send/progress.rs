@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::first_wave::SentSet;
-use crate::policy::{FEWEST_LATER_SHREDS, MISSED_ACKS, SENT_FOR_ONE_LACKING, WHOLE_ACKS_TAKE, kn};
+use crate::policy::{FEWEST_LATER_SHREDS, MISSED_ACKS, SENT_FOR_ONE_LACKING, WHOLE_ACKS_TAKE};
 use crate::time::Time;
 use crate::wire::feedback::Ack;
 
@@ -141,8 +141,7 @@ impl Progress {
 
 /// How many shreds a round sends to a member that lacks `shortfall` of them.
 pub(in crate::leader) fn shreds_for(shortfall: usize) -> usize {
-    (kn("SF", SENT_FOR_ONE_LACKING as f64) * shortfall as f64
-        + kn("FEW", FEWEST_LATER_SHREDS as f64)) as usize
+    SENT_FOR_ONE_LACKING * shortfall + FEWEST_LATER_SHREDS
 }
 
 /// The most shreds of a set with `data` data shreds that all the rounds send to one member. That is enough
