@@ -18,9 +18,26 @@ or the queued packets, and some did: the relay edited packets that were already 
 copy of the time, the rate and the wall clock's offset inside `Outputs`. That makes calls shorter, but gives three
 values two owners.
 
+`Protocol` later grew to 29 fields. `Ingest` now owns the packets that wait, the vetting and the assembly, and
+`Feedback` owns everything that a node measures. What is left of admission in `protocol/on_packet.rs` needs repair,
+the forks or the proofs, which `ingest` may not import.
+
+`Parked` and `Unopened` both keep packets that came too early, and were left as two types. They share only a count
+for each sender, and differ in everything else:
+
+| | `Parked` | `Unopened` |
+| --- | --- | --- |
+| found by | the header or map awaited, on every new set | a scan, when the client opens a slot |
+| kept for | one second | as long as it takes |
+| when full | refuses a sender that is over its share | drops the oldest packet of the heaviest sender |
+| also | asks for missing maps, and drops copies | lends out copies of covered sets |
+
+One type would need both indexes and a flag for each row, and a flood of unopened slots could then push out the
+running slot's packets.
+
 ## Nothing else changed
 
-`kestrel sim --events` was recorded before and after, with each scenario's own seed:
+`kestrel sim --events` was recorded before and after the move into folders, with each scenario's own seed:
 
 | scenario | options | lines | lines that differ |
 | --- | --- | --- | --- |

@@ -14,14 +14,15 @@
 //! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
 //! | `peers` | what probes have shown: confirmed addresses, round trips, liveness and loss |
 //! | `tree` | who relays which shred to whom |
+//! | `led_slots` | the record of the slots that this node may have signed |
 //! | `io` | what the parts read (`Env`) and produce (`Outputs`), and the store's contract |
+//! | `signature_budget` | checking leaders' signatures, within a budget of failures for each peer |
 //! | `chain` | completed blocks: forks, the root, pruning, and reports of missing slots |
 //! | `equivocation` | keeping and spreading proofs that a leader signed two versions of a slot |
 //! | `relay` | sending shreds on down their trees |
 //! | `ingest` | collecting shreds into sets, and sets into blocks |
 //! | `feedback` | probing, judging each slot, and what a node tells the leaders |
 //! | `repair` | asking peers for what the trees did not bring, and answering their requests |
-
 //! | `readiness` | deciding whether the node has caught up with its peers |
 //! | `leader` | signing and sending this node's own blocks |
 //! | `protocol` | [`Protocol`], which hands each packet, write result and timer to those parts |
@@ -36,6 +37,7 @@ mod feedback;
 mod ingest;
 mod io;
 mod leader;
+mod led_slots;
 mod peers;
 mod policy;
 mod protocol;
@@ -44,6 +46,7 @@ mod readiness;
 mod relay;
 mod repair;
 mod schedule;
+mod signature_budget;
 mod time;
 mod tree;
 mod wire;
@@ -55,17 +58,16 @@ pub use cluster::epoch::{
 };
 pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
-
 pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};
 pub use io::errors::{NotReady, OpenError, PublishError, RootError, RootStatus, StartError};
-pub use io::led_slots::LedSlots;
 pub use io::query::{Answer, Query};
 pub use io::storage::{
     BlockInfo, Dropped, Instructions, Recovered, StoreReader, Write, WriteFailed,
 };
 pub use leader::forecast;
+pub use led_slots::LedSlots;
 pub use policy::WATCH_BEFORE_SLOT;
 pub use protocol::{Identity, Protocol};
 pub use relay::forward::packets_owed;

@@ -129,8 +129,9 @@ impl Peers {
 
     /// Decides on a packet for `peer`.
     ///
-    /// A relay may owe a leaf its whole allowance before any answer can come. So once the challenges have
-    /// begun, only they are charged for a wave's shreds. The trees already hold all senders together to one stream.
+    /// A relay may owe a leaf its whole allowance before any answer can come. So once the
+    /// challenges have begun, only they are charged for a wave's shreds. The trees already hold all
+    /// senders together to one stream.
     #[inline]
     pub(crate) fn admit(&mut self, now: Time, peer: ValidatorIndex, body: &Body) -> Admission {
         let address = &mut self.addresses[peer.get()];
@@ -162,8 +163,8 @@ impl Peers {
         mac.finish()
     }
 
-    /// When a peer that should answer once in every `gap` is next to be probed. Probes that go unanswered are
-    /// repeated sooner than that, but ever less often.
+    /// When a peer that should answer once in every `gap` is next to be probed. Probes that go
+    /// unanswered are repeated sooner than that, but ever less often.
     pub(crate) fn probe_due(&self, peer: ValidatorIndex, gap: Duration) -> Time {
         let Some(watched) = self.watched.get(&peer) else { return Time(0) };
         let retry =
@@ -251,8 +252,8 @@ impl Peers {
         })
     }
 
-    /// What is known of each member of `epoch`, by rank. If hardly anyone answers, it is this node that is
-    /// cut off or was paused, and then everyone counts as up.
+    /// What is known of each member of `epoch`, by rank. If hardly anyone answers, it is this node
+    /// that is cut off or was paused, and then everyone counts as up.
     pub(crate) fn observations(&self, now: Time, epoch: &Epoch) -> Vec<Observation<'_>> {
         let mut all = Vec::from_iter(epoch.members().iter().map(|member| {
             let watched = self.watched.get(&member.index);

@@ -234,9 +234,9 @@ impl Epoch {
         self.stake_so_far[self.members.len() - 1]
     }
 
-    /// The share of the say that the member of this rank has in a leader's decisions: the mean of its share
-    /// of the stake and its share of the keys. So neither a few rich keys nor many cheap ones have a
-    /// majority, and followers have no say.
+    /// The share of the say that the member of this rank has in a leader's decisions: the mean of
+    /// its share of the stake and its share of the keys. So neither a few rich keys nor many cheap
+    /// ones have a majority, and followers have no say.
     pub(crate) fn voice(&self, rank: usize) -> f64 {
         match self.members[rank].stake {
             0 => 0.0,

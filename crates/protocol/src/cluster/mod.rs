@@ -120,7 +120,8 @@ pub enum BadCluster {
     EpochTaken(Slot),
     #[error("the epoch changes who led slot {0}, which this node has already finalized")]
     EpochTooLate(Slot),
-    /// See [`Protocol::add_old_epoch`](crate::Protocol::add_old_epoch). A node never gives this answer to its client.
+    /// See [`Protocol::add_old_epoch`](crate::Protocol::add_old_epoch). A node never gives this
+    /// answer to its client.
     #[error("the epoch begins so long ago that only the store has its first rooted block")]
     EpochUnchecked,
     #[error("the epoch's last slot, {0}, is before its first")]
@@ -304,7 +305,7 @@ impl Cluster {
 
     /// Whether the leader of `slot` follows from its epoch, or has been named by the client.
     pub(crate) fn knows_leader(&self, slot: Slot) -> bool {
-        self.schedule.follows_wall_clock()
+        !self.schedule.is_opened_by_client()
             || self.listed_leader(slot).is_some()
             || self.named_leader(slot).is_some()
     }

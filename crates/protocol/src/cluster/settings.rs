@@ -132,7 +132,8 @@ impl Settings {
         Self::from_table(toml::Table::deserialize(from)?).map_err(serde::de::Error::custom)
     }
 
-    /// Whether a first wave among this many members has a layer of relays even if they are all in one zone.
+    /// Whether a first wave among this many members has a layer of relays even if they are all in
+    /// one zone.
     pub fn uses_relays(&self, members: usize) -> bool {
         const MOST_SERVED_BY_HEADS: usize = 128;
         members - 1 > (self.fanout as usize).min(MOST_SERVED_BY_HEADS)

@@ -10,6 +10,61 @@
 
 pub(crate) mod acks;
 pub(crate) mod outcome;
-pub(crate) mod probing;
-pub(crate) mod service;
-pub(crate) mod suspects;
+mod probing;
+mod service;
+mod suspects;
+
+use kestrel_shred::Slot;
+
+use self::acks::Acknowledger;
+use self::outcome::Judge;
+use self::probing::Probing;
+use self::service::Service;
+use self::suspects::Suspects;
+use crate::ingest::assembly::Assembly;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::peers::Peers;
+use crate::relay::maps::RelayMaps;
+use crate::wire::feedback::Report;
+
+#[derive(Default)]
+pub(crate) struct Feedback {
+    pub(crate) probing: Probing,
+    pub(crate) acks: Acknowledger,
+    pub(crate) judge: Judge,
+    pub(crate) service: Service,
+    suspects: Suspects,
+}
+
+impl Feedback {
+    /// Judges the slot that is due, and learns from the verdict.
+    pub(crate) fn judge_next(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        assembly: &Assembly,
+        maps: &mut RelayMaps,
+    ) {
+        if let Some(outcome) = self.judge.judge_next(env, assembly, maps) {
+            self.service.note(env, &outcome);
+            self.suspects.note(env, out, &outcome);
+        }
+    }
+
+    /// What this node has observed, for a leader of the epoch that governs `slot`.
+    pub(crate) fn report(&self, env: &Env, peers: &Peers, slot: Slot) -> Report {
+        let epoch = env.cluster.epoch(slot);
+        Report {
+            position: probing::position(env, peers, epoch),
+            delivery_percent: self.service.delivery_percent(env.now),
+            suspects: self.suspects.ranks(env.now, epoch),
+        }
+    }
+
+    /// Forgets the slots that `doomed` picks.
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.acks.forget(&doomed);
+        self.judge.forget(&doomed);
+    }
+}

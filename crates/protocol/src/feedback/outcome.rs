@@ -42,7 +42,8 @@ impl SlotOutcome {
     /// A slot says nothing of the network if it is judged on fewer shreds than this.
     const FEWEST_SHREDS: usize = 100;
 
-    /// The outcome of a slot that this node led, of which it knows only whether most members got the block.
+    /// The outcome of a slot that this node led, of which it knows only whether most members got
+    /// the block.
     pub(crate) fn of_own_slot(is_whole: bool) -> Self {
         Self { is_whole, useful_bytes: None, owed: Vec::new() }
     }

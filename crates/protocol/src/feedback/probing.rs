@@ -103,7 +103,8 @@ impl Probing {
         let has_stake = env.me.and_then(|me| running.member(me)).is_some_and(|me| me.stake > 0);
         let may_lead_unannounced =
             has_stake && env.cluster.settings().relay_maps && !env.cluster.lists_leaders(running);
-        // The epoch of the latest slot is watched, since the first waves of earlier slots are planned already.
+        // The epoch of the latest slot is watched, since the first waves of earlier slots are
+        // planned already.
         if let Some(&slot) = self
             .own_slots
             .iter()
@@ -148,8 +149,9 @@ impl Round<'_> {
         self.watch(epoch, gap, members.max(USUAL_MEMBERS) / 10);
     }
 
-    /// Probes the members for their reports, each once in the `gap` for its stake. At most `most_begun` of
-    /// those that have answered everything are probed at a time, so that the answers do not all come at once.
+    /// Probes the members for their reports, each once in the `gap` for its stake. At most
+    /// `most_begun` of those that have answered everything are probed at a time, so that the
+    /// answers do not all come at once.
     fn watch(&mut self, epoch: &Epoch, gap: impl Fn(u64) -> Duration, mut most_begun: usize) {
         for member in epoch.members() {
             let is_repeat = self.out.peers.is_awaited(member.index);

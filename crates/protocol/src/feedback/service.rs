@@ -12,8 +12,8 @@ use crate::policy::{EVIDENCE_LIFETIME, SLOTS_REPORTED};
 use crate::time::{Time, ms};
 use crate::tree::pace::{self, USABLE_SHARE};
 
-/// The node is overloaded if the waves have failed it in at least `FAILED_SLOTS` of the latest `SLOTS_KEPT`.
-/// Leaders with a tenth of the stake hold that many once in 2,000 slots.
+/// The node is overloaded if the waves have failed it in at least `FAILED_SLOTS` of the latest
+/// `SLOTS_KEPT`. Leaders with a tenth of the stake hold that many once in 2,000 slots.
 const SLOTS_KEPT: usize = 8;
 const FAILED_SLOTS: usize = 5;
 /// What a first wave takes on a link for each byte of block, when the loss is low.

@@ -86,7 +86,8 @@ impl Suspects {
             *changed = env.now;
             if score.add(in_slot) {
                 self.scores.remove(&debtor);
-                // The time differs from relay to relay, so that a group of withholders is not let back at once.
+                // The time differs from relay to relay, so that a group of withholders is not let
+                // back at once.
                 let spread = SUSPICION_SPREAD * u32::from(env.cluster.key(validator).0[0]) / 256;
                 self.until.insert(validator, env.now + SHORTEST_SUSPICION + spread);
                 out.count(Counter::RelaysSuspected);

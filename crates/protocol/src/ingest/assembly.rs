@@ -19,7 +19,6 @@ use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Write};
 use crate::time::{Time, ms};
 use crate::wire::packet::{KeyPrefix, Route, UnhashedBarePacket};
-
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
@@ -28,8 +27,9 @@ const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
 /// How long a slot whose sets all belong to stored blocks is kept after its last useful shred.
 const FINISHED_SLOT_TIMEOUT: std::time::Duration = ms(1000);
 
-/// This many sets of a slot may search at full speed for garbled shreds, which is enough to find the
-/// garblers. A leader that codes every set badly would otherwise cost each node several slots of CPU time.
+/// This many sets of a slot may search at full speed for garbled shreds, which is enough to find
+/// the garblers. A leader that codes every set badly would otherwise cost each node several slots
+/// of CPU time.
 const MOST_QUICK_SEARCHES: usize = 8;
 
 /// How far a set has got.

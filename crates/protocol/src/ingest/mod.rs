@@ -1,7 +1,185 @@
-//! Collecting shreds into sets, and sets into blocks.
+//! Collecting shreds into sets, and sets into blocks. [`Ingest`] decides which shreds may enter,
+//! and keeps those that have come too early.
+//!
+//! | module | what it holds |
+//! | --- | --- |
+//! | [`unopened`] | packets that wait for the client to open their slot |
+//! | [`parked`] | packets that wait for their relay map, or for their set's header |
+//! | [`vetting`] | when a bare shred's sender is checked, and whose bare shreds are refused |
+//! | [`partial_set`] | the shreds of one set, until it is rebuilt |
+//! | [`assembly`] | the sets of each slot, until they make a block |
 
 pub(crate) mod assembly;
 pub(crate) mod parked;
 pub(crate) mod partial_set;
-pub(crate) mod unopened;
-pub(crate) mod vetting;
+mod unopened;
+mod vetting;
+
+use std::collections::VecDeque;
+
+use kestrel_shred::{BlockRef, SignedHeader, Slot};
+
+use self::assembly::{Assembly, BareOutcome};
+use self::parked::{Awaited, Parked};
+use self::partial_set::InsertOutcome;
+use self::unopened::Unopened;
+use self::vetting::{Verdict, Vetting};
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::env::Env;
+use crate::io::outcome::DropReason;
+use crate::io::outputs::Outputs;
+use crate::relay::maps::RelayMaps;
+use crate::time::Time;
+use crate::wire::packet::{KeyPrefix, Packet, UnhashedBarePacket};
+
+/// What the rest of the node knows of a set whose first shred has come.
+pub(crate) struct Standing {
+    /// Whether the node knew the set's id beforehand, or is fetching its block.
+    pub(crate) is_expected: bool,
+    /// Whether the store may hold a block of its slot.
+    pub(crate) is_slot_stored: bool,
+    /// Whether it conflicts with a set in memory, unless the proof of that was refused.
+    pub(crate) has_rival: Result<bool, DropReason>,
+}
+
+#[derive(Default)]
+pub(crate) struct Ingest {
+    pub(crate) assembly: Assembly,
+    pub(crate) unopened: Unopened,
+    parked: Parked,
+    vetting: Vetting,
+    /// Packets that were parked or must be vetted. It is empty between two received packets.
+    to_handle_again: VecDeque<Packet>,
+}
+
+impl Ingest {
+    /// Decides whether a new set may enter (I2). Unasked, a node takes only sets of live slots that
+    /// fit with those it has, which bounds both its memory and its signature checks.
+    pub(crate) fn check_new_set(
+        &self,
+        env: &Env,
+        header: &SignedHeader,
+        standing: Standing,
+    ) -> Result<(), DropReason> {
+        let slot = header.slot;
+        let is_under_way = !standing.is_slot_stored || self.assembly.sets(slot).next().is_some();
+        if !env.cluster.settings().coding.allows(header, env.cluster.max_block_bytes()) {
+            Err(DropReason::ShredOutsideRule)
+        } else if standing.is_expected {
+            Ok(())
+        } else if standing.has_rival? {
+            Err(DropReason::ShredOtherVersion)
+        } else if env.now >= env.schedule().live(slot).end
+            || !is_under_way
+            || slot < env.first_known_slot
+        {
+            Err(DropReason::ShredLate)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Deals with a bare shred without authenticating it, if that can do no harm (I7).
+    pub(crate) fn insert_unvetted(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        bare: &UnhashedBarePacket,
+    ) -> Result<BareOutcome, DropReason> {
+        if self.vetting.is_banned(bare.sender) {
+            return Err(DropReason::ShredFromGarbler);
+        }
+        Ok(self.assembly.insert_unvetted(env, out, bare, self.vetting.may_defer(env.now)))
+    }
+
+    /// Vets an authentic bare shred, and adds it to its set. Returns `None` if the shred has been
+    /// parked, because its header or its relay map is not known yet.
+    pub(crate) fn insert_authentic(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        maps: &mut RelayMaps,
+        from: ValidatorIndex,
+        bare: &UnhashedBarePacket,
+        packet: &Packet,
+    ) -> Result<Option<InsertOutcome>, DropReason> {
+        let place = bare.shred.place;
+        let live = env.schedule().live(place.slot);
+        let awaited = if env.now < live.start {
+            return Err(DropReason::Early);
+        } else if env.now >= live.end {
+            return Err(DropReason::ShredLate);
+        } else if self.assembly.find(place.slot, Some(place.number), place.set).is_some() {
+            match vetting::vet(env, maps, from, bare)? {
+                Verdict::UnknownMap => Awaited::RelayMap(place.slot, bare.map),
+                Verdict::FromParent => {
+                    return Ok(Some(self.assembly.insert_vetted(env, out, bare)));
+                }
+            }
+        } else if self.assembly.versions(place.slot, place.number) > 0 {
+            // A bare shred proves nothing against its leader. Its relay has the whole one.
+            return Err(DropReason::ShredOtherVersion);
+        } else {
+            Awaited::Header(place.set)
+        };
+        if self.park(env, awaited, from, packet) { Ok(None) } else { Err(DropReason::OverBudget) }
+    }
+
+    /// Has the packets vetted that were taken out of a set which failed its check.
+    pub(crate) fn recheck(&mut self, now: Time, unvetted: Vec<Packet>) {
+        self.vetting.set_failed(now);
+        self.to_handle_again.extend(unvetted);
+    }
+
+    /// Refuses the bare shreds of these relays for a while, and drops those that they have sent.
+    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<KeyPrefix>) {
+        if !garblers.is_empty() {
+            self.assembly.purge(&garblers);
+            self.vetting.ban(now, garblers);
+        }
+    }
+
+    /// Keeps `packet` until `awaited` comes, and returns whether there was room for it.
+    pub(crate) fn park(
+        &mut self,
+        env: &Env,
+        awaited: Awaited,
+        from: ValidatorIndex,
+        packet: &Packet,
+    ) -> bool {
+        self.parked.park(env, awaited, from, packet.clone())
+    }
+
+    /// Sets free the packets that have waited for `awaited`.
+    pub(crate) fn release(&mut self, awaited: Awaited) {
+        self.to_handle_again.extend(self.parked.release(awaited));
+    }
+
+    /// The next packet that has been set free, or that must be vetted.
+    pub(crate) fn next_to_handle_again(&mut self) -> Option<Packet> {
+        self.to_handle_again.pop_front()
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        self.parked.wake_at()
+    }
+
+    /// Asks for the relay maps that packets wait for.
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        self.parked.tick(env, out);
+    }
+
+    /// Drops the packets, the bans and the slots that have expired. See [`Assembly::sweep`] for the
+    /// slots that stay.
+    pub(crate) fn sweep(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        refetching: impl Fn(Slot) -> bool,
+        lacks: impl Fn(BlockRef) -> bool,
+    ) {
+        self.parked.sweep(env.now);
+        self.vetting.sweep(env.now);
+        self.assembly.sweep(env, out, refetching, lacks);
+    }
+}

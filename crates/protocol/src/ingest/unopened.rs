@@ -98,7 +98,8 @@ impl Unopened {
     }
 }
 
-/// Puts relay maps first, and each set's whole shreds before its bare ones, so that none has to wait again.
+/// Puts relay maps first, and each set's whole shreds before its bare ones, so that none has to
+/// wait again.
 fn in_order(mut packets: Vec<(ValidatorIndex, Slot, Packet)>) -> Vec<(ValidatorIndex, Packet)> {
     packets.sort_by_key(|(_, slot, packet)| match &packet.body {
         Body::Message(_) => None,

@@ -11,7 +11,6 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
 use crate::io::compute::Compute;
 use crate::io::outcome::DropReason;
-
 use crate::rate_limiter::Rate;
 use crate::schedule::Schedule;
 use crate::schedule::openings::Openings;
@@ -62,7 +61,6 @@ impl Env {
             idle_at: now.max(cluster.schedule().genesis()) + FIRST_BLOCK_TIMEOUT,
             me: cluster.index_of(&public_key),
             cluster,
-
             first_known_slot: Slot(0),
             public_key,
             compute,
@@ -82,7 +80,7 @@ impl Env {
         &mut self,
         edit: impl FnOnce(&mut Openings) -> T,
     ) -> Option<T> {
-        if self.schedule().follows_wall_clock() {
+        if !self.schedule().is_opened_by_client() {
             return None;
         }
         Arc::make_mut(&mut self.cluster).schedule_mut().openings_mut().map(edit)

@@ -3,9 +3,10 @@
 //! The queues are private, so every packet is sealed, counted and charged to the link in one place.
 //! The random source and the nonces are here too, since drawing from them changes them.
 
-use kestrel_shred::Slot;
 use std::collections::VecDeque;
 use std::time::Duration;
+
+use kestrel_shred::Slot;
 
 use crate::cluster::auth::{Authenticator, PairKey};
 use crate::cluster::epoch::ValidatorIndex;
@@ -114,7 +115,8 @@ impl Outputs {
         nonce
     }
 
-    /// Answers a probe. An answer without a report is no longer than its probe, and so goes to any address.
+    /// Answers a probe. An answer without a report is no longer than its probe, and so goes to any
+    /// address.
     pub(crate) fn answer_probe(
         &mut self,
         env: &Env,

@@ -7,7 +7,7 @@ use kestrel_shred::{
 
 use crate::cluster::epoch::{EpochDigest, EpochSpec};
 
-use crate::io::led_slots::LedSlots;
+use crate::led_slots::LedSlots;
 
 /// A completed block, without its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +60,9 @@ impl Dropped {
     /// dropped while the root was at `at`. It may not have heard yet. Or an earlier replay from `from`
     /// may have told it of the block or the proof again, and have been cut off before the drop.
     ///
-    /// What was dropped before the first root has `at` 0, and is always replayed. A node that fills in
-    /// its chain replays roots that it never reported, so a subscriber's root does not show that it has heard.
+    /// What was dropped before the first root has `at` 0, and is always replayed. A node that fills
+    /// in its chain replays roots that it never reported, so a subscriber's root does not show that
+    /// it has heard.
     pub fn is_replayed(&self, at: Slot, from: Slot) -> bool {
         at >= from || at == Slot(0) || self.block().is_none_or(|block| block.slot >= from)
     }

@@ -76,7 +76,7 @@ impl Broadcast {
         let is_too_young =
             env.started + Announcement::lead_time(env, slot) >= env.schedule().start(slot);
         // Without notice of the slot, the announcement holds up the block, and must cost the link less (S6).
-        let is_worthwhile = env.schedule().kind().is_clock()
+        let is_worthwhile = env.schedule().gives_notice()
             || outlook.likely_bytes >= Announcement::expected_bytes(env, slot);
         let may_announce = env.cluster.settings().relay_maps && is_worthwhile && !is_too_young;
         let (plan, id, announcement) = match out.peers.loss().filter(|_| may_announce) {

@@ -105,7 +105,7 @@ impl Leader {
             return Err(PublishError::TooEarly(slot));
         } else if env.now > schedule.end(slot) + BEGIN_BY {
             return Err(PublishError::TooLate(slot));
-        } else if schedule.follows_wall_clock() && schedule.start(slot) <= env.started {
+        } else if schedule.had_started_by(slot, env.started) {
             return Err(PublishError::BeforeStart(slot));
         }
 
@@ -291,7 +291,7 @@ impl Leader {
                 (self.broadcasts.contains_key(&slot), begun.map(|it| it.outlook(usual)));
             let go_on = if now < plan_at && !is_planned {
                 Some(plan_at)
-            } else if !is_planned && outlook.is_none() && !schedule.follows_wall_clock() {
+            } else if !is_planned && outlook.is_none() && !schedule.gives_notice() {
                 None
             } else {
                 let broadcast = self.broadcasts.entry(slot);

@@ -9,13 +9,11 @@
 mod on_clock;
 mod on_leaders;
 mod on_message;
-
 mod on_packet;
 mod on_root;
 mod on_write;
 mod timers;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,25 +28,17 @@ use crate::cluster::Cluster;
 use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
-use crate::feedback::acks::Acknowledger;
-use crate::feedback::outcome::Judge;
-use crate::feedback::probing::Probing;
-use crate::feedback::service::Service;
-use crate::feedback::suspects::Suspects;
-use crate::ingest::assembly::Assembly;
-use crate::ingest::parked::Parked;
-use crate::ingest::unopened::Unopened;
-use crate::ingest::vetting::Vetting;
+use crate::feedback::Feedback;
+use crate::ingest::Ingest;
 use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
 use crate::io::counters::Counters;
 use crate::io::env::Env;
 use crate::io::errors::{NotReady, PublishError, StartError};
-use crate::io::led_slots::LedSlots;
 use crate::io::outputs::Outputs;
-use crate::io::signature_budget::SignatureBudget;
 use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
+use crate::led_slots::LedSlots;
 use crate::peers::Peers;
 use crate::readiness::{Observed, Readiness};
 use crate::relay::Relay;
@@ -58,9 +48,9 @@ use crate::repair::server::Server;
 use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
 use crate::schedule::ScheduleKind;
+use crate::signature_budget::SignatureBudget;
 use crate::time::{SlotClock, Time};
 use crate::tree::summary::FirstWaveSummary;
-use crate::wire::packet::Packet;
 
 /// A node's key, and the seed of its random choices.
 #[derive(Clone, Debug)]
@@ -85,20 +75,12 @@ pub struct Protocol {
     leader: Leader,
     /// The slots that this process has signed, and those that an earlier one may have.
     led: LedSlots,
-
     /// The slot clock as it stood when this process started.
     clock_at_start: SlotClock,
     relay_maps: RelayMaps,
     relay: Relay,
-    parked: Parked,
-    unopened: Unopened,
-    vetting: Vetting,
-    assembly: Assembly,
-    acks: Acknowledger,
-    probing: Probing,
-    judge: Judge,
-    service: Service,
-    suspects: Suspects,
+    ingest: Ingest,
+    feedback: Feedback,
     write_queue: WriteQueue,
     deadlines: Deadlines,
     forks: Forks,
@@ -107,7 +89,6 @@ pub struct Protocol {
     /// Whether the store is extending the chain backwards by a block that it holds.
     is_extending: bool,
     equivocations: Equivocations,
-
     repair: Repair,
     server: Server,
     status_poller: StatusPoller,
@@ -115,8 +96,6 @@ pub struct Protocol {
     sweep_at: Time,
     /// The first slot of the epoch whose addresses the table of peers has.
     addressed_by: Slot,
-    /// Packets that were parked or must be vetted. It is empty between two received packets.
-    to_handle_again: VecDeque<Packet>,
 }
 
 impl Protocol {
@@ -149,19 +128,11 @@ impl Protocol {
             server: Server::default(),
             leader: Leader::new(key),
             led: recovered.led.clone(),
-
             clock_at_start: *env.cluster.clock(),
             relay_maps: RelayMaps::default(),
             relay: Relay::default(),
-            parked: Parked::default(),
-            unopened: Unopened::default(),
-            vetting: Vetting::default(),
-            acks: Acknowledger::default(),
-            probing: Probing::default(),
-            judge: Judge::default(),
-            service: Service::default(),
-            suspects: Suspects::default(),
-            assembly: Assembly::default(),
+            ingest: Ingest::default(),
+            feedback: Feedback::default(),
             write_queue: WriteQueue::default(),
             deadlines: Deadlines::new(&env, &recovered),
             forks: Forks::new(&recovered),
@@ -169,13 +140,11 @@ impl Protocol {
             records: Records::new(recovered.instructions),
             is_extending: false,
             equivocations: Equivocations::new(recovered.proofs),
-
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, holds_blocks),
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
-            to_handle_again: VecDeque::new(),
             signatures: SignatureBudget::default(),
             env,
             out,
@@ -190,7 +159,8 @@ impl Protocol {
         self.void_usurpers(Slot(0)..=Slot(u64::MAX));
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
-            // Only a clock that has been set back can refuse the start, and the client then names it again.
+            // Only a clock that has been set back can refuse the start, and the client then names
+            // it again.
             _ = self.start_from(self.env.now, start);
         }
         self.follow_roots();
@@ -209,7 +179,6 @@ impl Protocol {
         let tip = tip.map(|block| block.slot);
         let lacks_root = self.finality.lacks_root(&self.forks);
         let silences = self.status_poller.silences(self.env.now);
-
         let observed = Observed { tip, lacks_root, silences };
         self.readiness.update(&self.env, &mut self.out, observed);
     }
@@ -249,7 +218,7 @@ impl Protocol {
             Err(PublishError::BadParent)
         } else if self.led.contains(slot) {
             Err(PublishError::AlreadySigned(slot))
-        } else if self.assembly.sets(slot).any(|set| set.header.signer == leader)
+        } else if self.ingest.assembly.sets(slot).any(|set| set.header.signer == leader)
             || self.forks.in_slots(slot..=slot).any(|info| info.signer == leader)
         {
             // Another process with this key, such as a hot spare, may have signed the slot.
@@ -261,7 +230,7 @@ impl Protocol {
             self.note_block_begun(slot, true);
             self.leader.begin(&self.env, &mut self.out, slot, parent)?;
             self.env.expect_blocks();
-            self.probing.note_slot(&self.env, slot);
+            self.feedback.probing.note_slot(&self.env, slot);
             Ok(())
         }
     }
@@ -288,9 +257,10 @@ impl Protocol {
         self.leader.abort(slot);
     }
 
-    /// Takes the client's word that this validator has never signed `lowest` or any later slot, and may
-    /// have signed any earlier one. A lower value than an earlier call gave changes nothing. A block of an
-    /// earlier slot that is not fully signed yet ends in [`Event::PublishFailed`](crate::Event::PublishFailed).
+    /// Takes the client's word that this validator has never signed `lowest` or any later slot, and
+    /// may have signed any earlier one. A lower value than an earlier call gave changes nothing. A
+    /// block of an earlier slot that is not fully signed yet ends in
+    /// [`Event::PublishFailed`](crate::Event::PublishFailed).
     pub fn allow_signing_from(&mut self, lowest: Slot) {
         let floor = &mut self.records.instructions.signing_floor;
         *floor = (*floor).max(Some(lowest));
@@ -370,13 +340,13 @@ impl Protocol {
     /// How many bytes of blocks a second the network is thought to carry (O2). A leader's client
     /// should keep each block within one slot's worth of this, or the block may be late everywhere.
     pub fn capacity_bytes_per_second(&self, now: Time) -> u64 {
-        self.service.capacity(&self.env, now)
+        self.feedback.service.capacity(&self.env, now)
     }
 
-    /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's link or
-    /// processor cannot keep up with them (O1).
+    /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's
+    /// link or processor cannot keep up with them (O1).
     pub fn is_overloaded(&self, now: Time) -> bool {
-        self.service.is_overloaded(now)
+        self.feedback.service.is_overloaded(now)
     }
 
     /// Whether writes are failing.

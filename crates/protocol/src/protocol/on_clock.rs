@@ -21,13 +21,13 @@ impl Protocol {
     /// value is cheap. It is ignored if slots follow consensus.
     pub fn set_wall_offset(&mut self, now: Time, wall: WallOffset) {
         let before = self.env.cluster.clock().wall;
-        if wall == before || !self.env.schedule().follows_wall_clock() {
+        if wall == before || self.env.schedule().is_opened_by_client() {
             return;
         }
         self.env.now = now;
         self.env.set_wall_offset(wall);
         self.leader.follow_clock(&self.env, &mut self.out);
-        self.probing.reschedule(&self.env);
+        self.feedback.probing.reschedule(&self.env);
         self.deadlines.follow_clock(&self.env);
         self.repair.schedule_round(now);
         if wall.distance(before) > CLOCK_TOLERANCE {

@@ -25,9 +25,9 @@ impl Protocol {
         self.add_old_epoch(now, spec, None)
     }
 
-    /// The same, for an epoch that was refused with [`BadCluster::EpochUnchecked`], because the protocol
-    /// remembers only the end of the rooted chain. `stored` is the first block of the store's chain that is in
-    /// the epoch's first slot or later.
+    /// The same, for an epoch that was refused with [`BadCluster::EpochUnchecked`], because the
+    /// protocol remembers only the end of the rooted chain. `stored` is the first block of the
+    /// store's chain that is in the epoch's first slot or later.
     pub fn add_old_epoch(
         &mut self,
         now: Time,
@@ -80,7 +80,7 @@ impl Protocol {
         self.forget_waves(|slot| slot >= first);
         self.leader.reschedule(&self.env, &mut self.out, first);
         self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
-        self.probing.reschedule(&self.env);
+        self.feedback.probing.reschedule(&self.env);
         self.void_usurpers(first..=Slot(u64::MAX));
         self.repair.schedule_round(self.env.now);
         if self.env.now >= self.env.schedule().start(first) {
@@ -95,7 +95,7 @@ impl Protocol {
         self.env.now = now;
         let cluster = &self.env.cluster;
         let known = cluster.signer(slot).copied();
-        if self.env.schedule().kind().is_clock() {
+        if !self.env.schedule().is_opened_by_client() {
             return Err(OpenError::FixedClock);
         } else if slot == Slot(u64::MAX) || !cluster.governs(slot) {
             return Err(OpenError::NoEpoch(slot));
@@ -113,7 +113,7 @@ impl Protocol {
             self.env.expect_blocks();
         }
         self.repair.schedule_round(now);
-        self.probing.note_slot(&self.env, slot);
+        self.feedback.probing.note_slot(&self.env, slot);
         self.leader.wake(now);
         self.update_readiness();
         self.release_unopened();
@@ -132,12 +132,13 @@ impl Protocol {
     /// blocks that a named root covers.
     pub(super) fn void_usurpers(&mut self, slots: RangeInclusive<Slot>) {
         let env = &self.env;
-        let is_usurped =
-            |slot| self.assembly.sets(slot).any(|set| env.is_usurper(slot, set.header.signer));
+        let is_usurped = |slot| {
+            self.ingest.assembly.sets(slot).any(|set| env.is_usurper(slot, set.header.signer))
+        };
         let unfinished = Vec::from_iter(
-            self.assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot)),
+            self.ingest.assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot)),
         );
-        self.assembly.forget(&mut self.out, |slot| unfinished.contains(&slot));
+        self.ingest.assembly.forget(&mut self.out, |slot| unfinished.contains(&slot));
 
         let usurped = self
             .forks
@@ -165,13 +166,15 @@ impl Protocol {
     }
 }
 
-/// Whether the epoch that begins at `first` governs the slot of `rooted`, and has someone else lead it. Even
-/// if the epoch leaves the leaders to the client, it rules out every key that has no stake.
+/// Whether the epoch that begins at `first` governs the slot of `rooted`, and has someone else lead
+/// it. Even if the epoch leaves the leaders to the client, it rules out every key that has no
+/// stake.
 fn contradicts(cluster: &Cluster, first: Slot, rooted: BlockInfo) -> bool {
     let (slot, signer) = (rooted.block.slot, rooted.signer);
     let is_governed = cluster.epoch(slot).spec().first_slot == first && cluster.governs(slot);
     // A leader that the client has named is no part of the epoch, and may be the client's mistake.
-    let is_fixed = cluster.schedule().follows_wall_clock() || cluster.listed_leader(slot).is_some();
+    let is_fixed =
+        !cluster.schedule().is_opened_by_client() || cluster.listed_leader(slot).is_some();
     let may_lead = match cluster.signer(slot).filter(|_| is_fixed) {
         Some(&leader) => leader == signer,
         None => cluster.staked_index(slot, &signer).is_some(),

@@ -1,20 +1,18 @@
 //! The way of an authentic message to the part that it is for, and of the store's answers to peers.
 
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::BlockRef;
 
 use crate::chain::forks::Trace;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::feedback::probing;
+use crate::ingest::Ingest;
 use crate::ingest::parked::Awaited;
 use crate::io::outcome::DropReason;
 use crate::io::query::{Answer, Found};
-
 use crate::protocol::Protocol;
 use crate::readiness::survey;
 use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
-use crate::wire::feedback::Report;
 use crate::wire::freshness;
 use crate::wire::message::{Message, Probe};
 use crate::wire::nonce::Nonce;
@@ -33,8 +31,8 @@ impl Protocol {
         match freshness::from_wire(message, env.cluster.clock().wall) {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from, nonce)?;
-                let report = report_for.map(|slot| self.report(slot));
-                self.out.answer_probe(&self.env, from, nonce, challenge, report);
+                let report = report_for.map(|slot| self.feedback.report(env, &out.peers, slot));
+                out.answer_probe(env, from, nonce, challenge, report);
             }
             Message::Alive(nonce, challenge, report) => {
                 let has_stake =
@@ -47,12 +45,12 @@ impl Protocol {
             Message::RelayMap(part) => {
                 let awaited = Awaited::RelayMap(part.slot, part.id);
                 if self.relay_maps.learn(env, out, &mut self.signatures, from, part)? {
-                    self.to_handle_again.extend(self.parked.release(awaited));
+                    self.ingest.release(awaited);
                 }
             }
             Message::Request(nonce, request) => {
                 let is_ready = self.readiness(self.env.now).is_ok();
-                let Self { assembly, forks, equivocations, .. } = self;
+                let Self { ingest: Ingest { assembly, .. }, forks, equivocations, .. } = self;
                 let (wants, relay_maps) = (self.repair.wants(), &self.relay_maps);
                 let held = Servable { assembly, forks, wants, equivocations, relay_maps, is_ready };
                 self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
@@ -67,16 +65,6 @@ impl Protocol {
             Message::Tip(nonce, tip, is_ready) => self.handle_tip(from, nonce, tip, is_ready)?,
         }
         Ok(())
-    }
-
-    /// What this node has observed, for a leader of the epoch that governs `slot`.
-    fn report(&self, slot: Slot) -> Report {
-        let (now, epoch) = (self.env.now, self.env.cluster.epoch(slot));
-        Report {
-            position: probing::position(&self.env, &self.out.peers, epoch),
-            delivery_percent: self.service.delivery_percent(now),
-            suspects: self.suspects.ranks(now, epoch),
-        }
     }
 
     fn handle_tip(

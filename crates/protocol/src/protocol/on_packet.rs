@@ -8,10 +8,10 @@ use kestrel_shred::{
 };
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::ingest::Standing;
 use crate::ingest::assembly::BareOutcome;
 use crate::ingest::parked::Awaited;
 use crate::ingest::partial_set::InsertOutcome;
-use crate::ingest::vetting::{self, Verdict};
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::outcome::{Accepted, DropReason};
@@ -69,7 +69,7 @@ impl Protocol {
     }
 
     pub(super) fn handle_packets_again(&mut self) {
-        while let Some(packet) = self.to_handle_again.pop_front() {
+        while let Some(packet) = self.ingest.next_to_handle_again() {
             _ = self.handle_packet(packet);
         }
     }
@@ -84,12 +84,12 @@ impl Protocol {
         else {
             return self.handle_authentic(from, packet);
         };
-        if self.unopened.keep(&self.env, from, slot, packet.clone()) {
+        if self.ingest.unopened.keep(&self.env, from, slot, packet.clone()) {
             self.out.count(Counter::UnopenedPacketsDropped);
         }
         let is_covered = |shred: &Shred| {
             self.repair.cover(shred.signed_header().id()).is_some()
-                || self.assembly.header_of(shred).is_some()
+                || self.ingest.assembly.header_of(shred).is_some()
         };
         match &packet.body {
             Body::Shred(route, shred) if *route != Route::Evidence && is_covered(shred) => {
@@ -101,7 +101,7 @@ impl Protocol {
 
     /// Handles the packets that no longer have to wait for their slots to be opened (S2).
     pub(super) fn release_unopened(&mut self) {
-        let packets = self.unopened.release(|slot| !self.env.awaits_opening(slot));
+        let packets = self.ingest.unopened.release(|slot| !self.env.awaits_opening(slot));
         self.handle_kept(packets);
     }
 
@@ -111,7 +111,7 @@ impl Protocol {
     pub(super) fn use_covered_sets(&mut self) {
         let sets = self.repair.take_newly_covered();
         if !sets.is_empty() {
-            let packets = self.unopened.copy_sets(|set| sets.contains(&set));
+            let packets = self.ingest.unopened.copy_sets(|set| sets.contains(&set));
             self.handle_kept(packets);
         }
     }
@@ -131,9 +131,16 @@ impl Protocol {
             Body::Shred(Route::Evidence, half) => {
                 self.handle_evidence(from, half.clone()).map(|()| Accepted::Evidence)
             }
-            Body::Shred(route, shred) => self.handle_whole(from, *route, shred.clone(), &packet),
+            Body::Shred(route @ Route::Ancestor(_), shred) => {
+                self.handle_ancestor(from, *route, shred, &packet)
+            }
+            Body::Shred(route, shred) => self.handle_whole(from, *route, shred, &packet),
             Body::Bare(map, shred) => {
-                self.handle_bare(from, &UnhashedBarePacket::new(&packet, *map, shred), &packet)
+                let Self { env, out, ingest, relay_maps, .. } = self;
+                let bare = UnhashedBarePacket::new(&packet, *map, shred);
+                let inserted =
+                    ingest.insert_authentic(env, out, relay_maps, from, &bare, &packet)?;
+                inserted.map_or(Ok(Accepted::ShredParked), |outcome| self.act_on(outcome))
             }
         }
     }
@@ -141,14 +148,11 @@ impl Protocol {
     /// Deals with a packet without hashing or authenticating it, if that can do no harm (I7).
     fn handle_unhashed(&mut self, packet: &UnhashedPacket) -> Option<Outcome> {
         match packet {
-            UnhashedPacket::Bare(bare) if self.vetting.is_banned(bare.sender) => {
-                Some(Err(DropReason::ShredFromGarbler))
-            }
             UnhashedPacket::Bare(bare) => {
-                let may_defer = self.vetting.may_defer(self.env.now);
-                match self.assembly.insert_unvetted(&self.env, &mut self.out, bare, may_defer) {
-                    BareOutcome::Inserted(outcome) => Some(self.act_on(outcome)),
-                    BareOutcome::MustBeVetted => None,
+                match self.ingest.insert_unvetted(&self.env, &mut self.out, bare) {
+                    Ok(BareOutcome::Inserted(outcome)) => Some(self.act_on(outcome)),
+                    Ok(BareOutcome::MustBeVetted) => None,
+                    Err(why) => Some(Err(why)),
                 }
             }
             UnhashedPacket::Shred { route, shred, .. } => {
@@ -161,7 +165,8 @@ impl Protocol {
     /// Whether a whole shred claims a known set that has no use for it, and is owed to nobody.
     fn is_spare(&mut self, route: Route, shred: &Unhashed) -> bool {
         let (env, (slot, number, index)) = (&self.env, shred.place());
-        let Some(set) = self.assembly.claimed_by(shred).filter(|set| !set.has_use_for(index))
+        let Some(set) =
+            self.ingest.assembly.claimed_by(shred).filter(|set| !set.has_use_for(index))
         else {
             return false;
         };
@@ -171,79 +176,55 @@ impl Protocol {
         route != Route::Evidence && route.wave(slot).is_none_or(needs_no_relay)
     }
 
-    /// Vets an authentic bare shred, or parks it until its header and relay map are known.
-    fn handle_bare(
-        &mut self,
-        from: ValidatorIndex,
-        bare: &UnhashedBarePacket,
-        packet: &Packet,
-    ) -> Outcome {
-        let (env, place) = (&self.env, bare.shred.place);
-        let live = env.schedule().live(place.slot);
-        let awaited = if env.now < live.start {
-            return Err(DropReason::Early);
-        } else if env.now >= live.end {
-            return Err(DropReason::ShredLate);
-        } else if self.assembly.find(place.slot, Some(place.number), place.set).is_some() {
-            match vetting::vet(env, &mut self.relay_maps, from, bare)? {
-                Verdict::UnknownMap => Awaited::RelayMap(place.slot, bare.map),
-                Verdict::FromParent => {
-                    let outcome = self.assembly.insert_vetted(env, &mut self.out, bare);
-                    return self.act_on(outcome);
-                }
-            }
-        } else if self.assembly.versions(place.slot, place.number) > 0 {
-            // A bare shred proves nothing against its leader. Its relay has the whole one.
-            return Err(DropReason::ShredOtherVersion);
-        } else {
-            Awaited::Header(place.set)
-        };
-        let is_parked = self.parked.park(env, awaited, from, packet.clone());
-        if is_parked { Ok(Accepted::ShredParked) } else { Err(DropReason::OverBudget) }
-    }
-
     fn handle_whole(
         &mut self,
         from: ValidatorIndex,
         route: Route,
-        shred: Shred,
+        shred: &Shred,
         packet: &Packet,
     ) -> Outcome {
-        let header = *shred.signed_header();
-        if route == Route::Repair && !self.repair.expects(&header) {
+        let header = shred.signed_header();
+        if route == Route::Repair && !self.repair.expects(header) {
             return Err(DropReason::ShredSpare);
         }
-        let admitted = match self.assembly.header_of(&shred) {
-            Some(known) => {
-                Ok(known.admit(shred.clone()).expect("it was found by the shred's set id"))
-            }
-            None => self.admit_new_set(from, route, shred.clone()),
-        };
-        match admitted.as_ref() {
+        let verified = self.admit(from, route, shred, false)?;
+        self.relay_if_owed(from, route, packet, |_| Some(verified.clone()));
+        let outcome = self.ingest.assembly.insert_whole(&self.env, &mut self.out, route, verified);
+        if route == Route::Repair && !matches!(outcome, InsertOutcome::Spare) {
+            self.repair.got_shred(&self.env, from, header);
+            return self.act_on(outcome).map(|_| Accepted::ShredRepaired);
+        }
+        self.act_on(outcome)
+    }
+
+    /// Handles a shred of an ancestor wave, which brings a block's sets backwards after its slot is over.
+    fn handle_ancestor(
+        &mut self,
+        from: ValidatorIndex,
+        route: Route,
+        shred: &Shred,
+        packet: &Packet,
+    ) -> Outcome {
+        let header = shred.signed_header();
+        let wanted = Vec::from_iter(self.wanted_ancestors(header.slot));
+        let is_next =
+            |&block| header.block() == Some(block) || self.ingest.assembly.has_successor(header);
+        let admitted = self.admit(from, route, shred, wanted.iter().any(is_next));
+        match &admitted {
             Ok(verified) => self.relay_if_owed(from, route, packet, |_| Some(verified.clone())),
-            // The heads of an ancestor wave serve others even if they have no use for the block.
-            Err(DropReason::ShredLate | DropReason::ShredOtherVersion)
-                if matches!(route, Route::Ancestor(_)) =>
-            {
-                self.relay_if_owed(from, route, packet, |this| {
-                    let Self { env, out, signatures, .. } = this;
-                    signatures.verify_once(env, out, from, &header).ok()?.admit(shred)
+            // A head serves others even if it has no use for the block.
+            Err(DropReason::ShredLate | DropReason::ShredOtherVersion) => {
+                self.relay_if_owed(from, route, packet, |Self { env, out, signatures, .. }| {
+                    signatures.verify_once(env, out, from, header).ok()?.admit(shred.clone())
                 })
             }
             Err(_) => {}
         }
-        // Any member can label a shred as an ancestor wave's. It counts as repair only if the block is
-        // wanted, and the block's own waves are over.
-        let is_mislabelled = matches!(route, Route::Ancestor(_))
-            && (self.env.now < self.env.schedule().end(header.slot) + WAVES_END_AFTER
-                || self.wanted_ancestors(header.slot).next().is_none());
-        let route = if is_mislabelled { Route::LATER_WAVE } else { route };
-        let (env, out, shred) = (&self.env, &mut self.out, admitted?);
-        let outcome = self.assembly.insert_whole(env, out, route, shred);
-        if route == Route::Repair && !matches!(outcome, InsertOutcome::Spare) {
-            self.repair.got_shred(env, from, &header);
-            return self.act_on(outcome).map(|_| Accepted::ShredRepaired);
-        }
+        // Any member can label a shred as an ancestor wave's. It counts as repair only if the block
+        // is wanted, and the block's own waves are over.
+        let are_waves_over = self.env.now >= self.env.schedule().end(header.slot) + WAVES_END_AFTER;
+        let route = if are_waves_over && !wanted.is_empty() { route } else { Route::LATER_WAVE };
+        let outcome = self.ingest.assembly.insert_whole(&self.env, &mut self.out, route, admitted?);
         self.act_on(outcome)
     }
 
@@ -278,7 +259,7 @@ impl Protocol {
             Err(UnknownMap) if id.is_later_wave() && from != self.env.cluster.leader(slot) => {}
             Err(UnknownMap) => {
                 self.out.count(Counter::UnknownMapShreds);
-                self.parked.park(&self.env, Awaited::RelayMap(slot, id), from, packet.clone());
+                self.ingest.park(&self.env, Awaited::RelayMap(slot, id), from, packet);
             }
         }
     }
@@ -288,17 +269,11 @@ impl Protocol {
             InsertOutcome::Spare => return Err(DropReason::ShredSpare),
             InsertOutcome::New | InsertOutcome::Garbled => {}
             InsertOutcome::Rebuilt(coded, garblers) => {
-                if !garblers.is_empty() {
-                    self.assembly.purge(&garblers);
-                }
-                self.vetting.ban(self.env.now, garblers);
+                self.ingest.ban(self.env.now, garblers);
                 self.handle_rebuilt(&coded);
             }
             InsertOutcome::Invalid(header) => self.handle_invalid(&header),
-            InsertOutcome::Recheck(unvetted) => {
-                self.vetting.set_failed(self.env.now);
-                self.to_handle_again.extend(unvetted);
-            }
+            InsertOutcome::Recheck(unvetted) => self.ingest.recheck(self.env.now, unvetted),
         }
         Ok(Accepted::ShredNew)
     }
@@ -307,7 +282,7 @@ impl Protocol {
         let (env, out, header) = (&self.env, &mut self.out, coded.header());
         out.count(Counter::RebuiltSets);
         // A set that had to be repaired is too late to be of use to the leaves.
-        let set = self.assembly.find(header.slot, Some(header.number), header.id());
+        let set = self.ingest.assembly.find(header.slot, Some(header.number), header.id());
         if let Some(set) = set.filter(|set| env.cluster.settings().relay_rebuilt && !set.repaired) {
             let first_wave_sufficed = set.arrived.count() >= header.shape.data();
             self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
@@ -316,7 +291,7 @@ impl Protocol {
         if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave) {
             out.note_first_wave(env, trees);
         }
-        self.acks.note_set(env, &self.assembly, header.slot);
+        self.feedback.acks.note_set(env, &self.ingest.assembly, header.slot);
         self.repair.got_set(env, header);
         self.store_set(coded);
     }
@@ -329,56 +304,42 @@ impl Protocol {
         }
     }
 
-    /// Decides on the first shred of a set (I2). Unasked, a node takes only sets of live slots that fit
-    /// with those it has, which bounds both its memory and its signature checks.
-    fn admit_new_set(
+    /// Verifies a whole shred, and lets its set in if the set is new (I2). `is_wanted` says that
+    /// the node has been waiting for such a set, although repair has not asked for it.
+    fn admit(
         &mut self,
         from: ValidatorIndex,
         route: Route,
-        shred: Shred,
+        shred: &Shred,
+        is_wanted: bool,
     ) -> Result<VerifiedShred, DropReason> {
-        let header = *shred.signed_header();
+        if let Some(known) = self.ingest.assembly.header_of(shred) {
+            return Ok(known.admit(shred.clone()).expect("it was found by the shred's set id"));
+        }
+        let header = shred.signed_header();
         let (slot, cover) = (header.slot, self.repair.cover(header.id()));
-        let live = self.env.schedule().live(slot);
-        if cover.is_none() && self.env.now < live.start {
+        if cover.is_none() && self.env.now < self.env.schedule().live(slot).start {
             return Err(DropReason::Early);
-        } else if !Cover::admits(cover, &self.env, &header) {
+        } else if !Cover::admits(cover, &self.env, header) {
             return Err(self.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
         // A set outside the rule can still convict its leader, so look for a conflict first.
-        let has_rival = self.look_for_conflict(from, &shred);
-        let (cluster, under_way) =
-            (&self.env.cluster, !self.is_stored(slot) || self.assembly.sets(slot).next().is_some());
-        let is_expected = (self.repair.is_fetching(&header)
-            || self.is_lacking_ancestor(route, &header))
-            && self.assembly.versions(slot, header.number) < MAX_VERSIONS;
-        if !cluster.settings().coding.allows(&header, cluster.max_block_bytes()) {
-            return Err(DropReason::ShredOutsideRule);
-        } else if cover.is_some() || is_expected {
-            // Its id was known beforehand.
-        } else if has_rival? {
-            return Err(DropReason::ShredOtherVersion);
-        } else if self.env.now >= live.end || !under_way || slot < self.env.first_known_slot {
-            return Err(DropReason::ShredLate);
-        }
-        let verified = self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
+        let has_rival = self.look_for_conflict(from, shred);
+        let is_fetched = (is_wanted || self.repair.is_fetching(header))
+            && self.ingest.assembly.versions(slot, header.number) < MAX_VERSIONS;
+        let is_expected = cover.is_some() || is_fetched;
+        let standing = Standing { is_expected, is_slot_stored: self.is_stored(slot), has_rival };
+        self.ingest.check_new_set(&self.env, header, standing)?;
+        let verified = self.signatures.verify_header(&self.env, &mut self.out, from, header)?;
+
         if !route.is_repair() {
             self.note_block_begun(slot, false);
-            self.judge.set_seen(&self.env, slot);
+            self.feedback.judge.set_seen(&self.env, slot);
         }
         self.env.expect_blocks();
-
-        self.acks.note_set(&self.env, &self.assembly, slot);
-        self.to_handle_again.extend(self.parked.release(Awaited::Header(header.id())));
-        Ok(verified.admit(shred).expect("the header is the shred's own"))
-    }
-
-    /// Whether an ancestor wave has brought the next set, backwards, of a block that this node wants.
-    fn is_lacking_ancestor(&self, route: Route, header: &SignedHeader) -> bool {
-        matches!(route, Route::Ancestor(_))
-            && self
-                .wanted_ancestors(header.slot)
-                .any(|block| header.block() == Some(block) || self.assembly.has_successor(header))
+        self.feedback.acks.note_set(&self.env, &self.ingest.assembly, slot);
+        self.ingest.release(Awaited::Header(header.id()));
+        Ok(verified.admit(shred.clone()).expect("the header is the shred's own"))
     }
 
     /// The blocks of `slot` that this node wants for more than a peer's word.
@@ -404,7 +365,7 @@ impl Protocol {
         if self.env.signer(header.slot) != Ok(header.signer) {
             return Ok(false);
         }
-        let rival = self.assembly.conflict(header).cloned();
+        let rival = self.ingest.assembly.conflict(header).cloned();
         if let Some(proof) =
             rival.and_then(|rival| EquivocationProof::new(rival.into(), shred.clone()))
         {
@@ -422,7 +383,9 @@ impl Protocol {
     /// Handles half of a proof, or a shred of a block that a peer completed. If either conflicts
     /// with what this node holds, that one shred is enough for a proof.
     fn handle_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), DropReason> {
-        if self.assembly.header_of(&shred).is_some() || self.look_for_conflict(from, &shred)? {
+        if self.ingest.assembly.header_of(&shred).is_some()
+            || self.look_for_conflict(from, &shred)?
+        {
             return Ok(());
         }
         self.equivocations.handle_half(&self.env, &mut self.out, &mut self.signatures, from, shred)

@@ -75,7 +75,8 @@ impl Protocol {
         self.fill_next();
     }
 
-    /// Tells the protocol how much room a disk with a limit has left. Until this is called, there is no limit.
+    /// Tells the protocol how much room a disk with a limit has left. Until this is called, there
+    /// is no limit.
     pub fn set_disk_room(&mut self, now: Time, room: DiskRoom) {
         self.env.now = now;
         self.write_queue.set_room(room);
@@ -112,7 +113,7 @@ impl Protocol {
             self.repair.schedule_round(self.env.now);
         }
         self.follow_roots();
-        self.probing.note_slot(&self.env, root);
+        self.feedback.probing.note_slot(&self.env, root);
         self.update_readiness();
         self.fill_next();
     }
@@ -132,8 +133,9 @@ impl Protocol {
         self.fill_next();
     }
 
-    /// Adds the start's parent to the chain if it is held, and otherwise fetches it if the client has asked
-    /// for that. One block at a time bounds what filling in can take from the running slots.
+    /// Adds the start's parent to the chain if it is held, and otherwise fetches it if the client
+    /// has asked for that. One block at a time bounds what filling in can take from the running
+    /// slots.
     pub(super) fn fill_next(&mut self) {
         let Some(parent) = self.forks.parent_of_start() else { return };
         let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= parent.slot);
@@ -144,7 +146,7 @@ impl Protocol {
                 self.out.write(Write::Extend(parent));
             }
         } else if is_asked && has_room && self.repair.want(parent, Reason::Fill) {
-            self.assembly.forget(&mut self.out, |slot| slot == parent.slot);
+            self.ingest.assembly.forget(&mut self.out, |slot| slot == parent.slot);
             self.repair.schedule_round(self.env.now);
         }
     }
@@ -155,10 +157,10 @@ impl Protocol {
     pub(super) fn crowding(&self, offered: u32) -> Crowding {
         self.write_queue.limit_bytes().map_or(Crowding::None, |limit| {
             let loose = self.forks.iter().filter(|(_, is_connected)| !is_connected);
-            let coming = self.assembly.blocks_being_written(|block| self.forks.lacks(block));
+            let coming = self.ingest.assembly.blocks_being_written(|block| self.forks.lacks(block));
             let blocks = loose.map(|(info, _)| info).chain(coming);
             let bytes: u64 = blocks.map(|info| u64::from(info.len) + BLOCK_OVERHEAD_BYTES).sum();
-            let unclaimed = self.assembly.unclaimed_bytes().saturating_sub(offered.into());
+            let unclaimed = self.ingest.assembly.unclaimed_bytes().saturating_sub(offered.into());
             Crowding::of(bytes + unclaimed, limit)
         })
     }

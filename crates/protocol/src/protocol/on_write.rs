@@ -17,11 +17,11 @@ impl Protocol {
         let header = coded.header();
         if !self.has_room_for(header) {
             self.out.count(Counter::UnstoredSets);
-            return self.assembly.decline_set(header.slot, header.number, header.id());
+            return self.ingest.assembly.decline_set(header.slot, header.number, header.id());
         }
         if !self.write_queue.offer(&mut self.out, coded.set()) {
             self.out.count(Counter::UnstoredSets);
-            return self.assembly.reset_set(header.slot, header.number, header.id());
+            return self.ingest.assembly.reset_set(header.slot, header.number, header.id());
         }
         self.store_blocks(header.slot);
     }
@@ -29,7 +29,7 @@ impl Protocol {
     /// Stores the blocks of `slot` that are whole. One that is being voided must wait, or the voiding
     /// would remove its new copy.
     fn store_blocks(&mut self, slot: Slot) {
-        self.assembly.commit(&mut self.out, slot, |block| {
+        self.ingest.assembly.commit(&mut self.out, slot, |block| {
             let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
                 || self.repair.wants().reason(block) >= Some(Reason::Fill);
             is_needed && !self.records.is_voiding(block)
@@ -66,15 +66,19 @@ impl Protocol {
         }
         match (write, result) {
             (Write::Set(set), Ok(())) if self.repair.wants().is_refetching(set.header().slot) => {}
-            (Write::Set(set), Ok(())) => self.assembly.stored(out, set.header(), set.header().id()),
+            (Write::Set(set), Ok(())) => {
+                self.ingest.assembly.stored(out, set.header(), set.header().id())
+            }
             (Write::Set(set), Err(_)) => {
                 let header = set.header();
                 out.count(Counter::UnstoredSets);
-                self.assembly.reset_set(header.slot, header.number, header.id());
+                self.ingest.assembly.reset_set(header.slot, header.number, header.id());
             }
             (Write::Block(info, _), Ok(())) => self.completed(info),
             (Write::Block(info, sets), Err(_)) => {
-                (0..).zip(sets).for_each(|(n, id)| self.assembly.reset_set(info.block.slot, n, id));
+                (0..)
+                    .zip(sets)
+                    .for_each(|(n, id)| self.ingest.assembly.reset_set(info.block.slot, n, id));
                 self.repair.want_chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => self.rooted(&path),
@@ -145,17 +149,19 @@ impl Protocol {
             return self.records.write_next(out);
         }
         self.deadlines.settle(block.slot);
-        if !self.assembly.was_repaired(block) && Some(env.cluster.leader(block.slot)) != env.me {
+        if !self.ingest.assembly.was_repaired(block)
+            && Some(env.cluster.leader(block.slot)) != env.me
+        {
             self.deadlines.note_broadcast(env, &self.forks, block.slot);
         }
-        if let Some(last) = self.assembly.find(block.slot, None, block.id.into()) {
+        if let Some(last) = self.ingest.assembly.find(block.slot, None, block.id.into()) {
             self.equivocations.show_completed(env, out, &last.witness);
         }
-        let repaired = self.assembly.was_repaired(block);
+        let repaired = self.ingest.assembly.was_repaired(block);
         if repaired {
             self.readiness.note_repair(env.now);
         }
-        let later_wave = self.assembly.needed_later_wave(block);
+        let later_wave = self.ingest.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });
         self.leader.note_block(&self.env, info.block.slot, info.len as usize);
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
@@ -176,7 +182,7 @@ impl Protocol {
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
         self.env.now = now;
         if self.forks.keeps(block) && self.repair.want(block, Reason::Damaged) {
-            self.assembly.forget(&mut self.out, |slot| slot == block.slot);
+            self.ingest.assembly.forget(&mut self.out, |slot| slot == block.slot);
             self.repair.schedule_round(now);
         }
     }

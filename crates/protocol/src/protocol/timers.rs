@@ -22,7 +22,7 @@ enum Timer {
     Leader,
     Relay,
     Acks,
-    Parked,
+    Ingest,
     Judge,
     Deadlines,
     StatusPoll,
@@ -55,14 +55,13 @@ impl Protocol {
         match timer {
             Timer::Leader => self.leader.wake_at(),
             Timer::Relay => self.relay.wake_at(),
-            Timer::Acks => self.acks.wake_at(),
-            Timer::Parked => self.parked.wake_at(),
-            Timer::Probing => self.probing.wake_at(),
-            Timer::Judge => self.judge.wake_at(&self.env),
+            Timer::Acks => self.feedback.acks.wake_at(),
+            Timer::Ingest => self.ingest.wake_at(),
+            Timer::Probing => self.feedback.probing.wake_at(),
+            Timer::Judge => self.feedback.judge.wake_at(&self.env),
             Timer::Deadlines => self.deadlines.wake_at(),
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
-
             Timer::Repair => self.repair.wake_at(),
             Timer::Pruning => self.finality.wake_at(),
             Timer::Sweep => self.sweep_at,
@@ -74,21 +73,16 @@ impl Protocol {
         match timer {
             Timer::Leader => self.lead(),
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
-            Timer::Acks => self.acks.tick(env, out, &self.assembly, &self.forks),
-            Timer::Parked => self.parked.tick(env, out),
+            Timer::Acks => self.feedback.acks.tick(env, out, &self.ingest.assembly, &self.forks),
+            Timer::Ingest => self.ingest.tick(env, out),
             Timer::Probing => {
-                self.probing.tick(env, out);
-                if !self.probing.own_slots().is_empty() {
+                self.feedback.probing.tick(env, out);
+                if !self.feedback.probing.own_slots().is_empty() {
                     self.leader.wake(env.now);
                 }
             }
             Timer::Judge => {
-                if let Some(outcome) =
-                    self.judge.judge_next(env, &self.assembly, &mut self.relay_maps)
-                {
-                    self.service.note(env, &outcome);
-                    self.suspects.note(env, out, &outcome);
-                }
+                self.feedback.judge_next(env, out, &self.ingest.assembly, &mut self.relay_maps)
             }
             Timer::Deadlines => self.deadlines.tick(env, out, &self.forks),
             Timer::StatusPoll => {
@@ -104,7 +98,7 @@ impl Protocol {
 
     /// Lets the leader sign and send, and stores the sets that it signed.
     fn lead(&mut self) {
-        let own_slots = self.probing.own_slots();
+        let own_slots = self.feedback.probing.own_slots();
         let Led { signed, outcomes } = self.leader.tick(
             &self.env,
             &mut self.out,
@@ -112,10 +106,10 @@ impl Protocol {
             &self.forks,
             own_slots,
         );
-        outcomes.iter().for_each(|outcome| self.service.note(&self.env, outcome));
+        outcomes.iter().for_each(|outcome| self.feedback.service.note(&self.env, outcome));
         for coded in signed {
             self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
-            self.assembly.adopt(&coded);
+            self.ingest.assembly.adopt(&coded);
             self.store_set(&coded);
         }
     }
@@ -124,7 +118,7 @@ impl Protocol {
         if self.env.cluster.settings().repair {
             let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
             let held = Holdings {
-                assembly: &self.assembly,
+                assembly: &self.ingest.assembly,
                 forks: &self.forks,
                 deadlines: &self.deadlines,
                 equivocations: &self.equivocations,
@@ -152,8 +146,7 @@ impl Protocol {
     pub(super) fn forget_waves(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.relay_maps.forget(&doomed);
         self.relay.forget(&doomed);
-        self.acks.forget(&doomed);
-        self.judge.forget(&doomed);
+        self.feedback.forget(&doomed);
     }
 
     /// Drops the state that has expired, and retries the writes that failed.
@@ -170,10 +163,8 @@ impl Protocol {
         self.release_unopened();
         self.deadlines.sweep(&self.env);
         self.follow_roots();
-        self.parked.sweep(now);
         self.write_queue.end_fault_if_over(&self.env, &mut self.out);
-        self.vetting.sweep(now);
-        self.assembly.sweep(
+        self.ingest.sweep(
             &self.env,
             &mut self.out,
             |slot| self.repair.wants().is_refetching(slot),

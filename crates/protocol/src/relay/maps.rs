@@ -3,9 +3,10 @@
 //! A part of a map is taken from anyone, if the slot's leader signed it. The first part under each
 //! number stands.
 //!
-//! A leader could sign each relay a first wave's map of its own, in which that relay has all the duty, and
-//! so have them all flood one victim. So each node shows that map to a few peers, and a node that sees
-//! two relays no more of the wave (R4). This also brings the map to most nodes that missed it.
+//! A leader could sign each relay a first wave's map of its own, in which that relay has all the
+//! duty, and so have them all flood one victim. So each node shows that map to a few peers, and a
+//! node that sees two relays no more of the wave (R4). This also brings the map to most nodes that
+//! missed it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
-use crate::io::signature_budget::SignatureBudget;
+use crate::signature_budget::SignatureBudget;
 use crate::tree::{WaveTrees, default_map};
 use crate::wire::message::Message;
 use crate::wire::relay_map::{RelayMap, RelayMapId, RelayMapPart};

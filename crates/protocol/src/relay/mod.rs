@@ -68,7 +68,7 @@ enum Account {
 
 impl Account {
     fn of(env: &Env, trees: &WaveTrees) -> Self {
-        match env.schedule().follows_wall_clock() {
+        match env.schedule().has_fixed_rate() {
             true => Self::Slot(trees.slot()),
             false => Self::Leader(trees.leader()),
         }

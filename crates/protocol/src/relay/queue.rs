@@ -48,7 +48,8 @@ const LONGEST_WAIT: Duration = ms(300);
 pub(super) enum Origin {
     Parent,
     RebuiltFromFirstWave,
-    /// Such a shred is labelled as a later wave's, or it would hide from the leaves that the first wave failed.
+    /// Such a shred is labelled as a later wave's, or it would hide from the leaves that the first
+    /// wave failed.
     RebuiltFromLaterWaves,
 }
 

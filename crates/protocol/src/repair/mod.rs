@@ -53,8 +53,8 @@ pub(crate) struct Repair {
     catalogue_order: VecDeque<SetId>,
     /// The keys of `covered` that the last round added, or gave a stronger cover.
     newly_covered: BTreeSet<SetId>,
-    /// The unseen sets whose ids the last round traced from an id that the client gave, or from the rooted
-    /// chain. The steps of a round bound it.
+    /// The unseen sets whose ids the last round traced from an id that the client gave, or from the
+    /// rooted chain. The steps of a round bound it.
     covered: BTreeMap<SetId, Cover>,
 }
 

@@ -114,7 +114,7 @@ impl Asker {
     /// The wall time by which the peer's `nonce` is judged. Only a cluster that follows the wall
     /// clock can expect the peer's clock to agree with this node's.
     fn wall_time(&mut self, env: &Env, nonce: Nonce) -> Time {
-        match env.schedule().follows_wall_clock() {
+        match env.schedule().clocks_agree() {
             true => env.wall_time(),
             false => self.clock.read(env.now, nonce),
         }
@@ -222,8 +222,8 @@ impl Server {
                 let tip =
                     forks.undamaged_tip(env.schedule().latest_possible(env.now), wants.damaged());
                 out.send_message(env, peer, &Message::Tip(nonce, tip, is_ready));
-                // The latest proofs are the urgent ones, but the peer may be unable to check them. So half
-                // of the places go to proofs drawn at random.
+                // The latest proofs are the urgent ones, but the peer may be unable to check them.
+                // So half of the places go to proofs drawn at random.
                 let mut absent = equivocations.absent_from(from, &proofs);
                 let mut offered = Vec::from_iter(absent.by_ref().take(PROOFS_PER_STATUS / 2));
                 offered.extend(out.rng.choose_multiple(absent, PROOFS_PER_STATUS / 2));

@@ -26,7 +26,8 @@ const RECENT_POLLS: u32 = 8;
 const AGREEING_TIPS: usize = 3;
 
 pub(crate) struct StatusPoller {
-    /// The slots of the tips in the latest [`RECENT_POLLS`] answers, and when each came; the latest first.
+    /// The slots of the tips in the latest [`RECENT_POLLS`] answers, and when each came; the latest
+    /// first.
     tips: VecDeque<(Time, Option<Slot>)>,
     wake_at: Time,
     open: VecDeque<(ValidatorIndex, Nonce)>,

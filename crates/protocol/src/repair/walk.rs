@@ -351,8 +351,8 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Repairs a wanted block (T3). If it is wanted for a `reason` that its ancestors share, the walk goes
-    /// on into those, so that they do not cost a round trip each.
+    /// Repairs a wanted block (T3). If it is wanted for a `reason` that its ancestors share, the
+    /// walk goes on into those, so that they do not cost a round trip each.
     fn block(&mut self, block: BlockRef, reason: Option<Reason>) {
         let (env, forks, is_asked) =
             (self.env, self.held.forks, self.priority == Priority::Asked(Cover::Asked));

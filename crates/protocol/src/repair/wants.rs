@@ -104,8 +104,8 @@ impl Wants {
         self.reasons.get(&block).copied()
     }
 
-    /// Has the walks from the wanted `block` begin at `ancestor`, until that is held. A crowded disk takes
-    /// only the oldest block of a gap, and the gap may be longer than one walk (D8).
+    /// Has the walks from the wanted `block` begin at `ancestor`, until that is held. A crowded
+    /// disk takes only the oldest block of a gap, and the gap may be longer than one walk (D8).
     pub(super) fn set_resume_at(&mut self, block: BlockRef, ancestor: BlockRef) {
         self.resume_at.insert(block, ancestor);
     }

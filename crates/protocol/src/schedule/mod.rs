@@ -185,8 +185,30 @@ impl Schedule {
         self.openings.is_none() && now < self.clock.live(slot).start
     }
 
-    /// Whether every node knows ahead when each slot will start, and all wall clocks agree.
-    pub(crate) fn follows_wall_clock(&self) -> bool {
+    /// Whether the clock shows that `slot` had started by `time`. When the client opened a slot
+    /// here says nothing of when it opened the slot for an earlier process.
+    pub(crate) fn had_started_by(&self, slot: Slot, time: Time) -> bool {
+        self.openings.is_none() && self.clock.start(slot) <= time
+    }
+
+    /// Whether the client opens the slots, and names the leaders that their epoch does not list.
+    pub(crate) fn is_opened_by_client(&self) -> bool {
+        self.openings.is_some()
+    }
+
+    /// Whether a leader knows ahead when its slot will start.
+    pub(crate) fn gives_notice(&self) -> bool {
+        self.openings.is_none()
+    }
+
+    /// Whether slots come at a fixed rate, so that a budget for each slot also bounds the traffic
+    /// of a second.
+    pub(crate) fn has_fixed_rate(&self) -> bool {
+        self.openings.is_none()
+    }
+
+    /// Whether a peer's wall clock can be expected to agree with this node's.
+    pub(crate) fn clocks_agree(&self) -> bool {
         self.openings.is_none()
     }
 }

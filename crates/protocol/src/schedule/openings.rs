@@ -64,9 +64,9 @@ pub(crate) struct Openings {
 }
 
 impl Openings {
-    /// Opens `slot`, afresh if it was open for another leader. Returns whether it did. A slot
-    /// that the root has reached is passed at once, and is live only so that this node can still relay the
-    /// shreds that it has kept.
+    /// Opens `slot`, afresh if it was open for another leader. Returns whether it did. A slot that
+    /// the root has reached is passed at once, and is live only so that this node can still relay
+    /// the shreds that it has kept.
     pub(crate) fn open(&mut self, now: Time, slot: Slot, leader: PublicKey) -> bool {
         if self.leader(slot) == Some(&leader) {
             return false;
