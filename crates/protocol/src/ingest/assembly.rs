@@ -12,13 +12,14 @@ use kestrel_shred::{
     VerifiedShred,
 };
 
+use crate::cluster::epoch::ValidatorIndex;
 use crate::ingest::partial_set::{InsertOutcome, PartialSet};
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Write};
 use crate::time::{Time, ms};
-use crate::wire::packet::{KeyPrefix, Route, UnhashedBarePacket};
+use crate::wire::packet::{Route, UnhashedBarePacket};
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
@@ -323,8 +324,8 @@ impl Assembly {
         Some(set.header.shape.data().saturating_sub(partial.usable().count()) as u8)
     }
 
-    /// Takes the bare shreds of these senders out of every set, since they have been found to garble.
-    pub(crate) fn purge(&mut self, garblers: &[KeyPrefix]) {
+    /// Takes the vetted shreds of these senders out of every set, since they have been found to garble.
+    pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex]) {
         let sets = self.slots.values_mut().flat_map(|state| state.places.iter_mut().flatten());
         for set in sets {
             if let Stage::PartialSet(partial) = &mut set.stage {
@@ -375,7 +376,7 @@ impl Assembly {
         may_defer: bool,
     ) -> BareOutcome {
         let accepts = |partial: &PartialSet| may_defer && partial.can_defer(bare);
-        self.insert_bare(env, out, bare, false, accepts)
+        self.insert_bare(env, out, bare, None, accepts)
             .map_or(BareOutcome::MustBeVetted, BareOutcome::Inserted)
     }
 
@@ -384,9 +385,10 @@ impl Assembly {
         &mut self,
         env: &Env,
         out: &mut Outputs,
+        parent: ValidatorIndex,
         bare: &UnhashedBarePacket,
     ) -> InsertOutcome {
-        self.insert_bare(env, out, bare, true, |_| true).unwrap_or(InsertOutcome::Spare)
+        self.insert_bare(env, out, bare, Some(parent), |_| true).unwrap_or(InsertOutcome::Spare)
     }
 
     fn insert_bare(
@@ -394,7 +396,7 @@ impl Assembly {
         env: &Env,
         out: &mut Outputs,
         bare: &UnhashedBarePacket,
-        is_vetted: bool,
+        vetted_from: Option<ValidatorIndex>,
         accepts: impl FnOnce(&PartialSet) -> bool,
     ) -> Option<InsertOutcome> {
         let (Place { slot, number, set, index }, route) = (bare.shred.place, Route::Tree(bare.map));
@@ -406,7 +408,7 @@ impl Assembly {
             return None;
         }
         let outcome = set.insert(route, index, |partial, header| {
-            partial.insert_bare(env, out, header, bare, is_vetted)
+            partial.insert_bare(env, out, header, bare, vetted_from)
         });
         state.note_use(env, bare.shred.place, route, &outcome);
         Some(outcome)

@@ -30,7 +30,7 @@ use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::relay::maps::RelayMaps;
 use crate::time::Time;
-use crate::wire::packet::{KeyPrefix, Packet, UnhashedBarePacket};
+use crate::wire::packet::{Packet, UnhashedBarePacket};
 
 /// What the rest of the node knows of a set whose first shred has come.
 pub(crate) struct Standing {
@@ -85,11 +85,11 @@ impl Ingest {
         env: &Env,
         out: &mut Outputs,
         bare: &UnhashedBarePacket,
-    ) -> Result<BareOutcome, DropReason> {
-        if self.vetting.is_banned(bare.sender) {
-            return Err(DropReason::ShredFromGarbler);
+    ) -> BareOutcome {
+        if self.vetting.has_bans() {
+            return BareOutcome::MustBeVetted;
         }
-        Ok(self.assembly.insert_unvetted(env, out, bare, self.vetting.may_defer(env.now)))
+        self.assembly.insert_unvetted(env, out, bare, self.vetting.may_defer(env.now))
     }
 
     /// Vets an authentic bare shred, and adds it to its set. Returns `None` if the shred has been
@@ -105,7 +105,9 @@ impl Ingest {
     ) -> Result<Option<InsertOutcome>, DropReason> {
         let place = bare.shred.place;
         let live = env.schedule().live(place.slot);
-        let awaited = if env.now < live.start {
+        let awaited = if self.vetting.is_banned(from) {
+            return Err(DropReason::ShredFromGarbler);
+        } else if env.now < live.start {
             return Err(DropReason::Early);
         } else if env.now >= live.end {
             return Err(DropReason::ShredLate);
@@ -113,7 +115,7 @@ impl Ingest {
             match vetting::vet(env, maps, from, bare)? {
                 Verdict::UnknownMap => Awaited::RelayMap(place.slot, bare.map),
                 Verdict::FromParent => {
-                    return Ok(Some(self.assembly.insert_vetted(env, out, bare)));
+                    return Ok(Some(self.assembly.insert_vetted(env, out, from, bare)));
                 }
             }
         } else if self.assembly.versions(place.slot, place.number) > 0 {
@@ -132,7 +134,7 @@ impl Ingest {
     }
 
     /// Refuses the bare shreds of these relays for a while, and drops those that they have sent.
-    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<KeyPrefix>) {
+    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) {
         if !garblers.is_empty() {
             self.assembly.purge(&garblers);
             self.vetting.ban(now, garblers);

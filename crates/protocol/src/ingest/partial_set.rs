@@ -17,6 +17,7 @@ use kestrel_shred::{
     BareShred, CodedSet, Payload, Place, SignedHeader, VerifiedHeader, VerifiedShred,
 };
 
+use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -31,7 +32,7 @@ pub(crate) enum InsertOutcome {
     /// It counts, and more are needed.
     New,
     /// It was the last one needed. The list has those who were found to have sent garbled shreds.
-    Rebuilt(Arc<CodedSet>, Vec<KeyPrefix>),
+    Rebuilt(Arc<CodedSet>, Vec<ValidatorIndex>),
     /// The verified shreds alone are enough, and they show that the set is badly coded.
     Invalid(Box<SignedHeader>),
     /// The set failed its check. These packets have been taken out of it, and must be vetted.
@@ -46,7 +47,8 @@ struct HeldBare {
     tag: u64,
     map: RelayMapId,
     index: u8,
-    is_vetted: bool,
+    /// The parent whose MAC is on it, once it has been vetted.
+    vetted_from: Option<ValidatorIndex>,
     payload: HeldPayload,
 }
 
@@ -59,6 +61,10 @@ enum HeldPayload {
 }
 
 impl HeldBare {
+    fn is_vetted(&self) -> bool {
+        self.vetted_from.is_some()
+    }
+
     fn payload<'a>(&'a self, copies: &'a [Payload]) -> &'a Payload {
         match &self.payload {
             HeldPayload::Shared(bytes) => bytes.first_chunk().expect("it is a whole payload"),
@@ -126,12 +132,12 @@ impl PartialSet {
         if self.search.is_some() { self.verified_indices } else { self.held }
     }
 
-    /// Drops the bare shreds of these senders. If there were any, the set may be sound again, so the next
+    /// Drops the vetted shreds of these senders. If there were any, the set may be sound again, so the next
     /// shred brings another try. A set that still holds the `needed` shreds goes on searching until then,
     /// so that repair has something to ask for.
-    pub(crate) fn purge(&mut self, garblers: &[KeyPrefix], needed: usize) {
+    pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex], needed: usize) {
         let held = self.bare.len();
-        self.bare.retain(|bare| !garblers.contains(&bare.sender));
+        self.bare.retain(|bare| bare.vetted_from.is_none_or(|from| !garblers.contains(&from)));
         if self.bare.len() < held {
             self.recount();
             let search = self.search.take().filter(|_| self.held.count() >= needed);
@@ -187,7 +193,7 @@ impl PartialSet {
                 && bare.payload(&self.copies) == payload
         };
         let contradicts =
-            |bare: &HeldBare| bare.index == index && !bare.is_vetted && !is_copy(bare);
+            |bare: &HeldBare| bare.index == index && !bare.is_vetted() && !is_copy(bare);
         self.search.is_none() && !(self.held.contains(index) && self.bare.iter().any(contradicts))
     }
 
@@ -198,13 +204,13 @@ impl PartialSet {
         out: &mut Outputs,
         header: &VerifiedHeader,
         packet: &UnhashedBarePacket,
-        is_vetted: bool,
+        vetted_from: Option<ValidatorIndex>,
     ) -> InsertOutcome {
-        let index = packet.shred.place.index;
+        let (index, is_vetted) = (packet.shred.place.index, vetted_from.is_some());
         assert!(packet.shred.place.set == header.id(), "versions are never combined");
         assert!(usize::from(index) < header.shape.total());
         if !self.held.insert(index) {
-            let is_weaker = |bare: &HeldBare| bare.index == index && is_vetted && !bare.is_vetted;
+            let is_weaker = |bare: &HeldBare| bare.index == index && is_vetted && !bare.is_vetted();
             let Some(weaker) = self.bare.iter().position(is_weaker) else {
                 return InsertOutcome::Spare;
             };
@@ -224,7 +230,7 @@ impl PartialSet {
             }
         };
         let UnhashedBarePacket { sender, tag, map, .. } = *packet;
-        self.bare.push(HeldBare { sender, tag, map, index, is_vetted, payload });
+        self.bare.push(HeldBare { sender, tag, map, index, vetted_from, payload });
         self.rebuild_if_enough(env, out, header)
     }
 
@@ -259,13 +265,13 @@ impl PartialSet {
 
     fn rebuilt(&self, coded: Arc<CodedSet>) -> InsertOutcome {
         let is_garbled = |bare: &&HeldBare| bare.payload(&self.copies) != coded.payload(bare.index);
-        let examined = self.bare.iter().filter(|bare| self.search.is_some() && bare.is_vetted);
-        let garblers = examined.filter(is_garbled).map(|bare| bare.sender).collect();
+        let examined = self.bare.iter().filter(|_| self.search.is_some());
+        let garblers = examined.filter(is_garbled).filter_map(|bare| bare.vetted_from).collect();
         InsertOutcome::Rebuilt(coded, garblers)
     }
 
     fn failed(&mut self, out: &mut Outputs, header: &VerifiedHeader) -> InsertOutcome {
-        let unvetted = Vec::from_iter(self.bare.extract_if(.., |bare| !bare.is_vetted));
+        let unvetted = Vec::from_iter(self.bare.extract_if(.., |bare| !bare.is_vetted()));
         if unvetted.is_empty() {
             if self.search.is_some() {
                 return InsertOutcome::New;

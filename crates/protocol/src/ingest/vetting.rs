@@ -1,8 +1,9 @@
 //! When bare shreds are vetted as they arrive, and whose are refused.
 //!
 //! Vetting a bare shred costs more than everything else that a leaf does with it, so it is deferred
-//! until a set fails its check. After that, every bare shred is vetted at once for a while. Whoever
-//! forges shreds can therefore cost a node that much work, and little more.
+//! until a set fails its check. After that, every bare shred is vetted at once for a while, and
+//! for as long as anyone is banned. Whoever forges shreds can therefore cost a node that much work,
+//! and little more.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
-use crate::wire::packet::{KeyPrefix, UnhashedBarePacket};
+use crate::wire::packet::UnhashedBarePacket;
 use crate::wire::relay_map::RelayMapId;
 
 /// How long bare shreds are vetted at once after a set has failed its check.
@@ -34,7 +35,7 @@ pub(crate) enum Verdict {
 pub(crate) struct Vetting {
     eager_until: Time,
     /// Until when each is banned. Only authenticated members get here, which bounds the map.
-    garblers: FxHashMap<KeyPrefix, Time>,
+    garblers: FxHashMap<ValidatorIndex, Time>,
 }
 
 impl Vetting {
@@ -49,11 +50,17 @@ impl Vetting {
     }
 
     /// Notes relays whose MAC was on a payload that the leader had not signed.
-    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<KeyPrefix>) {
+    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) {
         self.garblers.extend(garblers.into_iter().map(|garbler| (garbler, now + GARBLER_BAN)));
     }
 
-    pub(crate) fn is_banned(&self, sender: KeyPrefix) -> bool {
+    /// Whether any ban is in force. Anyone can make a key that starts like another's, so only a packet's
+    /// MAC shows whether it is a garbler's.
+    pub(crate) fn has_bans(&self) -> bool {
+        !self.garblers.is_empty()
+    }
+
+    pub(crate) fn is_banned(&self, sender: ValidatorIndex) -> bool {
         self.garblers.contains_key(&sender)
     }
 

@@ -150,9 +150,8 @@ impl Protocol {
         match packet {
             UnhashedPacket::Bare(bare) => {
                 match self.ingest.insert_unvetted(&self.env, &mut self.out, bare) {
-                    Ok(BareOutcome::Inserted(outcome)) => Some(self.act_on(outcome)),
-                    Ok(BareOutcome::MustBeVetted) => None,
-                    Err(why) => Some(Err(why)),
+                    BareOutcome::Inserted(outcome) => Some(self.act_on(outcome)),
+                    BareOutcome::MustBeVetted => None,
                 }
             }
             UnhashedPacket::Shred { route, shred, .. } => {

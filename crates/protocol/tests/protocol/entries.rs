@@ -15,7 +15,7 @@ fn epoch(first: u64, stay: usize, extra: &[Validator]) -> EpochSpec {
 }
 
 /// Entries whose keys are usable, and start with the same 8 bytes as that of `node`.
-fn namesakes(node: usize, stake: u64) -> impl Iterator<Item = Validator> {
+pub fn namesakes(node: usize, stake: u64) -> impl Iterator<Item = Validator> {
     let genuine = key(node).public();
     let keys = (0..=u16::MAX).map(move |number| {
         let mut bytes = genuine.0;

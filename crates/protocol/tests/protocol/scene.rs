@@ -25,7 +25,12 @@ pub struct Scene {
 impl Scene {
     /// The start of slot 0, for which the victim has been told the first wave's map.
     pub fn new() -> Self {
-        let (mut net, block) = (Net::of(10), bytes(300_000, 1));
+        Self::among(Net::of(10))
+    }
+
+    /// The same, in a network of the test's own.
+    pub fn among(mut net: Net) -> Self {
+        let block = bytes(300_000, 1);
         net.nodes[VICTIM.get()].linked = false;
         let (map, layout) = (RelayMapId::DEFAULT, default_map(&net.cluster, Slot(0)));
         let trees = WaveTrees::new(&net.cluster, Slot(0), map, &layout);
