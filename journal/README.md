@@ -53,7 +53,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [cluster-launcher](cluster-launcher.md) | How do 1,000 real processes run on one machine, and leave nothing behind? |
 | [stand-in-consensus](stand-in-consensus.md) | Who chooses parents and roots in a test run? |
 | [specification](specification.md) | How do we know that the specification of the two waves is enough for a second implementation? |
-| [audit](audit.md) | What timings did the audit measure on real processes? |
+| [audit](audit.md) | What timings did the audit measure on real processes, and which bugs did it find? |
+| [fuzzing](fuzzing.md) | How long did the fuzz targets run, and what did they and a hostile reading find? |
 | [attackers](attackers.md) | Which lies and which jams do most harm, and so are the ones that scenarios act out? |
 | [checker](checker.md) | How does the checker read the promises, and why can an empty record not pass? |
 | [built-in-world](built-in-world.md) | How close are the built-in stakes and latencies to measured ones? |

@@ -55,3 +55,18 @@ Neither has been repeated. The other tests have not been run with their timings 
 
 One change to the node followed, `fd8b14a`; with it `flood_of_junk` passed again, with a longest wait of 11 ms.
 `siege` is in [the benchmarks](../docs/benchmarks.md#many-nodes-on-one-machine).
+
+## Bugs that it found
+
+| what was wrong | found by |
+| --- | --- |
+| A node that restarted just after its root moved never reported the empty slots below that root. | `all_slots_are_accounted_for` |
+| A restart made a node answer recorded requests again. | `answered_once` |
+| A leader of consecutive 8 MB slots held up to 162 MB. | `memory_is_bounded` |
+| A node that was not ready said `NOT_FOUND` of a block that was pruned in mid-read. | `a_node_that_is_behind_claims_nothing` |
+| In a small cluster every push of a proof could be lost: 2 of 1,200 took over 3 s, and with hundreds of proofs held, up to 42 s. | `hundreds_of_proofs` |
+| After a change to R3, a leader that handed out two whole versions outside the trees was never reported. | `a_split` |
+| `grpcio` could not use the Unix socket without an option that no document named. | every test |
+| At `e5bf736`, under 300,000 junk packets a second, the socket overflowed: in two runs, 18 and 1 of 61 blocks needed repair, and took up to 1.61 s. [Other threads now sift a flood](packet-io.md#a-flood-goes-to-other-threads). | `flood_of_junk` |
+| An engine that awaited each proposal filled the disk of a node that was catching up, and the node never recovered. | `awaits_each` |
+| The protocol did not specify the Reed-Solomon code, `AskRelayMap`, or the order of headers and of a proof's halves. | `test_vectors.py`, `test_wire.py` |

@@ -1,5 +1,7 @@
 # Relays that are slow, lazy or lying
 
+*[The control loop](control-loop.md) supersedes this page, many of whose rules are no longer in the code.*
+
 ## The problem
 
 In the first version a relay that answered probes kept its duty whatever it did. With slow relays among the richest, 13 of 15

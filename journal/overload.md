@@ -1,5 +1,7 @@
 # Overload
 
+*[The control loop](control-loop.md) supersedes this page, many of whose rules are no longer in the code.*
+
 **The problem.** A link or a socket that takes half of the stream drops half of every set, so no pushed block is ever
 whole, and repair adds to the same queue. In `half-capacity` (8 MB blocks; for 20 s, two nodes have 105 Mbit/s and two have
 3% of a core) the slowed nodes completed 0 or 1 of 50 blocks.

@@ -124,3 +124,9 @@ each was read before either was changed. Later seeds added the last two rows.
 | A joiner would not lead, because no survey had found it ready (77041186, 77009018). | neither's | Under consensus there is no survey any more, and the checker now excuses no leader for being behind. |
 | An equivocator that was its own head sent bare shreds, which its adversary did not count, so the cheat never ended (82000888, 82003615). | the adversary's | It counts them. |
 | Only the equivocator and its victim held the finalized version, and both were cut off for good before a root named it (81000235, with `DRAWS_STEERING`). | the stand-in's | It roots an equivocated slot only if the leader can serve it later. |
+
+## The search at `9a09653`
+
+`kestrel sim --explore 10000` had no failure at that commit. Of 15,000 fresh seeds before that, five failed, and now pass: one showed repair to be slower
+than it need be, and one that a damaged tip could keep a restarted node from leading. In the other three no honest node
+seems to have been sent a second version, so the equivocator now sees to it that one is. The checker was not changed.

@@ -1,5 +1,7 @@
 # Two waves
 
+*[The control loop](control-loop.md) supersedes this page, many of whose rules are no longer in the code.*
+
 ## The problem
 
 The first version sent every node 2.75 bytes for each byte of a block, whatever the network was like. All 256 shreds of

@@ -1,11 +1,11 @@
 //! How a group of lying relays takes over zones.
 //!
-//! A leader sorts validators into zones by the positions that they report, and each zone votes on
-//! its own relays. So the liars claim to stand in the zones whose honest members they can outvote,
-//! cheapest first. There they vote every honest relay out, and nobody can vote them out.
+//! A leader sorts validators into zones by the positions that they report, and a leaf's relays come
+//! from its own zone. So the liars claim to stand in the zones whose honest members they outweigh,
+//! cheapest first. There they get most of the duty, and accuse every honest relay.
 //!
 //! A liar that is a landmark can also move honest validators, by answering them late. That puts the
-//! rich ones into zones of their own, which leaves the poor ones cheap to outvote.
+//! rich ones into zones of their own, which leaves the poor ones cheap to outweigh.
 //!
 //! Every liar works out the same plan from the script, so they need no messages of their own.
 
@@ -141,7 +141,7 @@ fn zones(validators: impl Iterator<Item = (Position, Strength)>) -> Vec<Zone> {
 
 /// A position for each of the `liars`, which are given by falling stake.
 ///
-/// Each zone that they can afford gets enough of them to outvote it and to seem able to serve it.
+/// Each zone that they can afford gets enough of them to outweigh it and to seem able to serve it.
 /// Those left over reinforce the captured zones. If there are none, the liars make a zone of their
 /// own, in which nobody accuses them, and so they remain heads.
 fn deal_out(liars: &[Strength], mut zones: Vec<Zone>) -> Vec<Position> {

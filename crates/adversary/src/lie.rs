@@ -2,8 +2,8 @@
 //!
 //! | it is asked | it answers | so that |
 //! | --- | --- | --- |
-//! | where it is | in a zone that the liars can outvote | the liars take that zone over ([`Plan`]) |
-//! | who failed it | every honest validator | they are voted out |
+//! | where it is | in a zone that the liars outweigh | the liars take that zone over ([`Plan`]) |
+//! | who failed it | every honest validator | they are demoted |
 //! | how much arrives | everything | leaders send fewer shreds |
 //! | what it has of a block | nothing, not even the parent | leaders spend their spare capacity |
 //! | for a round trip, as a landmark | late, if the asker is rich | the rich cannot defend the poor |

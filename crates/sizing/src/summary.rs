@@ -90,7 +90,7 @@ impl Plan {
         writeln!(
             f,
             "\n{:<40}{:>20}{:>20}",
-            "Withholding, until it is voted out", "safe up to", "late from"
+            "Withholding, until it is demoted", "safe up to", "late from"
         )?;
         let mut row = |label: &str, threshold: Threshold, amount: &dyn Fn(usize) -> String| {
             let (safe, fatal) =

@@ -78,7 +78,7 @@ impl Case {
     }
 
     /// The share of eight simulated blocks of honest leaders that `fail`. Each run has at most two blocks
-    /// that count, so that withholders are not voted out.
+    /// that count, so that withholders are not demoted.
     fn failures(&self, fail: fn(&BlockReport) -> bool) -> f64 {
         let short = self.set(&format!("slots={}", FIRST_MEASURED_SLOT + 2));
         let blocks = (0..).flat_map(|seed| short.set(&format!("seed={seed}")).simulate().per_block);

@@ -45,7 +45,7 @@ pub(super) struct FirstWavePlan {
     pub twice_to_head: bool,
     /// The share of packets that a hop loses.
     pub loss: f64,
-    /// By rank: the members that have been voted out.
+    /// By rank: the members that have been demoted.
     pub demoted: Vec<bool>,
     /// How many members may be given no duty.
     excused: usize,
