@@ -22,6 +22,8 @@ pub struct Judge {
     pub sets: Vec<Rc<CodedSet>>,
     /// The headers that their slot's true leader signed.
     genuine: BTreeMap<SetId, SignedHeader>,
+    /// The headers that a root from the client covers. These count whoever signed them (I2).
+    covered: BTreeMap<SetId, SignedHeader>,
     /// The waves for which a leader has signed a map that has heads send twice to relays.
     sent_twice: BTreeSet<(Slot, RelayMapId)>,
     /// Slots that the node has recorded as its own.
@@ -78,6 +80,11 @@ impl Judge {
         std::iter::successors(find(id), move |set| find(set.header().previous))
     }
 
+    pub fn named_root(&mut self, root: BlockRef) {
+        let headers = Vec::from_iter(self.chain(root.id.into()).map(|set| *set.header()));
+        self.covered.extend(headers.into_iter().map(|header| (header.id(), header)));
+    }
+
     pub fn damaged(&mut self, slot: Slot) {
         self.damaged.insert(slot);
     }
@@ -92,9 +99,17 @@ impl Judge {
         self.process = ProcessState { root: recovered.root, completed, ..ProcessState::default() };
     }
 
-    /// Checks a header that the node stores or sends. The judge learns the headers of the node's
-    /// own slots here.
+    /// Checks a header that the node stores or sends.
     fn check_header(&mut self, header: &SignedHeader) {
+        if self.covered.get(&header.id()) == Some(header) {
+            assert!(header.verify_from(ID, &header.signer).is_ok(), "I2: a false signature");
+        } else {
+            self.check_leader_signed(header);
+        }
+    }
+
+    /// The judge learns the headers of the node's own slots here.
+    fn check_leader_signed(&mut self, header: &SignedHeader) {
         if leads(header.slot) && !self.genuine.contains_key(&header.id()) {
             assert!(header.verify_from(ID, &leader(header.slot).public()).is_ok(), "I2: a forgery");
             assert!(self.led.contains(&header.slot), "L1: signed before it was recorded");
@@ -202,16 +217,26 @@ impl Judge {
                 assert!(self.process.root.is_some(), "D2: pruned with no root");
                 self.process.completed.remove(&block);
             }
+            Event::Voided(block) => {
+                assert!(
+                    !self.genuine.contains_key(&block.id.into()),
+                    "I8: voided a leader's block"
+                );
+                self.process.completed.remove(&block);
+            }
             Event::Equivocation(proof) => {
                 assert!(!leads(proof.slot()), "E2: a proof against an honest leader");
-                proof.shreds().iter().for_each(|half| self.check_header(half.signed_header()));
+                proof
+                    .shreds()
+                    .iter()
+                    .for_each(|half| self.check_leader_signed(half.signed_header()));
             }
             _ => {}
         }
     }
 
     /// The bytes of a block. This asserts that the block is one unbroken chain of sets that its
-    /// leader signed.
+    /// leader signed, or that a root covers.
     fn signed_bytes(&self, info: BlockInfo) -> Vec<u8> {
         let mut chain = self.chain(info.block.id.into()).peekable();
         let last = **chain.peek().expect("I5: nobody made this block").header();
@@ -219,7 +244,8 @@ impl Judge {
         sets.reverse();
         assert_eq!((last.block(), sets[0].header().parent()), (Some(info.block), info.parent));
         for (set, number) in sets.iter().map(|set| set.header()).zip(0..) {
-            assert!(self.genuine.contains_key(&set.id()), "I5: a forged set");
+            let counts = [&self.genuine, &self.covered].iter().any(|it| it.contains_key(&set.id()));
+            assert!(counts, "I5: a forged set");
             assert_eq!((set.slot, set.number, set.conflict(&last)), (last.slot, number, None));
         }
         let bytes = Vec::from_iter(sets.iter().flat_map(|set| set.set().data().to_vec()));

@@ -94,7 +94,10 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
         }
         Step::Finish { slot } => _ = node.finish_block(now, near(slot)),
         Step::Abort { slot } => node.abort_block(near(slot)),
-        Step::SetRoot(block) => _ = rig.judge.block(block).map(|block| node.set_root(now, block)),
+        Step::SetRoot(block) => {
+            let accepted = rig.judge.block(block).filter(|&it| node.set_root(now, it).is_ok());
+            accepted.into_iter().for_each(|root| rig.judge.named_root(root));
+        }
         Step::Fetch(block) => _ = rig.judge.block(block).map(|block| node.fetch(now, block)),
         Step::AddEpoch { slot, stakes } => {
             _ = node.add_epoch(now, cast::epoch(near(slot).max(Slot(1)), stakes.map(u64::from)))
