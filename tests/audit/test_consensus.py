@@ -192,7 +192,8 @@ def test_another_keys_block_is_voided_unless_a_root_covers_it(make_cluster):
         with engine.halted():
             cluster.finalize(block)
             engine.height, engine.round, engine.commits = engine.height + 1, 0, True
-        assert trusting.open_slot(slot).code == trusting.read(block).code == "OK"
+        assert trusting.open_slot(slot).code == "FAILED_PRECONDITION"
+        assert trusting.read(block).code == "OK"
         engine.wait_for_progress()
 
 

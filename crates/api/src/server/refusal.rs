@@ -48,7 +48,9 @@ fn publish_code(error: &PublishError) -> Code {
             Code::AlreadyExists
         }
         PublishError::BadParent | PublishError::TooLarge(_) => Code::InvalidArgument,
-        PublishError::NotReady | PublishError::DiskFault => Code::Unavailable,
+        PublishError::NotReady | PublishError::DiskFault | PublishError::DiskCrowded => {
+            Code::Unavailable
+        }
         PublishError::NotOpen(_) => Code::Aborted,
         _ => Code::Internal,
     }

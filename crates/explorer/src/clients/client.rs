@@ -145,7 +145,7 @@ impl Client {
     /// Publishes a version, in two pieces with a pause between them.
     pub async fn publish(&self, version: &Version) -> Result<BlockRef, Error> {
         let Version { block, parent, ref bytes, .. } = *version;
-        let attempt = self.model().begin_attempt(&self.ledger(), self.world.now(), block.slot);
+        let attempt = self.model().begin_attempt(&self.ledger(), self.world.now(), version);
         let call = async {
             let split = self.world.draw(0..=bytes.len() as u64) as usize;
             let mut publisher = self.node.begin_block(block.slot, parent).await?;

@@ -17,12 +17,14 @@ pub struct Attempt {
     has_floor: bool,
     was_ready: bool,
     had_epoch: bool,
+    had_parent: bool,
     /// The highest floor that the node may have had, before this attempt raised it.
     floor_asked: Option<Slot>,
 }
 
 impl NodeModel {
-    pub fn begin_attempt(&mut self, ledger: &Ledger, now: Time, slot: Slot) -> Attempt {
+    pub fn begin_attempt(&mut self, ledger: &Ledger, now: Time, version: &Version) -> Attempt {
+        let slot = version.block.slot;
         *self.attempts.entry(slot).or_default() += 1;
         let attempt = Attempt {
             asked_at: now,
@@ -31,6 +33,7 @@ impl NodeModel {
             has_floor: self.stored.floor.is_some() || self.stored.has_published,
             was_ready: self.running.was_ready,
             had_epoch: self.has_epoch_of(&ledger.plan, slot),
+            had_parent: self.has_parent(ledger, version),
             floor_asked: self.stored.floor_asked,
         };
         self.stored.floor_asked = self.stored.floor_asked.map(|floor| floor.max(slot.next()));
@@ -91,6 +94,11 @@ impl NodeModel {
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1,
             PublishError::BadParent => version.parent.map(|it| it.slot) < root_asked,
             PublishError::DiskFault => is_disk_troubled,
+            // Unfinished blocks crowd a disk too, and the model does not know which of those a node has.
+            PublishError::DiskCrowded => {
+                let had_parent = attempt.had_parent && self.has_parent(ledger, version);
+                plan.archiving[self.me].is_some() && !had_parent
+            }
             PublishError::TooEarly(_) if plan.is_clock() => {
                 attempt.asked_at + ms(1500) <= plan.slot_start(slot)
             }
@@ -105,6 +113,11 @@ impl NodeModel {
             }
             _ => false,
         }
+    }
+
+    /// Whether the version's parent is the root, or is connected to it.
+    fn has_parent(&self, ledger: &Ledger, version: &Version) -> bool {
+        version.parent.map_or(self.stored.root.is_none(), |it| self.is_connected(ledger, it))
     }
 
     fn has_waited(&self, now: Time, slot: Slot) -> bool {

@@ -95,6 +95,19 @@ impl Deadlines {
         self.settled.remove(&slot);
     }
 
+    /// Reports `slot` missing if its deadline has passed, now that its only block has been voided.
+    pub(crate) fn note_voided(&self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
+        let is_overdue = if env.schedule().is_opened_by_client() {
+            let is_waiting = self.opened.iter().any(|&(_, opened)| opened == slot);
+            env.schedule().named_leader(slot).is_some() && !is_waiting
+        } else {
+            slot < self.next && !self.jumped.contains(&slot)
+        };
+        if is_overdue && forks.versions(slot) == 0 && !forks.is_final(slot) {
+            self.report(out, forks, slot);
+        }
+    }
+
     /// Sets the deadline of a slot that the client has just opened. If the root has already passed the
     /// slot, the rooted chain gives the verdict.
     pub(crate) fn note_opened(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {

@@ -46,6 +46,10 @@ pub enum PublishError {
     BelowSigningFloor { slot: Slot, lowest: Slot },
     #[error("the parent must be of an earlier slot, the one in its id, and not below the root")]
     BadParent,
+    #[error(
+        "the parent does not connect to the root yet, and the disk has no room for more blocks that do not"
+    )]
+    DiskCrowded,
     #[error("the block is larger than the cluster's limit of {0} bytes")]
     TooLarge(usize),
     #[error("no block is open for slot {0}")]
@@ -69,6 +73,8 @@ pub enum OpenError {
     NotValidator { slot: Slot, leader: PublicKey },
     #[error("slot {slot} already has another leader, {leader}")]
     OtherLeader { slot: Slot, leader: PublicKey },
+    #[error("the rooted block of slot {slot} was signed by another key, {signer}")]
+    OtherSigner { slot: Slot, signer: PublicKey },
 }
 
 /// How far a new root has got.

@@ -225,6 +225,9 @@ impl Protocol {
             Err(PublishError::AlreadySigned(slot))
         } else if self.may_precede_start(slot) {
             Err(PublishError::BeforeStart(slot))
+        } else if !self.forks.is_connected(parent) && !self.crowding(0).has_room(false) {
+            // A node stores its own blocks whatever the limit, and no archive could free this one (D8).
+            Err(PublishError::DiskCrowded)
         } else {
             self.check_signing_floor(slot)?;
             self.note_block_begun(slot, true);
@@ -307,7 +310,7 @@ impl Protocol {
     ///
     /// It takes the time so that the answer is right even straight after a pause, before the next
     /// [`tick`](Self::tick). A node does not lead until it has been ready once. After that it leads
-    /// whenever its client asks, since refusing would turn a network's bad moment into a halt.
+    /// whether it is ready or not, since refusing would turn a network's bad moment into a halt.
     pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
         self.readiness.state(now)
     }

@@ -95,6 +95,7 @@ impl Protocol {
         self.env.now = now;
         let cluster = &self.env.cluster;
         let known = cluster.signer(slot).copied();
+        let rooted = self.first_final_block_from(slot).filter(|info| info.block.slot == slot);
         if !self.env.schedule().is_opened_by_client() {
             return Err(OpenError::FixedClock);
         } else if slot == Slot(u64::MAX) || !cluster.governs(slot) {
@@ -103,6 +104,8 @@ impl Protocol {
             return Err(OpenError::NotValidator { slot, leader });
         } else if let Some(leader) = known.filter(|&known| known != leader) {
             return Err(OpenError::OtherLeader { slot, leader });
+        } else if let Some(info) = rooted.filter(|info| info.signer != leader) {
+            return Err(OpenError::OtherSigner { slot, signer: info.signer });
         }
         let is_new = self.env.change_openings(|it| it.open(now, slot, leader)) == Some(true);
         if known.is_none() {

@@ -1,6 +1,8 @@
 //! Handing sets and blocks to the store, and handling the results. The client is told of nothing
 //! until the store has confirmed it (I5).
 
+use std::collections::BTreeSet;
+
 use kestrel_shred::{BlockRef, CodedSet, Header, Slot};
 
 use crate::chain::forks::Trace;
@@ -116,6 +118,10 @@ impl Protocol {
     /// Tells the client what the store has voided, and stores what had to wait for that.
     fn voiding_done(&mut self, dropped: Vec<Dropped>) {
         self.records.handle_write_result(&mut self.out, Write::Drop(dropped.clone()), Ok(()));
+        let blocks = dropped.iter().filter_map(Dropped::block);
+        for slot in BTreeSet::from_iter(blocks.map(|block| block.slot)) {
+            self.deadlines.note_voided(&self.env, &mut self.out, &self.forks, slot);
+        }
         for dropped in dropped {
             match dropped {
                 Dropped::ProofVoided(slot) => self.equivocations.voiding_done(&mut self.out, slot),

@@ -320,6 +320,21 @@ fn a_node_whose_tip_a_late_epoch_voids_is_not_ready_until_it_has_the_true_chain(
 }
 
 #[test]
+fn a_slot_whose_only_block_is_voided_after_its_deadline_is_reported_missing_then() {
+    let mut net = Net::of(3);
+    net.run_to_slot(5);
+    let stale = send_stale_block(&mut net, 5, None);
+    net.run(10_000);
+    assert!(!net.nodes[1].saw(&Event::Missing(Slot(5))));
+
+    net.nodes[1].events.clear();
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    let events = net.nodes[1].events.iter().map(|(_, event)| event);
+    let verdicts = events.filter(|event| matches!(event, Event::Voided(_) | Event::Missing(_)));
+    assert_eq!(Vec::from_iter(verdicts), [&Event::Voided(stale), &Event::Missing(Slot(5))]);
+}
+
+#[test]
 fn an_epoch_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
     let mut net = Net::of(3);
     net.run_to_slot(5);
