@@ -12,6 +12,7 @@ use super::{draw_end, wait_until};
 use crate::clients::client::Client;
 use crate::clients::engine;
 use crate::model::node::Stored;
+use crate::model::subscriber::Subscriber;
 use crate::plan::{KEEPER, ms};
 use crate::rig::machine::PROOFS;
 use crate::story::{Failure, Weight};
@@ -125,6 +126,10 @@ pub fn damage(world: &World, node: usize) {
         }
     };
     stored.is_damaged = true;
+    if is_state(&path) && machine.process.is_none() {
+        // The request to fill in may have been in the save that is lost.
+        stored.fill_from = None;
+    }
     stored.damaged_proofs.extend(slot_of_proof(&path));
     // A block cannot be stored if a set that was written for it has gone bad, and that is a disk fault.
     let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
@@ -203,6 +208,14 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
         start.as_ref().map_or(String::new(), |it| format!(", told to start from {}", it.block));
     world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
     world.counts().starts += 1;
+    let joins_late = world.nodes[node].engine.borrow().joins_late;
+    if joins_late && stepped.protocol().root().is_none() {
+        // If damage has taken the node's chain, the engine joins again, and its chain begins anew.
+        let subscriber = &mut world.nodes[node].engine.borrow_mut().subscriber;
+        if subscriber.root.is_some() {
+            *subscriber = Subscriber::default();
+        }
+    }
     world.check(node, |model, ledger| model.restart(ledger, stepped.protocol(), &stepped.reader()));
     engine::start(&Client::of(world, node).expect("it has started"));
 }

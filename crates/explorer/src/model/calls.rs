@@ -34,7 +34,12 @@ impl NodeModel {
         } else {
             let starts = self.stored.starts_asked.iter().chain(&self.stored.start);
             let is_before_start = starts.chain(&self.stored.first).any(|it| block.slot < it.slot);
-            let is_excused = is_before_start || self.is_disk_fault(now, answer);
+            // Only the index of the chain shows that an old block is rooted, and a damaged index is
+            // made again from the blocks.
+            let cannot_tell = self.stored.is_damaged
+                && Some(block) < self.stored.root
+                && matches!(answer, Err(Error::Damaged(_)));
+            let is_excused = is_before_start || cannot_tell || self.is_disk_fault(now, answer);
             require!(is_excused, "refuses a finalized root", "{block}: {answer:?}");
         }
         Ok(())
