@@ -51,7 +51,7 @@ mod time;
 mod tree;
 mod wire;
 
-pub use chain::write_queue::DiskRoom;
+pub use chain::write_queue::{BLOCK_OVERHEAD_BYTES, DiskRoom};
 pub use cluster::auth::{Authenticator, PairKey, pair_key};
 pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,

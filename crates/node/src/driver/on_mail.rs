@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Protocol, PublishError, RootStatus, Write, WriteFailed};
+use kestrel_protocol::{
+    BLOCK_OVERHEAD_BYTES, Protocol, PublishError, RootStatus, Write, WriteFailed,
+};
 use kestrel_shred::{BlockRef, Slot};
 
 use super::core::{Core, Host};
@@ -180,8 +182,11 @@ impl<H: Host> Core<H> {
     /// worth of bytes, or root that much. A node that catches up stores them much faster than slots pass.
     fn needs_archiver(&mut self, writes: &[Write]) -> bool {
         let full_block = self.protocol.cluster().max_block_bytes();
-        let lens =
-            writes.iter().map(|it| if let Write::Set(set) = it { set.data().len() } else { 0 });
+        let lens = writes.iter().map(|write| match write {
+            Write::Set(set) => set.data().len(),
+            Write::Block(..) => BLOCK_OVERHEAD_BYTES as usize,
+            _ => 0,
+        });
         let (before, now) = (self.stored_bytes, self.stored_bytes.wrapping_add(lens.sum()));
         let is_rooted = now >= full_block && writes.iter().any(|it| matches!(it, Write::Root(_)));
         self.stored_bytes = if is_rooted { 0 } else { now };

@@ -23,7 +23,7 @@ const FAILURE_BACKOFF: Duration = ms(500);
 const IDLE_AFTER_FAILURE: Duration = ms(2000);
 
 /// About what a block takes on disk beyond its bytes: its manifest, and padding to whole pages.
-pub(crate) const BLOCK_OVERHEAD_BYTES: u64 = 8192;
+pub const BLOCK_OVERHEAD_BYTES: u64 = 8192;
 
 /// The room for blocks on a disk that has a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
