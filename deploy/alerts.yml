@@ -91,6 +91,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Packets do not leave: the link is full, or a route or firewall refuses them." }
+      - alert: KestrelSlowLink
+        expr: kestrel_slow_link == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The link seems to carry under half of what is expected of it. The log has the rate." }
       - alert: KestrelDiskSlow
         expr: histogram_quantile(0.99, rate(kestrel_disk_sync_seconds_bucket[5m])) > 0.1
         for: 5m

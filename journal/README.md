@@ -35,6 +35,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | page | the question that it answers |
 | --- | --- |
 | [packet-io](packet-io.md) | Which threads read and send packets, in what batches, and what happens in a flood? |
+| [real-paths](real-paths.md) | What does a node do about a narrow route, the first IPv6 address and a slow link? |
 | [hot-path](hot-path.md) | Where does a typical node's CPU time go, and why is verification deferred? |
 | [store](store.md) | Why is there one file for each slot, and no database? |
 | [archive](archive.md) | How does the history fit a disk, when the root's ancestors may never be pruned, and how does a node join late? |

@@ -81,7 +81,7 @@ then dropped nothing, and the slowest block took 13 ms. The threads end 5 s afte
 ## GSO and GRO
 
 Each turn's datagrams are sorted by peer and length, and each run goes to the kernel as one GSO batch, after any
-injected loss. Both offloads are found at run time, and GSO is given up if a path refuses it. Among 2,000 validators,
+injected loss. Both offloads are found at run time, and a batch that a route refuses [goes singly](real-paths.md). Among 2,000 validators,
 few packets of a turn share a peer, so `sets_per_tree` lets consecutive sets share their trees. That helps only if they
 also travel together, so the leader waits for the whole group and sends it index by index.
 

@@ -28,8 +28,8 @@ def make_cluster(request):
         pytest.skip("needs a network namespace of its own: use tests/audit/run")
     clusters = request.node.stash[_CLUSTERS] = []
 
-    def make(*arguments, **options):
-        clusters.append(Cluster(*arguments, **options))
+    def make(*arguments, kind=Cluster, **options):
+        clusters.append(kind(*arguments, **options))
         return clusters[-1]
 
     yield make

@@ -26,6 +26,7 @@ use crate::driver::machine::Machine;
 use crate::error::{Error, StartError};
 use crate::files;
 use crate::net::flood_filter::FloodFilter;
+use crate::net::link_watch::LinkWatch;
 use crate::net::listener::{Listener, SocketOptions, default_bind};
 use crate::net::outbox::Outbox;
 use crate::open::{Opened, open, warn_of_bad_entries};
@@ -96,7 +97,8 @@ impl Node {
         let reads = disk.reads();
         let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
         let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
-        let machine = Machine { listener, clock, hook: config.hook, flood_filter, outbox, disk };
+        let (hook, link_watch) = (config.hook, LinkWatch::default());
+        let machine = Machine { listener, clock, hook, flood_filter, outbox, link_watch, disk };
         let driver = Driver::new(protocol, machine);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());

@@ -47,6 +47,9 @@ pub struct NetworkStats {
     pub bytes_sent: u64,
     /// The datagrams that were sent in a GSO batch with others for the same peer.
     pub packets_sent_with_gso: u64,
+    /// The GSO batches that the kernel refused and then took one datagram at a time, as it does when
+    /// a route's MTU is too small.
+    pub gso_refusals: u64,
     /// The datagrams that the kernel dropped because the receive buffer was full. A GRO batch
     /// counts as one. Only Linux reports this.
     pub socket_drops: u64,
@@ -64,6 +67,9 @@ pub struct NetworkStats {
     pub send_threads: usize,
     /// Whether the flood filter's threads are running.
     pub flooded: bool,
+    /// Whether, within the last minute, the link has seemed to carry under half of what the node
+    /// declares, or of what peers assume if it declares nothing.
+    pub slow_link: bool,
 }
 
 /// Statistics about the store.

@@ -36,7 +36,7 @@ class Node:
         self.folder = cluster.folder / f"node-{index}"
         self.data = self.folder / "disk/data"
         self.token = os.urandom(16).hex()
-        self.environment = {}
+        self.environment, self.launcher = {}, []
         self.life, self.disk, self.process = 0, 0, None
         self.events, self._start_in_config = [], None
         self._reader = ThreadPoolExecutor(1)
@@ -70,7 +70,7 @@ class Node:
             self.note("set_root", code="OK", began=time.time(), **start)
         with open(self.folder / "log", "a") as log:
             self.process = subprocess.Popen(
-                [KESTREL, "node", "--config", "node.toml"],
+                [*self.launcher, KESTREL, "node", "--config", "node.toml"],
                 cwd=self.folder, stderr=log, env=os.environ | self.environment,
             )  # fmt: skip
         wait_for(self._listens, f"node {self.index} to start")

@@ -23,6 +23,7 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
         ("socket_sent_packets", "Datagrams that the kernel took to send.", network.packets_sent),
         ("socket_sent_bytes", "UDP payload bytes sent.", network.bytes_sent),
         ("socket_gso_packets", "Datagrams sent with GSO.", network.packets_sent_with_gso),
+        ("gso_refusals", "GSO batches that a route took only singly.", network.gso_refusals),
         ("socket_drops", "Datagrams lost to a full receive buffer.", network.socket_drops),
         ("send_drops", "Datagrams lost to a full send queue or buffer.", network.send_drops),
         ("send_errors", "Datagrams that the kernel refused to send.", network.send_errors),
@@ -157,6 +158,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             stats.network.send_threads as f64,
         ),
         ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
+        ("slow_link", "1 while the link seems much too slow.", stats.network.slow_link.into()),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
         ("disk_free_bytes", "The space left on the disk.", stats.history.disk_free_bytes as f64),
         (

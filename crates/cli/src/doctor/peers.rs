@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use kestrel_api::Client;
+use kestrel_node::net::Socket;
 use kestrel_node::{Config, default_bind};
 use kestrel_protocol::{
     Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, Nonce, Packet, Time,
@@ -49,7 +51,7 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
     };
     let listed = cluster.address(me, now());
     let bind = config.bind.unwrap_or(usual);
-    let socket = match UdpSocket::bind(bind).await {
+    let socket = match listen_on(bind, config.socket_buffer_bytes) {
         Ok(socket) => socket,
         Err(error) => return Err(cannot_bind(file, bind, error).await),
     };
@@ -63,6 +65,12 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
         let _over = timeout(ROUND, prober.listen()).await;
     }
     Ok(prober)
+}
+
+/// Binds as a node would, so that an IPv6 socket serves IPv4 too whatever the system's default.
+fn listen_on(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
+    let socket = Socket::bind(address, buffer_bytes, false)?;
+    UdpSocket::from_std(socket.as_fd().try_clone_to_owned()?.into())
 }
 
 async fn cannot_bind(file: &NodeFile, bind: SocketAddr, error: io::Error) -> Finding {
@@ -103,8 +111,14 @@ impl Prober<'_> {
         for peer in self.silent() {
             let probe = Message::Probe(Nonce::at(now()), Default::default());
             let probe = self.auth.seal(peer.index, probe.encode());
+            let to = match (self.socket.local_addr(), peer.address) {
+                (Ok(SocketAddr::V6(_)), SocketAddr::V4(v4)) => {
+                    (v4.ip().to_ipv6_mapped(), v4.port()).into()
+                }
+                _ => peer.address,
+            };
             // A failure to send is ignored, because that peer will be reported as silent.
-            let _ = self.socket.send_to(&probe.to_bytes(), peer.address).await;
+            let _ = self.socket.send_to(&probe.to_bytes(), to).await;
         }
     }
 

@@ -10,6 +10,7 @@ use crate::disk::reads::Reads;
 use crate::disk::threads::DiskThreads;
 use crate::hook::{Hook, Wire};
 use crate::net::flood_filter::FloodFilter;
+use crate::net::link_watch::LinkWatch;
 use crate::net::listener::Listener;
 use crate::net::outbox::Outbox;
 use crate::stats::{NetworkStats, Stats};
@@ -22,6 +23,7 @@ pub(crate) struct Machine {
     pub(crate) flood_filter: FloodFilter,
     /// Packets wait here until the end of the turn.
     pub(crate) outbox: Outbox,
+    pub(crate) link_watch: LinkWatch,
     pub(crate) disk: DiskThreads,
 }
 
@@ -83,6 +85,7 @@ impl Host for Machine {
             socket_drops: self.listener.socket.overflows(),
             receive_buffer_bytes: self.listener.socket.receive_buffer_bytes(),
             flooded: self.flood_filter.is_on(),
+            slow_link: self.link_watch.is_slow(),
             gro: self.listener.socket.has_gro(),
             ..self.outbox.stats()
         };

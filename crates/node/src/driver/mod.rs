@@ -19,6 +19,7 @@ use kestrel_shred::Slot;
 use self::core::Core;
 use self::machine::Machine;
 use crate::client::mailbox::Mailbox;
+use crate::net::link_watch::Sample;
 use crate::net::socket::{Inbox, Socket};
 
 /// Timers wake the thread no more often than this.
@@ -86,6 +87,7 @@ impl Driver {
             hook.tick(&mut wire);
         }
         self.core.end_turn();
+        self.watch_link();
         self.follow_addresses();
         let Core { protocol, host, .. } = &mut self.core;
         if host.listener.follow(protocol, now) {
@@ -93,6 +95,22 @@ impl Driver {
             host.flood_filter.move_to(host.listener.socket.clone());
         }
         datagrams
+    }
+
+    fn watch_link(&mut self) {
+        let Core { protocol, now, stats, host, .. } = &mut self.core;
+        if host.link_watch.is_due(*now) {
+            let sending = host.outbox.stats();
+            host.link_watch.note(Sample {
+                at: *now,
+                expected_mbit: protocol.expected_link_mbit(*now),
+                is_overloaded: protocol.is_overloaded(*now),
+                bytes_received: stats.network.bytes_received + host.flood_filter.dropped().bytes,
+                bytes_sent: sending.bytes_sent,
+                socket_drops: host.listener.socket.overflows(),
+                send_drops: sending.send_drops,
+            });
+        }
     }
 
     /// Gives the outbox every validator's address, whenever an epoch has been added or has begun.

@@ -3,8 +3,8 @@
 //! An epoch may move a validator to another port, and peers switch when it starts, each by its own
 //! clock. So the new port is opened a little early, and the old one is read for a while longer.
 
-use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,16 +33,7 @@ pub(crate) struct SocketOptions {
 
 impl SocketOptions {
     fn bind(self, address: SocketAddr) -> io::Result<Socket> {
-        let bind = |address| Socket::bind(address, self.buffer_bytes, self.offloads);
-        let is_dual_stack =
-            self.follows_epochs && address.is_ipv6() && address.ip().is_unspecified();
-        match bind(address) {
-            // One member's IPv6 address must not stop a node whose machine has no IPv6.
-            Err(error) if is_dual_stack && error.kind() != ErrorKind::AddrInUse => {
-                bind((Ipv4Addr::UNSPECIFIED, address.port()).into())
-            }
-            bound => bound,
-        }
+        Socket::bind(address, self.buffer_bytes, self.offloads)
     }
 }
 
@@ -113,13 +104,19 @@ impl Listener {
 
 /// The address on which the node with `key` listens unless it is configured otherwise; `None` if no
 /// epoch lists the key.
+///
+/// It serves IPv6 as well as IPv4 wherever the machine has both, since any epoch may bring the first
+/// IPv6 address, and the port could not be bound again without losing packets.
 pub fn default_bind(cluster: &Cluster, key: &PublicKey, now: Time) -> Option<SocketAddr> {
     let listed = cluster.address(cluster.index_of(key)?, now);
-    let mut members = cluster.epochs().iter().flat_map(|epoch| epoch.members());
     let ip = match listed.ip() {
         ip if ip.is_loopback() => ip,
-        _ if members.any(|member| member.address.is_ipv6()) => IpAddr::V6(Ipv6Addr::UNSPECIFIED),
+        _ if has_ipv6() => IpAddr::V6(Ipv6Addr::UNSPECIFIED),
         _ => IpAddr::V4(Ipv4Addr::UNSPECIFIED),
     };
     Some(SocketAddr::new(ip, listed.port()))
+}
+
+fn has_ipv6() -> bool {
+    UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok()
 }

@@ -5,6 +5,7 @@
 //! offload (GRO), which pass several datagrams for one peer through the kernel as one buffer.
 
 pub(crate) mod flood_filter;
+pub(crate) mod link_watch;
 pub(crate) mod listener;
 mod message;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]

@@ -5,7 +5,7 @@
 //! Every datagram is either sent or counted as lost. Datagrams may leave in any order, but those
 //! that the protocol marks as bulk go after the urgent ones.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -87,6 +87,7 @@ struct SendCounters {
     packets: AtomicU64,
     bytes: AtomicU64,
     with_gso: AtomicU64,
+    gso_refusals: AtomicU64,
     dropped: AtomicU64,
     errors: AtomicU64,
 }
@@ -134,22 +135,34 @@ impl BatchSender {
                 bytes: &self.staging[range],
                 datagram_len: first.len as usize,
             }));
-        match self.socket.send(&gso_batches) {
-            Ok(sent) => Some(self.count(&gso_batches[..sent])),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => None,
-            Err(_) => Some(self.send_singly(&gso_batches[0])),
+        let (mut left, mut done) = (&gso_batches[..], 0);
+        while let Some(first) = left.first() {
+            let (batches, datagrams) = match self.socket.send(left) {
+                Ok(sent) => (sent, self.count(&left[..sent])),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => (1, self.send_singly(first, &error)),
+            };
+            (left, done) = (&left[batches..], done + datagrams);
         }
+        (done > 0).then_some(done)
     }
 
-    /// Sends the datagrams of a refused GSO batch one by one. If that works, the network device was
-    /// refusing GSO itself, so the socket stops using it.
-    fn send_singly(&self, refused: &GsoBatch) -> usize {
+    /// Sends the datagrams of a refused GSO batch one by one. That works if the route is too narrow
+    /// for them, since the kernel cuts a single datagram into fragments but not those of a batch.
+    ///
+    /// The refusal is not remembered. A route changes, and one forged ICMP message can narrow it,
+    /// so the next batch is offered whole again, at the cost of one system call.
+    fn send_singly(&self, refused: &GsoBatch, error: &io::Error) -> usize {
         let singles = refused.bytes.chunks(refused.datagram_len.max(1));
         let singles = Vec::from_iter(singles.map(|bytes| GsoBatch { bytes, ..*refused }));
         let sent = self.count(&singles[..self.socket.send(&singles).unwrap_or(0)]);
         if sent > 1 {
-            tracing::warn!(peer = %refused.to, "the network refuses GSO; sending without it");
-            self.socket.give_up_gso();
+            let refusals = self.counters.gso_refusals.fetch_add(1, Relaxed) + 1;
+            // Ever rarer lines keep a lasting fault from filling the log.
+            if refusals.is_power_of_two() {
+                let peer = refused.to;
+                tracing::warn!(%peer, %error, refusals, "a route refuses GSO; is its MTU too small?");
+            }
         }
         add(&self.counters.errors, refused.datagrams() - sent);
         refused.datagrams()
@@ -295,6 +308,7 @@ impl Outbox {
             packets_sent: counters.packets.load(Relaxed),
             bytes_sent: counters.bytes.load(Relaxed),
             packets_sent_with_gso: counters.with_gso.load(Relaxed),
+            gso_refusals: counters.gso_refusals.load(Relaxed),
             send_drops: counters.dropped.load(Relaxed),
             send_errors: counters.errors.load(Relaxed),
             gso: socket.has_gso(),

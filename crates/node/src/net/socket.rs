@@ -3,7 +3,6 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use socket2::{Domain, SockRef, Type};
 
@@ -46,7 +45,7 @@ impl Inbox {
 pub struct Socket {
     udp: UdpSocket,
     address: SocketAddr,
-    gso: AtomicBool,
+    gso: bool,
     gro: bool,
 }
 
@@ -68,7 +67,7 @@ impl Socket {
         socket.bind(&address.into())?;
         let udp = UdpSocket::from(socket);
         let (gso, gro) = (offloads && os::has_gso(&udp), offloads && os::enable_gro(&udp));
-        Ok(Self { address: udp.local_addr()?, udp, gso: gso.into(), gro })
+        Ok(Self { address: udp.local_addr()?, udp, gso, gro })
     }
 
     /// The address to which the socket is bound.
@@ -104,17 +103,12 @@ impl Socket {
 
     /// Whether a [`GsoBatch`] may hold several datagrams.
     pub fn has_gso(&self) -> bool {
-        self.gso.load(Relaxed)
+        self.gso
     }
 
     /// Whether the kernel may join a peer's datagrams on the way in.
     pub fn has_gro(&self) -> bool {
         self.gro
-    }
-
-    /// Stops using GSO, which the kernel offers but some devices and paths refuse.
-    pub(super) fn give_up_gso(&self) {
-        self.gso.store(false, Relaxed);
     }
 
     /// The size of the receive buffer that the system granted, its own overhead included.

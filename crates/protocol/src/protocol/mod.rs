@@ -50,6 +50,7 @@ use crate::repair::wants::Reason;
 use crate::schedule::ScheduleKind;
 use crate::signature_budget::SignatureBudget;
 use crate::time::{SlotClock, Time};
+use crate::tree::pace;
 use crate::tree::summary::FirstWaveSummary;
 
 /// A node's key, and the seed of its random choices.
@@ -350,6 +351,13 @@ impl Protocol {
     /// link or processor cannot keep up with them (O1).
     pub fn is_overloaded(&self, now: Time) -> bool {
         self.feedback.service.is_overloaded(now)
+    }
+
+    /// The rate in Mbit/s that waves may reach on this node's link: that of an ordinary validator's
+    /// link, or what this node declares if that is less.
+    pub fn expected_link_mbit(&self, now: Time) -> u32 {
+        let slot = self.env.schedule().running(now).unwrap_or_default();
+        (pace::common_link(&self.env.cluster, slot).min(self.env.link_rate).0 / 1_000_000) as u32
     }
 
     /// Whether writes are failing.

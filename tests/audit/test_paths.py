@@ -1,0 +1,98 @@
+"""Nodes on hosts of their own, whose paths are narrow, slow or of another IP version."""
+
+import socket
+import struct
+import sys
+
+import pytest
+
+from harness import wait_for
+from harness.hosts import RoutedCluster
+from harness.ledger import Ledger
+
+BLOCK_BYTES = 500_000
+
+
+def grow(cluster, blocks=3):
+    """Has node 0 publish some blocks, and waits until every node has them."""
+    for _ in range(blocks):
+        block = cluster.publish(cluster.nodes[0], cluster.root, [[cluster.slot(), BLOCK_BYTES]])
+        cluster.wait_complete(block)
+        cluster.finalize(block)
+
+
+def growth(cluster, *counters):
+    """How much these counters of node 0 rise while it publishes some blocks."""
+    before = [cluster.nodes[0].counter(name) for name in counters]
+    grow(cluster)
+    return [cluster.nodes[0].counter(name) - count for name, count in zip(counters, before)]
+
+
+def test_no_datagram_is_fragmented_or_refused_at_an_mtu_of_1460(make_cluster):
+    cluster = make_cluster([1] * 4, kind=RoutedCluster, mtu=1460).start()
+    with Ledger(cluster, BLOCK_BYTES, quorum=4) as ledger:
+        ledger.wait_for_progress(8)
+    for host in cluster.router, *cluster.hosts:
+        assert host.ip_counter("FragCreates") == host.ip_counter("FragFails") == 0
+    for node in cluster.nodes:
+        assert node.counter("gso_refusals") == node.counter("send_errors") == 0
+
+
+def narrow_the_link(cluster):
+    cluster.router.shell("ip link set port3 mtu 1300")
+
+
+def forge_an_icmp_message(cluster):
+    """Tells host 0 that a datagram of its node to node 3 needed fragmenting, which none did."""
+    ends = socket.inet_aton("10.0.0.2") + socket.inet_aton("10.0.3.2")
+    quoted = struct.pack("!BBHHHBBH", 0x45, 0, 1460, 0, 0x4000, 64, socket.IPPROTO_UDP, 0) + ends
+    quoted += struct.pack("!4H", cluster.base_port, cluster.base_port + 3, 1440, 0)
+    rest = struct.pack("!HH", 0, 1300) + quoted
+    checksum = -int.from_bytes(bytes([3, 4]) + rest) % 0xFFFF
+    message = struct.pack("!BBH", 3, 4, checksum) + rest
+    send = "from socket import *; socket(AF_INET, SOCK_RAW, IPPROTO_ICMP).sendto"
+    cluster.hosts[1].run(sys.executable, "-c", f"{send}({message!r}, ('10.0.0.2', 0))")
+
+
+@pytest.mark.parametrize("narrow", [narrow_the_link, forge_an_icmp_message])
+def test_a_narrow_route_stops_offload_only_for_its_peer_and_while_it_lasts(make_cluster, narrow):
+    cluster = make_cluster([1] * 4, kind=RoutedCluster, leaders=[0]).start()
+    narrow(cluster)
+    grow(cluster)
+    refused, offloaded = growth(cluster, "gso_refusals", "gso_packets")
+    assert refused > 0 and offloaded > 0
+
+    cluster.router.shell("ip link set port3 mtu 1500")
+    cluster.hosts[0].shell("ip route flush cache")
+    refused, offloaded = growth(cluster, "gso_refusals", "gso_packets")
+    assert refused == 0 and offloaded > 0
+
+
+def test_an_epoch_that_brings_the_first_ipv6_address_needs_no_restart(make_cluster):
+    cluster = make_cluster([1] * 4, kind=RoutedCluster, leaders=[0]).start()
+    grow(cluster, 1)
+    cluster.on_ipv6.add(3)
+    epoch = cluster.epoch(cluster.slot() + 10, [1] * 4, leaders=[0, 3])
+    for node in cluster.nodes:
+        assert node.add_epoch(epoch).code == "OK"
+    wait_for(lambda: cluster.slot() > epoch.first_slot, "the epoch to start")
+    # Node 3 still needs IPv4 to send to the others, but nothing reaches it that way any more.
+    cluster.hosts[3].shell(
+        "nft add table ip old",
+        "nft add chain ip old input '{ type filter hook input priority 0; }'",
+        "nft add rule ip old input iif eth0 drop",
+    )
+    grow(cluster)
+    cluster.wait_complete(cluster.publish(cluster.nodes[3], cluster.root, [[3, BLOCK_BYTES]]))
+
+
+@pytest.mark.parametrize("link_mbit", [0, 200])
+def test_only_the_node_whose_link_is_much_slower_than_expected_warns(make_cluster, link_mbit):
+    cluster = make_cluster([1] * 4, kind=RoutedCluster, leaders=[0], link_mbit=link_mbit).start()
+    cluster.router.shell("tc qdisc add dev port3 root tbf rate 4mbit burst 10k latency 20ms")
+    with Ledger(cluster, BLOCK_BYTES, quorum=3, varied=False):
+        wait_for(lambda: cluster.gauge(3, "kestrel_slow_link"), "the warning")
+    cluster.router.shell("tc qdisc del dev port3 root")
+    for node in cluster.nodes:
+        has_warned = "link seems much slower" in (node.folder / "log").read_text()
+        assert has_warned == cluster.gauge(node.index, "kestrel_slow_link") == (node.index == 3)
