@@ -4,7 +4,7 @@
 //! leaves a part of itself. A failed sync drops what it should have saved, while reads go on
 //! showing it and the next sync succeeds, as on Linux.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
@@ -120,6 +120,21 @@ impl Image {
         self.visible.remove(path);
         self.durable.remove(path);
         self.unsynced.retain(|(name, _)| name != path);
+    }
+
+    /// Frees the bytes of the files that not even a power cut could bring back. None of them may be open.
+    pub fn free_removed_files(&mut self) {
+        let unsynced = self.unsynced.iter().filter_map(|(_, name)| name.as_ref());
+        let names = self.visible.values().chain(self.durable.values()).chain(unsynced);
+        let named = BTreeSet::from_iter(names.filter_map(|name| match name {
+            Name::Dir => None,
+            Name::File(inode) => Some(*inode),
+        }));
+        for (number, inode) in self.inodes.iter_mut().enumerate() {
+            if !inode.durable.is_empty() && !named.contains(&number) {
+                *inode = Inode::default();
+            }
+        }
     }
 
     /// The size of all the files in a directory and below it.
