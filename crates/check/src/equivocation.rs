@@ -22,14 +22,14 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
     let mut verdicts = HashMap::new();
     let mut proved = Proved::new();
     for (node, history) in run.histories() {
-        for &(at, event) in &history.entries {
+        for (entry, &(at, event)) in history.entries.iter().enumerate() {
             let &RecordEvent::Equivocation { slot, proof } = event else { continue };
             match verdicts.entry((slot, proof)).or_insert_with(|| verify(run, slot, proof)) {
                 Ok(()) => _ = proved.entry((slot, node)).or_insert(at),
                 // A node that lacks the slot's epoch takes the former leader for the true one.
                 Err(_)
                     if accuses_usurper(run, slot, proof)
-                        && !history.can_tell_usurper(run.script, slot, at) => {}
+                        && !history.can_tell_usurper(run.script, slot, entry) => {}
                 Err(why) => {
                     counts.false_reports += 1;
                     findings.add(Equivocation, node, slot, why);

@@ -214,20 +214,30 @@ impl History<'_> {
 
     /// Whether the process that was running at `at` had the epoch that governs `slot`.
     pub fn knows_epoch_of(&self, script: &Script, slot: Slot, at: Micros) -> bool {
+        self.knew_epoch_before(
+            script,
+            slot,
+            self.entries.partition_point(|&(noted, _)| noted <= at),
+        )
+    }
+
+    /// The same, for the moment just before the entry with this index.
+    fn knew_epoch_before(&self, script: &Script, slot: Slot, entry: usize) -> bool {
         let first_slot = script.epochs[script.epoch_number(slot)].first_slot;
-        let so_far = &self.entries[..self.entries.partition_point(|&(noted, _)| noted <= at)];
+        let so_far = &self.entries[..entry];
         let mut this_life = so_far.iter().rev().take_while(|(_, event)| **event != RecordEvent::Up);
         first_slot == Slot(0)
             || this_life.any(|(_, event)| **event == RecordEvent::EpochAdded { first_slot })
     }
 
-    /// Whether the process that was running at `at` knew that the previous epoch's leaders do not
-    /// lead `slot`: it had the slot's epoch, or the previous epoch and that names its last slot.
-    pub fn can_tell_usurper(&self, script: &Script, slot: Slot, at: Micros) -> bool {
+    /// Whether the process that made the entry with this index knew that the previous epoch's leaders do
+    /// not lead `slot`: it had the slot's epoch, or the previous epoch and that names its last slot.
+    /// The time would not say, since one sync of the disk can confirm a block and then an epoch.
+    pub fn can_tell_usurper(&self, script: &Script, slot: Slot, entry: usize) -> bool {
         let previous = &script.epochs[script.epoch_number(slot).saturating_sub(1)];
-        self.knows_epoch_of(script, slot, at)
+        self.knew_epoch_before(script, slot, entry)
             || (previous.last_slot.is_some()
-                && self.knows_epoch_of(script, previous.first_slot, at))
+                && self.knew_epoch_before(script, previous.first_slot, entry))
     }
 
     /// Whether the node was touched during `span` by a fault for whose kind `counts` is true.

@@ -656,6 +656,22 @@ mod epochs {
     }
 
     #[test]
+    fn at_the_instant_when_the_epoch_comes_the_order_of_the_record_decides() {
+        for (after, concerns) in [(0, &[][..]), (1, &[Concern::Integrity])] {
+            let mut record = usurped(false);
+            let tip = Some(record.script.usurped[0].block());
+            let entries = &mut record.parts[0].entries;
+            let is_late_epoch = |it: &Entry| {
+                it.at > BEFORE_THE_EPOCH_CAME && matches!(it.event, RecordEvent::EpochAdded { .. })
+            };
+            let epoch = entries.iter().position(is_late_epoch).unwrap();
+            let event = RecordEvent::Status { ready: false, tip };
+            entries.insert(epoch + after, Entry { event, ..entries[epoch].clone() });
+            expect(&record, concerns);
+        }
+    }
+
+    #[test]
     fn a_former_leaders_block_must_be_voided_and_is_never_taken_beyond_a_named_last_slot() {
         for (foretold, voided) in [(false, false), (true, true)] {
             let mut record = usurped(foretold);

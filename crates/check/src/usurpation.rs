@@ -19,7 +19,7 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
     let mut wrong = BTreeSet::new();
     for (node, history) in run.histories() {
         check_withdrawals(run, node, history, findings);
-        for &(at, event) in &history.entries {
+        for (entry, &(_, event)) in history.entries.iter().enumerate() {
             let (block, deed) = match *event {
                 RecordEvent::Complete { block, .. } => (block, "completed"),
                 RecordEvent::Read { block, hash: Some(_), .. } => (block, "returned"),
@@ -27,7 +27,7 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
                 _ => continue,
             };
             if run.script.is_usurped(block)
-                && history.can_tell_usurper(run.script, block.slot, at)
+                && history.can_tell_usurper(run.script, block.slot, entry)
                 && wrong.insert((node, block))
             {
                 let why = format!("{deed} a block that the slot's true leader never signed");
