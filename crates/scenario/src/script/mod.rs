@@ -203,13 +203,29 @@ impl Script {
 
     /// The nodes that must say at the end that they are ready: those that must catch up. On the
     /// clock, they must also hold more than two thirds of the last epoch's stake, and a node that is
-    /// left alone is right not to be ready, whatever its stake.
+    /// left alone is right not to be ready, whatever its stake. So is one that dishonest peers outweigh.
     pub fn must_end_ready(&self) -> Vec<usize> {
-        let nodes =
+        let mut nodes =
             Vec::from_iter((0..self.world.nodes.len()).filter(|&it| self.must_catch_up(it)));
+        if self.scenario.consensus.is_some() {
+            return nodes;
+        }
         let share = self.epoch_at(NEVER).stake_share(|node| nodes.binary_search(&node).is_ok());
         let is_in_touch = nodes.len() > 1 && share > 2.0 / 3.0;
-        if is_in_touch || self.scenario.consensus.is_some() { nodes } else { Vec::new() }
+        nodes.retain(|&node| is_in_touch && !self.is_outweighed(node));
+        nodes
+    }
+
+    /// Whether `node` has to become ready anew after a fault, while nodes that stay dishonest hold over
+    /// a third of the stake that answers it. Its own stake counts for at most a third of that (D4).
+    fn is_outweighed(&self, node: usize) -> bool {
+        let epoch = self.epoch_at(NEVER);
+        let own = epoch.stake_share(|it| it == node);
+        let dishonest = epoch.stake_share(|peer| {
+            self.faults_of(peer).any(|(_, it)| it.kind.is_dishonest() && self.outlasts_run(it))
+        });
+        let answering = (1.0 - own) + own.min((1.0 - own) / 2.0);
+        self.faults_of(node).next().is_some() && dishonest > answering / 3.0
     }
 
     /// The faults that pick `node`, each with its index in [`faults`](Self::faults).
