@@ -38,6 +38,8 @@ but blocks can: one that arrives by broadcast at the expected time bears the clo
 until then. Simply skipping the slots that were jumped over would stop the flood, but would still call the future slots
 missing at the normal rate, and leave the real ones unanswered.
 
+The latest block before a step is evidence too: if it was on time by the new clock, that clock is adopted at once.
+
 **Slots that were jumped over wait for the root.** At first they got no verdict at all, which random scenarios showed
 (seeds 61, 137 and 169). Reporting them at once would bring the flood back, so they are reported when the root passes them.
 

@@ -4,8 +4,8 @@
 //!
 //! A report cannot be taken back, so a step of the wall clock is not believed at once. A clock is
 //! *confirmed* by a broadcast block that arrives when that clock says it should. The new clock is
-//! adopted as soon as a block confirms it, or else when it has not stepped again for some time.
-//! Until then, reports go by the old clock if recent blocks confirmed that clock, and otherwise
+//! adopted as soon as the latest block confirms it, or else when it has not stepped again for some
+//! time. Until then, reports go by the old clock if recent blocks confirmed that clock, and otherwise
 //! they wait.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -43,10 +43,11 @@ const UNCONFIRMED_LOOKBACK: Duration = SETTLING_TIME;
 pub(crate) struct Deadlines {
     /// The clock that the reports go by.
     clock: SlotClock,
-    /// When the last block's confirmation of `clock` expires.
-    confirmed_until: Time,
-    /// When the wall clock last stepped, for as long as it disagrees with `clock`.
-    stepped_at: Option<Time>,
+    /// The slot of the last block that confirmed `clock`, and when it came.
+    confirmed_by: Option<(Slot, Time)>,
+    /// While the wall clock disagrees with `clock`: from when they were last seen to agree, to when
+    /// the latest step was noticed. A paused node notices a step long after it happened.
+    stepped: Option<Range<Time>>,
     /// The first slot whose deadline on the clock has not passed; the last of all slots if they follow
     /// consensus.
     next: Slot,
@@ -76,8 +77,8 @@ impl Deadlines {
         let next = if schedule.kind().is_clock() { next } else { Slot(u64::MAX) };
         Self {
             clock,
-            confirmed_until: Time(0),
-            stepped_at: None,
+            confirmed_by: None,
+            stepped: None,
             next,
             opened: VecDeque::new(),
             jumped: next..next,
@@ -169,36 +170,38 @@ impl Deadlines {
         env.schedule().with_clock(self.clock)
     }
 
-    /// Notes a step of the wall clock. A small step, or one that undoes the last, is adopted at
-    /// once.
-    pub(crate) fn follow_clock(&mut self, env: &Env) {
+    /// Notes that the wall clock has stepped since the node `last_ran`. A small step, or one that
+    /// undoes the last, is adopted at once.
+    pub(crate) fn follow_clock(&mut self, env: &Env, forks: &Forks, last_ran: Time) {
         if env.cluster.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
-            (self.clock, self.stepped_at) = (*env.cluster.clock(), None);
-        } else {
-            self.stepped_at = Some(env.now);
+            (self.clock, self.stepped) = (*env.cluster.clock(), None);
+            return;
+        }
+        self.stepped = Some(self.stepped.take().map_or(last_ran, |it| it.start)..env.now);
+        // A block that is on time by both clocks is no reason to keep the old one.
+        if self.confirmed_by.is_some_and(|(slot, at)| is_on_time(env, slot, at)) {
+            self.adopt_wall_clock(env, forks, CONFIRMED_LOOKBACK);
         }
     }
 
     /// Notes that another leader's block of `slot` has just been completed without repair, which
     /// may confirm the wall clock.
     pub(crate) fn note_broadcast(&mut self, env: &Env, forks: &Forks, slot: Slot) {
-        let expected =
-            env.schedule().start(slot) - CLOCK_TOLERANCE..env.schedule().end(slot) + BLOCK_DELAY;
-        if env.schedule().kind().is_clock() && expected.contains(&env.now) {
+        if env.schedule().kind().is_clock() && is_on_time(env, slot, env.now) {
             self.adopt_wall_clock(env, forks, CONFIRMED_LOOKBACK);
-            self.confirmed_until = env.now + CONFIRMATION_LIFETIME;
+            self.confirmed_by = Some((slot, env.now));
         }
     }
 
     /// Goes by the wall clock from now on, if that has stepped.
     fn adopt_wall_clock(&mut self, env: &Env, forks: &Forks, lookback: Duration) {
-        let Some(stepped_at) = self.stepped_at.take() else { return };
+        let Some(stepped) = self.stepped.take() else { return };
         let before = std::mem::replace(&mut self.clock, *env.cluster.clock());
         if self.clock.wall < before.wall {
             // The slots that ended after the step are reported again, even if the fast clock had
             // them reported early.
             let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
-            let after_step = self.clock.slot_at(stepped_at).unwrap_or_default();
+            let after_step = self.clock.slot_at(stepped.start).unwrap_or_default();
             self.next = self.next.min(after_step.max(after_root));
             self.jumped.end = self.jumped.end.min(self.next);
         }
@@ -210,14 +213,20 @@ impl Deadlines {
         self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
     }
 
+    /// When the last block's confirmation of the reports' clock expires.
+    fn confirmed_until(&self) -> Time {
+        self.confirmed_by.map_or(Time(0), |(_, at)| at + CONFIRMATION_LIFETIME)
+    }
+
     /// When the wall clock is adopted even without evidence.
     fn adopt_at(&self) -> Time {
-        self.stepped_at.map_or(Time::NEVER, |at| self.confirmed_until.max(at + SETTLING_TIME))
+        let settled_at = self.stepped.as_ref().map_or(Time::NEVER, |it| it.end + SETTLING_TIME);
+        settled_at.max(self.confirmed_until())
     }
 
     /// Whether the wall clock has stepped, and no block confirms either the old clock or the new.
     fn is_in_doubt(&self) -> bool {
-        self.stepped_at.is_some_and(|at| at >= self.confirmed_until)
+        self.stepped.as_ref().is_some_and(|it| it.end >= self.confirmed_until())
     }
 
     /// When the next slot on the clock is to be reported.
@@ -257,4 +266,10 @@ impl Deadlines {
             is_pending || now < schedule.live(slot).end
         });
     }
+}
+
+/// Whether a block of `slot` that was completed `at` that time confirms the wall clock.
+fn is_on_time(env: &Env, slot: Slot, at: Time) -> bool {
+    let schedule = env.schedule();
+    (schedule.start(slot) - CLOCK_TOLERANCE..schedule.end(slot) + BLOCK_DELAY).contains(&at)
 }

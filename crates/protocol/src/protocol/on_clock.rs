@@ -24,11 +24,11 @@ impl Protocol {
         if wall == before || self.env.schedule().is_opened_by_client() {
             return;
         }
-        self.env.now = now;
+        let last_ran = std::mem::replace(&mut self.env.now, now);
         self.env.set_wall_offset(wall);
         self.leader.follow_clock(&self.env, &mut self.out);
         self.feedback.probing.reschedule(&self.env);
-        self.deadlines.follow_clock(&self.env);
+        self.deadlines.follow_clock(&self.env, &self.forks, last_ran);
         self.repair.schedule_round(now);
         if wall.distance(before) > CLOCK_TOLERANCE {
             // Under a wrong clock the node may have heard no blocks, and missed many.

@@ -85,8 +85,6 @@ pub(crate) struct Readiness {
     lacks_root: bool,
     /// What the client was last told.
     told: Result<(), NotReady>,
-    /// Whether a survey has ever found the node ready. Before that, only its clock can have said so.
-    is_confirmed: bool,
     may_lead: bool,
     /// The clock says that genesis is still to come, and no peer has confirmed that yet. One polled
     /// peer without a block is enough, so a cluster that is launched needs no surveys.
@@ -120,7 +118,6 @@ impl Readiness {
             state: Err(NotReady::Starting),
             lacks_root: false,
             told: Err(NotReady::Starting),
-            is_confirmed: false,
             may_lead: is_early || !uses_surveys,
             awaits_first_poll,
             updated_at: env.now,
@@ -135,7 +132,6 @@ impl Readiness {
 
     /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
     pub(crate) fn note_clock_step(&mut self, out: &mut Outputs) {
-        self.may_lead &= self.is_confirmed;
         self.start_over(out, Err(NotReady::ClockStepped));
     }
 
@@ -240,7 +236,6 @@ impl Readiness {
             self.enter(out, state);
         }
         if verdict.is_some() && self.state.is_ok() {
-            self.is_confirmed = true;
             (self.resting_since, self.unreached, self.chasing_since) = (Some(now), None, None);
         } else if let Some(survey) = &mut self.survey {
             if age >= SURVEY_DURATION {

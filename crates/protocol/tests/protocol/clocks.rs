@@ -329,8 +329,6 @@ fn a_block_signed_under_a_fast_clock_does_not_hide_that_its_leader_is_behind() {
     let leaders = vec![key(0).public(), key(1).public()];
     let mut net = Net::new(ValidatorFile { leaders, ..file([1; 4]) });
     net.run_to_slot(4);
-    // A restart makes it survey its peers, and from then on no step keeps it from leading.
-    net.restart_with_clock(0, 0);
     net.run(600);
     net.set_clock(0, HOUR);
     net.lead_now(HOUR_SLOTS + 6).unwrap();
@@ -477,4 +475,44 @@ fn a_root_that_comes_just_after_a_fast_clock_is_put_right_leaves_no_slot_without
     net.run(5000);
     assert!(net.nodes[1].saw(&Event::Rooted(root)));
     assert!(net.reported_missing(1).contains(&6), "{:?}", net.reported_missing(1));
+}
+
+#[test]
+fn a_node_that_took_part_in_the_launch_leads_after_a_step_though_its_peers_are_down() {
+    let mut net = Net::of(4);
+    net.run_to_slot(2);
+    (1..4).for_each(|node| net.nodes[node].linked = false);
+    net.set_clock(0, 3000);
+    net.set_clock(0, 0);
+    net.run_to_slot(12);
+    assert!(!net.is_ready(0));
+    assert_eq!(net.lead_now(12), Ok(()));
+}
+
+#[test]
+fn the_slots_of_a_pause_in_which_a_fast_clock_was_put_right_get_a_verdict() {
+    let mut net = Net::of(4);
+    net.run_to_slot(3);
+    net.restart_with_clock(1, HOUR);
+    net.run_to_slot(4);
+    // No node runs while the time is moved on like this.
+    net.now = net.now + ms(2400);
+    net.set_clock(1, 0);
+    net.run(6000);
+    let missing = net.reported_missing(1);
+    assert!((4..12).all(|slot| missing.contains(&slot)), "{missing:?}");
+}
+
+#[test]
+fn a_block_that_was_on_time_by_a_slow_clock_too_delays_no_report_once_the_clock_is_right() {
+    let mut net = Net::of(4);
+    net.run_to_slot(5);
+    net.set_clock(1, -1000);
+    net.run(700);
+    net.lead_now(5).unwrap();
+    net.run(500);
+    net.set_clock(1, 0);
+    net.run(5000);
+    let reported_at = |node: usize| net.nodes[node].when(|it| *it == Event::Missing(Slot(10)));
+    assert_eq!(reported_at(1).unwrap(), reported_at(2).unwrap());
 }
