@@ -125,6 +125,18 @@ each was read before either was changed. Later seeds added the last two rows.
 | An equivocator that was its own head sent bare shreds, which its adversary did not count, so the cheat never ended (82000888, 82003615). | the adversary's | It counts them. |
 | Only the equivocator and its victim held the finalized version, and both were cut off for good before a root named it (81000235, with `DRAWS_STEERING`). | the stand-in's | It roots an equivocated slot only if the leader can serve it later. |
 
+## Ten failures in 20,000 fresh seeds, at `4c6f43a`
+
+They had five causes. The simulator's tests now replay all ten seeds.
+
+| what the record showed | whose fault | what changed |
+| --- | --- | --- |
+| A node that had run since before genesis lost its right to lead when its clock stepped, and could not regain it while its peers were down (93000815, 93008458, 93016427, 93016654, 93019289). | the node's: D5 has no such rule | The rule is deleted. |
+| A fast clock was put right as a pause began. The node dated the step by its waking, and gave the slots of the pause no verdict (93015607). | the node's | It dates the step by when it last ran. |
+| A late block was on time by a clock that was 1 s slow, as well as by the true one. The node kept to the slow clock after its correction, and reported late (93011413). | the node's, and T1's | A new clock is adopted at once if the latest block was on time by it. |
+| A node on an empty disk completed a former leader's block, and the same sync stored the epoch that ruled it out. It reported them in that order, and voided the block once it knew the leader (93009362, 93017026). | the checker's: it compared times, which were equal | It goes by the order of the record. |
+| A node with 62% of the stake lost its disk. Withholders with 23% had blocks that they never served, so it stayed `Behind` (93016360). | the checker's: D4 caps a node's own stake, so they were over a third of the answering stake | Such a node need not end ready. |
+
 ## The search at `9a09653`
 
 `kestrel sim --explore 10000` had no failure at that commit. Of 15,000 fresh seeds before that, five failed, and now pass: one showed repair to be slower

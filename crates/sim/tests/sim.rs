@@ -182,6 +182,17 @@ fn the_promises_hold_in_three_hundred_random_scenarios() {
 }
 
 #[test]
+fn the_promises_hold_in_the_random_scenarios_that_once_failed() {
+    let seeds = [
+        93000815, 93008458, 93009362, 93011413, 93015607, 93016360, 93016427, 93016654, 93017026,
+        93019289,
+    ];
+    let failures = seeds.iter().flat_map(|&it| explore(it..it + 1, NonZeroUsize::MIN, |_| {}));
+    let first_findings = failures.map(|it| (it.scenario.seed, it.findings[0].to_string()));
+    assert_eq!(Vec::from_iter(first_findings), []);
+}
+
+#[test]
 fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
     for step_ms in [3_600_000, -3_600_000, 20_000, -20_000, 2_000, -2_000] {
         let text = format!(
