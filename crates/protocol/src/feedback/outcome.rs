@@ -30,6 +30,7 @@ pub(crate) struct Owed {
 
 /// How one slot's first wave served this node.
 pub(crate) struct SlotOutcome {
+    pub(crate) slot: Slot,
     /// Whether the waves have brought every set that the node knows of.
     pub(crate) is_whole: bool,
     /// The payload bytes that the first wave brought, counting no more than each set needed.
@@ -44,8 +45,8 @@ impl SlotOutcome {
 
     /// The outcome of a slot that this node led, of which it knows only whether most members got
     /// the block.
-    pub(crate) fn of_own_slot(is_whole: bool) -> Self {
-        Self { is_whole, useful_bytes: None, owed: Vec::new() }
+    pub(crate) fn of_own_slot(slot: Slot, is_whole: bool) -> Self {
+        Self { slot, is_whole, useful_bytes: None, owed: Vec::new() }
     }
 
     /// The share of the first wave that arrived, if it was large enough to tell.
@@ -102,6 +103,7 @@ impl Judge {
         let useful_shreds = |set: &&SetState| set.arrived.count().min(set.header.shape.data());
         let trees = maps.trees(env, slot, RelayMapId::FIRST_WAVE).zip(env.me);
         Some(SlotOutcome {
+            slot,
             is_whole: sets.iter().all(|set| set.is_whole()),
             useful_bytes: Some(sets.iter().map(useful_shreds).sum::<usize>() * PAYLOAD_BYTES),
             owed: trees.map_or(Vec::new(), |(trees, me)| shreds_owed(trees, me, &sets)),

@@ -3,8 +3,10 @@
 //!
 //! Both go by most of the recent slots, so that no one leader decides them.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use kestrel_shred::Slot;
 
 use super::outcome::SlotOutcome;
 use crate::io::env::Env;
@@ -27,7 +29,7 @@ const DOUBLING_TIME: Duration = ms(10_000);
 const LEAST_SHARE_OF_DECLARED: f64 = 1.0 / 64.0;
 
 struct Verdict {
-    at: Time,
+    expires: Time,
     delivery: Option<f32>,
     is_whole: bool,
     useful_bytes: Option<usize>,
@@ -35,22 +37,23 @@ struct Verdict {
 
 #[derive(Default)]
 pub(crate) struct Service {
-    /// The latest first, and at most [`SLOTS_KEPT`].
-    recent: VecDeque<Verdict>,
+    /// At most [`SLOTS_KEPT`]. They are ordered by slot and not by when they were reached, or hostile leaders
+    /// could hold their slots back, and have them judged in a row.
+    recent: BTreeMap<Slot, Verdict>,
     /// The bytes a second that the waves carried when they last failed, and when that was.
     carried: Option<(f64, Time)>,
 }
 
 impl Service {
     pub(crate) fn note(&mut self, env: &Env, outcome: &SlotOutcome) {
-        let SlotOutcome { is_whole, useful_bytes, .. } = *outcome;
-        self.recent.truncate(SLOTS_KEPT - 1);
-        self.recent.push_front(Verdict {
-            at: env.now,
-            delivery: outcome.delivery(),
-            is_whole,
-            useful_bytes,
-        });
+        let SlotOutcome { slot, is_whole, useful_bytes, .. } = *outcome;
+        let lifetime = EVIDENCE_LIFETIME.max(env.cluster.clock().slot_len * SLOTS_KEPT as u32);
+        let (expires, delivery) = (env.now + lifetime, outcome.delivery());
+        self.recent.retain(|_, verdict| env.now < verdict.expires);
+        self.recent.insert(slot, Verdict { expires, delivery, is_whole, useful_bytes });
+        if self.recent.len() > SLOTS_KEPT {
+            self.recent.pop_first();
+        }
         if !is_whole && self.is_overloaded(env.now) {
             let failed = self.fresh(env.now).filter(|verdict| !verdict.is_whole);
             let bytes =
@@ -62,8 +65,9 @@ impl Service {
         }
     }
 
+    /// The verdicts that still count, the latest slot's first.
     fn fresh(&self, now: Time) -> impl Iterator<Item = &Verdict> {
-        self.recent.iter().filter(move |verdict| now < verdict.at + EVIDENCE_LIFETIME)
+        self.recent.values().rev().filter(move |verdict| now < verdict.expires)
     }
 
     /// The share of recent first waves that arrived, if any was large enough to tell.

@@ -135,7 +135,7 @@ impl Audience {
     /// How the waves of a block with this many `sets` went, by the word of the members that acknowledged any of it.
     pub(in crate::leader) fn outcome(&self, env: &Env, sets: usize) -> Option<SlotOutcome> {
         let has_all = |rank: usize| Some(self.progress[rank].ack.as_ref()?.has_all(sets));
-        env.cluster.epoch(self.slot).median(has_all).map(SlotOutcome::of_own_slot)
+        Some(SlotOutcome::of_own_slot(self.slot, env.cluster.epoch(self.slot).median(has_all)?))
     }
 
     /// Whether the member of this rank is to be sent more of a set that it lacks.
