@@ -1,8 +1,10 @@
 //! Zones and near heads, which a leader works out from measured round trips alone.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use kestrel_protocol::{Event, RelayMap};
+use kestrel_shred::Slot;
 
 use crate::net::{Net, Sent, bytes, file, with_links};
 use crate::traffic::{assignment, first_wave_map, wave_shred};
@@ -45,6 +47,23 @@ fn each_city_becomes_one_zone_even_at_heavy_loss() {
         let zones = BTreeSet::from_iter(placed.iter().map(|&(_, zone)| zone));
         assert_eq!((placed.len(), zones.len()), (3, 3), "{placed:?} at a loss of {loss}");
     }
+}
+
+#[test]
+fn landmarks_that_answer_each_node_with_another_delay_do_not_split_the_cities() {
+    const HOSTILE: Range<usize> = 81..90;
+    let mut net = three_cities(true);
+    let landmarks = net.cluster.epoch(Slot(0)).landmarks();
+    assert!(landmarks.iter().any(|landmark| HOSTILE.contains(&landmark.get())));
+    net.distance = |from, to| {
+        let delay = if HOSTILE.contains(&from) { from * to % 7 * 50 } else { 0 };
+        [[3, 40, 90], [40, 3, 70], [90, 70, 3]][city(from)][city(to)] + delay as u64
+    };
+    let map = first_wave_map(&mut net, 5);
+    let placed = (1..HOSTILE.start).map(|node| (city(node), assignment(&net, &map, node).zone()));
+    let placed = BTreeSet::from_iter(placed);
+    let zones = BTreeSet::from_iter(placed.iter().map(|&(_, zone)| zone));
+    assert_eq!((placed.len(), zones.len()), (3, 3), "{placed:?}");
 }
 
 #[test]
