@@ -6,9 +6,13 @@
 #[expect(dead_code, reason = "the benchmark needs only a part of the tests' cluster")]
 #[path = "../tests/protocol/net.rs"]
 mod net;
+#[path = "../tests/protocol/rebuilt.rs"]
+mod rebuilt;
+
+use std::sync::Arc;
 
 use divan::Bencher;
-use kestrel_protocol::{Protocol, Time, ValidatorIndex};
+use kestrel_protocol::{Protocol, Time, Uncached, ValidatorIndex};
 use kestrel_shred::Slot;
 use net::{Net, Sent};
 
@@ -27,6 +31,8 @@ fn receive_datagrams_in_batches_of(bencher: Bencher, batch: usize) {
     net.record();
     let block = net.publish(0, None, &net::bytes(BLOCK_BYTES, 1));
     net.run_to_slot(2);
+    // The node that is timed must decode every set itself.
+    net.compute = Arc::new(Uncached);
 
     let recorded = net.recorded().into_iter().filter(|sent| sent.to == RECEIVER);
     let seal = |Sent { from, body, .. }| {

@@ -19,7 +19,7 @@ pub struct Scene {
     pub sets: Vec<CodedSet>,
     /// The relay map under which shreds are sent, and its trees.
     pub map: RelayMapId,
-    trees: WaveTrees,
+    pub trees: WaveTrees,
 }
 
 impl Scene {

@@ -1,5 +1,7 @@
 //! Bare shreds are kept without a check of their own. This is what a stranger can do with that.
 
+use std::collections::BTreeSet;
+
 use kestrel_protocol::{Counter, Event, RelayMapId, Route};
 
 use crate::net::{bytes, id_of};
@@ -15,6 +17,14 @@ fn routes_sent(scene: &mut Scene) -> Vec<Route> {
 /// The indices of the first set that the victim has to send on, and those that it has not.
 fn owed_and_unowed(scene: &Scene) -> (Vec<u8>, Vec<u8>) {
     (0..=255).partition(|&index| scene.tree(0, index).has_duty(VICTIM))
+}
+
+/// Each certain shred of the first set that the victim has to send on, with each child that it is for.
+fn hops_owed(scene: &Scene) -> BTreeSet<(u8, usize)> {
+    let hops = |index| {
+        scene.tree(0, index).children(VICTIM).map(move |child| (index, child.validator.get()))
+    };
+    scene.trees.first_wave_indices(scene.sets[0].header()).flat_map(hops).collect()
 }
 
 #[test]
@@ -130,12 +140,19 @@ fn a_few_shreds_under_another_relay_map_do_not_divert_the_rebuilt_ones() {
         let early = owed_and_unowed(&scene).1[..100].to_vec();
         scene.send_whole(0, early[0]);
         early.iter().for_each(|&index| scene.send_bare(0, index));
+        let owed = hops_owed(&scene);
         scene.use_map(other);
         scene.net.record();
         let late = owed_and_unowed(&scene).1;
         late.iter().rev().take(28).for_each(|&index| scene.send_whole(0, index));
         assert!(scene.count(Counter::RelayedRebuiltShreds) > 0, "{other:?}");
-        assert!(routes_sent(&mut scene).iter().all(|&route| route == label));
+        let sent = scene.net.recorded().into_iter().filter(|sent| sent.from == VICTIM.get());
+        let hops = sent.filter_map(|sent| {
+            let (route, place) = shred_in(&sent.body)?;
+            assert_eq!(route, label);
+            Some((place.index, sent.to))
+        });
+        assert_eq!(BTreeSet::from_iter(hops), owed, "{other:?}");
     }
 }
 

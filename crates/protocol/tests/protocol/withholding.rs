@@ -87,15 +87,16 @@ fn random_loss_gets_no_relay_voted_out() {
 }
 
 #[test]
-fn a_third_of_the_stake_cannot_vote_a_relay_out_however_many_keys_it_has_but_half_can() {
+fn it_takes_two_fifths_of_the_stake_to_vote_a_relay_out_however_many_keys_hold_it() {
     // The liars, the stake of each when an honest node has 1,000, and whether they prevail.
     for (liars, stake, prevail) in [
-        (27..40, 1000, false), // Just under a third of the keys and of the stake.
-        (10..40, 1, false),    // Three quarters of the keys, and no real stake.
-        (10..40, 166, false),  // Three quarters of the keys, and a third of the stake.
-        (38..40, 9500, false), // Two keys with a third of the stake.
-        (19..40, 1000, true),
-        (38..40, 20_000, true),
+        (25..40, 1000, false),   // Just under two fifths of the keys and of the stake.
+        (10..40, 1, false),      // Three quarters of the keys, and no real stake.
+        (10..40, 190, false),    // Three quarters of the keys, and just too little stake.
+        (38..40, 12_000, false), // Two keys with just too little stake.
+        (23..40, 1000, true),
+        (10..40, 240, true),
+        (38..40, 13_500, true),
     ] {
         let mut net = unaided((0..NODES).map(|n| if liars.contains(&n) { stake } else { 1000 }));
         accuse(&mut net, liars.clone(), 1..4);
@@ -116,19 +117,20 @@ fn captured_city(withholders: Range<usize>) -> (Net, Vec<BlockRef>) {
     (net, blocks)
 }
 
+fn all_honest_nodes_complete(net: &Net, blocks: &[BlockRef]) -> bool {
+    net.nodes[..32].iter().all(|node| blocks.iter().all(|&it| node.completed(it) == Some(false)))
+}
+
 #[test]
 fn liars_who_accuse_every_honest_relay_of_their_city_and_withhold_starve_nobody() {
-    for withholders in [32..36, 32..40] {
-        let (net, blocks) = captured_city(withholders);
-        for node in &net.nodes[..32] {
-            assert!(blocks.iter().all(|&block| node.completed(block) == Some(false)));
-        }
-    }
+    let (net, blocks) = captured_city(32..36);
+    assert!(all_honest_nodes_complete(&net, &blocks));
 }
 
 #[test]
 fn a_city_whose_relays_mostly_withhold_is_soon_served_by_the_first_wave_again() {
     let (net, blocks) = captured_city(32..40);
+    assert!(all_honest_nodes_complete(&net, &blocks));
     for node in &net.nodes[..32] {
         assert!(blocks[8..].iter().all(|&block| node.first_wave_sufficed(block)));
     }
