@@ -159,6 +159,8 @@ def follow_consensus(story):
         for op, slot in [("ask_floor", 0), *(("ask_open", slot) for slot in range(5))]:
             story.insert_before(up, op, slot=slot)
     story.first(op="status", life=2).update(ready=True, tip=ONE)
+    for missing in (e for e in story if e.kind == "missing" and not e.replayed):
+        missing.update(at=5.3)
     return story
 
 
@@ -205,6 +207,12 @@ def fail_a_read_after_the_archive_is_back(story):
     story.read(0, TRUNK, "UNAVAILABLE")
 
 
+def lose_a_block_that_came_after_a_backup(story):
+    story.life[1] = 3
+    story.add("start", 1, disk="backup")
+    story.hold(1, TRUNK), story.read(1, TRUNK, "DATA_LOSS")
+
+
 def be_ready_below_a_root(story):
     story.add("set_root", 0, block=ONE, code="OK")
     story.add("status", 0, ready=True, root=WINNER, tip=WINNER)
@@ -231,6 +239,9 @@ BREAKS = {
         lambda s: follow_consensus(s).event(0, "missing", slot=5, replayed=True),
         miss_a_slot_that_was_open_when_its_block_lost,
     ],
+    "an_opened_slot_is_given_its_time": [
+        lambda s: follow_consensus(s).first(kind="missing", slot=4).update(at=3),
+    ],
     "proofs_prove": [
         lambda s: s.first(op="event", slot=3, block=None).update(proof=proof(second=b"a")),
         lambda s: s.first(op="event", slot=3, block=None).update(proof=proof(key=1)),
@@ -253,6 +264,9 @@ BREAKS = {
         lambda s: s.read(0, ONE, "NOT_FOUND"),
         drop_before_any_root,
         fail_a_read_after_the_archive_is_back,
+        lambda s: (s.add("archive_away"), s.read(0, ONE, "UNAVAILABLE")),
+        lambda s: (s.read(0, TRUNK, "DATA_LOSS"), s.add("archive_damaged", blocks=[TRUNK])),
+        lose_a_block_that_came_after_a_backup,
     ],
     "nothing_is_claimed_before_it_is_synced": [
         lambda s: s.insert_before(s.first(op="offer"), "syncs_stop"),

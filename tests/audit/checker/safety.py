@@ -94,6 +94,17 @@ def missing_is_true(history):
 
 
 @rule
+def an_opened_slot_is_given_its_time(history):
+    """If slots follow consensus, only a root makes one missing sooner than 2.6 s after it opens."""
+    for life in history.every_life() if history.rules.follows_consensus else ():
+        asked = {e.slot: e.t for e in reversed(life) if e.op == "ask_open"}
+        for e in life:
+            is_early = e.kind == "missing" and e.at and e.at < asked.get(e.slot, -inf) + 2.5
+            if is_early and not e.replayed and slot_of(_root_named(history, e)) < e.slot:
+                yield f"node {e.node} gave up on slot {e.slot} too soon after its opening"
+
+
+@rule
 def proofs_prove(history):
     claims = {(e.node, e.slot, e.proof) for e in history.events("equivocation")}
     claims |= {(e.node, *pair) for e in history.all("proofs") for pair in e.proofs}
@@ -148,23 +159,34 @@ def proofs_are_told_once_and_kept(history):
 @rule
 def completed_blocks_stay(history):
     """A block is there to read, across restarts too, until a root that it loses to is given."""
-    damaged = {block for e in history.all("archive_damaged") for block in e.blocks}
+    damaged = {block: e.t for e in reversed(history.all("archive_damaged")) for block in e.blocks}
     for disk in history.every_disk():
-        claimed, roots, running = {}, set(), False
+        claimed, restored, roots, running = {}, set(), set(), False
         for e in disk:
             running = {"start": True, "kill": False}.get(e.op, running)
             if e.kind == "complete" and e.block not in history.usurped:
+                if e.block not in claimed and e.replayed and disk[0].disk == "backup":
+                    restored.add(e.block)
                 claimed.setdefault(e.block, e.t)
             elif e.op == "ask_root":
                 roots.add(e.block)
             elif e.op == "read" and e.code not in ("OK", "DEADLINE_EXCEEDED") and running:
                 # A node finds damage only as it reads, so it may have claimed a damaged block.
-                harmed = disk[0].disk in ("damaged", "backup") or e.asked in damaged
-                excused = harmed and e.code == "DATA_LOSS"
-                excused |= e.code == "UNAVAILABLE" and _archive_was_away(history, e)
+                harmed = disk[0].disk == "damaged" or e.asked in restored
+                excused = e.code == "DATA_LOSS" and (harmed or damaged.get(e.asked, inf) < e.t)
+                if e.code == "UNAVAILABLE" and _archive_was_away(history, e):
+                    # Only the root's ancestors can have moved.
+                    root = _root_named(history, e)
+                    excused = e.asked != root and e.asked in history.chain(root)
                 if claimed.get(e.asked, e.began) < e.began and not excused:
                     if not any(history.loses(e.asked, root) for root in roots):
                         yield f"node {e.node} completed {e.asked}, and then a read gave {e.code}"
+
+
+def _root_named(history, entry):
+    """The latest root that the entry's node had been given by then, in any life."""
+    asked = (e for e in history.all("ask_root") if e.node == entry.node and e.t < entry.t)
+    return max((e.block for e in asked), key=slot_of, default=None)
 
 
 def _archive_was_away(history, call):
