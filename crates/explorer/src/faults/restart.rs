@@ -109,6 +109,7 @@ pub fn damage(world: &World, node: usize) {
     });
     let Some((path, size)) = world.pick(files).filter(|_| node != KEEPER) else { return };
     let at = world.draw(0..=size as u64 - 1) as usize;
+    let mut is_one_sector = false;
     let how = match world.draw(0..=2) {
         0 if machine.process.is_none() => {
             image.lose(&path);
@@ -122,6 +123,7 @@ pub fn damage(world: &World, node: usize) {
             let page = at / 4096 * 4096;
             image
                 .edit(&path, |bytes| bytes.iter_mut().skip(page).take(512).for_each(|it| *it ^= 1));
+            is_one_sector = true;
             "has a bad sector in"
         }
     };
@@ -130,7 +132,12 @@ pub fn damage(world: &World, node: usize) {
         // The request to fill in may have been in the save that is lost.
         stored.fill_from = None;
     }
-    stored.damaged_proofs.extend(slot_of_proof(&path));
+    stored.is_state_damaged |= is_state(&path);
+    if let Some(slot) = slot_of_proof(&path)
+        && !(stored.scratched_proofs.insert(slot) && is_one_sector)
+    {
+        stored.damaged_proofs.insert(slot);
+    }
     // A block cannot be stored if a set that was written for it has gone bad, and that is a disk fault.
     let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
     let is_fork = stored.forks.iter().any(|fork| Some(fork.slot) == slot);

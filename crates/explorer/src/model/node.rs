@@ -22,7 +22,9 @@ pub struct Stored {
     pub proofs: BTreeSet<Slot>,
     /// The proofs that were reported while the disk was failing, and may never have been stored.
     pub unsure_proofs: BTreeSet<Slot>,
-    /// The proofs whose files have been damaged. They may be listed and not served.
+    /// The proofs whose files have been damaged. One bad sector leaves a copy, which must be served.
+    pub scratched_proofs: BTreeSet<Slot>,
+    /// The proofs that may have lost both copies. They may be listed and not served.
     pub damaged_proofs: BTreeSet<Slot>,
     /// The later epochs, by their index in the plan.
     pub epochs: BTreeSet<usize>,
@@ -43,6 +45,8 @@ pub struct Stored {
     pub moved: BTreeSet<BlockRef>,
     /// Whether a file or an archived object has been damaged, so that anything may be lacking.
     pub is_damaged: bool,
+    /// Whether a state file has been damaged. Only that can lose a signing floor, or a start.
+    pub is_state_damaged: bool,
 }
 
 /// What a restart forgets.

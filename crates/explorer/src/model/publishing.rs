@@ -83,7 +83,7 @@ impl NodeModel {
         let is_disk_troubled = now < self.disk_excused_until;
         match why {
             PublishError::NotReady => plan.is_clock() && !attempt.was_ready,
-            PublishError::NoSigningFloor => !attempt.has_floor || self.stored.is_damaged,
+            PublishError::NoSigningFloor => !attempt.has_floor || self.stored.is_state_damaged,
             PublishError::BelowSigningFloor { lowest, .. } => {
                 slot < *lowest && Some(*lowest) <= attempt.floor_asked.max(self.stored.floor_asked)
             }

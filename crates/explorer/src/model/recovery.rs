@@ -39,7 +39,7 @@ impl NodeModel {
         stored.proofs = proofs;
         // Losing the latest save of the state brings back the start of the save before.
         let awaited = node.start_slot();
-        if stored.is_damaged && stored.root.is_none() {
+        if stored.is_state_damaged && stored.root.is_none() {
             stored.starts_asked.extend(stored.all_starts.iter().filter(|it| it.slot == awaited));
             let in_doubt = stored.start.take_if(|start| start.slot != awaited);
             stored.starts_asked.splice(..0, in_doubt);
