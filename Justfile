@@ -79,11 +79,12 @@ history-unmount:
 ecosystem:
     .ci/ecosystem
 
-# Run the ledger in examples/simplex, with small blocks, and then with large ones under loss, a late start, a restart and a halt.
+# Run the ledger in examples/simplex: at full speed, through changes of its validators and disks, and under faults.
 [working-directory('examples/simplex')]
 simplex:
     cargo fmt --check
     cargo run --locked -- --seconds 3
+    cargo run --locked -- --seconds 3 --changes
     cargo run --locked -- --seconds 2 --block-bytes 8000000 --loss 0.15 --faults
 
 # Check the dependencies' licences and sources. Needs cargo-deny.

@@ -1,32 +1,45 @@
-//! Everything that joins simplex to Kestrel. A view is a slot, and a digest is a block's id.
+//! The calls that join simplex to a running Kestrel node. A view is a slot, and a digest is a block's id.
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::types::{Activity, Context};
-use commonware_consensus::types::Round;
+use commonware_consensus::types::View;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
 use commonware_cryptography::{ed25519, sha256::Digest};
 use commonware_utils::channel::oneshot;
-use kestrel_node::{BlockId, BlockRef, Error, Node, Slot};
+use kestrel_node::{BlockId, BlockRef, EpochSpec, Error, Node, Slot};
 
-use crate::validator::{Leaders, Scheme};
+use crate::epoch::{Epoch, GENESIS};
+use crate::validator::{Scheme, kestrel_key, kestrel_validators};
+use crate::{Briefing, Settings};
 
 type Proposal = Context<Digest, ed25519::PublicKey>;
 
 #[derive(Clone)]
 pub struct Glue {
-    pub node: Node,
-    pub leaders: Leaders,
-    pub block_bytes: usize,
+    node: Node,
+    epoch: Epoch,
+    block_bytes: usize,
 }
 
 fn block(digest: Digest) -> BlockRef {
     BlockId(digest.0).into()
 }
 
-/// The block that a proposal must build on. View 0 is genesis.
-fn parent(Context { parent: (view, digest), .. }: &Proposal) -> Option<BlockRef> {
-    (view.get() > 0).then(|| block(*digest))
+/// The block that a proposal must build on.
+fn parent(Context { parent: (_, digest), .. }: &Proposal) -> Option<BlockRef> {
+    (*digest != GENESIS).then(|| block(*digest))
+}
+
+/// Tells a node on an empty folder what only its operator knows.
+pub async fn brief(node: &Node, briefing: &Briefing) -> Result<(), Error> {
+    if let Some(floor) = briefing.floor {
+        node.allow_signing_from(Slot(floor)).await?;
+    }
+    if let Some(start) = briefing.start {
+        node.start_from(start.into()).await?;
+    }
+    Ok(())
 }
 
 /// Runs `work` until it ends or simplex loses interest. A failure makes the view time out.
@@ -44,9 +57,26 @@ fn answer<T: Send + 'static>(
 }
 
 impl Glue {
-    async fn open(&self, round: Round) -> Result<Slot, Error> {
-        let slot = Slot(round.view().get());
-        self.node.open_slot(slot, self.leaders.of(round)).await.map(|()| slot)
+    /// Gives the node the epoch's validator set. The first is in the validator file.
+    pub async fn new(node: Node, epoch: Epoch, settings: &Settings) -> Result<Self, Error> {
+        if epoch.number > 0 {
+            let first_slot = Slot(epoch.slot(View::zero()));
+            let validators = kestrel_validators(settings, epoch.number);
+            let spec = EpochSpec { first_slot, last_slot: None, validators, leaders: vec![] };
+            node.add_epoch(spec).await?;
+        }
+        Ok(Self { node, epoch, block_bytes: settings.block_bytes })
+    }
+
+    async fn open(&self, view: View) -> Result<Slot, Error> {
+        let slot = self.epoch.slot(view);
+        self.node.open_slot(Slot(slot), kestrel_key(self.epoch.leader(slot)).public()).await?;
+        Ok(Slot(slot))
+    }
+
+    /// The epoch's last block, if the chain has reached it. Nothing else may then be proposed.
+    fn last_block(&self, proposal: &Proposal) -> Option<BlockRef> {
+        parent(proposal).filter(|parent| self.epoch.ends_with(parent.slot.0))
     }
 }
 
@@ -57,7 +87,10 @@ impl Automaton for Glue {
     async fn propose(&mut self, proposal: Proposal) -> oneshot::Receiver<Digest> {
         let glue = self.clone();
         answer(async move {
-            let slot = glue.open(proposal.round).await?;
+            if let Some(last) = glue.last_block(&proposal) {
+                return Ok(Digest(last.id.0));
+            }
+            let slot = glue.open(proposal.round.view()).await?;
             let transactions = slot.0.to_le_bytes().repeat(glue.block_bytes / 8);
             Ok(Digest(glue.node.publish(slot, parent(&proposal), transactions).await?.id.0))
         })
@@ -66,8 +99,10 @@ impl Automaton for Glue {
     async fn verify(&mut self, proposal: Proposal, digest: Digest) -> oneshot::Receiver<bool> {
         let glue = self.clone();
         answer(async move {
-            let slot = glue.open(proposal.round).await?;
-            if block(digest).slot != slot {
+            if let Some(last) = glue.last_block(&proposal) {
+                return Ok(block(digest) == last);
+            }
+            if block(digest).slot != glue.open(proposal.round.view()).await? {
                 return Ok(false);
             }
             // Once this returns, the leader's block is on disk. A real ledger would now execute it.
@@ -103,7 +138,7 @@ impl Reporter for Glue {
         let glue = self.clone();
         tokio::spawn(async move {
             // Opening the next slot now lets this node relay its shreds before the proposal comes.
-            let _ = glue.open(Round::new(ended.epoch(), ended.view().next())).await;
+            let _ = glue.open(ended.view().next()).await;
             if let Some(digest) = finalized {
                 // The node fetches whatever it lacks up to this block, which is all that catching up takes.
                 if let Err(error) = glue.node.set_root(block(digest)).await {

@@ -5,13 +5,15 @@ use std::io::{self, BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
-use std::{env, process, thread};
+use std::{env, fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
+use kestrel_node::BlockId;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::VALIDATORS;
+use crate::epoch::Epoch;
+use crate::{Briefing, VALIDATORS};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -31,7 +33,7 @@ pub fn exit_with_launcher() {
 pub struct Ledger {
     /// The processes of the live validators.
     live: BTreeMap<u16, Child>,
-    /// The slots of the blocks that each validator has finalized, if it has ever been started.
+    /// The slots of the blocks that each validator has finalized, or need not since it joined late.
     finalized: BTreeMap<u16, BTreeSet<u64>>,
     /// The id of the block that was finalized in each slot.
     chain: BTreeMap<u64, String>,
@@ -48,11 +50,13 @@ impl Ledger {
     }
 
     /// Starts a validator, on the folder that it had before if it has run before.
-    pub fn start(&mut self, index: u16) -> Result<()> {
-        let is_new = !self.finalized.contains_key(&index);
+    pub fn start(&mut self, index: u16, briefing: Briefing) -> Result<()> {
+        let Briefing { floor, handover, start } = briefing;
         let mut child = Command::new(env::current_exe()?)
             .args(env::args_os().skip(1))
-            .args(is_new.then_some("--never-signed"))
+            .args(floor.map(|slot| format!("--floor={slot}")))
+            .args(handover.map(|id| format!("--handover={id}")))
+            .args(start.map(|id| format!("--start={id}")))
             .args(["--index", &index.to_string(), "--folder"])
             .arg(self.folder.path().join(index.to_string()))
             .stdin(Stdio::piped())
@@ -62,7 +66,8 @@ impl Ledger {
         thread::spawn(move || {
             output.lines().map_while(Result::ok).try_for_each(|line| sender.send((index, line)))
         });
-        self.finalized.entry(index).or_default();
+        let skipped = self.chain.range(..start.map_or(0, |id| id.slot().0)).map(|(&slot, _)| slot);
+        self.finalized.entry(index).or_default().extend(skipped);
         self.live.insert(index, child);
         Ok(())
     }
@@ -105,18 +110,52 @@ impl Ledger {
         Ok((self.height() - first) as f64 / began.elapsed().as_secs_f64())
     }
 
-    /// Waits until every live validator has finalized several blocks that none had before.
-    pub fn await_new_blocks(&mut self, after: &str) -> Result<()> {
-        let (began, goal) = (Instant::now(), self.chain.len() + BLOCKS_TO_RESUME);
-        while self.height() < goal {
-            ensure!(began.elapsed() < STUCK_AFTER, "the ledger is stuck after {after}");
+    /// The latest block that any validator has finalized.
+    pub fn latest(&self) -> Result<BlockId> {
+        Ok(self.chain.values().next_back().context("nothing has been finalized")?.parse()?)
+    }
+
+    /// Listens until the ledger `has` what it should, and says how long that took.
+    fn wait(&mut self, what: &str, has: impl Fn(&Self) -> bool) -> Result<()> {
+        let began = Instant::now();
+        while !has(self) {
+            ensure!(began.elapsed() < STUCK_AFTER, "the ledger is stuck, and never got {what}");
             self.listen(SECOND / 10)?;
         }
-        println!(
-            "{BLOCKS_TO_RESUME} new blocks finalized within {:.1?} after {after}",
-            began.elapsed()
-        );
+        println!("{:4.1} s for {what}", began.elapsed().as_secs_f64());
         Ok(())
+    }
+
+    /// Waits until every live validator has finalized several blocks that none had before.
+    pub fn await_new_blocks(&mut self, after: &str) -> Result<()> {
+        let goal = self.chain.len() + BLOCKS_TO_RESUME;
+        self.wait(&format!("{BLOCKS_TO_RESUME} new blocks after {after}"), |it| it.height() >= goal)
+    }
+
+    /// Waits until a new block that this validator led has been finalized.
+    pub fn await_block_of(&mut self, index: u16, epoch: &Epoch) -> Result<()> {
+        let from = self.latest()?.slot().next().0;
+        self.wait(&format!("a block that validator {index} led"), |it| {
+            it.chain.range(from..).any(|(&slot, _)| epoch.leader(slot) == index)
+        })
+    }
+
+    /// Waits until every live validator has finalized the epoch's last block, and returns that.
+    pub fn await_end_of(&mut self, epoch: &Epoch) -> Result<BlockId> {
+        self.wait("the last block of the epoch", |it| {
+            it.finalized.values().all(|slots| slots.iter().any(|&slot| epoch.ends_with(slot)))
+        })?;
+        let last = self.chain.iter().find(|&(&slot, _)| epoch.ends_with(slot));
+        Ok(last.expect("it has been finalized").1.parse()?)
+    }
+
+    /// Kills a validator, and deletes its blocks and its votes.
+    pub fn wipe(&mut self, index: u16) -> Result<()> {
+        self.kill(index)?;
+        // What it printed before it died must not count for its next life.
+        self.listen(SECOND / 10)?;
+        self.finalized.remove(&index);
+        Ok(fs::remove_dir_all(self.folder.path().join(index.to_string()))?)
     }
 
     /// Kills a validator. It stays in the order of leaders, so every fourth view then times out.
@@ -143,6 +182,6 @@ impl Ledger {
 
 impl Drop for Ledger {
     fn drop(&mut self) {
-        (0..VALIDATORS).for_each(|index| _ = self.kill(index));
+        (0..=VALIDATORS).for_each(|index| _ = self.kill(index));
     }
 }

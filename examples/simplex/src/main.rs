@@ -2,6 +2,7 @@
 //! carries the blocks. Read [`glue`] first.
 
 mod bare;
+mod epoch;
 mod glue;
 mod launcher;
 mod validator;
@@ -10,8 +11,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{Args, Parser};
+use commonware_cryptography::sha256::Digest;
+use kestrel_node::BlockId;
 
+use crate::epoch::Epoch;
 use crate::launcher::Ledger;
 
 const VALIDATORS: u16 = 4;
@@ -37,16 +41,41 @@ struct Settings {
     /// Every live validator must have the whole chain after each.
     #[arg(long, conflicts_with = "bare")]
     faults: bool,
-    /// The first of four ports, for both TCP and UDP.
+    /// Replace a validator by a newcomer that joins late, and then wipe another's disk. Both must
+    /// lead again, and make up the quorum.
+    #[arg(long, conflicts_with_all = ["bare", "faults"])]
+    changes: bool,
+    /// The first of five ports, for both TCP and UDP.
     #[arg(long, default_value_t = 7600)]
     port: u16,
-    /// The launcher gives these three to each validator's process.
+    /// The launcher gives the rest to each validator's process.
     #[arg(long, hide = true, requires = "folder")]
     index: Option<u16>,
     #[arg(long, hide = true)]
     folder: Option<PathBuf>,
+    #[command(flatten)]
+    briefing: Briefing,
+}
+
+// What an operator tells a validator that starts on an empty folder.
+#[derive(Args, Default)]
+struct Briefing {
+    /// A slot above all that its key may have signed.
     #[arg(long, hide = true)]
-    never_signed: bool,
+    floor: Option<u64>,
+    /// The last block of the first epoch, if that is over.
+    #[arg(long, hide = true)]
+    handover: Option<BlockId>,
+    /// A final block to start from, if it is not to fetch the chain from genesis.
+    #[arg(long, hide = true)]
+    start: Option<BlockId>,
+}
+
+impl Briefing {
+    /// For a key that has never signed.
+    fn fresh() -> Self {
+        Self { floor: Some(0), ..Self::default() }
+    }
 }
 
 fn main() -> Result<()> {
@@ -56,25 +85,58 @@ fn main() -> Result<()> {
         return validator::run(&settings, index, folder);
     }
     let (mut ledger, last) = (Ledger::new()?, VALIDATORS - 1);
-    (0..last).try_for_each(|index| ledger.start(index))?;
+    (0..last).try_for_each(|index| ledger.start(index, Briefing::fresh()))?;
     if settings.faults {
         ledger.await_new_blocks("the start of three validators")?;
         ledger.listen(LATE_BY)?;
     }
-    ledger.start(last)?;
+    ledger.start(last, Briefing::fresh())?;
     ledger.await_new_blocks("the start of the fourth validator")?;
+    if settings.changes {
+        make_changes(&mut ledger, &settings)?;
+    }
     let rate = ledger.watch(Duration::from_secs(settings.seconds))?;
     println!("finalized {rate:.1} blocks a second");
     if settings.faults {
-        ledger.kill(last)?;
-        ledger.await_new_blocks("a validator was killed")?;
-        ledger.start(last)?;
-        ledger.await_new_blocks("its restart")?;
-        // From here on there is no quorum without the validator that has restarted.
-        ledger.kill(0)?;
-        ledger.await_new_blocks("another was killed")?;
-        ledger.halt(HALT)?;
-        ledger.await_new_blocks("the halt")?;
+        cause_faults(&mut ledger)?;
+    }
+    if settings.changes {
+        ledger.kill(1)?;
+        ledger.await_new_blocks("a kill that left both of them in the quorum")?;
     }
     Ok(())
+}
+
+fn cause_faults(ledger: &mut Ledger) -> Result<()> {
+    let last = VALIDATORS - 1;
+    ledger.kill(last)?;
+    ledger.await_new_blocks("a validator was killed")?;
+    ledger.start(last, Briefing::default())?;
+    ledger.await_new_blocks("its restart")?;
+    // From here on there is no quorum without the validator that has restarted.
+    ledger.kill(0)?;
+    ledger.await_new_blocks("another was killed")?;
+    ledger.halt(HALT)?;
+    ledger.await_new_blocks("the halt")
+}
+
+fn make_changes(ledger: &mut Ledger, settings: &Settings) -> Result<()> {
+    let (leaver, wiped, newcomer) = (0, VALIDATORS - 1, VALIDATORS);
+    let last = ledger.await_end_of(&Epoch::first(settings))?;
+    let (epoch, handover) = (Epoch::second(Digest(last.0)), Some(last));
+    ledger.kill(leaver)?;
+    ledger.await_new_blocks("the validator set changed")?;
+
+    let start = Some(ledger.latest()?);
+    ledger.start(newcomer, Briefing { handover, start, ..Briefing::fresh() })?;
+    ledger.await_new_blocks("a newcomer joined late")?;
+    ledger.await_block_of(newcomer, &epoch)?;
+
+    ledger.wipe(wiped)?;
+    // Once the others have gone on without it, they are past every view that it can have reached.
+    ledger.await_new_blocks("a validator lost its disk")?;
+    let floor = Some(ledger.latest()?.slot().next().0);
+    ledger.start(wiped, Briefing { floor, handover, start: None })?;
+    ledger.await_new_blocks("it came back, and fetched the chain from genesis")?;
+    ledger.await_block_of(wiped, &epoch)
 }
