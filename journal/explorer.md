@@ -90,16 +90,36 @@ Losing the latest state brings back an earlier
 start. Damage to an unfinished block is a disk fault. Blocks before a late start stay whatever the limit. And a disk that is full of proofs, or of
 blocks above the root, needs an operator.
 
-**No run of 20,000 fresh seeds has passed yet.** In the last, from seed 6,000,000, four failed. Three showed the last two faults of the replay
+**No run of 20,000 fresh seeds has passed yet.** In one, from seed 6,000,000, four failed. Three showed the last two faults of the replay
 above, and one was the model's. All four pass now, as do 3,000 fresh seeds from 7,000,000.
 The long run finalized 948,404 blocks, archived 670,992
 copies, started nodes 163,977 times, and judged 20.6 million answers, 6.5 million of them whole blocks, and 27.0 million events. One disk had to be grown.
 
-## What is still open
+A later run of 20,000, from seed 8,000,000, failed on two. Both were double damage, and the model was changed for both. In one, a power cut tore a
+save to one state file and the other file was then cut short, so the node lost its root, as [the storage page](../docs/storage.md) says it
+may. In the other, the chain's index was lost and a block from which it is rebuilt was damaged, so the node could not confirm that an old block was rooted.
 
-Storms of 100 to 400 s, which the explorer does not draw, failed on all four seeds that were tried. In the one that was examined, a node was far behind
-for minutes and went on leading. Its own blocks are stored whatever the limit, and were 39 of the 59 that filled its disk. Refusing to lead
-on a parent that is not connected, once the disk is crowded, would end that.
+## Long storms
 
-Those storms were an attempt to judge memory, by dropping a node at the end and seeing how much the heap shrank. It was 4.8 to 5.2 MB after 100 s
-and 5.3 to 6.4 MB after 400 s. That says little, since the bounded tables fill only after 16,384 slots, and the model is too slow to go that far.
+The explorer does not draw storms of 100 to 400 s. Run by hand, they leave nodes hundreds of blocks behind, and they showed three things.
+
+| what was wrong | what was done |
+| --- | --- |
+| A node that was far behind went on leading. Its own blocks are stored whatever the limit, and in one run were 39 of the 59 that filled its disk. | On a crowded disk it refuses a parent that is not connected. |
+| A node caught up on small blocks at only 8 to 12 a second. The archiver was woken by the blocks' bytes alone, though their overhead on disk had used up the room. | The overhead counts. In a test, catching up on 500 blocks took 50 s, and now takes 2 s. |
+| A slot that was never signed was refused as published already. The record of signed slots was full, and with the root far behind it had taken in a recent gap. | A later slot had been signed, so the refusal was right. Its words and the model were changed. |
+
+Before these changes, 3 of 16 storms of 150 s failed, and after them none of the 16 did. Of 16 storms of 400 s, two still fail, because the calm
+gives a node 40 s to catch up. Both nodes were over 1,000 blocks behind and gaining, at 20 to 30 blocks a second, and both runs pass when given 160 s.
+
+## Memory
+
+A seed's chain cannot show growth, since the bounded tables fill only after 16,384 slots, and the model is too slow to go that far. So
+`long_chain.rs` runs three nodes on the same rig with no model. It measures a node by the bytes that dropping it frees, which leaves out
+its disk and archive, although those are in memory too. It would miss memory that a node leaks for good, or holds only under faults.
+
+| schedule | slots | bytes | twice as far on |
+| --- | --- | --- | --- |
+| the clock | 9,600 | 6,111,684 | 6,119,814 |
+| consensus | 16,800 | 8,344,347 | 8,352,690 |
+| the clock, with the list of rooted blocks never trimmed | 9,600 | 6,111,684 | 7,168,390, which fails |

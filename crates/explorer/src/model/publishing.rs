@@ -1,7 +1,7 @@
 //! When a node may sign a block, and when it may refuse to.
 
 use kestrel_node::Error;
-use kestrel_protocol::{PublishError, Time};
+use kestrel_protocol::{LedSlots, PublishError, Time};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::model::ledger::{Ledger, Version};
@@ -91,7 +91,12 @@ impl NodeModel {
             PublishError::NoEpoch(_) => self.stored.is_damaged && !self.has_epoch_of(plan, slot),
             // One late epoch can take the slot away, although the next gives it back.
             PublishError::Deposed(_) => !attempt.had_epoch,
-            PublishError::AlreadySigned(_) => self.attempts[&slot] > 1,
+            // A full record of the signed slots takes in the gaps between them.
+            PublishError::AlreadySigned(_) => {
+                let is_in_gap = self.attempts.range(slot.next()..).next().is_some();
+                self.attempts[&slot] > 1
+                    || (is_in_gap && self.attempts.len() > LedSlots::MAX_RANGES)
+            }
             PublishError::BadParent => version.parent.map(|it| it.slot) < root_asked,
             PublishError::DiskFault => is_disk_troubled,
             // Unfinished blocks crowd a disk too, and the model does not know which of those a node has.

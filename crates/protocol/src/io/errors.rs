@@ -30,7 +30,9 @@ pub enum PublishError {
     TooEarly(Slot),
     #[error("slot {0} is over")]
     TooLate(Slot),
-    #[error("slot {0} has been published already, and signing it again would be equivocation")]
+    #[error(
+        "slot {0} has been signed, or may have been, and signing it again would be equivocation"
+    )]
     AlreadySigned(Slot),
     #[error("slot {0} began before this process did, so an earlier one may have signed it")]
     BeforeStart(Slot),
