@@ -5,11 +5,12 @@
 //! here as a *witness*, to make a proof with if a conflicting version appears. The caller decides
 //! which sets may enter, and so bounds the memory.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use kestrel_shred::{
-    BlockRef, CodedSet, Header, Place, SetId, Shred, SignedHeader, Slot, Unhashed, VerifiedHeader,
-    VerifiedShred,
+    BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, SetId, Shred, SignedHeader, Slot, Unhashed,
+    VerifiedHeader, VerifiedShred,
 };
 
 use crate::cluster::epoch::ValidatorIndex;
@@ -18,6 +19,7 @@ use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Write};
+use crate::policy::PROMISED_WITHIN;
 use crate::time::{Time, ms};
 use crate::wire::packet::{Route, UnhashedBarePacket};
 use crate::wire::shred_bitmap::ShredBitmap;
@@ -27,6 +29,10 @@ const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
 
 /// How long a slot whose sets all belong to stored blocks is kept after its last useful shred.
 const FINISHED_SLOT_TIMEOUT: std::time::Duration = ms(1000);
+
+/// An overloaded node gets a part of every set. Once the waves are over, it keeps those parts for
+/// further slots only while they have fewer shreds than the largest block, or than this if that is more.
+const FEWEST_LEFTOVER_SHREDS: usize = 8192;
 
 /// This many sets of a slot may search at full speed for garbled shreds, which is enough to find
 /// the garblers. A leader that codes every set badly would otherwise cost each node several slots
@@ -165,6 +171,13 @@ impl SlotState {
 
     fn sets(&self) -> impl DoubleEndedIterator<Item = &SetState> {
         self.places.iter().flatten()
+    }
+
+    fn partial_sets(&mut self) -> impl Iterator<Item = &mut PartialSet> {
+        self.places.iter_mut().flatten().filter_map(|set| match &mut set.stage {
+            Stage::PartialSet(partial) => Some(partial),
+            _ => None,
+        })
     }
 
     fn get(&self, number: u16, id: SetId) -> Option<&SetState> {
@@ -521,6 +534,26 @@ impl Assembly {
         };
         for (slot, state) in self.slots.extract_if(.., over) {
             discard(out, slot, &state);
+        }
+        self.limit_leftovers(env);
+    }
+
+    /// Empties the partial sets of the slots that have been idle longest, so that the rest hold under
+    /// two blocks. Slots whose waves may still be running are neither counted nor touched.
+    fn limit_leftovers(&mut self, env: &Env) {
+        let (now, schedule) = (env.now, env.schedule());
+        let has_waves =
+            |slot| schedule.live(slot).contains(&now) && now < schedule.end(slot) + PROMISED_WITHIN;
+        let mut left_behind =
+            Vec::from_iter(self.slots.iter_mut().filter(|(slot, _)| !has_waves(**slot)));
+        left_behind.sort_by_key(|(_, state)| Reverse(state.touched));
+        let block_shreds = env.cluster.max_block_bytes().div_ceil(PAYLOAD_BYTES);
+        let mut room = block_shreds.max(FEWEST_LEFTOVER_SHREDS);
+        for (_, state) in left_behind {
+            if room == 0 {
+                state.partial_sets().for_each(|partial| *partial = PartialSet::default());
+            }
+            room = room.saturating_sub(state.partial_sets().map(|partial| partial.len()).sum());
         }
     }
 }

@@ -127,6 +127,11 @@ pub(crate) struct PartialSet {
 }
 
 impl PartialSet {
+    /// How many shreds it holds.
+    pub(crate) fn len(&self) -> usize {
+        self.held.count()
+    }
+
     /// The indices that a repair request need not ask for. They are fewer than the set needs.
     pub(crate) fn usable(&self) -> ShredBitmap {
         if self.search.is_some() { self.verified_indices } else { self.held }

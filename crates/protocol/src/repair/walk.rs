@@ -170,7 +170,6 @@ impl<'a> Round<'a> {
             covered: BTreeMap::new(),
             window: WINDOW,
             steps: STEPS_PER_ROUND,
-
             priority: Priority::Tracing,
             held_back: false,
             wake_at: Time::NEVER,

@@ -67,6 +67,8 @@ impl LaterWaves {
         if !env.cluster.settings().later_waves
             || env.now >= self.audience.first_wave_ended + WAVES_END_AFTER
         {
+            // Whatever is still queued would keep the block's sets in memory.
+            self.current = None;
             return None;
         } else if let Some(go_on) = self.send(env, out, pace) {
             return Some(go_on);
