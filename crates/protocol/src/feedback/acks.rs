@@ -78,6 +78,8 @@ impl Acknowledger {
             out.send_message(env, env.cluster.leader(slot), &Message::Ack(slot, ack));
             out.count(Counter::AcksSent);
             schedule.sent += 1;
+            let most = if schedule.is_whole { 1 + ACK_REPEATS.len() } else { MOST_PARTIAL_ACKS };
+            debug_assert!(schedule.sent <= most, "A1: too many acknowledgements");
             let pause = match schedule.is_whole {
                 true => ACK_REPEATS.get(schedule.sent - 1).copied(),
                 false => (schedule.sent < MOST_PARTIAL_ACKS).then(|| partial_ack_period(env)),

@@ -18,6 +18,7 @@ use crate::tree::pace::{self, USABLE_SHARE};
 /// `SLOTS_KEPT`. Leaders with a tenth of the stake hold that many once in 2,000 slots.
 const SLOTS_KEPT: usize = 8;
 const FAILED_SLOTS: usize = 5;
+const _: () = assert!(SLOTS_KEPT < 2 * FAILED_SLOTS && SLOTS_REPORTED <= SLOTS_KEPT);
 /// What a first wave takes on a link for each byte of block, when the loss is low.
 const WIRE_BYTES_PER_BLOCK_BYTE: f64 = 1.4;
 /// This share of what a failing wave delivers can be data if a wave is to succeed. The rest is for

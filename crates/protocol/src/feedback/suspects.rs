@@ -23,6 +23,8 @@ const SUSPECT_BELOW: f32 = 0.4;
 /// One slot counts for at most this many shreds, so that one leader cannot frame a relay. The past counts
 /// for twice as many, so that a good record cannot hide a failure for long.
 const MOST_SHREDS_FROM_ONE_SLOT: f32 = 4.0;
+const _: () = assert!(MOST_SHREDS_FROM_ONE_SLOT < SHREDS_FOR_VERDICT);
+const _: () = assert!(SHREDS_FOR_VERDICT <= 2.0 * MOST_SHREDS_FROM_ONE_SLOT);
 
 #[derive(Clone, Copy, Default)]
 struct Score {

@@ -40,6 +40,7 @@ use crate::io::errors::PublishError;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
+use crate::policy::WAVES_END_AFTER;
 use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
@@ -48,6 +49,7 @@ use crate::wire::feedback::Ack;
 /// How long after its slot a block may still be begun, and by when it must have been sent.
 const BEGIN_BY: Duration = ms(1000);
 const SEND_BY: Duration = ms(2500);
+const _: () = assert!(BEGIN_BY.as_millis() + WAVES_END_AFTER.as_millis() < SEND_BY.as_millis());
 
 /// What one tick of the leader has produced for the rest of the node.
 #[derive(Default)]

@@ -117,6 +117,10 @@ impl FirstWavePlan {
             map.shape.shreds_per_set =
                 shreds_per_set(map.members.iter().any(|member| member.may_relay()));
         }
+        for (member, &is_demoted) in map.members.iter().zip(&demoted) {
+            debug_assert!(member.zone().is_some(), "L5: a member is left out of the first wave");
+            debug_assert!(!(is_demoted && (member.may_relay() || member.may_be_head())));
+        }
         let excused = budgets.iter().filter(|&&budget| budget == 0).count();
         Self { gear, map, twice_to_head, loss, demoted, excused }
     }

@@ -32,5 +32,6 @@ pub(super) fn demoted(epoch: &Epoch, observations: &[Observation]) -> Vec<bool> 
         demoted[rank] = duty(rank) <= removable;
         removable -= if demoted[rank] { duty(rank) } else { 0.0 };
     }
+    debug_assert!(removable >= 0.0, "demotion has taken away too much of the duty");
     demoted
 }

@@ -129,6 +129,7 @@ impl Audience {
             }));
             ranks.sort_unstable();
         }
+        debug_assert!(ranks.iter().all(|&rank| self.progress[rank].shreds_served < budget));
         Demand { ranks, sets: wanted }
     }
 

@@ -18,7 +18,6 @@ use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::leader::routing::FirstWavePlan;
 use crate::leader::routing::rate::MEAN_PACKET_BYTES;
-
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
 use crate::tree::WaveTrees;
