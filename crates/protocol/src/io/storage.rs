@@ -6,7 +6,6 @@ use kestrel_shred::{
 };
 
 use crate::cluster::epoch::{EpochDigest, EpochSpec};
-
 use crate::led_slots::LedSlots;
 
 /// A completed block, without its bytes.

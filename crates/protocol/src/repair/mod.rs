@@ -22,7 +22,6 @@ use kestrel_shred::{BlockRef, Header, SetId, SignedHeader};
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::trail::Trail;
 use crate::cluster::epoch::ValidatorIndex;
-
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;

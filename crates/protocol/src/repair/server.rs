@@ -20,7 +20,6 @@ use crate::io::outputs::Outputs;
 use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::relay::maps::RelayMaps;
-
 use crate::repair::wants::Wants;
 use crate::time::{Time, ms};
 use crate::wire::freshness::{FRESHNESS, PeerClock, SeenNonces};

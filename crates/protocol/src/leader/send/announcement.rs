@@ -8,7 +8,6 @@ use std::time::Duration;
 use kestrel_shred::Slot;
 
 use crate::cluster::epoch::ValidatorIndex;
-
 use crate::io::env::Env;
 use crate::io::outputs::{Outputs, Priority};
 use crate::time::{Time, ms};
