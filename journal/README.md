@@ -27,6 +27,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |
 | [clock-steps](clock-steps.md) | How does a node carry on when its wall clock steps? |
 | [readiness](readiness.md) | When is a node caught up, and when may it say that a block does not exist? |
+| [memory](memory.md) | What held the memory of an overloaded node, and what bounds it now? |
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
 | [layout](layout.md) | How is the protocol crate divided, and how was it shown that dividing it changed nothing? |
 
