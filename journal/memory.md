@@ -20,6 +20,9 @@ the parts are from `heaptrack`, at each node's peak.
   never touched, so a leader that fills the room with sets of its own cannot make another's block late. It can only make repair fetch more.
 - **Coded sets.** When the later waves ran out of time, the shreds that were still queued kept the block's sets in memory for 1.6 s more.
 
+The price is that repair must fetch what was dropped. In `half-capacity` with 20 nodes, on seeds 1, 2, 3 and 231, the slowed nodes caught up
+in 4.2 to 6.1 s before, and in 6.2 to 7.9 s after. The test of that scenario allows 10 s.
+
 ## What remains
 
 A node that leads *every* slot, and cannot send its blocks as fast as its client gives them, holds up to seven unsigned blocks until each is too

@@ -30,8 +30,8 @@ const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
 /// How long a slot whose sets all belong to stored blocks is kept after its last useful shred.
 const FINISHED_SLOT_TIMEOUT: std::time::Duration = ms(1000);
 
-/// An overloaded node gets a part of every set. Once the waves are over, it keeps those parts for
-/// further slots only while they have fewer shreds than the largest block, or than this if that is more.
+/// An overloaded node gets a part of every set. Once the waves are over, it keeps such parts until
+/// they add up to the shreds of the largest block, or to this many if that is more.
 const FEWEST_LEFTOVER_SHREDS: usize = 8192;
 
 /// This many sets of a slot may search at full speed for garbled shreds, which is enough to find
