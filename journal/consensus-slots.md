@@ -87,3 +87,30 @@ leader's slot on disk as it is opened, before its block is begun, gained nothing
 
 With 8 MB blocks and 15% loss it finalizes 3 to 5 blocks a second. Eight new blocks took about 6 s after a validator was
 killed, whose views each time out after 2 s, and about 2 s after a halt of 15 s.
+
+When the example was given epochs, six pairs of 4 s were run with the code from before and after. The machine's load changed a great deal
+meanwhile, and no difference shows through that.
+
+| finalized each second | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 54 | 40 | 53 | 169 | 124 | 101 |
+| after | 32 | 43 | 52 | 126 | 96 | 139 |
+
+A new validator set, a late joiner and a wiped disk needed no change to the API. The glue grew from 93 lines of code to 122, which misses
+the aim of about 100. Some 40 more start the node and read its events.
+
+## Replaying heights
+
+`cargo run --release -p kestrel-api --example sync` replays 300 blocks of 100 kB, one at a time, at a node that has just started. The
+aim is 50 a second. The machine has 32 cores, and was shared.
+
+| blocks a second, with the wait at the start | runs | library | gRPC |
+| --- | --- | --- | --- |
+| load about 35, data in memory | 3 | 54 to 56 | 72 to 79 |
+| load about 25, data on ext4 | 1 | 54 | 77 |
+| load over 115, data in memory | 4 | 33 to 40 | 41 to 64 |
+
+Timed one by one, nearly every block took 7 to 10 ms either way. The library's figure is lower because its first two blocks took 1.3 s each,
+and only the first of gRPC's did. Two things could be gained, and have not been tried. Each of a block's two requests waits 3 ms for
+a round of repair. And no round is scheduled for the moment at which a peer's tip becomes old enough to show that a broadcast is over, so a
+block that is named just before then waits its whole 1.3 s.

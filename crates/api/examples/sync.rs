@@ -82,7 +82,7 @@ async fn replay(
         first.get_or_insert_with(|| began.elapsed());
     }
     let (rate, first) = (chain.len() as f64 / began.elapsed().as_secs_f64(), first.ok_or("none")?);
-    println!("{way}: {rate:.0} blocks of {BLOCK_BYTES} bytes a second; the first took {first:.0?}");
+    println!("{way}: {rate:.0} blocks of {BLOCK_BYTES} bytes a second; the first took {first:.1?}");
     Ok(())
 }
 
