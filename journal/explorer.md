@@ -123,3 +123,11 @@ its disk and archive, although those are in memory too. It would miss memory tha
 | the clock | 9,600 | 6,111,684 | 6,119,814 |
 | consensus | 16,800 | 8,344,347 | 8,352,690 |
 | the clock, with the list of rooted blocks never trimmed | 9,600 | 6,111,684 | 7,168,390, which fails |
+
+## What is still open
+
+**Seed 308 fails: a node goes over its disk limit, to 638,976 bytes of 240,000.** Its small disk fails for 5 s, and is then full although
+the archiver moves all that it can. Twelve slot files take 471,040 bytes, where one slot needs at most 20,000, and seven of them have no
+complete block. The explorer grows the disk, and the node catches up. The likely cause is that each retry of a failed write appends its
+sets again, while a file is compacted only once it has no loose sets, and the protocol does not count a set whose write it was told had failed.
+The seed passed before the changes above, which move the timing of every run with an archive. After them 8,900 fresh seeds passed.
