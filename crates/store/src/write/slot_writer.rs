@@ -124,15 +124,17 @@ impl SlotWriter {
         let path = self.index.folder.slot_file(slot);
         let file = self.files.open(&path)?;
         let start = self.slot(slot).end;
-        self.slot(slot).end += self.buffer.len() as u64;
+        // A partial write that could not be truncated must go first. Writing after it instead would
+        // lengthen the file with every retry, for as long as the disk fails.
+        if self.slot(slot).has_stray_manifest {
+            file.truncate(start).at(&path)?;
+        }
         file.write_at(&self.buffer, start).at(&path).inspect_err(|_| {
-            // If the partial write cannot be truncated, the next write goes after it.
-            if file.truncate(start).is_ok() {
-                self.slot(slot).end = start;
-            } else {
+            if file.truncate(start).is_err() {
                 self.slot(slot).has_stray_manifest = true;
             }
         })?;
+        self.slot(slot).end += self.buffer.len() as u64;
         self.failing = false;
         self.waiting.retain(|set| set.header().slot != slot);
         let written = staged.into_iter().map(|(id, entry)| (id, SetLocation::Written(entry)));

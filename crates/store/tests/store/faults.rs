@@ -154,6 +154,26 @@ fn a_prune_that_failed_after_it_took_effect_is_listed_from_any_later_root() {
 }
 
 #[test]
+fn a_slot_file_does_not_grow_with_each_retry_on_a_failing_disk() {
+    let block = Block::new(0, None, 3 * SET);
+    let bytes_after = |retries| {
+        let (disk, mut store, _) = open(Image::default());
+        apply(&mut store, &block.writes()[..1]);
+        disk.machine().failing = 0..usize::MAX;
+        for _ in 0..retries {
+            assert!(store.apply(&block.writes()).iter().any(Result::is_err));
+        }
+        disk.machine().failing = 0..0;
+        apply(&mut store, &block.writes());
+        let image = disk.machine().image.clone();
+        assert_eq!(open(image.after_power_cut(0)).2.blocks.len(), 1);
+        let files = image.files().into_iter().filter(|(path, _)| path.starts_with("/data/blocks"));
+        files.map(|(_, bytes)| bytes).sum::<usize>()
+    };
+    assert_eq!(bytes_after(20), bytes_after(0));
+}
+
+#[test]
 fn a_full_disk_can_still_prune_and_record_what_it_pruned() {
     let (disk, mut store, _) = open(Image::default());
     let blocks = chain(0..200, None, 10);
