@@ -124,10 +124,12 @@ its disk and archive, although those are in memory too. It would miss memory tha
 | consensus | 16,800 | 8,344,347 | 8,352,690 |
 | the clock, with the list of rooted blocks never trimmed | 9,600 | 6,111,684 | 7,168,390, which fails |
 
-## What is still open
+## Retries on a failing disk
 
-**Seed 308 fails: a node goes over its disk limit, to 638,976 bytes of 240,000.** Its small disk fails for 5 s, and is then full although
-the archiver moves all that it can. Twelve slot files take 471,040 bytes, where one slot needs at most 20,000, and seven of them have no
-complete block. The explorer grows the disk, and the node catches up. The likely cause is that each retry of a failed write appends its
-sets again, while a file is compacted only once it has no loose sets, and the protocol does not count a set whose write it was told had failed.
-The seed passed before the changes above, which move the timing of every run with an archive. After them 8,900 fresh seeds passed.
+Seed 308 took a node to 638,976 bytes on disk, against a limit of 240,000. When a write failed and could not be truncated either, the store
+put the next write after it. The node's disk failed for 5 s, and 101 such writes moved the end of one slot's file on by 425,984 bytes.
+The first guess, that retries stored their sets twice, was wrong: the store never writes a set again while it holds an intact copy.
+
+The store now tries the truncation again before the next write, which goes in the same place. In
+`a_slot_file_does_not_grow_with_each_retry_on_a_failing_disk`, 20 retries used to leave 5,640,192 bytes where 397,312 were needed, and now add nothing.
+Seeds 0 to 999 pass. Before this change, 8,900 fresh seeds had passed without showing the fault.
