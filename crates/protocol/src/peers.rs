@@ -28,6 +28,8 @@ const LEAST_ALLOWANCE_BYTES: usize = 256 << 10;
 /// has been sent. So an address that stays silent is soon sent nothing but challenges.
 const CHALLENGES_IN_ALLOWANCE: usize = 8;
 const CHALLENGE_PERIOD: Duration = ms(150);
+/// Once the allowance is used up, all the members together challenge an address at most this often.
+const CLUSTER_CHALLENGE_SPACING: Duration = Duration::from_micros(500);
 /// A round trip is the least of this many samples, since queues only ever add to it.
 const ROUND_TRIP_SAMPLES: usize = 3;
 /// A peer is no longer hurried for a sample once it has left this many probes unanswered.
@@ -90,6 +92,7 @@ pub(crate) struct Peers {
     /// By validator index.
     addresses: Vec<Address>,
     allowance_bytes: usize,
+    slow_challenge_period: Duration,
     /// At most one entry for each validator.
     watched: FxHashMap<ValidatorIndex, Watched>,
     /// The share of first probes that have lately gone unanswered, and how many that rests on.
@@ -105,6 +108,7 @@ impl Peers {
             key,
             addresses,
             allowance_bytes: 0,
+            slow_challenge_period: CHALLENGE_PERIOD,
             watched,
             first_probes_lost: 0.0,
             loss_samples: 0,
@@ -115,8 +119,10 @@ impl Peers {
 
     /// Starts afresh with every peer that is new, or whose address an epoch has changed.
     pub(crate) fn follow_addresses(&mut self, cluster: &Cluster, now: Time) {
-        self.allowance_bytes = (CLUSTER_ALLOWANCE_BYTES / cluster.epoch_at(now).members().len())
-            .max(LEAST_ALLOWANCE_BYTES);
+        let members = cluster.epoch_at(now).members().len();
+        self.allowance_bytes = (CLUSTER_ALLOWANCE_BYTES / members).max(LEAST_ALLOWANCE_BYTES);
+        self.slow_challenge_period =
+            (CLUSTER_CHALLENGE_SPACING * members as u32).max(CHALLENGE_PERIOD);
         self.addresses.resize(cluster.keys().len(), Address::default());
         for peer in (0..cluster.keys().len() as u32).map(ValidatorIndex) {
             let mark = self.mac(cluster.address(peer, now)) as u32;
@@ -141,8 +147,10 @@ impl Peers {
         let (used, challenge_bytes) =
             (address.used_bytes as usize, self.allowance_bytes / CHALLENGES_IN_ALLOWANCE);
         let now_ms = (now.0 / 1_000_000) as u32;
+        let period =
+            if used < self.allowance_bytes { CHALLENGE_PERIOD } else { self.slow_challenge_period };
         let must_probe = used >= challenge_bytes
-            && ms(now_ms.wrapping_sub(address.challenged_ms).into()) >= CHALLENGE_PERIOD;
+            && ms(now_ms.wrapping_sub(address.challenged_ms).into()) >= period;
         if must_probe {
             address.challenged_ms = now_ms;
         }

@@ -71,10 +71,11 @@ impl Service {
         self.recent.values().rev().filter(move |verdict| now < verdict.expires)
     }
 
-    /// The share of recent first waves that arrived, if any was large enough to tell.
+    /// The share of recent first waves that arrived, if more than one was large enough to tell.
     pub(crate) fn delivery_percent(&self, now: Time) -> Option<u8> {
         let shares = self.fresh(now).filter_map(|verdict| verdict.delivery).take(SLOTS_REPORTED);
-        median(shares.map(|share| (100.0 * share).round() as u8).collect())
+        let percents = Vec::from_iter(shares.map(|share| (100.0 * share).round() as u8));
+        (percents.len() > SLOTS_REPORTED / 2).then(|| median(percents))?
     }
 
     /// Whether the waves have failed to bring most of the recent blocks.

@@ -20,11 +20,14 @@ use crate::wire::feedback::Bitmap;
 /// this share of them. An honest relay has such bad luck about once in 10,000 times.
 const SHREDS_FOR_VERDICT: f32 = 6.0;
 const SUSPECT_BELOW: f32 = 0.4;
-/// One slot counts for at most this many shreds, so that one leader cannot frame a relay. The past counts
-/// for twice as many, so that a good record cannot hide a failure for long.
-const MOST_SHREDS_FROM_ONE_SLOT: f32 = 4.0;
-const _: () = assert!(MOST_SHREDS_FROM_ONE_SLOT < SHREDS_FOR_VERDICT);
-const _: () = assert!(SHREDS_FOR_VERDICT <= 2.0 * MOST_SHREDS_FROM_ONE_SLOT);
+/// One slot counts for at most this many shreds, so that it takes three hostile leaders in a row to frame a relay.
+const MOST_SHREDS_FROM_ONE_SLOT: f32 = 2.9;
+/// The past counts for at most this many, so that a good record cannot hide a failure for long.
+const MOST_SHREDS_FROM_THE_PAST: f32 = 8.0;
+const _: () = assert!(2.0 * MOST_SHREDS_FROM_ONE_SLOT < SHREDS_FOR_VERDICT);
+
+/// A score shrinks to this share in each slot in which its relay owed nothing.
+const KEPT_WHEN_IDLE: f32 = 0.4;
 
 #[derive(Clone, Copy, Default)]
 struct Score {
@@ -34,17 +37,18 @@ struct Score {
 }
 
 impl Score {
+    fn scaled(self, factor: f32) -> Self {
+        Self { expected: self.expected * factor, delivered: self.delivered * factor }
+    }
+
     fn at_most(self, shreds: f32) -> Self {
-        let scale = shreds / self.expected.max(shreds);
-        Self { expected: self.expected * scale, delivered: self.delivered * scale }
+        self.scaled(shreds / self.expected.max(shreds))
     }
 
     /// Adds one slot's score, and returns whether the relay has now failed.
     fn add(&mut self, slot: Self) -> bool {
-        let (past, slot) = (
-            self.at_most(2.0 * MOST_SHREDS_FROM_ONE_SLOT),
-            slot.at_most(MOST_SHREDS_FROM_ONE_SLOT),
-        );
+        let (past, slot) =
+            (self.at_most(MOST_SHREDS_FROM_THE_PAST), slot.at_most(MOST_SHREDS_FROM_ONE_SLOT));
         *self = Self {
             expected: past.expected + slot.expected,
             delivered: past.delivered + slot.delivered,
@@ -83,6 +87,10 @@ impl Suspects {
                 score.delivered += f32::from(shred.has_arrived);
             }
         }
+        // A hostile leader can give duty to members that honest leaders give none, so that no good record
+        // outweighs its word. Its slots must not add up unless they follow each other.
+        let idle = self.scores.iter_mut().filter(|(debtor, _)| !in_this_slot.contains_key(debtor));
+        idle.for_each(|(_, (score, _))| *score = score.scaled(KEPT_WHEN_IDLE));
         for (debtor @ (validator, _), in_slot) in in_this_slot {
             let (score, changed) = self.scores.entry(debtor).or_default();
             *changed = env.now;

@@ -13,7 +13,7 @@ use super::routing::{self, FirstWavePlan};
 use super::send::audience::budget;
 use super::send::first_wave::tail_extra;
 use super::send::later_waves::goes_by_stake;
-use super::send::progress::most_shreds;
+use super::send::progress::{most_shreds, shreds_for};
 use crate::cluster::Cluster;
 use crate::io::compute::Uncached;
 use crate::io::env::Env;
@@ -157,7 +157,8 @@ fn first_wave(
 
 fn later_waves(env: &Env, slot: Slot, observations: &[Observation], sets: [Sets; 2]) -> Vec<Wave> {
     let affordable = budget(env, slot) / (sets[0].count + sets[1].count);
-    let shreds = sets.map(|sets| most_shreds(sets.shape.data()).min(affordable) / LATER_WAVES);
+    let in_all = |data| affordable.clamp(shreds_for(data), most_shreds(data));
+    let shreds = sets.map(|sets| in_all(sets.shape.data()) / LATER_WAVES);
     let count = if env.cluster.settings().later_waves { LATER_WAVES } else { 0 };
     let waves = (0..count).map(|earlier| {
         let avoided = goes_by_stake(earlier).then_some(&[][..]);

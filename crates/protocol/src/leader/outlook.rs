@@ -18,6 +18,9 @@ pub(super) struct Outlook {
 }
 
 impl Outlook {
+    /// One block in this many is larger than all the recent ones.
+    pub(super) const LARGER_ONE_IN: u32 = RECENT_BLOCKS as u32 + 1;
+
     /// The outlook for a block that the client has already given.
     pub(super) fn of_given(bytes: usize) -> Self {
         Self { likely_bytes: bytes, most_bytes: bytes, comes_whole: true }

@@ -109,8 +109,10 @@ impl Chooser<'_> {
                 (sets * f64::from(layout.shape.shreds_per_set)) as usize * MEAN_PACKET_BYTES,
             )
         };
-        let overrun = time_for(outlook.most_bytes)
-            .saturating_sub(cluster.clock().slot_len.mul_f64(FULLEST_LINK));
+        let share_of_slot = cluster.clock().slot_len.mul_f64(FULLEST_LINK);
+        let overrun = |bytes: usize| time_for(bytes).saturating_sub(share_of_slot);
+        let overrun =
+            overrun(outlook.likely_bytes) + overrun(outlook.most_bytes) / Outlook::LARGER_ONE_IN;
         let parts = if outlook.comes_whole { 1 } else { STREAM_QUEUES_ONE_IN as u32 };
         time_for(outlook.likely_bytes) / parts + overrun * WEIGHT_OF_OVERRUN
     }

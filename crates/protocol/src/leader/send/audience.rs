@@ -1,12 +1,10 @@
 //! The members to which a leader sends a block, and the rule for who is sent more of it (L3).
 //!
-//! A member is sent a *round* of further shreds of each set that it has not acknowledged when
+//! A member is sent a *round* of further shreds of a set that it has not acknowledged when
 //!
-//! 1. it has been overdue with any set of this block, since the cause is likely to last; or
-//! 2. more than a minority has been overdue at once, since the distant members will then be short too.
-//!
-//! When the promise's second is running out there is no time to wait for an answer, so as a *last resort*
-//! the rounds follow each other without a pause.
+//! 1. it is overdue with that set; or
+//! 2. more than a minority has been overdue at once, since the distant members will then be short too; or
+//! 3. the promise's second is running out, so that as a *last resort* the leader waits for no answer.
 //!
 //! A member that answers neither probes nor the block is most likely dead, but the leader's path to it may
 //! merely be broken. It is sent one round, as a last resort.
@@ -18,7 +16,7 @@ use kestrel_shred::Slot;
 
 use super::batch::spare_time_per_shred;
 use super::first_wave::SentSet;
-use super::progress::{Moment, Progress, shreds_for};
+use super::progress::{Moment, Progress};
 use crate::cluster::epoch::{Epoch, weighted_quantile};
 use crate::feedback::acks::partial_ack_period;
 use crate::feedback::outcome::SlotOutcome;
@@ -109,9 +107,7 @@ impl Audience {
         }
         self.has_failed_widely |= overdue_voice > MINORITY;
 
-        let budget = budget(env, self.slot);
-        let candidates =
-            others.filter(|&rank| is_reachable(rank) && self.progress[rank].shreds_served < budget);
+        let candidates = others.filter(|&rank| is_reachable(rank));
         let mut wanted = vec![false; sets.len()];
         let (mut ranks, content): (Vec<_>, Vec<_>) = candidates.partition(|&rank| {
             let lacking = self.progress[rank].lacking(sets.len());
@@ -122,14 +118,13 @@ impl Audience {
         if self.has_failed_widely {
             ranks.extend(content.into_iter().filter(|&rank| {
                 let progress = &self.progress[rank];
-                progress.is_heard(moment(rank))
-                    && progress
-                        .lacking(sets.len())
-                        .any(|number| wanted[number] && progress.may_have_more(sets, number))
+                let may_share = |number: usize| {
+                    wanted[number] && progress.may_have_more(moment(rank), sets, number)
+                };
+                progress.lacking(sets.len()).any(may_share)
             }));
             ranks.sort_unstable();
         }
-        debug_assert!(ranks.iter().all(|&rank| self.progress[rank].shreds_served < budget));
         Demand { ranks, sets: wanted }
     }
 
@@ -141,18 +136,14 @@ impl Audience {
 
     /// Whether the member of this rank is to be sent more of a set that it lacks.
     fn is_due(&self, rank: usize, moment: Moment, sets: &[SentSet], number: usize) -> bool {
-        let (progress, set) = (&self.progress[rank], &sets[number]);
-        let served = progress.served(number);
-        if self.is_last_resort(moment.now) {
-            let one_round = shreds_for(set.coded.header().shape.data() / 2);
-            return progress.may_have_more(sets, number)
-                && (progress.is_heard(moment) || served.shreds < one_round);
-        }
-        (progress.has_been_overdue || self.has_failed_widely)
-            && progress.is_heard(moment)
-            && set.sent_at != Time::NEVER
-            && progress.may_have_more(sets, number)
-            && served.in_round() < progress.need(moment, sets, number)
+        let (progress, sent_at) = (&self.progress[rank], sets[number].sent_at);
+        let is_short = moment.is_last_resort
+            || self.has_failed_widely
+            || progress.has_had_time(moment, sent_at);
+        is_short
+            && sent_at != Time::NEVER
+            && progress.may_have_more(moment, sets, number)
+            && progress.served(number).in_round() < progress.need(moment, sets, number)
     }
 
     /// Gives, for each rank, the delays by which that member is judged now.
@@ -167,17 +158,18 @@ impl Audience {
         let allowance = queueing + HANDLING_TIME;
         let (now, ack_period, first_wave_ended) =
             (env.now, partial_ack_period(env), self.first_wave_ended);
+        let (is_last_resort, budget) = (self.is_last_resort(now), budget(env, self.slot));
         move |rank| {
             let Observation { is_up, round_trip, .. } = observations[rank];
             let direct = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
             // The way through a head and back takes between the longer of the two round trips and their sum.
             let delay = direct.max(detour) + direct.min(detour) / 2 + allowance;
-            Moment { now, is_up, delay, ack_period, first_wave_ended }
+            Moment { now, is_last_resort, budget, is_up, delay, ack_period, first_wave_ended }
         }
     }
 }
 
-/// How many shreds of the sets that it lacks all the later waves of `slot` may send to one member: what its
+/// The last resort stops once the later waves of `slot` have sent a member this many shreds, which is what its
 /// link has spare in one slot. Loss may be the work of a full link, and more would then make it worse.
 pub(in crate::leader) fn budget(env: &Env, slot: Slot) -> usize {
     let time = env.cluster.clock().slot_len.max(LAST_RESORT_AFTER);

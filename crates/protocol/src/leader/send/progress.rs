@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use super::first_wave::SentSet;
-use crate::policy::{FEWEST_LATER_SHREDS, MISSED_ACKS, SENT_FOR_ONE_LACKING, WHOLE_ACKS_TAKE};
+use crate::policy::{
+    FEWEST_LATER_SHREDS, MISSED_ACKS, SENT_FOR_ONE_LACKING, WAVE_SPACING, WHOLE_ACKS_TAKE,
+};
 use crate::time::Time;
 use crate::wire::feedback::Ack;
 
@@ -14,6 +16,9 @@ use crate::wire::feedback::Ack;
 #[derive(Clone, Copy)]
 pub(super) struct Moment {
     pub now: Time,
+    pub is_last_resort: bool,
+    /// See [`budget`](super::audience::budget).
+    pub budget: usize,
     /// Whether the member answers probes.
     pub is_up: bool,
     /// How long after a shred has left the member's acknowledgement of it can arrive.
@@ -44,12 +49,10 @@ pub(in crate::leader) struct Progress {
     pub(super) ack: Option<Ack>,
     /// When that acknowledgement came.
     heard_at: Time,
-    /// Whatever left the member short of one set is likely to do so again.
-    pub(super) has_been_overdue: bool,
     /// By set number. It is empty until the member is in a later wave.
     served: Vec<Served>,
     /// The sum of those shreds.
-    pub(super) shreds_served: usize,
+    shreds_served: usize,
 }
 
 impl Progress {
@@ -94,6 +97,7 @@ impl Progress {
                 .is_some_and(|set| self.heard_at >= set.sent_at + moment.delay)
         };
         let shortfall = match &self.ack {
+            _ if moment.is_last_resort => data,
             Some(ack) if could_tell(ack) => usize::from(ack.shortfall).min(data),
             None if self.is_overdue(moment, sets) => data,
             _ => 0,
@@ -102,25 +106,36 @@ impl Progress {
     }
 
     /// Whether the member answers probes, or has acknowledged anything of this block.
-    pub(super) fn is_heard(&self, moment: Moment) -> bool {
+    fn is_heard(&self, moment: Moment) -> bool {
         moment.is_up || self.ack.is_some()
     }
 
     /// Ends each round that should have been acknowledged by now. Returns whether the member is overdue.
     pub(super) fn review(&mut self, moment: Moment, sets: &[SentSet]) -> bool {
         for number in 0..self.served.len() {
-            if self.has_had_time(moment, self.served[number].at) {
-                self.served[number].before_round = self.served[number].shreds;
+            let Served { shreds, at, .. } = self.served[number];
+            // Even the last resort pauses, or one run of losses could take all the rounds of a small block.
+            if self.has_had_time(moment, at)
+                || (moment.is_last_resort && moment.now >= at + WAVE_SPACING)
+            {
+                self.served[number].before_round = shreds;
             }
         }
-        let is_overdue = self.is_heard(moment) && self.is_overdue(moment, sets);
-        self.has_been_overdue |= is_overdue;
-        is_overdue
+        self.is_heard(moment) && self.is_overdue(moment, sets)
     }
 
-    /// Whether the member has been sent fewer than the [most](most_shreds) of a set.
-    pub(super) fn may_have_more(&self, sets: &[SentSet], number: usize) -> bool {
-        self.served(number).shreds < most_shreds(sets[number].coded.header().shape.data())
+    /// Whether the member may be sent more of a set. It may always have enough to rebuild the set from nothing.
+    /// Only the last resort sends more, or the first sets would use up the budget while their acknowledgements
+    /// were on their way.
+    pub(super) fn may_have_more(&self, moment: Moment, sets: &[SentSet], number: usize) -> bool {
+        let data = sets[number].coded.header().shape.data();
+        let limit = match (self.is_heard(moment), moment.is_last_resort) {
+            (true, true) if self.shreds_served < moment.budget => most_shreds(data),
+            (true, _) => shreds_for(data),
+            (false, true) => shreds_for(data / 2),
+            (false, false) => 0,
+        };
+        self.served(number).shreds < limit
     }
 
     pub(super) fn served(&self, number: usize) -> Served {
@@ -147,5 +162,5 @@ pub(in crate::leader) fn shreds_for(shortfall: usize) -> usize {
 /// The most shreds of a set with `data` data shreds that all the rounds send to one member. That is enough
 /// for a member that has none, even if a third of the heads withhold.
 pub(in crate::leader) fn most_shreds(data: usize) -> usize {
-    shreds_for(data) * 3 / 2
+    3 * shreds_for(data / 2)
 }

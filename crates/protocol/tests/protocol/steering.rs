@@ -1,0 +1,87 @@
+//! What a tenth of the stake and of the keys can do to the control loop.
+
+use std::ops::Range;
+
+use kestrel_protocol::{
+    Assignment, Body, Counter, Message, RelayMapId, Route, WaveTrees, default_map,
+};
+use kestrel_shred::Slot;
+
+use crate::net::{Net, bytes, file, key, with_links};
+use crate::traffic::{announcement, message, wave_shred};
+
+#[test]
+fn attackers_that_capture_a_small_citys_zone_make_no_full_block_late_there() {
+    const CITY: Range<usize> = 231..234;
+    const HOSTILE: Range<usize> = 234..260;
+    let late = |is_attacked: bool| {
+        // An eighth of the usual block, on an eighth of 700 Mbit/s.
+        let mut file = with_links(260, 88);
+        (file.max_block_bytes, file.protocol.repair) = (1_000_000, false);
+        let mut net = Net::new(file);
+        net.loss = 0.15;
+        net.distance = |a, b| if (a < CITY.start) == (b < CITY.start) { 3 } else { 40 };
+        net.meddler = Box::new(move |from, _, body| {
+            (!is_attacked || !HOSTILE.contains(&from) || wave_shred(&body).is_none())
+                .then_some(body)
+        });
+        let block = net.stream(2, &bytes(1_000_000, 1), 15_250);
+        net.run(1000);
+        Vec::from_iter((0..HOSTILE.start).filter(|&it| net.nodes[it].completed(block).is_none()))
+    };
+    assert_eq!([late(false), late(true)], [[0; 0]; 2]);
+}
+
+/// Has the leader of `slot` make everyone a head, and send nothing to the heads from node 40 on.
+fn frame_heads(net: &mut Net, slot: u64) {
+    net.run_to_slot(slot);
+    let leader = net.cluster.leader(Slot(slot)).get();
+    let mut map = default_map(&net.cluster, Slot(slot));
+    map.members.fill(Assignment::new(Some(0), false, true));
+    let trees = WaveTrees::new(&net.cluster, Slot(slot), RelayMapId::FIRST_WAVE, &map);
+    let map = announcement(net, leader, slot, RelayMapId::FIRST_WAVE, &map);
+    (0..net.nodes.len())
+        .filter(|&it| it != leader)
+        .for_each(|it| net.inject(leader, it, map.clone()));
+    for (number, set) in (0..).zip(net.shred(slot, None, &bytes(4 << 17, slot))) {
+        for index in set.header().shape.indices() {
+            let head = trees.tree(number, index).head().get();
+            if head < 40 {
+                let route = Route::Tree(RelayMapId::FIRST_WAVE);
+                net.inject(leader, head, Body::Shred(route, set.shred(index).into()));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_leader_with_two_slots_in_six_seconds_gets_no_honest_head_demoted() {
+    const FRAMER: usize = 1;
+    let mut file = file([1; 90]);
+    file.protocol.fanout = 10;
+    let leader = |slot| key(if slot == 8 || slot == 18 { FRAMER } else { 0 }).public();
+    file.leaders = (0..200).map(leader).collect();
+    let mut net = Net::new(file);
+    net.distance = |a, b| if (a < 30) == (b < 30) { 3 } else { 40 };
+    net.meddler = Box::new(|from, _, body| {
+        (from != FRAMER || !matches!(message(&body), Some(Message::RelayMap(_)))).then_some(body)
+    });
+    for slot in 0..24 {
+        match slot {
+            8 | 18 => frame_heads(&mut net, slot),
+            _ => _ = net.publish(slot, None, &bytes(140_000, slot)),
+        }
+    }
+    net.run_to_slot(85);
+    let counts = |net: &Net| {
+        [Counter::RelaysDemoted, Counter::SafeFirstWaves].map(|it| net.nodes[0].count(it))
+    };
+    let before = counts(&net);
+    net.run_to_slot(86);
+    let after = counts(&net);
+    assert_eq!(
+        [after[0] - before[0], after[1] - before[1]],
+        [0, 0],
+        "demoted, and safe, 27 s later"
+    );
+}
