@@ -1,0 +1,104 @@
+# The control loop
+
+[The policy](../docs/control-loop.md) replaced one that had grown a rule for each seed that failed. This page has the evidence for each rule
+that remains, and the designs that were tried on the way. All figures are simulated, with measured stakes and round trips. Waits are in ms.
+
+## The problem
+
+At `4108a70` a leader learned through 17 feedback loops, and a review found 15 ways to make honest blocks late or to raise everyone's costs. Most
+lay between two loops: a flood made a node decline the waves, a decline left it out, and being left out kept it declining. Acknowledgements were
+looked at only after the first wave, so a crash in mid-slot cost the block in flight 350 to 490 ms.
+
+| | `4108a70` | now |
+| --- | --- | --- |
+| named constants in the modules of the loop | 131 | about 90 |
+| lines in those modules | 3,665 | about 3,500 |
+| words of policy in the specification | 2,673 | about 1,100 |
+
+The loops that remain are nine: later waves, the ancestor wave, liveness, address confirmation, the loss estimate, reported delivery with the gear,
+suspicion with demotion, zones, and the capacity. The code shrank much less than I had hoped. What the overload module and the zones' votes gave up
+went into the search for a layout and the bookkeeping of rounds.
+
+## What gets worse without each rule
+
+In commit `acace3a` an environment variable switches each rule off, as in `K_WIDE=9 kestrel sweep scenarios/ambush.toml --nodes 200 --slots 19`.
+*Worst* is the mean over the seeds of the worst block's p99. The scenarios were cut to 200 nodes, or to their first 20 to 30 slots.
+
+| without | switch | scenario, seeds | with the rule | without it |
+| --- | --- | --- | --- | --- |
+| sending to everyone once a minority is overdue | `K_WIDE=9` | `crash-at-peak`, 8 | worst 226 | worst 382 |
+| | | `ambush`, 8 | worst 470 | worst 911 |
+| letting distant members share the near ones' rounds | `K_ALL=0` | `ambush`, 8 | p99 349 | p99 476 |
+| the last resort | `K_LR=0` | `broken-paths`, 8 | none late | 2 seeds late |
+| timing it from the last byte, and not the last shred | `K_LB=0` | `rough-links`, 64 | 3 seeds late | 8 seeds late |
+| one round for a member that answers nothing | `K_UH=0` | `broken-paths`, 8 | none late | 3 seeds late |
+| later heads drawn equally from all keys | `K_BS=1` | `ambush`, 8 | worst 470 | worst 707 |
+| later heads drawn by stake | `K_BS=0` | `ambush`, 8 | worst 470 | worst 487; it stays, against many cheap keys |
+| the safe gear | `K_SG=9` | `a-third-withholds` from slot 18, 6 | worst 300 | worst 1,219; 3 seeds late |
+| demotion | `K_DM=9` | the same | worst 300 | worst 1,125; 3 seeds late |
+| labelling shreds that later waves rebuilt | `K_R3=0` | the same | worst 300 | worst 365; withholding heads are never found |
+| sparing the neighbouring leaders | `K_BL=1`, on later code | `rough-links`, 64 | none late | 4 seeds late |
+| zones without relays | `K_DZ=0` | `crash-at-peak`, 8 | p99 201, wire 1.76 | p99 235, wire 1.96 |
+| half of the margin for bad luck | `K_MG=1.5` | `crash-at-peak`, 8 | worst 226 | worst 378 |
+| the 2% for unnoticed failures | `K_UN=0` | `crash-at-peak`, 8 | worst 226 | worst 269 |
+| probing while on standby | `K_SB=0` | `small-ledger`, 6 | p50 109, wire 1.42 | p50 149, wire 2.15 |
+| knowing that blocks are streamed | `K_OL=99` | `five-sites`, 6 | p99 129 | p99 158 |
+| zones | `zones = false` | `promise`, 6 | p50 51, wire 1.69 | p50 119, wire 2.65 |
+| second copies | `second_copy = false` | `promise`, 6 | wire 1.69 | wire 2.09 |
+| relaying rebuilt shreds | `relay_rebuilt = false` | `promise`, 6 | worst 225 | worst 327 |
+| the tail's extra shreds | `tail_ms = 0` | `small-ledger`, 6 | p99 221, wire 1.42 | p99 231, wire 1.27 |
+| the queueing that probes show | `K_QU=0` | `small-ledger` at 8 MB, 6 | wire 1.57 | wire 1.64 |
+| the median delivery in the lean rate | `K_RD=9` | `a-third-withholds`, 6 | worst 300 | worst 300 |
+
+The last three rows do not show a gain of a tenth. The tail trades bytes for time, and is a setting. The queueing is meant for nodes that are short
+of CPU, which these runs do not have. The median delivery is meant for faults that probes cannot see and that are too mild for the safe gear, but I
+have no run that shows it, so it is the next rule to delete. Any change moves single seeds
+either way, so a difference of one or two late seeds in 64 means little.
+
+The ancestor wave and the comparison of maps were not measured again. Each stops a named attack, which a test acts out.
+
+## What failed on the way
+
+**Sending an overdue member all its other sets too.** It seemed that whatever left a member short of one set would do so again, and a first trace
+agreed. Over eight seeds it gained nothing (`K_ST=0`: worst 381 without it and 470 with it in `ambush`, 269 and 226 in `crash-at-peak`), and it made
+over half of all pairs take part in a later wave. What the trace had really shown was the next mistake.
+
+**Charging a wave's shreds to an unconfirmed address.** A relay in a small zone owes a leaf 256 KiB in 20 ms, which is sooner than a challenge can be
+answered. Each new pair of nodes therefore lost part of a block, and the p99 of a first block at 600 nodes was 457 ms. With only the challenges charged it was 148.
+
+**Three times the shortfall, with no rounds.** The first sets of a block were sent 560 extra shreds while its last ones waited, since each ring of more
+distant members asked for them anew. One block of `ambush` took 2,114 ms. Twice the shortfall, shared by everyone after a wide failure, made it 418.
+
+**One budget for each member.** A distant member's acknowledgements lag by 300 ms, so it used up its budget on sets that it already had. On links of
+700 Mbit/s the budget was also too small to rebuild a block from nothing, and attackers that captured a zone made it late. Now each set may always have one full round.
+
+**A last resort without pauses.** For a block of 5 kB all its rounds left in one burst, and one run of losses took them all. 96 of 99 nodes needed repair.
+
+**Old slots' later waves before the next first wave,** on a leader's link. That was meant to mend one late block in 100 seeds of `overloaded --nodes 20`. It
+made 33 of 120 seeds late, because the hopeless waves of the overload then delayed the first blocks after it.
+
+**Demotion by voice.** A third of the stake can be half of the keys, and then the honest voice was too small to demote it: 6 of 8 seeds were late at 150
+nodes. By stake, slow validators with most of the stake are demoted late instead, which is why `slow-whales` misses its target.
+
+**Leaving the demoted out of the choice of gear.** That would make framing cheaper to bear, but the worst block of `a-third-withholds` from slot 18 rose
+from 226 to 422 ms. Needing three slots to convict a relay cost only 12 ms.
+
+**Adding the two round trips** of a member and of the farthest heads, to decide when it is overdue. That is never too soon, but for a remote leader it is over
+400 ms. The longer one and half of the shorter is right more often. It costs `small-ledger` at 8 MB some false alarms (wire 1.59 for 1.45).
+
+**Raising only what relaying left of a cap.** When caps were too small, the one member of a zone that was not a head got nearly all its relay duty. Raising the
+budgets, before the heads' load is taken off, took the p99 of `five-sites` from 249 to 136.
+
+**A loss estimate from 300 probes.** With losses in runs of 50 that is about one run, and leaders sent 145 shreds where 177 were needed.
+
+## Whole blocks and small networks
+
+No size of cluster has a mode of its own. Zones are used at every size, and [one search](../crates/protocol/src/leader/routing/layout.rs) decides how many heads there
+are and which zones have relays. Zones with relays everywhere had made `rough-links` much worse than no zones (a median p99 of 771 against 466 for 8 MB
+blocks), because a run of losses at one of five relays takes a fifth of a member's shreds. Charging a layout for the share that one sender carries, and more so under
+loss, lets the same formula serve small zones directly there, and through relays in `five-sites`.
+
+A leader under the clock must plan before it has the block. It tells whole blocks from streamed ones by whether most recent blocks were complete before their slots ended.
+
+With slots of 200 ms and 4 MB blocks the wait is still 1.8 times that of a direct packet. The largest allowed block is then 8 MB, the budgets and the spare rate are
+worked out for that, and about 7% of the pairs need a later wave. Weighing the largest block by its chance, one in 17, gained little. I did not find the rest of the cause.
