@@ -25,8 +25,8 @@ impl Position {
 
     /// Round trips to this many common landmarks are enough to compare two positions.
     const ENOUGH_IN_COMMON: u32 = 4;
-    /// Attackers with a tenth of the stake and keys are more than one in this many landmarks in 4% of epochs.
-    const DISTRUSTED_ONE_IN: u32 = 5;
+    /// With this limit, a tenth of the landmarks cannot put two neighbours as far apart as a zone is wide.
+    const LARGEST_DIFFERENCE: u8 = (40 / Self::UNIT_MS) as u8;
 
     /// The position with these round trips, in the order of the landmarks.
     pub fn new(round_trips: impl IntoIterator<Item = Option<Duration>>) -> Self {
@@ -41,18 +41,15 @@ impl Position {
     /// The root mean square of the differences between two nodes' round trips, in ms. Nodes in one
     /// city are a few ms apart by this measure. It is `None` if too little has been measured.
     ///
-    /// A hostile landmark can answer each node as late as it likes. So the largest fifth of the differences
-    /// count for only as much as the next largest.
+    /// A hostile landmark can answer each node as late as it likes. So no difference counts for more than 40 ms.
     pub fn distance_ms(&self, other: &Self) -> Option<u32> {
-        let (mut differences, mut common) = ([0; LANDMARKS], 0);
-        for ((difference, &own), &others) in differences.iter_mut().zip(&self.0).zip(&other.0) {
-            let is_common = own.max(others) != Self::NOT_MEASURED;
-            *difference = if is_common { own.abs_diff(others) } else { 0 };
-            common += u32::from(is_common);
+        let (mut squares, mut common) = (0, 0);
+        for (&own, &others) in self.0.iter().zip(&other.0) {
+            let is_common = u32::from(own.max(others) != Self::NOT_MEASURED);
+            squares +=
+                is_common * u32::from(own.abs_diff(others).min(Self::LARGEST_DIFFERENCE)).pow(2);
+            common += is_common;
         }
-        let distrusted = (common / Self::DISTRUSTED_ONE_IN) as usize;
-        let (_, &mut most, _) = differences.select_nth_unstable(LANDMARKS - 1 - distrusted);
-        let squares: u32 = differences.iter().map(|&it| u32::from(it.min(most)).pow(2)).sum();
         (common >= Self::ENOUGH_IN_COMMON)
             .then(|| (squares * Self::UNIT_MS.pow(2) / common).isqrt())
     }
