@@ -96,8 +96,9 @@ pub(crate) const WAVES_END_AFTER: Duration = ms(850);
 
 /// Derived: a first wave has crossed the world this long after its slot, so a node judges it then.
 pub(crate) const JUDGE_AFTER: Duration = ms(450);
-/// Tuned (`a-third-withholds`): a node reports the median delivery of this many slots.
-pub(crate) const SLOTS_REPORTED: usize = 3;
+/// Derived: a node reports the second worst delivery of this many slots. One leader then cannot decide it, and the
+/// safe gear lasts for the three slots that it takes to find out a relay.
+pub(crate) const SLOTS_REPORTED: usize = 4;
 /// Bound: the verdict on a slot, and a relay's score, count for this long.
 pub(crate) const EVIDENCE_LIFETIME: Duration = ms(6000);
 /// Bound: a suspect has no duty by which to clear itself, so suspicion lasts from this long to

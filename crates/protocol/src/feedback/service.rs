@@ -74,8 +74,9 @@ impl Service {
     /// The share of recent first waves that arrived, if more than one was large enough to tell.
     pub(crate) fn delivery_percent(&self, now: Time) -> Option<u8> {
         let shares = self.fresh(now).filter_map(|verdict| verdict.delivery).take(SLOTS_REPORTED);
-        let percents = Vec::from_iter(shares.map(|share| (100.0 * share).round() as u8));
-        (percents.len() > SLOTS_REPORTED / 2).then(|| median(percents))?
+        let mut percents = Vec::from_iter(shares.map(|share| (100.0 * share).round() as u8));
+        percents.sort_unstable();
+        percents.get(1).copied()
     }
 
     /// Whether the waves have failed to bring most of the recent blocks.

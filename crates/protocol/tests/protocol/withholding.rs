@@ -137,16 +137,16 @@ fn a_city_whose_relays_mostly_withhold_is_soon_served_by_the_first_wave_again() 
 }
 
 #[test]
-fn a_relay_is_suspected_for_two_bad_slots_only_if_they_are_close_together() {
-    for (second, is_suspected) in [(4, true), (40, false)] {
+fn a_relay_is_suspected_for_three_bad_slots_only_if_they_are_close_together() {
+    for (bad, is_suspected) in [(&[3, 4, 5][..], true), (&[3, 4], false), (&[3, 4, 40], false)] {
         let mut net = unaided([1; NODES]);
         withhold(&mut net, 1..2);
         // The other blocks are too small to show anything of any relay.
-        for slot in 0..second + 4 {
-            let len = if slot == 3 || slot == second { 1_000_000 } else { 10 };
+        for slot in 0..bad[bad.len() - 1] + 4 {
+            let len = if bad.contains(&slot) { 1_000_000 } else { 10 };
             publish(&mut net, slot..slot + 1, len);
         }
         let suspicions = net.nodes.iter().map(|node| node.count(Counter::RelaysSuspected));
-        assert_eq!(suspicions.sum::<u64>() > 0, is_suspected, "slots 3 and {second}");
+        assert_eq!(suspicions.sum::<u64>() > 0, is_suspected, "slots {bad:?}");
     }
 }

@@ -39,6 +39,8 @@ struct Current {
 pub(in crate::leader) struct LaterWaves {
     pub(in crate::leader) audience: Audience,
     review_at: Time,
+    /// When the last of the shreds that have been queued will have left.
+    sent_by: Time,
     /// How many have been begun.
     waves: usize,
     current: Option<Current>,
@@ -46,7 +48,7 @@ pub(in crate::leader) struct LaterWaves {
 
 impl LaterWaves {
     pub(in crate::leader) fn new(audience: Audience) -> Self {
-        Self { audience, review_at: Time(0), waves: 0, current: None }
+        Self { audience, review_at: Time(0), sent_by: Time(0), waves: 0, current: None }
     }
 
     /// Forgets all that is known by rank, since the slot's epoch now has these `members`.
@@ -85,7 +87,9 @@ impl LaterWaves {
             self.audience.review(env, &observations, sets, is_reachable);
         if ranks.is_empty() {
             self.review_at = env.now + REVIEW_PERIOD;
-            let is_over = may_sign && self.audience.is_last_resort(env.now);
+            // The last resort pauses between its rounds.
+            let is_over =
+                self.audience.is_last_resort(env.now) && env.now >= self.sent_by + WAVE_SPACING;
             return (!is_over).then_some(self.review_at);
         }
 
@@ -129,13 +133,13 @@ impl LaterWaves {
             * wanted.iter().filter(|&&it| it).count() as u32;
         let count =
             ((2 * REVIEW_PERIOD).div_duration_f64(time_per_row).ceil() as usize).min(shreds_for(0));
-        let sent_by = env.now + time_per_row * count as u32;
+        self.sent_by = env.now + time_per_row * count as u32;
         let mut runs = Vec::new();
         for (number, set) in sets.iter_mut().enumerate().filter(|&(number, _)| wanted[number]) {
             runs.push(Run { set: set.coded.clone(), first: set.indices_sent, count });
             set.indices_sent += count;
             for &rank in &current.recipients {
-                self.audience.progress[rank].note_served(number, count, sent_by);
+                self.audience.progress[rank].note_served(number, count, self.sent_by);
             }
         }
         current.wave.push(runs, false);
