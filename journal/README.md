@@ -12,6 +12,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | page | the question that it answers |
 | --- | --- |
 | [trees](trees.md) | How can every shred have its own stake-weighted tree without a shuffle for every shred? |
+| [control-loop](control-loop.md) | Which rules does a leader need, and what gets worse without each? |
 | [two-waves](two-waves.md) | How can a node be sent only what it needs, by the shortest way, and what does each part gain? |
 | [hostile-relays](hostile-relays.md) | How does duty move away from relays that fail, when the reports may be lies? |
 | [overload](overload.md) | How does a node that can take half of the stream still complete blocks, and what are leaders told? |

@@ -89,6 +89,13 @@ from 226 to 422 ms. Needing three slots to convict a relay cost only 12 ms.
 **Raising only what relaying left of a cap.** When caps were too small, the one member of a zone that was not a head got nearly all its relay duty. Raising the
 budgets, before the heads' load is taken off, took the p99 of `five-sites` from 249 to 136.
 
+**Leaving the largest fifth of the differences out of a distance,** so that hostile landmarks could not split zones. The few landmarks that tell two nearby cities
+apart are exactly those, so zones grew, and a captured one held 5% of the members: 7 of 10 seeds of `sybils` were late. Limiting each difference to 40 ms stops the same attack.
+
+**No budget for the last resort.** It mended no seed, and with `acknowledge = false` the waves of consecutive slots overfilled the links, and two of three runs of `ambush` failed.
+
+**A median of three slots for the delivery.** The safe gear then ended after two good slots, one before the withholders had been found out. The second worst of four needs three.
+
 **A loss estimate from 300 probes.** With losses in runs of 50 that is about one run, and leaders sent 145 shreds where 177 were needed.
 
 ## Whole blocks and small networks

@@ -26,7 +26,7 @@ const MOST_SHREDS_FROM_ONE_SLOT: f32 = 2.9;
 const MOST_SHREDS_FROM_THE_PAST: f32 = 8.0;
 const _: () = assert!(2.0 * MOST_SHREDS_FROM_ONE_SLOT < SHREDS_FOR_VERDICT);
 
-/// A score shrinks to this share in each slot in which its relay owed nothing.
+/// A score shrinks to this share in each slot that is large enough to judge, and in which its relay owed nothing.
 const KEPT_WHEN_IDLE: f32 = 0.4;
 
 #[derive(Clone, Copy, Default)]

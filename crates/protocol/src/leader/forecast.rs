@@ -130,7 +130,7 @@ impl Forecast {
             sets,
             tail_shreds: tail_sets * tail_extra(rule.full(), first_wave.shreds[0]),
             first_wave,
-            later_waves: later_waves(&env, slot, &observations, sets),
+            later_waves: later_waves(&env, slot, situation.loss, &observations, sets),
         }
     }
 }
@@ -155,10 +155,19 @@ fn first_wave(
     Wave::new(env, slot, &map, [map.shape.shreds_per_set.into(), of_last], twice_to_head)
 }
 
-fn later_waves(env: &Env, slot: Slot, observations: &[Observation], sets: [Sets; 2]) -> Vec<Wave> {
+fn later_waves(
+    env: &Env,
+    slot: Slot,
+    loss: f64,
+    observations: &[Observation],
+    sets: [Sets; 2],
+) -> Vec<Wave> {
     let affordable = budget(env, slot) / (sets[0].count + sets[1].count);
-    let in_all = |data| affordable.clamp(shreds_for(data), most_shreds(data));
-    let shreds = sets.map(|sets| in_all(sets.shape.data()) / LATER_WAVES);
+    // The end of the last resort may come too late, and a member whose answers are all lost never gets it.
+    let in_all = |data| affordable.min(most_shreds(data) * 5 / 6).max(shreds_for(data));
+    // A head that loses both copies of a wave's map may not get it in time.
+    let share = (1.0 - loss * loss) / LATER_WAVES as f64;
+    let shreds = sets.map(|sets| (in_all(sets.shape.data()) as f64 * share) as usize);
     let count = if env.cluster.settings().later_waves { LATER_WAVES } else { 0 };
     let waves = (0..count).map(|earlier| {
         let avoided = goes_by_stake(earlier).then_some(&[][..]);
