@@ -145,7 +145,9 @@ impl Client {
     /// Publishes a version, in two pieces with a pause between them.
     pub async fn publish(&self, version: &Version) -> Result<BlockRef, Error> {
         let Version { block, parent, ref bytes, .. } = *version;
-        let attempt = self.model().begin_attempt(&self.ledger(), self.world.now(), version);
+        let block_bytes = || self.world.nodes[self.me].machine.borrow().block_bytes();
+        let mut attempt = self.model().begin_attempt(&self.ledger(), self.world.now(), version);
+        attempt.note_block_bytes(block_bytes());
         let call = async {
             let split = self.world.draw(0..=bytes.len() as u64) as usize;
             let mut publisher = self.node.begin_block(block.slot, parent).await?;
@@ -156,6 +158,7 @@ impl Client {
         };
         let on = parent.map_or("genesis".into(), |parent| parent.to_string());
         let answer = self.call(format!("publish {block} on {on}"), call).await;
+        attempt.note_block_bytes(block_bytes());
         self.check(|model, ledger, now| {
             model.check_publish(ledger, now, &attempt, version, &answer)
         });

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
+use kestrel_shred::Slot;
 use kestrel_testkit::{ArchiveFault, FrailArchive, flipped};
 
 use super::{draw_end, last, last_until};
@@ -45,12 +46,13 @@ pub async fn inflict(world: &World, node: usize) {
             home.shelf().objects.extend(objects);
         }
         4 if !users.contains(&KEEPER) => {
+            let count = world.draw(1..=8);
+            let last = (0..count).filter_map(|_| tamper(world, node, home)).max();
             for &user in &users {
                 let member = &world.nodes[user];
-                member.model.borrow_mut().stored.is_damaged = true;
-                member.backup.borrow_mut().iter_mut().for_each(|it| it.1.is_damaged = true);
+                member.model.borrow_mut().stored.note_damage(last);
+                member.backup.borrow_mut().iter_mut().for_each(|it| it.1.note_damage(last));
             }
-            (0..world.draw(1..=8)).for_each(|_| tamper(world, node, home));
         }
         _ => {
             use ArchiveFault::*;
@@ -66,11 +68,11 @@ pub async fn inflict(world: &World, node: usize) {
     }
 }
 
-/// Changes one bit of a recent object, and gives it a checksum that fits.
-fn tamper(world: &World, node: usize, archive: &FrailArchive) {
+/// Changes one bit of a recent object, and gives it a checksum that fits. Returns its slot.
+fn tamper(world: &World, node: usize, archive: &FrailArchive) -> Option<Slot> {
     let objects = &mut archive.shelf().objects;
     let blocks = objects.iter_mut().filter(|(name, _)| name.contains('-'));
-    let Some((name, object)) = world.pick(blocks) else { return };
+    let (name, object) = world.pick(blocks)?;
     let body = &object[..object.len() - 4];
     let reach = if world.chance(0.5) { body.len().min(200) } else { body.len() };
     let body = flipped(body, world.draw(0..=reach as u64 - 1) as usize);
@@ -78,4 +80,5 @@ fn tamper(world: &World, node: usize, archive: &FrailArchive) {
     *object = [&body[..], &checksum.to_le_bytes()].concat().into();
     let name = name.rsplit('/').next().unwrap_or_default();
     world.note(node, Weight::Fault, format!("has its archived object {name:.24} tampered with"));
+    name.split_once('-')?.0.parse().ok().map(Slot)
 }

@@ -127,19 +127,20 @@ pub fn damage(world: &World, node: usize) {
             "has a bad sector in"
         }
     };
-    stored.is_damaged = true;
+    let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
+    stored.note_damage(slot.filter(|_| is_block(&path)));
     if is_state(&path) && machine.process.is_none() {
         // The request to fill in may have been in the save that is lost.
         stored.fill_from = None;
     }
     stored.is_state_damaged |= is_state(&path);
+    stored.is_index_damaged |= path.ends_with("chain") || path.ends_with("earlier-chain");
     if let Some(slot) = slot_of_proof(&path)
         && !(stored.scratched_proofs.insert(slot) && is_one_sector)
     {
         stored.damaged_proofs.insert(slot);
     }
     // A block cannot be stored if a set that was written for it has gone bad, and that is a disk fault.
-    let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
     let is_fork = stored.forks.iter().any(|fork| Some(fork.slot) == slot);
     if is_block(&path) && machine.process.is_some() && !is_fork && slot > model.root_slot() {
         model.excuse_disk(world.now() + UNFINISHED_BLOCK_TIME);
@@ -216,7 +217,8 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
     world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
     world.counts().starts += 1;
     let joins_late = world.nodes[node].engine.borrow().joins_late;
-    if joins_late && stepped.protocol().root().is_none() {
+    let is_damaged = world.nodes[node].model.borrow().stored.is_damaged;
+    if joins_late && is_damaged && stepped.protocol().root().is_none() {
         // If damage has taken the node's chain, the engine joins again, and its chain begins anew.
         let subscriber = &mut world.nodes[node].engine.borrow_mut().subscriber;
         if subscriber.root.is_some() {

@@ -35,8 +35,9 @@ impl NodeModel {
             let starts = self.stored.starts_asked.iter().chain(&self.stored.start);
             let is_before_start = starts.chain(&self.stored.first).any(|it| block.slot < it.slot);
             // Only the index of the chain shows that an old block is rooted, and a damaged index is
-            // made again from the blocks.
-            let cannot_tell = self.stored.is_damaged
+            // made again from the later blocks. So one of those must have been damaged too.
+            let cannot_tell = self.stored.is_index_damaged
+                && Some(block.slot) < self.stored.last_damaged_slot
                 && Some(block) < self.stored.root
                 && matches!(answer, Err(Error::Damaged(_)));
             let is_excused = is_before_start || cannot_tell || self.is_disk_fault(now, answer);

@@ -32,7 +32,8 @@ pub struct Stored {
     pub floor: Option<Slot>,
     /// The highest floor that was asked for, or that follows from an attempt to publish.
     pub floor_asked: Option<Slot>,
-    pub has_published: bool,
+    /// The slots whose blocks the node has confirmed that it published.
+    pub published: BTreeSet<Slot>,
     pub start: Option<BlockRef>,
     /// The starts that were asked for since the last one was confirmed.
     pub starts_asked: Vec<BlockRef>,
@@ -47,6 +48,10 @@ pub struct Stored {
     pub is_damaged: bool,
     /// Whether a state file has been damaged. Only that can lose a signing floor, or a start.
     pub is_state_damaged: bool,
+    /// Whether a file that indexes the rooted chain has been damaged.
+    pub is_index_damaged: bool,
+    /// The highest slot whose local file or archived object has been damaged.
+    pub last_damaged_slot: Option<Slot>,
 }
 
 /// What a restart forgets.
@@ -89,6 +94,12 @@ pub struct NodeModel {
 }
 
 impl Stored {
+    /// Notes that a file or an archived object has been damaged, with its slot if it held blocks.
+    pub fn note_damage(&mut self, slot: Option<Slot>) {
+        self.is_damaged = true;
+        self.last_damaged_slot = self.last_damaged_slot.max(slot);
+    }
+
     pub fn ask_start(&mut self, start: BlockRef) {
         self.starts_asked.push(start);
         self.all_starts.insert(start);

@@ -20,6 +20,14 @@ pub struct Attempt {
     had_parent: bool,
     /// The highest floor that the node may have had, before this attempt raised it.
     floor_asked: Option<Slot>,
+    /// The most that blocks took on the node's disk, when it was asked or when it answered.
+    block_bytes: u64,
+}
+
+impl Attempt {
+    pub fn note_block_bytes(&mut self, bytes: u64) {
+        self.block_bytes = self.block_bytes.max(bytes);
+    }
 }
 
 impl NodeModel {
@@ -30,11 +38,12 @@ impl NodeModel {
             asked_at: now,
             told_leader: self.told_leader(&ledger.plan, slot),
             floor: self.stored.floor,
-            has_floor: self.stored.floor.is_some() || self.stored.has_published,
+            has_floor: self.stored.floor.is_some() || !self.stored.published.is_empty(),
             was_ready: self.running.was_ready,
             had_epoch: self.has_epoch_of(&ledger.plan, slot),
             had_parent: self.has_parent(ledger, version),
             floor_asked: self.stored.floor_asked,
+            block_bytes: 0,
         };
         self.stored.floor_asked = self.stored.floor_asked.map(|floor| floor.max(slot.next()));
         attempt
@@ -57,7 +66,7 @@ impl NodeModel {
             require!(is_excused, "refuses to lead", "{block}: {answer:?}");
             return Ok(());
         };
-        self.stored.has_published = true;
+        self.stored.published.insert(block.slot);
         require!(published == block, "publishes other bytes", "{published} for {block}");
         require!(told.is_none_or(|it| it == self.me), "leads another's slot", "{block}");
         let has_floor = plan.is_clock() || self.stored.floor_asked.is_some();
@@ -91,18 +100,17 @@ impl NodeModel {
             PublishError::NoEpoch(_) => self.stored.is_damaged && !self.has_epoch_of(plan, slot),
             // One late epoch can take the slot away, although the next gives it back.
             PublishError::Deposed(_) => !attempt.had_epoch,
-            // A full record of the signed slots takes in the gaps between them.
-            PublishError::AlreadySigned(_) => {
-                let is_in_gap = self.attempts.range(slot.next()..).next().is_some();
-                self.attempts[&slot] > 1
-                    || (is_in_gap && self.attempts.len() > LedSlots::MAX_RANGES)
-            }
+            PublishError::AlreadySigned(_) => self.attempts[&slot] > 1 || self.may_bar_gap(slot),
             PublishError::BadParent => version.parent.map(|it| it.slot) < root_asked,
             PublishError::DiskFault => is_disk_troubled,
-            // Unfinished blocks crowd a disk too, and the model does not know which of those a node has.
+            // Blocks that do not connect must take half of the limit (D8), and those that wait to be
+            // written count. The model sees only the disk, so it asks for a third. Any number may be
+            // waiting for a troubled disk.
             PublishError::DiskCrowded => {
                 let had_parent = attempt.had_parent && self.has_parent(ledger, version);
-                plan.archiving[self.me].is_some() && !had_parent
+                let limit = plan.archiving[self.me].map(|it| it.limit_bytes);
+                !had_parent
+                    && limit.is_some_and(|it| attempt.block_bytes > it / 3 || is_disk_troubled)
             }
             PublishError::TooEarly(_) if plan.is_clock() => {
                 attempt.asked_at + ms(1500) <= plan.slot_start(slot)
@@ -118,6 +126,20 @@ impl NodeModel {
             }
             _ => false,
         }
+    }
+
+    /// Whether the record of the signed slots may have run out of ranges, and have joined two that lie
+    /// on either side of `slot` (L1). A failed attempt may or may not be in the record, so only a
+    /// confirmed one shows that the next slot begins no range.
+    fn may_bar_gap(&self, slot: Slot) -> bool {
+        let others = || self.attempts.keys().copied().filter(|&it| it != slot);
+        let follows_published = |it: Slot| {
+            it.0.checked_sub(1).is_some_and(|before| self.stored.published.contains(&Slot(before)))
+        };
+        let ranges = others().filter(|&it| !follows_published(it)).count();
+        ranges > LedSlots::MAX_RANGES
+            && others().any(|it| it < slot)
+            && others().any(|it| it > slot)
     }
 
     /// Whether the version's parent is the root, or is connected to it.
