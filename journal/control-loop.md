@@ -107,5 +107,11 @@ loss, lets the same formula serve small zones directly there, and through relays
 
 A leader under the clock must plan before it has the block. It tells whole blocks from streamed ones by whether most recent blocks were complete before their slots ended.
 
-With slots of 200 ms and 4 MB blocks the wait is still 1.8 times that of a direct packet. The largest allowed block is then 8 MB, the budgets and the spare rate are
+With slots of 200 ms and 4 MB blocks the wait is twice that of a direct packet, which is worse than before. The largest allowed block is then 8 MB, the budgets and the spare rate are
 worked out for that, and about 7% of the pairs need a later wave. Weighing the largest block by its chance, one in 17, gained little. I did not find the rest of the cause.
+
+## What is still open
+
+[The benchmarks](../docs/benchmarks.md#simulated) have the final table. `rough-links` is late on 4 seeds in 100, although an earlier state of this design was late on none of 100.
+Convicting a relay in two slots instead of three does not mend that (8 of 176). On real processes that are short of CPU, late acknowledgements still draw later waves. Timing
+acknowledgements themselves, and not probes, is the next thing to try there.

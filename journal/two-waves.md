@@ -93,3 +93,51 @@ A node that has died is sent every later wave until it is found silent, so for t
 live node is.
 
 [`docs/benchmarks.md`](../docs/benchmarks.md) has the final figures.
+
+## The figures of that design, simulated
+
+    kestrel sim --scenario scenarios/NAME.toml --seed N
+
+The default settings, with measured mainnet stakes and round trips in place of the scenarios' built-in models, on seeds that
+nothing was tuned on. The simulator is deterministic, so each seed is one run. The code was that of `b1d6064`, or of a commit
+made within a few minutes of it. Every run exited 0, and **every block was on time at every node, with no repair**, whether
+or not it was within the promise's bounds. *Direct* is the time of one packet straight from the leader. Wire bytes are all
+that a live node is sent, for each byte of the blocks.
+
+| scenario | seeds | p50, ms | p99, ms | p99 ÷ direct | wire bytes | version 1 | target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `promise --slots 30` | 601 to 610 | direct + 21 to 30 | 149 to 174 | 1.10 to 1.35, mean 1.21 | 1.78 to 1.84 | wire 2.75; 1.40 × | wire 1.9; 1.3 ×; direct + 30 |
+| `ordinary` | 601, 602 | 44, 52 | 158, 161 | 1.15, 1.16 | 1.32, 1.33 | wire 2.80 | wire 1.45; 1.3 × |
+| `no-centre` | 601 to 603 | 1.18 to 1.23 × direct | 195 to 204 | 1.09 | 1.90 to 1.98 | 225 and 325 ms | 1.6 ×; 1.35 × |
+| `burst` | 601, 602, 701 | 209 to 219 | 344, 341, **371** | | 1.88 to 1.92 | 327 and 424 ms | 220 and 350 ms |
+| `gigabit` | 601, 602 | 51, 83 | 167, 249 | | 1.41, 1.54 | collapsed | p99 400 ms |
+| `ambush` | 601 | 51 | 508 | | 1.70 | | on time |
+| `rough-links` | 601 to 610 | 61 to 111 | 452 to 825 | | 2.23 to 2.92 | one block late | on time |
+| `whales-down` | 601 | 54 | 307 | | 2.10 | p99 287 ms | on time |
+| `withholding` | 601 | 68 | **404** | | 2.31 | p99 213 ms | on time |
+| `ten-thousand` | 601 | 50 | **432** | | 2.24 | p99 202 ms | on time |
+| `promise`, with garblers for its crashes | 601 | 61 | 168 | 1.23 | 1.83 | | on time |
+
+In `promise`, 0.04 to 0.33% of the pairs needed a later wave. A node that has died is sent 3.5 to 3.9 bytes for each block byte
+until leaders find it silent. With `acknowledge = false` and `repair = false`, `promise`, `ambush` and `whales-down` are still on
+time, at about 4.9 wire bytes.
+
+`burst` misses its target on one seed of three. The other two figures in bold are worse than version 1's. Those are short runs with a sudden failure, which a lean first wave leaves to
+the later waves. [The journal](two-waves.md) has what each part of the design gains, and what it costs.
+
+At `e1cec12`, seeds 1101 to 1110 gave `promise` the same means, and seed 1101 of each other scenario met its target. But
+**`rough-links` missed**: timed from the last byte, its worst block was on time at 5.8% of the nodes on seed 1105, and at 97.1% on
+seed 1106. The slowest pair took 1,113 ms. Timed from the last shred, as the promise is, those blocks were on time.
+
+### Hostile relays
+
+These scenarios have 15% loss, and attackers that [lie as harmfully as we could make them](attackers.md). *Late* means on
+time at under 99% of the nodes. The runs are of commits from `79e5b4b` on, or of the last few changes before it.
+
+| scenario | seeds | measured | target |
+| --- | --- | --- | --- |
+| `a-third-withholds` | 24, 303, 401, 402, 601 | none late; p99 from slot 18 is 188 to 231 ms | none late from slot 18; 350 ms |
+| 20% of the stake, with `every = 7` | 401, 601 | none late; the worst block is on time at 99.7% | none late |
+| `slow-whales` | nine, at `53fb341` | none late, the worst block 99.4%; p99 from slot 13 is 179 to 387 ms on seven, and **493 and 496 ms** on seeds 908 and 910 | none late; 400 ms from slot 13 |
+| `sybils` | 25, 203, 206, 501, 502, 601 | **one block late, on seed 206** (96.8%); the slowest pairs of every seed take 0.8 to 1.1 s | none late |
+| `bad-neighbours` | 401, 601 | none late; p99 until connected 1,015 and 979 ms | none late; 1,500 ms |
