@@ -52,9 +52,19 @@ def test_each_shred_comes_once_and_from_its_parent_in_the_tree(make_cluster):
     for sender, kind, body, _ in rogue.shreds_heard(wire.IN_TREES):
         shred = whole[body.bare]
         slot, number = shred.header.slot, shred.header.number
+
+        def is_from_parent(wave):
+            rank = wave.tree(number, shred.index).parents[rogue.rank]
+            return rank is not None and sender == cluster.index_of(rank)
+
         if wave := trees(slot, wire.map_id(kind)):
-            assert sender == cluster.index_of(wave.tree(number, shred.index).parents[rogue.rank])
-            assert (kind, body) == wave.hop(shred, rogue.rank)
+            if kind == wire.TREE + maps.FIRST_WAVE + 1 and not is_from_parent(wave):
+                # R3: what a later wave helped to rebuild goes down the first wave's tree, whole and under map 2.
+                wave = trees(slot, maps.FIRST_WAVE)
+                assert body == shred
+            else:
+                assert (kind, body) == wave.hop(shred, rogue.rank)
+            assert is_from_parent(wave)
             relayed[slot, wave.map.id, number, shred.index] += sender != cluster.leader(slot)
             forms.add(kind)
     assert max(relayed.values()) == 1
