@@ -55,7 +55,8 @@ fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
     let cluster = kestrel_node::read_validator_file(file)?;
     let (given, found) = (cluster.id(), reader.cluster());
     ensure!(given == found, "the validator file is for cluster {given}, the folder for {found}");
-    Ok(reader.epochs()?.into_iter().try_fold(cluster, |cluster, spec| cluster.with_epoch(spec))?)
+    let cluster = reader.epochs()?.into_iter().try_fold(cluster, |it, spec| it.with_epoch(spec))?;
+    Ok(cluster.keeping_epochs_from(reader.epochs_kept_from()?))
 }
 
 /// Prints the folder's contents, and returns whether the rooted chain could be read to its end.

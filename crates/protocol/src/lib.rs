@@ -57,7 +57,9 @@ pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
 };
 pub use cluster::settings::{BadSettings, Settings};
-pub use cluster::{BadCluster, Cluster, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile};
+pub use cluster::{
+    BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile,
+};
 pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};

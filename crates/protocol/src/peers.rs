@@ -133,6 +133,11 @@ impl Peers {
         }
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.addresses[peer.get()] = Address::default();
+        self.watched.remove(&peer);
+    }
+
     /// Decides on a packet for `peer`.
     ///
     /// A relay may owe a leaf its whole allowance before any answer can come. So once the

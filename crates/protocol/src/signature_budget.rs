@@ -61,6 +61,10 @@ impl SignatureBudget {
         Ok(verified)
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.forgeries.remove(&peer);
+    }
+
     /// Runs `verify` unless `from` has sent too many forgeries, and charges `from` for a failure.
     pub(crate) fn check<T>(
         &mut self,

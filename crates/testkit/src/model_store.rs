@@ -30,6 +30,7 @@ pub struct ModelStore {
     instructions: Instructions,
     epochs: Vec<EpochSpec>,
     lost_epochs: Vec<EpochDigest>,
+    epochs_kept_from: Slot,
     /// The sets whose checksum would fail.
     damaged: Vec<SetId>,
     /// The blocks that reads have found damaged since the last `take_damaged`.
@@ -62,6 +63,11 @@ impl ModelStore {
             Write::Instructions(instructions) => self.instructions = instructions,
             Write::Epoch(spec) if self.epochs.contains(&spec) => {}
             Write::Epoch(spec) => self.epochs.push(spec),
+            Write::ForgetEpochs(slot) => {
+                self.epochs_kept_from = self.epochs_kept_from.max(slot);
+                self.epochs.retain(|spec| spec.first_slot >= slot);
+                self.lost_epochs.retain(|lost| lost.first_slot >= slot);
+            }
         }
         Ok(())
     }
@@ -196,6 +202,7 @@ impl ModelStore {
             instructions: self.instructions,
             epochs: self.epochs.clone(),
             lost_epochs: self.lost_epochs.clone(),
+            epochs_kept_from: self.epochs_kept_from,
         }
     }
 }

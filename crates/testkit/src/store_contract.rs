@@ -256,8 +256,10 @@ impl History {
             Write::Proof(proof(5)),
             Write::Lead(Slot(9)),
             Write::Instructions(self.instructions()),
+            Write::Epoch(epoch(50, 3)),
             Write::Epoch(epoch(100, 1)),
             Write::Epoch(epoch(200, 2)),
+            Write::ForgetEpochs(Slot(100)),
         ];
         blocks.flat_map(Block::writes).chain(others).collect()
     }
@@ -279,6 +281,7 @@ impl History {
         assert_eq!(recovered.led.ranges(), [Slot(9)..=Slot(9)]);
         assert_eq!(recovered.epochs, [epoch(100, 1), epoch(200, 2)]);
         assert_eq!(recovered.lost_epochs, []);
+        assert_eq!(recovered.epochs_kept_from, Slot(100));
         assert!(self.rooted.iter().chain([&self.fork, &self.passed]).all(|it| it.is_held(store)));
         assert_eq!(self.pruned.sets_held(store), [false, false]);
         assert_eq!([5, 6].map(|slot| store.reader().proof(Slot(slot))), [Some(proof(5)), None]);

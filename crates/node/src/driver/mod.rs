@@ -32,9 +32,9 @@ const DATAGRAMS_PER_MS: usize = 256;
 /// Everything that the packet thread owns. Other threads reach it through the mailbox.
 pub(crate) struct Driver {
     core: Core<Machine>,
-    /// The number of epochs, and the first slot of the running epoch, when the outbox was last
+    /// The cluster's revision, and the first slot of the running epoch, when the outbox was last
     /// given the validators' addresses. A change in either can change an address.
-    addressed_by: Option<(usize, Slot)>,
+    addressed_by: Option<(u64, Slot)>,
 }
 
 impl Driver {
@@ -116,7 +116,7 @@ impl Driver {
     /// Gives the outbox every validator's address, whenever an epoch has been added or has begun.
     fn follow_addresses(&mut self) {
         let (cluster, now) = (self.core.protocol.cluster(), self.core.now);
-        let epochs = Some((cluster.epochs().len(), cluster.epoch_at(now).spec().first_slot));
+        let epochs = Some((cluster.revision(), cluster.epoch_at(now).spec().first_slot));
         if std::mem::replace(&mut self.addressed_by, epochs) != epochs {
             let validators = (0..cluster.keys().len() as u32).map(ValidatorIndex);
             let addresses = validators.map(|peer| cluster.address(peer, now));

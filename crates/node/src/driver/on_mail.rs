@@ -90,7 +90,9 @@ impl<H: Host> Core<H> {
             }
             Command::AddEpoch(spec, stored, reply) => {
                 let added = Awaited::EpochAdded(spec.first_slot);
+                let is_forgotten = spec.first_slot < self.protocol.cluster().kept_from();
                 match self.protocol.add_old_epoch(now, spec, stored) {
+                    Ok(()) if is_forgotten => answer(reply, Ok(())),
                     Ok(()) => self.waiters.add(added, reply),
                     Err(refusal) => answer(reply, Err(refusal.into())),
                 }

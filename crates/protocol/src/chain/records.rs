@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::cluster::MAX_WAITING_EPOCHS;
 use crate::cluster::epoch::EpochSpec;
@@ -22,6 +22,8 @@ pub(crate) struct Records {
     voided: Vec<Dropped>,
     /// At most [`MAX_WAITING_EPOCHS`], in the order in which they were given.
     epochs: VecDeque<EpochSpec>,
+    /// The store is still to forget the epochs that begin before this slot.
+    forget_before: Option<Slot>,
     /// Only one write is made at a time, which keeps the confirmations in order.
     is_writing: bool,
 }
@@ -29,7 +31,7 @@ pub(crate) struct Records {
 impl Records {
     pub(crate) fn new(instructions: Instructions) -> Self {
         let (saved, voided, epochs) = (Some(instructions), Vec::new(), VecDeque::new());
-        Self { instructions, saved, voided, epochs, is_writing: false }
+        Self { instructions, saved, voided, epochs, forget_before: None, is_writing: false }
     }
 
     pub(crate) fn has_saved_instructions(&self) -> bool {
@@ -49,6 +51,16 @@ impl Records {
         if !self.epochs.contains(&epoch) {
             self.epochs.push_back(epoch);
         }
+    }
+
+    pub(crate) fn forget_epochs_before(&mut self, slot: Slot) {
+        self.forget_before = Some(slot);
+    }
+
+    /// The slot before which the store is to forget the epochs now. The oldest epoch that stays must
+    /// be on disk first, and no older one may follow.
+    fn due_forgetting(&self) -> Option<Slot> {
+        self.forget_before.filter(|&slot| self.epochs.iter().all(|epoch| epoch.first_slot > slot))
     }
 
     pub(crate) fn add_voided(&mut self, voided: impl IntoIterator<Item = Dropped>) {
@@ -74,6 +86,8 @@ impl Records {
         } else if !self.has_saved_instructions() {
             self.saved = None;
             Write::Instructions(self.instructions)
+        } else if let Some(slot) = self.due_forgetting() {
+            Write::ForgetEpochs(slot)
         } else if let Some(epoch) = self.epochs.front() {
             Write::Epoch(epoch.clone())
         } else {
@@ -101,6 +115,7 @@ impl Records {
                 self.epochs.pop_front();
                 out.emit(Event::EpochAdded(epoch.first_slot));
             }
+            Write::ForgetEpochs(slot) => _ = self.forget_before.take_if(|due| *due == slot),
             _ => unreachable!("it is no record"),
         }
         self.write_next(out);

@@ -56,9 +56,22 @@ impl Authenticator {
         Self { prefix: own.into(), keys, key_holders: Arc::default() }
     }
 
-    /// Adds the pair keys of the validators that a new epoch has enrolled.
-    pub(crate) fn extend(&mut self, keys: &[PairKey]) {
-        self.keys = [&*self.keys, keys].concat().into();
+    /// Takes the pair keys of the new holders of these indices, which come in rising order.
+    pub(crate) fn set_keys(&mut self, peers: &[ValidatorIndex], pair_keys: &[PairKey]) {
+        let mut keys = self.keys.to_vec();
+        for (peer, &key) in peers.iter().zip(pair_keys) {
+            keys.resize(keys.len().max(peer.get() + 1), key);
+            keys[peer.get()] = key;
+        }
+        self.keys = keys.into();
+    }
+
+    /// Forgets whether `peer` has been seen to hold its secret key.
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.key_holders.lock().expect("no holder panics").retain(|_, known| {
+            known.retain(|&holder| holder != peer);
+            !known.is_empty()
+        });
     }
 
     /// The packet that carries `body` to `to`.

@@ -13,8 +13,8 @@ use crate::wire::feedback::LANDMARKS;
 /// this rate, so its relay duty must fit this rate too.
 pub(crate) const UNDECLARED_LINK_MBIT: u32 = 10_000;
 
-/// A validator's position in the validator file. Validators that join later are numbered on, in
-/// order of joining.
+/// A validator's position in the validator file. A validator that joins later gets the lowest index
+/// that is free, which may be that of one that left long ago.
 ///
 /// The index is never sent or signed, so nodes need not agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -125,7 +125,7 @@ impl EpochSpec {
 
     /// The entry that counts for each key: its first with stake, or else its first. Picking by the
     /// size of the stake would let a large validator take the place of any smaller one.
-    fn entries(&self) -> impl Iterator<Item = &Validator> {
+    pub(super) fn entries(&self) -> impl Iterator<Item = &Validator> {
         let mut entries = BTreeMap::new();
         for validator in &self.validators {
             let entry = entries.entry(validator.key).or_insert(validator);
@@ -304,7 +304,7 @@ impl Epoch {
     pub(crate) fn leader(&self, cluster: ClusterId, slot: Slot) -> ValidatorIndex {
         match self.leaders.len() as u64 {
             0 => self.by_stake(seed("kestrel turbine v1 leader", cluster, slot)),
-            len => self.leaders[((slot.0 - self.spec.first_slot.0) % len) as usize],
+            len => self.leaders[(slot.0.saturating_sub(self.spec.first_slot.0) % len) as usize],
         }
     }
 }

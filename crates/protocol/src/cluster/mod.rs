@@ -1,18 +1,18 @@
 //! What all nodes agree on: the validator file, and the epochs that have been added to it.
 
 pub(crate) mod auth;
+mod directory;
 pub(crate) mod epoch;
-
 pub(crate) mod settings;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kestrel_shred::{ClusterId, PublicKey, Slot};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::directory::Directory;
 use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
 use crate::cluster::settings::{BadSettings, Settings};
 use crate::schedule::{Schedule, ScheduleKind};
@@ -21,6 +21,9 @@ use crate::wire::packet::KeyPrefix;
 
 /// The most epochs that may wait for the disk.
 pub(crate) const MAX_WAITING_EPOCHS: usize = 64;
+
+/// A node keeps the epoch of its root, all later ones, and at least this many before.
+pub const KEPT_EPOCHS: usize = 64;
 
 /// The largest block that any cluster may allow.
 pub const MAX_BLOCK_BYTES: usize = 32 << 20;
@@ -137,18 +140,14 @@ pub struct Cluster {
     schedule: Schedule,
     max_block_bytes: usize,
     settings: Settings,
-    /// The epochs, in order. The first starts at slot 0.
+    /// The epochs that are kept, in order. There is always one.
     epochs: Vec<Arc<Epoch>>,
+    /// The epochs of the slots before this one have been forgotten.
+    kept_from: Slot,
     /// The epochs that the node once had, and must be given again.
     lost: Vec<EpochDigest>,
-    /// The key of everyone who is a member of any epoch, by validator index.
-    keys: Vec<PublicKey>,
-    indices: BTreeMap<PublicKey, ValidatorIndex>,
-    /// By validator index: the first slot from which it is in no epoch, if it has left.
-    left_at: Vec<Option<Slot>>,
-    /// The usable keys that start with each prefix, in order of joining. There is one, unless
-    /// somebody has listed a key that is made to look like another.
-    senders: FxHashMap<KeyPrefix, Vec<ValidatorIndex>>,
+    directory: Arc<Directory>,
+    revision: u64,
 }
 
 impl Cluster {
@@ -173,10 +172,9 @@ impl Cluster {
             settings: file.protocol,
             epochs: Vec::new(),
             lost: Vec::new(),
-            keys: Vec::new(),
-            indices: BTreeMap::new(),
-            left_at: Vec::new(),
-            senders: FxHashMap::default(),
+            kept_from: Slot(0),
+            directory: Arc::default(),
+            revision: 0,
         };
         let ValidatorFile { last_slot, validators, leaders, .. } = file;
         let first = EpochSpec { first_slot: Slot(0), last_slot, validators, leaders };
@@ -187,10 +185,13 @@ impl Cluster {
     }
 
     /// This cluster with one more epoch, wherever that falls among the others. Adding a known epoch
-    /// again changes nothing. A fault in a single validator's entry never makes this fail: see
-    /// [`EpochSpec::bad_entries`].
+    /// again changes nothing, and nor does adding one that begins before [`Self::kept_from`]. A fault
+    /// in a single validator's entry never makes this fail: see [`EpochSpec::bad_entries`].
     pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
         let mut next = self.clone();
+        if spec.first_slot < self.kept_from {
+            return Ok(next);
+        }
         let place =
             match self.epochs.binary_search_by_key(&spec.first_slot, |e| e.spec().first_slot) {
                 Ok(known) if *self.epochs[known].spec() == spec => return Ok(next),
@@ -202,14 +203,66 @@ impl Cluster {
         if lost.is_some_and(|lost| lost != spec.digest()) {
             return Err(BadCluster::EpochTaken(spec.first_slot));
         }
+        let directory = next.directory_mut();
         for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
-            let first = spec.first_slot;
-            next.left_at.iter_mut().for_each(|at| *at = Some(at.map_or(first, |at| at.min(first))));
-            spec.validators.iter().for_each(|validator| next.enrol(validator.key));
+            directory.note_all_left(spec.first_slot);
+            spec.validators.iter().for_each(|it| _ = directory.enrol(it.key, it.address));
+            // Of a key that is listed twice, only one entry counts.
+            spec.entries().for_each(|it| _ = directory.enrol(it.key, it.address));
         }
-        let epoch = Epoch::new(spec, |key| next.indices[key]);
+        let epoch = Epoch::new(spec, |key| directory.index_of(key).expect("it was enrolled"));
         next.epochs.insert(place, Arc::new(epoch));
         Ok(next)
+    }
+
+    /// This cluster without the epochs of the slots before `slot`. Nobody is known to lead those slots.
+    pub fn keeping_epochs_from(&self, slot: Slot) -> Self {
+        let mut next = Self { kept_from: self.kept_from.max(slot), ..self.clone() };
+        next.epochs.drain(..self.place_of(slot));
+        next.lost.retain(|lost| lost.first_slot >= slot);
+        next.revision += 1;
+        next
+    }
+
+    /// The first slot whose epoch has not been forgotten.
+    pub fn kept_from(&self) -> Slot {
+        self.kept_from
+    }
+
+    /// The first slot of the oldest epoch that a node with this `root` still needs (D9).
+    pub(crate) fn needed_from(&self, root: Slot, now: Time) -> Slot {
+        let oldest_live = self.schedule.live_slots(now).pop().unwrap_or(root);
+        let place = self.place_of(root).saturating_sub(KEPT_EPOCHS).min(self.place_of(oldest_live));
+        self.epochs[place].spec().first_slot
+    }
+
+    /// The validators that no kept epoch lists, and that are no longer heard.
+    pub(crate) fn departed(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        let oldest = self.epochs[0].spec().first_slot;
+        self.directory.held().filter(move |&peer| {
+            self.directory.holder(peer).left_at.is_some_and(|slot| slot <= oldest)
+                && !self.hears(peer, now)
+        })
+    }
+
+    /// Takes its index from a peer that no kept epoch lists.
+    pub(crate) fn release(&mut self, peer: ValidatorIndex) {
+        self.directory_mut().release(peer);
+    }
+
+    /// Lets a released index be given to another key.
+    pub(crate) fn free(&mut self, peer: ValidatorIndex) {
+        self.directory_mut().free(peer);
+    }
+
+    fn directory_mut(&mut self) -> &mut Directory {
+        self.revision += 1;
+        Arc::make_mut(&mut self.directory)
+    }
+
+    /// A number that rises whenever the epochs change, or the holders of the validator indices.
+    pub fn revision(&self) -> u64 {
+        self.revision
     }
 
     /// This cluster, with a note that the `lost` epochs exist. Nobody leads their slots until they
@@ -232,20 +285,6 @@ impl Cluster {
 
     pub(crate) fn schedule_mut(&mut self) -> &mut Schedule {
         &mut self.schedule
-    }
-
-    fn enrol(&mut self, key: PublicKey) {
-        let newcomer = ValidatorIndex(self.keys.len() as u32);
-        let index = *self.indices.entry(key).or_insert(newcomer);
-        if index != newcomer {
-            self.left_at[index.get()] = None;
-            return;
-        }
-        self.keys.push(key);
-        self.left_at.push(None);
-        if key.is_usable() {
-            self.senders.entry((&key).into()).or_default().push(index);
-        }
     }
 
     /// The cluster's id.
@@ -273,16 +312,20 @@ impl Cluster {
         &self.settings
     }
 
-    /// Every epoch, in order.
+    /// The epochs that are kept, in order.
     pub fn epochs(&self) -> &[Arc<Epoch>] {
         &self.epochs
     }
 
     /// The latest epoch that has begun by `slot`. It governs the slot unless it has ended. After
     /// its end, its members are still the node's peers, but [`signer`](Self::signer) returns
-    /// `None`.
+    /// `None`. The oldest epoch that is kept stands in for the forgotten ones in the same way.
     pub fn epoch(&self, slot: Slot) -> &Arc<Epoch> {
-        &self.epochs[self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot) - 1]
+        &self.epochs[self.place_of(slot)]
+    }
+
+    fn place_of(&self, slot: Slot) -> usize {
+        self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot).saturating_sub(1)
     }
 
     /// The epoch that governs the slot running at `now`.
@@ -293,7 +336,8 @@ impl Cluster {
     /// Whether a known epoch governs `slot`.
     pub(crate) fn governs(&self, slot: Slot) -> bool {
         let EpochSpec { first_slot, last_slot, .. } = *self.epoch(slot).spec();
-        last_slot.is_none_or(|last| slot <= last)
+        slot >= self.kept_from.max(first_slot)
+            && last_slot.is_none_or(|last| slot <= last)
             && !self.lost_epochs().any(|lost| (first_slot..=slot).contains(&lost))
     }
 
@@ -338,36 +382,36 @@ impl Cluster {
         self.named_leader(slot).unwrap_or_else(|| self.epoch(slot).leader(self.id, slot))
     }
 
-    /// The keys of everyone who is or was a member, or will be, by validator index.
+    /// The key of the latest holder of each validator index.
     pub fn keys(&self) -> &[PublicKey] {
-        &self.keys
+        self.directory.keys()
     }
 
     /// The key of `validator`.
     pub fn key(&self, validator: ValidatorIndex) -> &PublicKey {
-        &self.keys[validator.get()]
+        &self.keys()[validator.get()]
     }
 
     /// The index of the validator with `key`.
     pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
-        self.indices.get(key).copied()
+        self.directory.index_of(key)
     }
 
     /// The address of `validator` in the running epoch, or else in the latest epoch that lists it.
     pub fn address(&self, validator: ValidatorIndex, now: Time) -> SocketAddr {
-        let mut epochs = [self.epoch_at(now)].into_iter().chain(self.epochs.iter().rev());
-        epochs.find_map(|epoch| epoch.member(validator)).expect("an index has an epoch").address
+        let running = self.epoch_at(now).member(validator);
+        running.map_or(self.directory.holder(validator).address, |member| member.address)
     }
 
     /// The validators whose keys start with `prefix`.
     pub(crate) fn senders(&self, prefix: KeyPrefix) -> &[ValidatorIndex] {
-        self.senders.get(&prefix).map_or(&[], Vec::as_slice)
+        self.directory.senders(prefix)
     }
 
     /// Whether packets from `validator` are accepted: it is a member, will be one, or has only just
     /// left.
     pub(crate) fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
-        let left_at = self.left_at[validator.get()];
+        let left_at = self.directory.holder(validator).left_at;
         left_at.is_none_or(|slot| now < self.schedule.start(slot) + REMOVED_VALIDATOR_GRACE)
     }
 }

@@ -260,6 +260,11 @@ impl Equivocations {
         self.write_next(out);
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.halves.remove(&peer);
+        self.last_convicted.remove(&peer);
+    }
+
     /// Tries the failed writes again, and drops the halves whose second half never came.
     pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
         debug_assert!(self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.has(it)));

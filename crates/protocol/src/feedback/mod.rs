@@ -21,6 +21,7 @@ use self::outcome::Judge;
 use self::probing::Probing;
 use self::service::Service;
 use self::suspects::Suspects;
+use crate::cluster::epoch::ValidatorIndex;
 use crate::ingest::assembly::Assembly;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -60,6 +61,10 @@ impl Feedback {
             delivery_percent: self.service.delivery_percent(env.now),
             suspects: self.suspects.ranks(env.now, epoch),
         }
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.suspects.forget_peer(peer);
     }
 
     /// Forgets the slots that `doomed` picks.

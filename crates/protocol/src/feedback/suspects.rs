@@ -105,6 +105,11 @@ impl Suspects {
         }
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.scores.retain(|&(scored, _), _| scored != peer);
+        self.until.remove(&peer);
+    }
+
     /// The ranks in `epoch` of the relays that have lately failed this node.
     pub(crate) fn ranks(&self, now: Time, epoch: &Epoch) -> Bitmap {
         let current = self.until.iter().filter(|(_, until)| now < **until);

@@ -171,6 +171,13 @@ impl Ingest {
         self.parked.tick(env, out);
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.assembly.purge(&[peer]);
+        self.unopened.forget_peer(peer);
+        self.parked.forget_peer(peer);
+        self.vetting.forget_peer(peer);
+    }
+
     /// Drops the packets, the bans and the slots that have expired. See [`Assembly::sweep`] for the
     /// slots that stay.
     pub(crate) fn sweep(

@@ -115,6 +115,14 @@ impl Parked {
         }
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        for group in self.groups.values_mut() {
+            group.packets.retain(|&(from, _)| from != peer);
+            group.seen.retain(|&(from, _)| from != peer);
+        }
+        self.total -= self.counts.remove(&peer).unwrap_or(0);
+    }
+
     /// Drops the packets that have waited too long.
     pub(crate) fn sweep(&mut self, now: Time) {
         let expired = self.groups.iter().filter(|(_, group)| now >= group.since + LONGEST_WAIT);

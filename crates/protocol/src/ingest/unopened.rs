@@ -82,6 +82,10 @@ impl Unopened {
         in_order(copies.collect())
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.change(peer, VecDeque::clear);
+    }
+
     fn change(&mut self, sender: ValidatorIndex, edit: impl FnOnce(&mut VecDeque<(Slot, Packet)>)) {
         let queue = self.queues.entry(sender).or_default();
         self.lengths.remove(&(queue.len(), sender));

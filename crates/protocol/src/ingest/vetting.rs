@@ -64,6 +64,10 @@ impl Vetting {
         self.garblers.contains_key(&sender)
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.garblers.remove(&peer);
+    }
+
     /// Lifts the bans that have run out.
     pub(crate) fn sweep(&mut self, now: Time) {
         self.garblers.retain(|_, until| now < *until);

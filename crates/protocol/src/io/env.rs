@@ -30,10 +30,10 @@ pub(crate) struct Env {
     pub(crate) now: Time,
     /// When this process started.
     pub(crate) started: Time,
-    /// The validator file, with every epoch that has been added.
+    /// The validator file, with the epochs that are kept.
     pub(crate) cluster: Arc<Cluster>,
-    /// A node that joined late may lack the epochs of the slots before this one, so it takes no proofs of
-    /// those slots.
+    /// The node has forgotten the epochs of the slots before this one, or may lack them because it joined
+    /// late. So it takes no proofs of those slots.
     pub(crate) first_known_slot: Slot,
     /// This node's key.
     pub(crate) public_key: PublicKey,
@@ -117,7 +117,7 @@ impl Env {
         self.idle_at = self.now + NEXT_BLOCK_TIMEOUT;
     }
 
-    /// Switches to the same cluster with more epochs.
+    /// Switches to the same cluster with other epochs.
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.me = cluster.index_of(&self.public_key);
         self.cluster = cluster;

@@ -215,9 +215,15 @@ impl Outputs {
         &self.auth
     }
 
-    /// Adds the pair keys of the validators that a new epoch has enrolled.
-    pub(crate) fn add_pair_keys(&mut self, keys: &[PairKey]) {
-        self.auth.extend(keys);
+    /// Takes the pair keys of the new holders of these indices, which come in rising order.
+    pub(crate) fn set_pair_keys(&mut self, peers: &[ValidatorIndex], keys: &[PairKey]) {
+        self.auth.set_keys(peers, keys);
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.auth.forget_peer(peer);
+        self.peers.forget_peer(peer);
+        self.transmits.retain(|transmit| transmit.to != peer);
     }
 
     pub(crate) fn counters(&self) -> &Counters {

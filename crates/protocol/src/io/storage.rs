@@ -98,8 +98,11 @@ pub enum Write {
     Lead(Slot),
     /// Replace the client's instructions. A crash may leave some fields old and others new.
     Instructions(Instructions),
-    /// Keep a validator set, for ever.
+    /// Keep a validator set.
     Epoch(EpochSpec),
+    /// Forget the validator sets that begin before this slot, whether they are held or lost. If the
+    /// write fails, they may be forgotten all the same.
+    ForgetEpochs(Slot),
 }
 
 /// A write did not take effect. The driver logs why.
@@ -128,8 +131,10 @@ pub struct Recovered {
     /// The latest value given to [`Write::Instructions`]. If damage may have taken the latest, it
     /// has no signing floor.
     pub instructions: Instructions,
-    /// The validator sets given to [`Write::Epoch`], in order.
+    /// The validator sets given to [`Write::Epoch`] and not forgotten, in order.
     pub epochs: Vec<EpochSpec>,
+    /// The highest slot given to [`Write::ForgetEpochs`]. If damage has taken it, this is 0.
+    pub epochs_kept_from: Slot,
     /// The epochs that were given to [`Write::Epoch`], and that the store no longer has.
     pub lost_epochs: Vec<EpochDigest>,
 }

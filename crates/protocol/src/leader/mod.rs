@@ -232,6 +232,11 @@ impl Leader {
         self.send_at = env.now;
     }
 
+    /// Gives up the slots before `first`, whose epochs have been forgotten.
+    pub(crate) fn forget_before(&mut self, out: &mut Outputs, first: Slot) {
+        self.drop_slots(out, |slot| slot < first, PublishError::TooLate);
+    }
+
     /// Has the leader look at its slots again, since one has been opened or has come near.
     pub(crate) fn wake(&mut self, now: Time) {
         self.send_at = now;

@@ -3,13 +3,14 @@
 //!
 //! This file has the calls for publishing and for reading the node's state. [`on_packet`] follows a
 //! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
-//! those that say who leads a slot, and [`on_clock`] a step of the wall clock. [`timers`] lists what
-//! happens as time passes.
+//! those that say who leads a slot, [`on_peers`] the reuse of a peer's index, and [`on_clock`] a step of
+//! the wall clock. [`timers`] lists what happens as time passes.
 
 mod on_clock;
 mod on_leaders;
 mod on_message;
 mod on_packet;
+mod on_peers;
 mod on_root;
 mod on_write;
 mod timers;
@@ -97,6 +98,8 @@ pub struct Protocol {
     sweep_at: Time,
     /// The first slot of the epoch whose addresses the table of peers has.
     addressed_by: Slot,
+    /// The indices that have been released and are not free yet, each with the end of its rest.
+    released: Vec<(ValidatorIndex, Time)>,
 }
 
 impl Protocol {
@@ -113,6 +116,9 @@ impl Protocol {
         }
         if !recovered.lost_epochs.is_empty() {
             cluster = Arc::new(cluster.with_lost_epochs(&recovered.lost_epochs));
+        }
+        if recovered.epochs_kept_from > cluster.kept_from() {
+            cluster = Arc::new(cluster.keeping_epochs_from(recovered.epochs_kept_from));
         }
         let Identity { key, seed } = identity;
         let pair_keys = compute.pair_keys(cluster.id(), &key, cluster.keys());
@@ -147,6 +153,7 @@ impl Protocol {
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
+            released: Vec::new(),
             env,
             out,
         };
@@ -157,6 +164,8 @@ impl Protocol {
     /// Finishes whatever a crash may have interrupted.
     fn resume(&mut self) {
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
+        // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
+        self.forget_old_epochs();
         self.void_usurpers(Slot(0)..=Slot(u64::MAX));
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
@@ -292,7 +301,7 @@ impl Protocol {
         self.records.has_saved_instructions()
     }
 
-    /// The validator file, with every epoch that has been added.
+    /// The validator file, with the epochs that are kept.
     pub fn cluster(&self) -> &Arc<Cluster> {
         &self.env.cluster
     }

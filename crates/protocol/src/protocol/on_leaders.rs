@@ -21,6 +21,8 @@ impl Protocol {
     /// [`Event::Voided`](crate::Event::Voided) and [`Event::ProofVoided`](crate::Event::ProofVoided) name
     /// whatever the node held that the epoch's leaders did not sign. After those,
     /// [`Event::EpochAdded`](crate::Event::EpochAdded) says that the epoch is on disk.
+    ///
+    /// An epoch that begins before [`Cluster::kept_from`] changes nothing, and causes no event.
     pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
         self.add_old_epoch(now, spec, None)
     }
@@ -35,7 +37,9 @@ impl Protocol {
         stored: Option<BlockInfo>,
     ) -> Result<(), BadCluster> {
         self.env.now = now;
-        if !self.records.has_room_for(&spec) {
+        if spec.first_slot < self.env.cluster.kept_from() {
+            return Ok(());
+        } else if !self.records.has_room_for(&spec) {
             return Err(BadCluster::TooManyWaiting);
         }
         let (first, cluster) = (spec.first_slot, self.env.cluster.with_epoch(spec.clone())?);
@@ -50,13 +54,7 @@ impl Protocol {
                 }
                 _ => {}
             }
-            let joiners = &cluster.keys()[self.env.cluster.keys().len()..];
-            self.out.add_pair_keys(&self.env.compute.pair_keys(
-                cluster.id(),
-                self.leader.key(),
-                joiners,
-            ));
-            self.env.set_cluster(Arc::new(cluster));
+            self.adopt_cluster(cluster);
             self.enter_epoch(first);
         }
         self.records.add_epoch(spec);
@@ -79,7 +77,6 @@ impl Protocol {
         // The trees of these slots have changed, even where their leaders have not.
         self.forget_waves(|slot| slot >= first);
         self.leader.reschedule(&self.env, &mut self.out, first);
-        self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
         self.feedback.probing.reschedule(&self.env);
         self.void_usurpers(first..=Slot(u64::MAX));
         self.repair.schedule_round(self.env.now);
@@ -90,7 +87,22 @@ impl Protocol {
         self.release_unopened();
     }
 
-    /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing.
+    /// Forgets the epochs that are far behind the durable root, and then the keys that only those listed (D9).
+    pub(super) fn forget_old_epochs(&mut self) {
+        let (Some(root), now) = (self.root(), self.env.now) else { return };
+        let needed_from = self.env.cluster.needed_from(root.slot, now);
+        if needed_from > self.env.cluster.kept_from() {
+            self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
+            self.forget_waves(|slot| slot < needed_from);
+            self.leader.forget_before(&mut self.out, needed_from);
+            self.records.forget_epochs_before(needed_from);
+        }
+        let departed = self.env.cluster.departed(now).filter(|&peer| Some(peer) != self.env.me);
+        Vec::from_iter(departed).into_iter().for_each(|peer| self.release_peer(peer));
+    }
+
+    /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing, and nor does
+    /// opening a slot whose epoch has been forgotten.
     pub fn open_slot(&mut self, now: Time, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
         self.env.now = now;
         let cluster = &self.env.cluster;
@@ -98,6 +110,8 @@ impl Protocol {
         let rooted = self.first_final_block_from(slot).filter(|info| info.block.slot == slot);
         if !self.env.schedule().is_opened_by_client() {
             return Err(OpenError::FixedClock);
+        } else if slot < cluster.kept_from() {
+            return Ok(());
         } else if slot == Slot(u64::MAX) || !cluster.governs(slot) {
             return Err(OpenError::NoEpoch(slot));
         } else if cluster.staked_index(slot, &leader).is_none() {

@@ -107,7 +107,13 @@ impl Protocol {
                 }
             }
             (Write::Drop(dropped), Ok(())) => self.voiding_done(dropped),
-            (record @ (Write::Drop(_) | Write::Instructions(_) | Write::Epoch(_)), _) => {
+            (
+                record @ (Write::Drop(_)
+                | Write::Instructions(_)
+                | Write::Epoch(_)
+                | Write::ForgetEpochs(_)),
+                _,
+            ) => {
                 self.records.handle_write_result(out, record, result);
             }
             // Whatever a failed discard leaves behind is removed when the store is next opened.

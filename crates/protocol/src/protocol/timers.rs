@@ -162,6 +162,8 @@ impl Protocol {
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         self.release_unopened();
         self.deadlines.sweep(&self.env);
+        self.forget_old_epochs();
+        self.free_released_indices();
         self.follow_roots();
         self.write_queue.end_fault_if_over(&self.env, &mut self.out);
         self.ingest.sweep(

@@ -201,6 +201,10 @@ impl Readiness {
         self.survey.as_mut()?.record(from, nonce, answer)
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.survey.iter_mut().for_each(|survey| survey.forget_peer(peer));
+    }
+
     /// Makes every transition that is due, and sends the survey's requests.
     pub(crate) fn update(&mut self, env: &Env, out: &mut Outputs, own: Observed) {
         let now = env.now;

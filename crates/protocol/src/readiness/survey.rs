@@ -138,6 +138,10 @@ impl Survey {
         Some(is_first)
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.peers.remove(&peer);
+    }
+
     /// Adds up the answers, for a node whose own tip is in the slot `own_tip`.
     pub(crate) fn tally(&self, own_tip: Option<Slot>) -> Tally {
         let own_heads = if self.own_stake > 0.0 { 1.0 } else { 0.0 };

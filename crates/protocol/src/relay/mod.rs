@@ -240,6 +240,10 @@ impl Relay {
         }
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.inflows.remove(&Account::Leader(peer));
+    }
+
     /// Forgets the slots that `doomed` picks.
     pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.slots.retain(|&slot, _| !doomed(slot));

@@ -193,6 +193,10 @@ impl Repair {
         self.requests.peers.answered(peer, round_trip);
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.requests.forget_peer(peer);
+    }
+
     /// Skips a round, because repair is switched off.
     pub(crate) fn skip_round(&mut self, now: Time, forks: &Forks) {
         self.wants.sweep(now, forks);

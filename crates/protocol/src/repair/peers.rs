@@ -88,6 +88,10 @@ impl Peers {
         }
     }
 
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.known.retain(|known| known.peer != peer);
+    }
+
     pub(super) fn missed(&mut self, peer: ValidatorIndex) {
         if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
             known.misses = (known.misses + 1).min(MAX_MISSES);

@@ -351,6 +351,15 @@ impl Requests {
         }
     }
 
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        for attempt in self.attempts.values_mut() {
+            attempt.awaited.retain(|&awaited| awaited != peer);
+            attempt.asked.retain(|&asked| asked != peer);
+        }
+        self.holder.take_if(|holder| holder.peer == peer);
+        self.peers.forget_peer(peer);
+    }
+
     /// Forgets the requests that have not been pursued lately, and a holder that has gone quiet.
     pub(super) fn sweep(&mut self, now: Time) {
         self.attempts.retain(|_, attempt| now < attempt.retry_at + ATTEMPT_LIFETIME);

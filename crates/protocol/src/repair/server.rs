@@ -348,6 +348,15 @@ impl Server {
         }
     }
 
+    /// Whether the store is still to answer a query of `peer`.
+    pub(crate) fn has_open_queries(&self, peer: ValidatorIndex) -> bool {
+        self.askers.get(&peer).is_some_and(|asker| asker.open_queries > 0)
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.askers.remove(&peer);
+    }
+
     /// Forgets the peers that owe nothing to any budget, and whose requests are too old to be
     /// replayed.
     pub(crate) fn sweep(&mut self, env: &Env) {

@@ -95,6 +95,10 @@ impl StatusPoller {
         true
     }
 
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.open.retain(|&(polled, _)| polled != peer);
+    }
+
     /// A slot that the peers' chains had all reached by `time`.
     pub(crate) fn reached_by(&self, time: Time) -> Option<Slot> {
         let tips = self.tips.iter().filter(|&&(came, _)| came <= time);

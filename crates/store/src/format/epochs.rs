@@ -4,49 +4,82 @@
 //! must not look like an epoch that was never given. The list is kept outside the epochs'
 //! directory, and is written after each epoch's own file. If the list itself is lost, it is rebuilt
 //! from the files.
+//!
+//! The list also says before which slot the epochs have been forgotten on purpose. That is written
+//! before their files are removed, and a file that a crash has left behind is ignored.
 
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{EpochDigest, EpochSpec};
+use kestrel_shred::Slot;
+use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 use crate::format::folder::{EPOCH_LIST, EPOCHS, Folder};
 use crate::io::files::Files;
 use crate::io::page::Pages;
 
-/// Every validator set that has a file, in order.
-pub fn read(folder: &Folder) -> Result<Vec<EpochSpec>> {
-    let read = |first_slot| {
-        let path = folder.numbered(EPOCHS, first_slot);
-        let json = folder.document(&path)?.unwrap_or_default();
-        serde_json::from_slice(&json).map_err(|_| Error::DamagedFile(path))
-    };
-    folder.numbers(EPOCHS)?.into_iter().map(read).collect()
+/// The epochs that a folder should have.
+#[derive(Default, Serialize, Deserialize)]
+pub struct EpochList {
+    /// The epochs that begin before this slot have been forgotten.
+    pub kept_from: Slot,
+    epochs: BTreeSet<EpochDigest>,
 }
 
-/// The validator sets that were once stored, and are not among those `held`.
-pub fn lost(folder: &Folder, held: &[EpochSpec]) -> Result<Vec<EpochDigest>> {
-    let is_held = |epoch: &EpochDigest| held.iter().any(|spec| spec.first_slot == epoch.first_slot);
-    Ok(list(folder)?.into_iter().filter(|epoch| !is_held(epoch)).collect())
+impl EpochList {
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let json = match folder.document(&folder.path.join(EPOCH_LIST)) {
+            Err(Error::DamagedFile(_)) => None,
+            json => json?,
+        };
+        Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
+    }
+
+    fn save(&self, folder: &Folder, files: &mut Files) -> Result<()> {
+        let json = serde_json::to_vec(self).expect("a digest is plain data");
+        files.replace(&folder.path.join(EPOCH_LIST), &Pages::twice(folder.salt, &json))
+    }
+
+    /// Every validator set that has a file and is not forgotten, in order.
+    pub fn held(&self, folder: &Folder) -> Result<Vec<EpochSpec>> {
+        let read = |first_slot| {
+            let path = folder.numbered(EPOCHS, first_slot);
+            let json = folder.document(&path)?.unwrap_or_default();
+            serde_json::from_slice(&json).map_err(|_| Error::DamagedFile(path))
+        };
+        let kept = folder.numbers(EPOCHS)?.into_iter().filter(|&slot| slot >= self.kept_from);
+        kept.map(read).collect()
+    }
+
+    /// The validator sets that were once stored, and are not among those `held`.
+    pub fn lost(&self, held: &[EpochSpec]) -> Vec<EpochDigest> {
+        let is_held = |first| held.binary_search_by_key(&first, |spec| spec.first_slot).is_ok();
+        self.epochs.iter().copied().filter(|epoch| !is_held(epoch.first_slot)).collect()
+    }
 }
 
 /// Durably adds to the list those of `specs` that it lacks.
 pub fn enlist(folder: &Folder, files: &mut Files, specs: &[EpochSpec]) -> Result<()> {
-    let mut list = list(folder)?;
-    let listed = list.len();
-    list.extend(specs.iter().map(EpochSpec::digest));
-    if list.len() == listed {
+    let mut list = EpochList::load(folder)?;
+    let listed = list.epochs.len();
+    list.epochs.extend(specs.iter().map(EpochSpec::digest));
+    if list.epochs.len() == listed {
         // An earlier try may have put the list in place, and then failed to sync its name.
         return files.sync_names();
     }
-    let json = serde_json::to_vec(&list).expect("a digest is plain data");
-    files.replace(&folder.path.join(EPOCH_LIST), &Pages::twice(folder.salt, &json))
+    list.save(folder, files)
 }
 
-fn list(folder: &Folder) -> Result<BTreeSet<EpochDigest>> {
-    let json = match folder.document(&folder.path.join(EPOCH_LIST)) {
-        Err(Error::DamagedFile(_)) => None,
-        json => json?,
-    };
-    Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
+/// Durably forgets the epochs that begin before `slot`.
+pub fn forget_before(folder: &Folder, files: &mut Files, slot: Slot) -> Result<()> {
+    let mut list = EpochList::load(folder)?;
+    list.kept_from = list.kept_from.max(slot);
+    list.epochs.retain(|epoch| epoch.first_slot >= list.kept_from);
+    list.save(folder, files)?;
+    for first_slot in folder.numbers(EPOCHS)?.into_iter().filter(|&it| it < list.kept_from) {
+        // A file that stays only wastes space, until the next epochs are forgotten.
+        let _ = files.remove(&folder.numbered(EPOCHS, first_slot));
+    }
+    Ok(())
 }

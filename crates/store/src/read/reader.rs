@@ -13,7 +13,7 @@ use kestrel_shred::{
 };
 
 use crate::error::{At, Error, Result};
-use crate::format::epochs;
+use crate::format::epochs::EpochList;
 use crate::format::folder::Folder;
 use crate::io::disk::{Access, OsDisk};
 use crate::read::index::Index;
@@ -144,14 +144,20 @@ impl Reader {
         self.index.dropped_since(root)
     }
 
-    /// The validator sets, in order. It is an error if any has been lost.
+    /// The validator sets that are kept, in order. It is an error if any has been lost.
     pub fn epochs(&self) -> Result<Vec<EpochSpec>> {
         let folder = &self.index.folder;
-        let held = epochs::read(folder)?;
-        match epochs::lost(folder, &held)?.first() {
+        let list = EpochList::load(folder)?;
+        let held = list.held(folder)?;
+        match list.lost(&held).first() {
             Some(lost) => Err(Error::LostEpoch(lost.first_slot)),
             None => Ok(held),
         }
+    }
+
+    /// The slot before which the validator sets have been forgotten.
+    pub fn epochs_kept_from(&self) -> Result<Slot> {
+        Ok(EpochList::load(&self.index.folder)?.kept_from)
     }
 
     /// Takes the blocks that any reader has found damaged since the last call, so that the protocol

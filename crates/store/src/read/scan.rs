@@ -10,7 +10,7 @@ use kestrel_shred::Slot;
 use crate::error::Result;
 use crate::format::archive_record::ArchiveRecord;
 use crate::format::dropped::DropLog;
-use crate::format::epochs;
+use crate::format::epochs::EpochList;
 use crate::format::folder::Folder;
 use crate::format::state::State;
 use crate::io::disk::Access;
@@ -50,7 +50,8 @@ impl FolderScan {
     pub fn recovered(&self) -> Result<Recovered> {
         let folder = &self.index.folder;
         let recently_rooted = self.state.chain.latest(&self.index, Recovered::RECENTLY_ROOTED);
-        let epochs = epochs::read(folder)?;
+        let list = EpochList::load(folder)?;
+        let epochs = list.held(folder)?;
         let dropped = self.index.dropped_since(Slot(0));
         let tables = self.index.lock();
         Ok(Recovered {
@@ -62,7 +63,8 @@ impl FolderScan {
             dropped,
             led: self.state.signing.led.clone(),
             instructions: self.state.instructions(),
-            lost_epochs: epochs::lost(folder, &epochs)?,
+            lost_epochs: list.lost(&epochs),
+            epochs_kept_from: list.kept_from,
             epochs,
         })
     }

@@ -146,6 +146,9 @@ impl Store {
                 Write::Proof(proof) => vec![self.write_proof(proof)],
 
                 Write::Epoch(spec) => vec![self.write_epoch(spec)],
+                Write::ForgetEpochs(slot) => {
+                    vec![epochs::forget_before(&self.index.folder, &mut self.slots.files, *slot)]
+                }
             };
             writes = &writes[group.len()..];
             results.extend(group);

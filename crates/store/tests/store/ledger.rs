@@ -49,6 +49,7 @@ impl Script {
             [vec![prune([&late])], tip.writes()].concat(),
             [voided.writes(), vec![Write::Proof(proof(9001))]].concat(),
             vec![Write::Drop(void)],
+            vec![Write::Epoch(epoch(9600)), Write::ForgetEpochs(Slot(9500))],
         ];
         let blocks =
             [first, empty, long, winner, twin, loser, late, tip, voided].into_iter().chain(many);
@@ -70,6 +71,7 @@ struct Effects {
     rooted: BTreeSet<BlockRef>,
     proofs: BTreeSet<Slot>,
     epochs: BTreeSet<Slot>,
+    epochs_kept_from: Slot,
     led: BTreeSet<Slot>,
     dropped: BTreeSet<Dropped>,
     voided_proofs: BTreeSet<Slot>,
@@ -89,6 +91,7 @@ impl Effects {
             Write::Proof(proof) => self.proofs.extend([proof.slot()]),
             Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
+            Write::ForgetEpochs(slot) => self.epochs_kept_from = *slot,
         }
     }
 
@@ -167,7 +170,11 @@ impl Ledger {
             assert!((acknowledged.instructed..=asked.instructed).contains(&slot), "{slot:?}");
         }
         let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
-        assert_between(&acknowledged.epochs, &epochs, &asked.epochs);
+        let kept_from = recovered.epochs_kept_from;
+        assert!((acknowledged.epochs_kept_from..=asked.epochs_kept_from).contains(&kept_from));
+        let [least, most] =
+            [acknowledged, asked].map(|it| it.epochs.range(kept_from..).copied().collect());
+        assert_between(&least, &epochs, &most);
         assert!(recovered.epochs.iter().all(|spec| *spec == epoch(spec.first_slot.0)));
         let led = recovered.led.ranges().iter().flat_map(|range| range.start().0..=range.end().0);
         assert_between(&acknowledged.led, &led.map(Slot).collect(), &asked.led);

@@ -1,0 +1,67 @@
+//! Giving validator indices to new keys, and taking them back from the keys that have gone.
+//!
+//! Nothing that was learned of one holder of an index, or begun for it, may reach the next. So a
+//! released index rests until the work that is under way for it has ended, and then everything
+//! that the node keeps by that index is wiped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::cluster::Cluster;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::protocol::Protocol;
+use crate::time::ms;
+
+/// A released index rests for the length of a slot and this long. That outlasts any broadcast whose
+/// trees have its holder, and any packet that waits in the driver.
+const REST_BEFORE_REUSE: Duration = ms(3000);
+
+impl Protocol {
+    /// Switches to a cluster that has enrolled more keys, and agrees on a pair key with each of those.
+    pub(super) fn adopt_cluster(&mut self, cluster: Cluster) {
+        let (old_keys, keys) = (self.env.cluster.keys(), cluster.keys());
+        let (indices, joiners): (Vec<_>, Vec<_>) = (keys.iter().enumerate())
+            .filter(|&(index, key)| old_keys.get(index) != Some(key))
+            .map(|(index, &key)| (ValidatorIndex(index as u32), key))
+            .unzip();
+        if !joiners.is_empty() {
+            let pair_keys = self.env.compute.pair_keys(cluster.id(), self.leader.key(), &joiners);
+            self.out.set_pair_keys(&indices, &pair_keys);
+        }
+        self.env.set_cluster(Arc::new(cluster));
+        self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
+    }
+
+    /// Stops hearing `peer`, whom no kept epoch may list. Its index is reused a few seconds later.
+    pub(super) fn release_peer(&mut self, peer: ValidatorIndex) {
+        let rest = self.env.cluster.clock().slot_len + REST_BEFORE_REUSE;
+        self.released.push((peer, self.env.now + rest));
+        Arc::make_mut(&mut self.env.cluster).release(peer);
+    }
+
+    /// Frees the released indices that have rested, and for which the store has no query left.
+    pub(super) fn free_released_indices(&mut self) {
+        let is_done = |&mut (peer, rests_until): &mut _| {
+            self.env.now >= rests_until && !self.server.has_open_queries(peer)
+        };
+        for (peer, _) in Vec::from_iter(self.released.extract_if(.., is_done)) {
+            self.forget_peer(peer);
+            Arc::make_mut(&mut self.env.cluster).free(peer);
+        }
+    }
+
+    /// Wipes everything that the node keeps by the index `peer`. The pair key is replaced when the
+    /// index gets another holder.
+    fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.out.forget_peer(peer);
+        self.signatures.forget_peer(peer);
+        self.relay.forget_peer(peer);
+        self.ingest.forget_peer(peer);
+        self.feedback.forget_peer(peer);
+        self.equivocations.forget_peer(peer);
+        self.repair.forget_peer(peer);
+        self.server.forget_peer(peer);
+        self.status_poller.forget_peer(peer);
+        self.readiness.forget_peer(peer);
+    }
+}
