@@ -149,6 +149,7 @@ impl From<EpochSpec> for proto::Epoch {
             last_slot: spec.last_slot.map(|slot| slot.0),
             validators: spec.validators.into_iter().map(Into::into).collect(),
             leaders: spec.leaders.iter().map(|key| name_bytes(key.0)).collect(),
+            max_block_bytes: spec.max_block_bytes.map(|it| it.try_into().unwrap_or(u32::MAX)),
         }
     }
 }
@@ -163,6 +164,7 @@ impl TryFrom<proto::Epoch> for EpochSpec {
             last_slot: epoch.last_slot.map(Slot),
             validators: validators.collect::<Result<_, _>>()?,
             leaders: keys("a leader's key", &epoch.leaders)?,
+            max_block_bytes: epoch.max_block_bytes.map(|bytes| bytes as usize),
         })
     }
 }

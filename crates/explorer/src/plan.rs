@@ -76,7 +76,8 @@ impl Plan {
             height += rng.u64(2..30);
             let first_slot = Slot(height << shift);
             epochs.last_mut().unwrap().last_slot = rng.bool().then(|| Slot(first_slot.0 - 1));
-            epochs.push(draw_epoch(rng, &public_keys, first_slot));
+            let max_block_bytes = height.is_multiple_of(2).then_some(12_000);
+            epochs.push(EpochSpec { max_block_bytes, ..draw_epoch(rng, &public_keys, first_slot) });
         }
         let EpochSpec { last_slot, validators, leaders, .. } = epochs[0].clone();
         let mut file = ValidatorFile::new(ClusterId([9; 32]), GENESIS_MS, validators);
@@ -174,7 +175,7 @@ fn draw_epoch(rng: &mut Rng, keys: &[PublicKey], first_slot: Slot) -> EpochSpec 
         leaders.extend(validators.iter().filter(|it| it.stake > 0).map(|it| it.key));
         rng.shuffle(&mut leaders);
     }
-    EpochSpec { first_slot, last_slot: None, validators, leaders }
+    EpochSpec { first_slot, last_slot: None, validators, leaders, max_block_bytes: None }
 }
 
 impl fmt::Display for Plan {

@@ -47,6 +47,7 @@ pub fn epoch(first_slot: Slot, stakes: [u64; STAKES.len()]) -> EpochSpec {
         last_slot: None,
         validators: validators.collect(),
         leaders: leaders.collect(),
+        max_block_bytes: None,
     }
 }
 

@@ -34,7 +34,7 @@ fn check_shred(shred: &Shred) {
     let header = shred.signed_header();
     assert_eq!(header.id(), (**header).id(), "hashing in batches gives another id");
     assert_eq!(header.conflict(header), None);
-    CLUSTER.settings().coding.allows(header, CLUSTER.max_block_bytes());
+    CLUSTER.settings().coding.allows(header, CLUSTER.max_block_bytes(header.slot));
     CLUSTER.clock().live(header.slot);
 }
 

@@ -19,6 +19,7 @@ use crate::client::publisher::Publisher;
 use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::Config;
+use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
 use crate::disk::threads::{DiskOptions, DiskThreads};
 use crate::driver::Driver;
@@ -90,7 +91,7 @@ impl Node {
             folder: config.data_dir,
             scrub_bytes_per_second: config.scrub_bytes_per_second,
             history: config.history,
-            max_block_bytes: protocol.cluster().max_block_bytes(),
+            largest_block: LargestBlock::of(protocol.cluster()),
         };
         let disk =
             DiskThreads::start(store, compute, options, report).map_err(StartError::Threads)?;

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use crate::client::mailbox::{self, Mail, Mailbox};
 use crate::config::Config;
-use crate::disk::history::Mover;
+use crate::disk::history::{LargestBlock, Mover};
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::Reporter;
 use crate::disk::steps::{self, Scrub};
@@ -58,6 +58,7 @@ struct Queues {
     writes: Sender<Write>,
     queries: Sender<Query>,
     reads: Reads,
+    largest_block: LargestBlock,
 }
 
 impl Host for Queues {
@@ -83,6 +84,10 @@ impl Host for Queues {
 
     fn wake_archiver(&mut self) {
         self.turn.wakes_archiver = true;
+    }
+
+    fn largest_block(&self) -> &LargestBlock {
+        &self.largest_block
     }
 
     fn address(&self) -> SocketAddr {
@@ -129,13 +134,15 @@ impl SteppedNode {
         let (alive, running) = watch::channel(());
         let (key, address) = (config.key.public(), watch::channel(NO_ADDRESS).1);
         let node = Node::new(key, address, mailer.clone(), client_reads.clone(), running);
-        let max_block_bytes = protocol.cluster().max_block_bytes();
-        let mover = config.history.map(|history| Mover::new(&mut store, history, max_block_bytes));
+        let largest_block = LargestBlock::of(protocol.cluster());
+        let mover =
+            config.history.map(|history| Mover::new(&mut store, history, largest_block.clone()));
         let queues = Queues {
             turn: Turn::default(),
             writes: write_sender,
             queries: query_sender,
             reads: client_reads,
+            largest_block,
         };
         let stepped = Self {
             core: Core::new(protocol, queues, now),

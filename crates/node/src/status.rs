@@ -44,7 +44,7 @@ pub struct Status {
     pub stake: u64,
     /// The number of members of the current epoch.
     pub validators: usize,
-    /// The largest block that the cluster allows.
+    /// The largest block that the current epoch allows.
     pub max_block_bytes: usize,
     /// How many bytes of blocks a second the network is thought to carry. A leader's client should
     /// keep each block within one slot's worth of this, or the block may be late everywhere.
@@ -81,7 +81,7 @@ impl Status {
             tip: protocol.tip(),
             stake: protocol.me().and_then(|me| epoch.member(me)).map_or(0, |me| me.stake),
             validators: epoch.members().len(),
-            max_block_bytes: cluster.max_block_bytes(),
+            max_block_bytes: epoch.max_block_bytes(),
             capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
             overloaded: protocol.is_overloaded(now),
             next_leader_slots: Vec::new(),

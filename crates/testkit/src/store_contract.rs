@@ -373,5 +373,5 @@ fn proof_by(seed: u8, slot: u64) -> EquivocationProof {
 fn epoch(first_slot: u64, seed: u8) -> EpochSpec {
     let address = ([127, 0, 0, 1], 1000).into();
     let validators = vec![Validator { key: key(seed).public(), stake: 1, address, link_mbit: 0 }];
-    EpochSpec { first_slot: Slot(first_slot), last_slot: None, validators, leaders: Vec::new() }
+    EpochSpec::new(Slot(first_slot), validators)
 }

@@ -62,8 +62,7 @@ impl Glue {
         if epoch.number > 0 {
             let first_slot = Slot(epoch.slot(View::zero()));
             let validators = kestrel_validators(settings, epoch.number);
-            let spec = EpochSpec { first_slot, last_slot: None, validators, leaders: vec![] };
-            node.add_epoch(spec).await?;
+            node.add_epoch(EpochSpec::new(first_slot, validators)).await?;
         }
         Ok(Self { node, epoch, block_bytes: settings.block_bytes })
     }

@@ -15,7 +15,7 @@ use crate::config::read_toml;
 #[derive(clap::Args)]
 pub struct Args {
     /// TOML files, in any order. Each has `first_slot`, a `[[validator]]` table for each member, and
-    /// optionally `last_slot` and `leaders`.
+    /// optionally `last_slot`, `leaders` and `max_block_bytes`.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     #[command(flatten)]

@@ -44,7 +44,7 @@ pub async fn run(args: Args) -> Outcome {
     let (len, limit) = (bytes.len(), client.status().await?.max_block_bytes);
     // Check the size here, because the node would find out only after it had signed part of the
     // block and spent the slot.
-    ensure!(len <= limit, "the block is {len} bytes, and this cluster allows at most {limit}");
+    ensure!(len <= limit, "the block is {len} bytes, and the current epoch allows at most {limit}");
     let mut outcome = args.publish(&client, bytes.clone()).await;
     for _ in 1..TRIES {
         let missed = |refusal: &Status| refusal.code() == Code::FailedPrecondition;

@@ -32,7 +32,7 @@ pub fn buffers(config: &Config) -> Finding {
         Ok(socket) => socket.receive_buffer_bytes(),
         Err(error) => return Finding::Unknown(format!("cannot open a UDP socket: {error}")),
     };
-    let needed = config.cluster.max_block_bytes() * BUFFER_PER_BLOCK_BYTE;
+    let needed = config.cluster.largest_block_bytes() * BUFFER_PER_BLOCK_BYTE;
     let seen = format!("the receive buffer is {granted} bytes, and a full block takes {needed}");
     let size = asked.max(needed);
     let sysctl = format!("sysctl -w net.core.rmem_max={size} net.core.wmem_max={size}");
@@ -111,7 +111,7 @@ fn synchronized() -> Finding {
 }
 
 pub fn disk(config: &Config) -> Finding {
-    let (dir, len) = (&config.data_dir, config.cluster.max_block_bytes());
+    let (dir, len) = (&config.data_dir, config.cluster.largest_block_bytes());
     let (took, free) = match try_disk(dir, len) {
         Ok(figures) => figures,
         Err(error) => {

@@ -15,8 +15,7 @@ const TOKEN: &str = r#"token_file = "api.token""#;
 async fn try_changes(target: &Target) -> [Code; 4] {
     let client = Client::connect(target).await.unwrap();
     let block = BlockRef::made_up(Slot(1), 1);
-    let epoch =
-        EpochSpec { first_slot: Slot(1000), last_slot: None, validators: vec![], leaders: vec![] };
+    let epoch = EpochSpec::new(Slot(1000), vec![]);
     let outcomes = [
         client.publish(Slot(1), None, "block").await.err(),
         client.set_root(block).await.err(),

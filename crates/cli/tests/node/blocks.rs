@@ -173,12 +173,7 @@ async fn a_subscriber_that_stops_reading_is_cut_off_with_the_reason_and_slows_no
 
     // Giving a known epoch again is the quickest way to make events.
     let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
-    let epoch = EpochSpec {
-        first_slot: Slot(0),
-        last_slot: None,
-        validators: file.validators,
-        leaders: vec![],
-    };
+    let epoch = EpochSpec::new(Slot(0), file.validators);
     eventually(async || {
         for _ in 0..1000 {
             clients[0].add_epoch(epoch.clone()).await.unwrap();

@@ -63,11 +63,19 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
     validators.remove(LEAVER);
     let first_slot = Slot(clients[0].status().await.unwrap().slot.unwrap().0 + 25);
     let leaders = vec![joiner.key, validators[0].key, validators[1].key];
-    let epoch = EpochSpec { first_slot, last_slot: None, validators, leaders };
+    let epoch = EpochSpec {
+        first_slot,
+        last_slot: None,
+        validators,
+        leaders,
+        max_block_bytes: Some(300_000),
+    };
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     (0..5).for_each(|node| net.at(node, "add-epoch epoch.toml").says(0, "stored"));
     net.ready(4).await;
     patiently(grow(&mut chain, &clients, Slot(first_slot.0 - 5))).await;
+
+    assert_eq!(clients[0].status().await.unwrap().max_block_bytes, 300_000);
 
     let tip = *chain.last().unwrap();
     for (node, client) in clients.iter().enumerate() {
@@ -87,12 +95,7 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
     client.add_epoch(epoch.clone()).await.unwrap();
     let rewritten = client.add_epoch(EpochSpec { leaders: vec![], ..epoch.clone() }).await;
     assert_eq!(rewritten.unwrap_err().code(), Code::FailedPrecondition);
-    let empty = EpochSpec {
-        first_slot: Slot(1_000_000),
-        last_slot: None,
-        validators: vec![],
-        leaders: vec![],
-    };
+    let empty = EpochSpec::new(Slot(1_000_000), vec![]);
     assert_eq!(client.add_epoch(empty).await.unwrap_err().code(), Code::InvalidArgument);
 }
 
@@ -105,7 +108,8 @@ async fn an_epoch_with_a_last_slot_and_a_bad_entry_is_stored_and_missed_when_del
     let mut validators = file.validators.clone();
     validators.push(Validator { key: PublicKey([0; 32]), ..validators[0] });
     let (first_slot, last_slot) = (Slot(10_000), Some(Slot(10_002)));
-    let epoch = EpochSpec { first_slot, last_slot, validators, leaders: vec![] };
+    let epoch =
+        EpochSpec { first_slot, last_slot, validators, leaders: vec![], max_block_bytes: None };
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     net.at(0, "add-epoch epoch.toml").says(0, "stored");
     assert_eq!(net.up(0).await.leaders(Slot(9_999), 10).await.unwrap().len(), 4);
@@ -127,7 +131,7 @@ async fn several_epochs_are_given_newest_first() {
     let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
     for first in [1000, 2000, 3000] {
         let (first_slot, validators) = (Slot(first), file.validators.clone());
-        let epoch = EpochSpec { first_slot, last_slot: None, validators, leaders: vec![] };
+        let epoch = EpochSpec::new(first_slot, validators);
         net.write(&format!("{first}.toml"), toml::to_string(&epoch).unwrap());
     }
     let stored = |slot| format!("stored the epoch of 1 members that starts at slot {slot}\n");

@@ -48,7 +48,7 @@ fn a_proof_is_valid_only_against_the_epoch_in_which_its_signer_led() {
     let cluster = read_validator_file(&net.path("validators.toml")).unwrap();
     let address = "127.0.0.1:1".parse().unwrap();
     let validators = vec![Validator { key: key.public(), stake: 1, address, link_mbit: 0 }];
-    let epoch = EpochSpec { first_slot: Slot(100), last_slot: None, validators, leaders: vec![] };
+    let epoch = EpochSpec::new(Slot(100), validators);
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     let [one, two] = two_versions(&cluster, &key, Slot(100));
     let mut proof = EquivocationProof::new(one, two).unwrap().to_bytes();

@@ -255,5 +255,5 @@ impl Judge {
 }
 
 fn is_within_rule(header: &Header) -> bool {
-    CLUSTER.settings().coding.allows(header, CLUSTER.max_block_bytes())
+    CLUSTER.settings().coding.allows(header, CLUSTER.max_block_bytes(header.slot))
 }

@@ -7,11 +7,13 @@
 use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use kestrel_protocol::Cluster;
 use kestrel_store::{Archiver, Error, Reader, Store};
 
 use crate::config::History;
@@ -123,10 +125,25 @@ impl Gauge {
     }
 }
 
+/// The size of the largest block, which an epoch can change. The packet thread tells the archiver.
+#[derive(Clone)]
+pub(crate) struct LargestBlock(Arc<AtomicU64>);
+
+impl LargestBlock {
+    pub(crate) fn of(cluster: &Cluster) -> Self {
+        Self(Arc::new(AtomicU64::new(cluster.largest_block_bytes() as u64)))
+    }
+
+    pub(crate) fn follow(&self, cluster: &Cluster) {
+        self.0.store(cluster.largest_block_bytes() as u64, Relaxed);
+    }
+}
+
 /// The archive thread's work.
 pub(crate) struct Mover {
     gauge: Arc<Gauge>,
     reader: Reader,
+    largest_block: LargestBlock,
     pause: Duration,
     /// How much longer it may rest before it checks the archive.
     until_check: Duration,
@@ -134,19 +151,19 @@ pub(crate) struct Mover {
 }
 
 impl Mover {
-    pub(crate) fn new(store: &mut Store, history: History, max_block_bytes: usize) -> Self {
+    pub(crate) fn new(store: &mut Store, history: History, largest_block: LargestBlock) -> Self {
         let archiver = store.archive_to(history.archive, history.local_limit_bytes);
-        let archiver = archiver.with_headroom(HEADROOM_BLOCKS * max_block_bytes as u64);
         let limit_bytes = Some(history.local_limit_bytes);
         let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
         let gauge = Arc::new(Gauge { archiver, stats, turn: Mutex::default() });
         let (pause, until_check, failing) = Default::default();
-        Self { gauge, reader: store.reader(), pause, until_check, failing }
+        Self { gauge, reader: store.reader(), largest_block, pause, until_check, failing }
     }
 
     /// Reports the room, moves a few blocks if any need to go, and returns how long to rest. There
     /// is no rest after a move, so the room that it frees is reported at once.
     pub(crate) fn step(&mut self, reporter: &Reporter) -> Duration {
+        self.gauge.archiver.set_headroom(HEADROOM_BLOCKS * self.largest_block.0.load(Relaxed));
         self.gauge.measure(reporter);
         let step = self.move_or_check();
         reporter.report_damage(&self.reader);

@@ -11,7 +11,7 @@ use kestrel_protocol::{Compute, Query, Write};
 use kestrel_store::{Reader, Store};
 
 use crate::config::History;
-use crate::disk::history::{HistoryThreads, Mover};
+use crate::disk::history::{HistoryThreads, LargestBlock, Mover};
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::{DiskResult, Reporter};
 use crate::disk::steps::{self, MAX_ARCHIVE_QUERIES, SCRUB_PAUSE, Scrub, is_mid_block};
@@ -30,7 +30,7 @@ pub(crate) struct DiskOptions {
     pub(crate) folder: PathBuf,
     pub(crate) scrub_bytes_per_second: u64,
     pub(crate) history: Option<History>,
-    pub(crate) max_block_bytes: usize,
+    pub(crate) largest_block: LargestBlock,
 }
 
 /// The packet thread's handle on the disk threads. Dropping it waits for the queued writes to
@@ -40,6 +40,7 @@ pub(crate) struct DiskThreads {
     queries: Sender<Query>,
     reads: Reads,
     history: HistoryThreads,
+    pub(crate) largest_block: LargestBlock,
     /// The write thread is at index 0. This field is declared last, so that the queues are closed
     /// before the threads are joined.
     threads: Joiner,
@@ -49,7 +50,7 @@ impl DiskThreads {
     pub(crate) fn start(
         mut store: Store,
         compute: Arc<dyn Compute>,
-        DiskOptions { folder, scrub_bytes_per_second, history, max_block_bytes }: DiskOptions,
+        DiskOptions { folder, scrub_bytes_per_second, history, largest_block }: DiskOptions,
         report: impl Fn(DiskResult) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let report = Arc::new(report);
@@ -59,7 +60,7 @@ impl DiskThreads {
         let (reads, read_queue, archive_read_queue) = Reads::new();
         let (archive_queries, archive_query_queue) =
             crossbeam_channel::bounded(MAX_ARCHIVE_QUERIES);
-        let mover = history.map(|history| Mover::new(&mut store, history, max_block_bytes));
+        let mover = history.map(|history| Mover::new(&mut store, history, largest_block.clone()));
         if mover.is_some() {
             // These threads are never joined, so that stopping a node does not wait for its archive.
             let (reader, compute) = (store.reader(), compute.clone());
@@ -76,7 +77,8 @@ impl DiskThreads {
             }
         }
         let history = HistoryThreads::start(folder, store.reader(), mover, reporter)?;
-        let mut disk = Self { writes, queries, reads, history, threads: Joiner::default() };
+        let mut disk =
+            Self { writes, queries, reads, history, largest_block, threads: Joiner::default() };
         let (mut for_peers, for_clients) = (store.reader(), store.reader());
         disk.spawn("kestrel-write", reporter(), move |reporter| {
             write(store, write_queue, reporter)

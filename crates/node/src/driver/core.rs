@@ -12,6 +12,7 @@ use crate::client::mailbox::Mail;
 
 use crate::client::subscribers::{Subscribers, TimedEvent};
 use crate::client::waiters::Waiters;
+use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
 use crate::stats::Stats;
 
@@ -27,6 +28,8 @@ pub(crate) trait Host {
     fn reads(&self) -> Reads;
     /// Ends the archiver's rest.
     fn wake_archiver(&mut self);
+    /// The size of block for which the archiver keeps room.
+    fn largest_block(&self) -> &LargestBlock;
     fn address(&self) -> SocketAddr;
     /// Adds what the host has counted.
     fn add_stats(&self, stats: &mut Stats);

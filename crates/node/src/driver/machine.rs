@@ -6,6 +6,7 @@ use kestrel_protocol::{Event, Protocol, Query, Time, Transmit, Write};
 
 use super::core::Host;
 use crate::clock::Clock;
+use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
 use crate::disk::threads::DiskThreads;
 use crate::hook::{Hook, Wire};
@@ -70,6 +71,10 @@ impl Host for Machine {
 
     fn wake_archiver(&mut self) {
         self.disk.wake_archiver();
+    }
+
+    fn largest_block(&self) -> &LargestBlock {
+        &self.disk.largest_block
     }
 
     fn address(&self) -> SocketAddr {

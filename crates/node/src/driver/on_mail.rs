@@ -165,6 +165,7 @@ impl<H: Host> Core<H> {
             DiskResult::Written { writes, results, took } => {
                 let (start, is_urgent) = (self.protocol.start(), self.needs_archiver(&writes));
                 self.handle_writes(writes, results, took);
+                self.host.largest_block().follow(self.protocol.cluster());
                 if is_urgent || self.protocol.start() != start {
                     self.host.wake_archiver();
                 }
@@ -183,7 +184,7 @@ impl<H: Host> Core<H> {
     /// Whether the archiver should not finish its rest, because `writes` bring another full block's
     /// worth of bytes, or root that much. A node that catches up stores them much faster than slots pass.
     fn needs_archiver(&mut self, writes: &[Write]) -> bool {
-        let full_block = self.protocol.cluster().max_block_bytes();
+        let full_block = self.protocol.cluster().largest_block_bytes();
         let lens = writes.iter().map(|write| match write {
             Write::Set(set) => set.data().len(),
             Write::Block(..) => BLOCK_OVERHEAD_BYTES as usize,

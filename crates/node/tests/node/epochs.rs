@@ -13,7 +13,7 @@ use crate::rig::{Rig, block_writes, free_address, pause, publish, run, signed, t
 /// The rig's validators from `first_slot` on, all led by validator 1.
 fn epoch(rig: &Rig, first_slot: Slot) -> EpochSpec {
     let (validators, leaders) = (rig.file.validators.clone(), vec![rig.keys[1].public()]);
-    EpochSpec { first_slot, last_slot: None, validators, leaders }
+    EpochSpec { first_slot, last_slot: None, validators, leaders, max_block_bytes: None }
 }
 
 #[test]

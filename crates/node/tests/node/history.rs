@@ -6,7 +6,7 @@ use std::sync::{Arc, Condvar, Mutex};
 
 use kestrel_node::store::{Archive, WrongArchive};
 use kestrel_node::{
-    BlockRef, Bytes, Error, Event, History, HistoryStats, Node, Slot, Start, StartError,
+    BlockRef, Bytes, EpochSpec, Error, Event, History, HistoryStats, Node, Slot, Start, StartError,
 };
 use kestrel_testkit::FrailArchive;
 
@@ -264,6 +264,26 @@ fn a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit
             pause().await;
         }
         assert!(read(&late, chain[0]).await? == contents(LEN, 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn the_archiver_makes_room_for_the_larger_blocks_of_a_new_epoch() {
+    run(async {
+        let (mut rig, archive) = (Rig::new(1), Arc::<MemoryArchive>::default());
+        rig.file.max_block_bytes = LEN;
+        let (mut config, limit) = (rig.config(0), 20 * LEN as u64);
+        config.history = Some(History { archive, local_limit_bytes: limit });
+        let (nodes, mut chain) = ([Node::start(config).unwrap()], Vec::new());
+        for _ in 0..8 {
+            grow(&nodes, &mut chain, LEN).await?;
+        }
+        assert_eq!(nodes[0].stats().await?.history.archived_before, Slot(0));
+        let epoch = nodes[0].cluster().await?.epochs()[0].spec().clone();
+        let (first_slot, max_block_bytes) = (Slot(1 << 40), Some(4 * LEN));
+        nodes[0].add_epoch(EpochSpec { first_slot, max_block_bytes, ..epoch }).await?;
+        wait_for(&nodes[0], |history| history.archived_before > Slot(0)).await?;
         Ok(())
     });
 }

@@ -159,5 +159,5 @@ impl WriteQueue {
 }
 
 fn largest_block(env: &Env) -> u64 {
-    env.cluster.max_block_bytes() as u64 + BLOCK_OVERHEAD_BYTES
+    env.cluster.largest_block_bytes() as u64 + BLOCK_OVERHEAD_BYTES
 }

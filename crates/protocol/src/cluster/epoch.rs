@@ -63,6 +63,10 @@ pub struct EpochSpec {
     /// leaders are drawn by stake.
     #[serde(default)]
     pub leaders: Vec<PublicKey>,
+    /// The largest block of its slots, up to [`MAX_BLOCK_BYTES`](crate::MAX_BLOCK_BYTES). Without
+    /// one, the validator file's value holds, whatever the epoch before has said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_block_bytes: Option<usize>,
 }
 
 /// Something wrong with one entry of a validator set, and what every node makes of it.
@@ -94,6 +98,11 @@ pub struct EpochDigest {
 }
 
 impl EpochSpec {
+    /// An epoch that runs on until the next, lists no leaders, and has the validator file's largest block.
+    pub fn new(first_slot: Slot, validators: Vec<Validator>) -> Self {
+        Self { first_slot, last_slot: None, validators, leaders: Vec::new(), max_block_bytes: None }
+    }
+
     /// The epoch's digest.
     pub fn digest(&self) -> EpochDigest {
         let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
@@ -104,6 +113,7 @@ impl EpochSpec {
             hasher.update(address.to_string().as_bytes()).update(&[0]);
         }
         self.leaders.iter().for_each(|key| _ = hasher.update(&key.0));
+        self.max_block_bytes.iter().for_each(|&it| _ = hasher.update(&(it as u64).to_le_bytes()));
         let hash = hasher.finalize().as_bytes().as_chunks().0[0];
         EpochDigest { first_slot: self.first_slot, hash }
     }
@@ -155,6 +165,7 @@ pub struct Member {
 #[derive(Debug)]
 pub struct Epoch {
     spec: EpochSpec,
+    max_block_bytes: usize,
     members: Vec<Member>,
     /// How many of them have stake.
     staked_count: usize,
@@ -170,8 +181,13 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// `spec` must have been checked, and `index_of` must know all its keys.
-    pub(crate) fn new(spec: EpochSpec, index_of: impl Fn(&PublicKey) -> ValidatorIndex) -> Self {
+    /// `spec` must have been checked, and `index_of` must know all its keys. `usual_block_bytes` is the
+    /// validator file's largest block.
+    pub(crate) fn new(
+        spec: EpochSpec,
+        usual_block_bytes: usize,
+        index_of: impl Fn(&PublicKey) -> ValidatorIndex,
+    ) -> Self {
         let mut ranked = Vec::from_iter(spec.entries());
         ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
         let members: Vec<_> = (ranked.into_iter())
@@ -196,6 +212,7 @@ impl Epoch {
         let (common_link, fastest_credible_link) = typical_links(&members);
         let landmarks = Vec::new();
         let epoch = Self {
+            max_block_bytes: spec.max_block_bytes.unwrap_or(usual_block_bytes),
             spec,
             staked_count: members.partition_point(|member| member.stake > 0),
             members,
@@ -268,6 +285,11 @@ impl Epoch {
     /// The link that `member` declares, as far as it is believed; `None` if it is not limited.
     pub fn credible_link(&self, member: &Member) -> Option<u32> {
         Some(declared_link(member).min(self.fastest_credible_link)).filter(|&mbit| mbit < u32::MAX)
+    }
+
+    /// The size of the largest block of its slots, in bytes.
+    pub fn max_block_bytes(&self) -> usize {
+        self.max_block_bytes
     }
 
     /// The set as it was given.

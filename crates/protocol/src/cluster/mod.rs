@@ -54,7 +54,7 @@ pub struct ValidatorFile {
     /// largest block may take to send, and slots may be far shorter or longer.
     #[serde(default = "ValidatorFile::default_slot_ms")]
     pub slot_ms: u32,
-    /// The largest block, up to [`MAX_BLOCK_BYTES`].
+    /// The largest block, up to [`MAX_BLOCK_BYTES`], in every epoch that names none of its own.
     #[serde(default = "ValidatorFile::default_max_block_bytes")]
     pub max_block_bytes: usize,
     /// The last slot of the first validator set, as [`EpochSpec::last_slot`].
@@ -138,7 +138,9 @@ pub enum BadCluster {
 pub struct Cluster {
     id: ClusterId,
     schedule: Schedule,
-    max_block_bytes: usize,
+    /// The validator file's largest block, and the largest that any kept epoch allows.
+    usual_block_bytes: usize,
+    largest_block_bytes: usize,
     settings: Settings,
     /// The epochs that are kept, in order. There is always one.
     epochs: Vec<Arc<Epoch>>,
@@ -157,9 +159,7 @@ impl Cluster {
         if file.slot_ms < MIN_SLOT_MS {
             return Err(BadCluster::SlotLength(file.slot_ms));
         }
-        if !(1..=MAX_BLOCK_BYTES).contains(&file.max_block_bytes) {
-            return Err(BadCluster::BlockSize(file.max_block_bytes));
-        }
+        check_block_size(file.max_block_bytes)?;
         let genesis = Time::from_unix_ms(file.genesis_unix_ms);
         if genesis.0 > Time::NEVER.0 / 2 {
             return Err(BadCluster::Genesis(file.genesis_unix_ms));
@@ -168,7 +168,8 @@ impl Cluster {
         let empty = Self {
             id: file.cluster,
             schedule: Schedule::new(file.schedule, clock),
-            max_block_bytes: file.max_block_bytes,
+            usual_block_bytes: file.max_block_bytes,
+            largest_block_bytes: 0,
             settings: file.protocol,
             epochs: Vec::new(),
             lost: Vec::new(),
@@ -177,7 +178,13 @@ impl Cluster {
             revision: 0,
         };
         let ValidatorFile { last_slot, validators, leaders, .. } = file;
-        let first = EpochSpec { first_slot: Slot(0), last_slot, validators, leaders };
+        let first = EpochSpec {
+            first_slot: Slot(0),
+            last_slot,
+            validators,
+            leaders,
+            max_block_bytes: None,
+        };
         match first.bad_entries().first() {
             Some(&entry) => Err(entry.into()),
             None => empty.with_epoch(first),
@@ -210,7 +217,9 @@ impl Cluster {
             // Of a key that is listed twice, only one entry counts.
             spec.entries().for_each(|it| _ = directory.enrol(it.key, it.address));
         }
-        let epoch = Epoch::new(spec, |key| directory.index_of(key).expect("it was enrolled"));
+        let index_of = |key: &_| directory.index_of(key).expect("it was enrolled");
+        let epoch = Epoch::new(spec, self.usual_block_bytes, index_of);
+        next.largest_block_bytes = self.largest_block_bytes.max(epoch.max_block_bytes());
         next.epochs.insert(place, Arc::new(epoch));
         Ok(next)
     }
@@ -220,6 +229,8 @@ impl Cluster {
         let mut next = Self { kept_from: self.kept_from.max(slot), ..self.clone() };
         next.epochs.drain(..self.place_of(slot));
         next.lost.retain(|lost| lost.first_slot >= slot);
+        let sizes = next.epochs.iter().map(|epoch| epoch.max_block_bytes());
+        next.largest_block_bytes = sizes.max().expect("an epoch is kept");
         next.revision += 1;
         next
     }
@@ -302,9 +313,14 @@ impl Cluster {
         &self.schedule
     }
 
-    /// The size of the largest block that the cluster allows, in bytes.
-    pub fn max_block_bytes(&self) -> usize {
-        self.max_block_bytes
+    /// The size of the largest block that the epoch of `slot` allows, in bytes.
+    pub fn max_block_bytes(&self, slot: Slot) -> usize {
+        self.epoch(slot).max_block_bytes()
+    }
+
+    /// The size of the largest block that any kept epoch allows. It sizes whatever all slots share.
+    pub fn largest_block_bytes(&self) -> usize {
+        self.largest_block_bytes
     }
 
     /// The protocol's settings.
@@ -416,7 +432,12 @@ impl Cluster {
     }
 }
 
+fn check_block_size(bytes: usize) -> Result<(), BadCluster> {
+    (1..=MAX_BLOCK_BYTES).contains(&bytes).then_some(()).ok_or(BadCluster::BlockSize(bytes))
+}
+
 fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
+    spec.max_block_bytes.map_or(Ok(()), check_block_size)?;
     if spec.validators.len() > MAX_VALIDATORS {
         return Err(BadCluster::TooMany(spec.validators.len()));
     }

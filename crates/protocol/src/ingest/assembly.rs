@@ -547,7 +547,7 @@ impl Assembly {
         let mut left_behind =
             Vec::from_iter(self.slots.iter_mut().filter(|(slot, _)| !has_waves(**slot)));
         left_behind.sort_by_key(|(_, state)| Reverse(state.touched));
-        let block_shreds = env.cluster.max_block_bytes().div_ceil(PAYLOAD_BYTES);
+        let block_shreds = env.cluster.largest_block_bytes().div_ceil(PAYLOAD_BYTES);
         let mut room = block_shreds.max(FEWEST_LEFTOVER_SHREDS);
         for (_, state) in left_behind {
             if room == 0 {

@@ -34,6 +34,8 @@ use crate::wire::packet::{Packet, UnhashedBarePacket};
 
 /// What the rest of the node knows of a set whose first shred has come.
 pub(crate) struct Standing {
+    /// Whether it keeps the coding rule, and the limit on its block's size.
+    pub(crate) is_within_rule: bool,
     /// Whether the node knew the set's id beforehand, or is fetching its block.
     pub(crate) is_expected: bool,
     /// Whether the store may hold a block of its slot.
@@ -63,7 +65,7 @@ impl Ingest {
     ) -> Result<(), DropReason> {
         let slot = header.slot;
         let is_under_way = !standing.is_slot_stored || self.assembly.sets(slot).next().is_some();
-        if !env.cluster.settings().coding.allows(header, env.cluster.max_block_bytes()) {
+        if !standing.is_within_rule {
             Err(DropReason::ShredOutsideRule)
         } else if standing.is_expected {
             Ok(())

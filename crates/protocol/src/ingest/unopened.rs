@@ -37,7 +37,7 @@ impl Unopened {
         packet: Packet,
     ) -> bool {
         self.change(from, |queue| queue.push_back((slot, packet)));
-        let data_shreds = env.cluster.max_block_bytes() / PAYLOAD_BYTES;
+        let data_shreds = env.cluster.largest_block_bytes() / PAYLOAD_BYTES;
         let is_full = self.total > (PLACES_PER_DATA_SHRED * data_shreds).max(FEWEST_PLACES);
         if is_full && let Some(&(_, heaviest)) = self.lengths.last() {
             self.change(heaviest, |queue| _ = queue.pop_front());

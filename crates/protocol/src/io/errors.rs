@@ -52,7 +52,7 @@ pub enum PublishError {
         "the parent does not connect to the root yet, and the disk has no room for more blocks that do not"
     )]
     DiskCrowded,
-    #[error("the block is larger than the cluster's limit of {0} bytes")]
+    #[error("the block is larger than its epoch's limit of {0} bytes")]
     TooLarge(usize),
     #[error("no block is open for slot {0}")]
     NotOpen(Slot),

@@ -144,7 +144,7 @@ fn first_wave(
 ) -> Wave {
     let FirstWavePlan { map, twice_to_head, .. } = if env.cluster.settings().relay_maps {
         let Situation { block_bytes, loss, .. } = situation;
-        let most_bytes = env.cluster.max_block_bytes();
+        let most_bytes = env.cluster.max_block_bytes(slot);
         let outlook = Outlook { likely_bytes: block_bytes, most_bytes, comes_whole: false };
         FirstWavePlan::new(env, slot, loss, observations, outlook)
     } else {

@@ -130,7 +130,7 @@ impl Leader {
         slot: Slot,
         bytes: &[u8],
     ) -> Result<(), PublishError> {
-        let (publication, limit) = (self.open(env, slot)?, env.cluster.max_block_bytes());
+        let (publication, limit) = (self.open(env, slot)?, env.cluster.max_block_bytes(slot));
         if publication.len + bytes.len() > limit {
             self.abort(slot);
             return Err(PublishError::TooLarge(limit));
@@ -278,7 +278,6 @@ impl Leader {
         });
         slots.dedup();
 
-        let usual = self.recent_blocks.outlook(env);
         let mut shared = Shared {
             key: &self.key,
             maps,
@@ -289,7 +288,7 @@ impl Leader {
         let mut led = Led::default();
         self.send_at = Time::NEVER;
         for slot in slots {
-            let start = schedule.start(slot);
+            let (start, usual) = (schedule.start(slot), self.recent_blocks.outlook(env, slot));
             let plan_at = start - Announcement::lead_time(env, slot);
             // A slot that consensus opens cannot be planned ahead, so its plan waits for the block's
             // first bytes, which show how much a relay map may cost.

@@ -38,11 +38,12 @@ impl RecentBlocks {
     }
 
     /// The next block is likely to be as large as the largest recent one, and to come as most of them did.
-    pub(super) fn outlook(&self, env: &Env) -> Outlook {
-        let most_bytes = env.cluster.max_block_bytes();
+    pub(super) fn outlook(&self, env: &Env, slot: Slot) -> Outlook {
+        let most_bytes = env.cluster.max_block_bytes(slot);
         let early = self.0.iter().filter(|(_, was_early)| *was_early).count();
+        let largest = self.0.iter().map(|&(bytes, _)| bytes).max();
         Outlook {
-            likely_bytes: self.0.iter().map(|&(bytes, _)| bytes).max().unwrap_or(most_bytes),
+            likely_bytes: largest.map_or(most_bytes, |bytes| bytes.min(most_bytes)),
             most_bytes,
             comes_whole: 2 * early > self.0.len(),
         }

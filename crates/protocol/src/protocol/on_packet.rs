@@ -327,7 +327,12 @@ impl Protocol {
         let is_fetched = (is_wanted || self.repair.is_fetching(header))
             && self.ingest.assembly.versions(slot, header.number) < MAX_VERSIONS;
         let is_expected = cover.is_some() || is_fetched;
-        let standing = Standing { is_expected, is_slot_stored: self.is_stored(slot), has_rival };
+        let standing = Standing {
+            is_within_rule: Cover::is_within_rule(cover, &self.env, header),
+            is_expected,
+            is_slot_stored: self.is_stored(slot),
+            has_rival,
+        };
         self.ingest.check_new_set(&self.env, header, standing)?;
         let verified = self.signatures.verify_header(&self.env, &mut self.out, from, header)?;
 

@@ -140,8 +140,8 @@ impl Protocol {
     pub(super) fn fill_next(&mut self) {
         let Some(parent) = self.forks.parent_of_start() else { return };
         let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= parent.slot);
-        let has_room =
-            self.write_queue.catch_up_bytes(&self.env) >= self.env.cluster.max_block_bytes() as u64;
+        let has_room = self.write_queue.catch_up_bytes(&self.env)
+            >= self.env.cluster.largest_block_bytes() as u64;
         if self.forks.held_before_start(parent).is_some() {
             if !std::mem::replace(&mut self.is_extending, true) {
                 self.out.write(Write::Extend(parent));

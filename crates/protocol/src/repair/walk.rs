@@ -19,6 +19,7 @@ use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
 use crate::chain::trail::{Frontier, Traced, Trail};
 use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, Crowding};
+use crate::cluster::MAX_BLOCK_BYTES;
 use crate::equivocation::Equivocations;
 use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::env::Env;
@@ -70,6 +71,13 @@ impl Cover {
     pub(crate) fn admits(cover: Option<Self>, env: &Env, header: &Header) -> bool {
         cover == Some(Self::Final)
             || env.signer(header.slot).map_or(cover.is_some(), |leader| leader == header.signer)
+    }
+
+    /// Whether a set with this header keeps the coding rule. A covered set is held only to the
+    /// absolute limit on a block's size, since the node may not have its slot's epoch.
+    pub(crate) fn is_within_rule(cover: Option<Self>, env: &Env, header: &Header) -> bool {
+        let limit = cover.map_or(env.cluster.max_block_bytes(header.slot), |_| MAX_BLOCK_BYTES);
+        env.cluster.settings().coding.allows(header, limit)
     }
 }
 
@@ -234,13 +242,13 @@ impl<'a> Round<'a> {
         let frontier = self.trace_trail(trail);
         self.priority = Priority::Asked(Cover::Final);
         let mut room = self.held.catch_up_bytes;
+        let largest = self.env.cluster.largest_block_bytes() as u64;
         for (block, since, bytes) in frontier.to_fetch {
-            let Some(left) =
-                room.checked_sub(bytes + BLOCK_OVERHEAD_BYTES).filter(|_| self.window > 0)
-            else {
+            // A block from an epoch that this node lacks may be larger than room is ever made for.
+            if room < bytes.min(largest) + BLOCK_OVERHEAD_BYTES || self.window == 0 {
                 break;
-            };
-            room = left;
+            }
+            room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
             if self.trees_are_done(block.slot, since) {
                 self.walk(Step::last_set_of(block), block.slot, |_, _| false);
             }
@@ -442,9 +450,8 @@ impl<'a> Round<'a> {
             self.pursue(RequestKey::Headers(slot, set), Request::Headers { slot, set, oldest });
             return None;
         };
-        let cluster = &self.env.cluster;
         let is_sound = number.map_or(header.last, |number| number == header.number)
-            && cluster.settings().coding.allows(&header, cluster.max_block_bytes())
+            && Cover::is_within_rule(cover, self.env, &header)
             && Cover::admits(cover, self.env, &header);
         let is_expected = self.priority != Priority::Tracing || self.env.awaits_opening(slot);
         if let Some(cover) = cover.filter(|_| is_sound && is_expected && known.is_none()) {

@@ -256,8 +256,8 @@ impl<'a> Capacity<'a> {
 }
 
 /// The nominal bits that one copy of the largest block takes on a link: two for each bit of block.
-pub fn stream_bits_per_slot(cluster: &Cluster) -> u64 {
-    16 * cluster.max_block_bytes() as u64
+pub fn stream_bits_per_slot(epoch: &Epoch) -> u64 {
+    16 * epoch.max_block_bytes() as u64
 }
 
 /// By rank: how many copies of a stream of full blocks the member may be asked to send, out of
@@ -266,7 +266,7 @@ pub fn link_budgets(cluster: &Cluster, epoch: &Epoch) -> Vec<u64> {
     let whole_job = epoch.members().len() as u128 * u128::from(ONE);
     let slot_ms = cluster.clock().slot_len.as_millis();
     let bits_per_mbit = slot_ms * 10 * u128::from(cluster.settings().link_cap_percent);
-    let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(cluster));
+    let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(epoch));
     let budgets = epoch.members().iter().map(|member| {
         let by_link =
             per_mbit * u128::from(epoch.credible_link(member).unwrap_or(UNDECLARED_LINK_MBIT));

@@ -21,7 +21,7 @@ const LEAST_SPARE_SHARE: f64 = 0.35;
 
 /// The capacity of an ordinary validator's link, which no slot may exceed while it is running.
 pub(crate) fn common_link(cluster: &Cluster, slot: Slot) -> Rate {
-    let fastest = nominal_stream(cluster).times(3.0).max(FASTEST_USEFUL_LINK);
+    let fastest = nominal_stream(cluster, slot).times(3.0).max(FASTEST_USEFUL_LINK);
     let declared = cluster.epoch(slot).common_link_mbit();
     declared.map_or(fastest, |mbit| Rate::mbit(mbit.into()).min(fastest))
 }
@@ -30,10 +30,11 @@ pub(crate) fn common_link(cluster: &Cluster, slot: Slot) -> Rate {
 /// waves together may not exceed this.
 pub(crate) fn spare_rate(cluster: &Cluster, slot: Slot) -> Rate {
     let link = common_link(cluster, slot);
-    let spare = link.times(USABLE_SHARE).0.saturating_sub(nominal_stream(cluster).0);
+    let spare = link.times(USABLE_SHARE).0.saturating_sub(nominal_stream(cluster, slot).0);
     Rate(spare).max(link.times(LEAST_SPARE_SHARE))
 }
 
-fn nominal_stream(cluster: &Cluster) -> Rate {
-    Rate(stream_bits_per_slot(cluster)).times(1.0 / cluster.clock().slot_len.as_secs_f64())
+fn nominal_stream(cluster: &Cluster, slot: Slot) -> Rate {
+    let bits = stream_bits_per_slot(cluster.epoch(slot));
+    Rate(bits).times(1.0 / cluster.clock().slot_len.as_secs_f64())
 }

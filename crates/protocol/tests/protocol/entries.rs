@@ -11,7 +11,7 @@ use crate::net::{Net, file, key, validator};
 /// An epoch of the first `stay` validators, and some more entries.
 fn epoch(first: u64, stay: usize, extra: &[Validator]) -> EpochSpec {
     let validators = (0..stay).map(|n| validator(n, 1000)).chain(extra.iter().cloned()).collect();
-    EpochSpec { first_slot: Slot(first), last_slot: None, validators, leaders: Vec::new() }
+    EpochSpec::new(Slot(first), validators)
 }
 
 /// Entries whose keys are usable, and start with the same 8 bytes as that of `node`.

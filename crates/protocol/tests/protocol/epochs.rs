@@ -14,6 +14,7 @@ fn epoch(first: u64, leader: usize) -> EpochSpec {
         last_slot: None,
         validators,
         leaders: vec![key(leader).public()],
+        max_block_bytes: None,
     }
 }
 
@@ -26,7 +27,7 @@ fn no_block_is_lost_when_the_validators_change() {
     let mut net = Net::of(5);
     net.add_node();
     let validators = Vec::from_iter((1..6).map(|node| validator(node, node as u64)));
-    let spec = EpochSpec { first_slot: Slot(4), last_slot: None, validators, leaders: Vec::new() };
+    let spec = EpochSpec::new(Slot(4), validators);
     for node in 0..6 {
         net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
     }

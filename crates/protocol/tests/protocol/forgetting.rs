@@ -19,7 +19,7 @@ const KEPT_FROM: Slot = Slot(ROOT - KEPT_EPOCHS as u64);
 
 fn epoch(first: u64, members: &[usize]) -> EpochSpec {
     let validators = members.iter().map(|&node| validator(node, 1 + first)).collect();
-    EpochSpec { first_slot: Slot(first), last_slot: None, validators, leaders: Vec::new() }
+    EpochSpec::new(Slot(first), validators)
 }
 
 fn add(net: &mut Net, node: usize, spec: EpochSpec) {

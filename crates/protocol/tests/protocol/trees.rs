@@ -244,7 +244,7 @@ fn no_whale_carries_much_of_a_small_cluster() {
 fn no_node_owes_more_than_its_link_allows_while_the_map_leaves_others_room() {
     let link_mbit = |n| if n < 30 { 10_000 } else { 1000 };
     let cluster = cluster(&zipf(300), 30, link_mbit);
-    let stream_mbit = stream_bits_per_slot(&cluster) as f64 / 0.4e6;
+    let stream_mbit = stream_bits_per_slot(cluster.epoch(Slot(0))) as f64 / 0.4e6;
     // When many are spared the others have too little room, and their caps of 40% are raised.
     for (spared, share) in [(0..0, 0.401), (0..30, 0.601), (100..300, 0.601)] {
         let map = map_without(&cluster, |rank| spared.contains(&rank));

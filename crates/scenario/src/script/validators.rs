@@ -61,6 +61,7 @@ impl Script {
             last_slot: self.epochs[epoch].last_slot,
             validators: self.validators(epoch, offline_address),
             leaders: self.listed_leaders(epoch),
+            max_block_bytes: None,
         }
     }
 

@@ -65,7 +65,7 @@ pub struct Archiver {
     link: Arc<ArchiveLink>,
     limit_bytes: u64,
     /// How much of the limit it tries to keep free.
-    headroom_bytes: u64,
+    headroom_bytes: AtomicU64,
     tally: Mutex<Tally>,
     /// This lock is held for the whole of a step, so steps never overlap.
     files: Mutex<Files>,
@@ -85,7 +85,7 @@ impl Archiver {
             reader: Reader::new(index),
             link,
             limit_bytes,
-            headroom_bytes: limit_bytes / HEADROOM_SHARE,
+            headroom_bytes: AtomicU64::new(limit_bytes / HEADROOM_SHARE),
             tally,
             files,
             moved_blocks,
@@ -94,8 +94,8 @@ impl Archiver {
     }
 
     /// Makes it keep at least this much of the limit free, as far as the rooted blocks allow.
-    pub fn with_headroom(self, bytes: u64) -> Self {
-        Self { headroom_bytes: self.headroom_bytes.max(bytes), ..self }
+    pub fn set_headroom(&self, bytes: u64) {
+        self.headroom_bytes.store(bytes.max(self.limit_bytes / HEADROOM_SHARE), Ordering::Relaxed);
     }
 
     /// The size of the block files on the local disk. This never waits for a step. The first call
@@ -200,7 +200,7 @@ impl Archiver {
 
     /// The oldest local blocks that must go for the headroom to be free.
     fn oldest_over_limit(&self) -> Result<Vec<BlockInfo>> {
-        let target = self.limit_bytes.saturating_sub(self.headroom_bytes);
+        let target = self.limit_bytes.saturating_sub(self.headroom_bytes.load(Ordering::Relaxed));
         let mut excess = self.local_bytes()?.saturating_sub(target);
         let mut blocks = Vec::new();
         for info in self.oldest(BATCH_BLOCKS)? {

@@ -176,7 +176,7 @@ fn fastest_pace(env: &Env, slot: Slot, trees: &WaveTrees) -> Rate {
         (link.times(1.0 / (load as f64 / ONE as f64).max(1.0)), load)
     });
     let carried = weighted_quantile(limits, DUTY_THAT_MAY_QUEUE).expect("an epoch has members");
-    let sets = cluster.settings().coding.sets(cluster.max_block_bytes());
+    let sets = cluster.settings().coding.sets(cluster.max_block_bytes(slot));
     let bits = 8 * sets * usize::from(trees.shape().shreds_per_set) * MEAN_PACKET_BYTES;
     let full_blocks = Rate(bits as u64).times(1.25 / env.cluster.clock().slot_len.as_secs_f64());
     let fastest = pace::common_link(cluster, slot).times(USABLE_SHARE);
