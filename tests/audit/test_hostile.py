@@ -216,7 +216,7 @@ def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster, stake):
         if request == wire.ASK_STATUS:
             latest = max(0, cluster.slot())
             tip = wire.u64(latest) + shreds.id_in(latest, chance.randbytes(32))
-            rogue.say(asker, wire.TIP, nonce, b"\x01" + tip)
+            rogue.say(asker, wire.TIP, nonce, b"\x01" + cluster.rules.settings_digest() + tip)
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL):
             forged = shreds.cut(cluster.rules, rogue.key, slot, None, chance.randbytes(9))[0]
             rogue.send(asker, forged[:3], wire.ANSWER)

@@ -61,6 +61,7 @@ def test_messages_match():
     report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}))
     header = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0].header
     partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2, shortfall=41))
+    settings, epoch = RULES.settings_digest(), wire.u64(0) + RULES.epoch_digest()
     made = {
         "probe": (wire.PROBE, NONCE, CHALLENGE),
         "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
@@ -72,8 +73,8 @@ def test_messages_match():
         "ask_status": (wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
         "nothing": (wire.NOTHING, NONCE),
         "headers_of_the_block_x": (wire.HEADERS, NONCE, bytes(header)),
-        "tip": (wire.TIP, NONCE, b"\x01" + block),
-        "no_tip": (wire.TIP, NONCE, b"\x00"),
+        "tip": (wire.TIP, NONCE, b"\x01" + settings + block + epoch),
+        "no_tip": (wire.TIP, NONCE, b"\x00" + settings),
         "ask_relay_map": (wire.ASK_RELAY_MAP, NONCE, wire.u64(3) + b"\1"),
         "ack_of_sets_0_to_61": (wire.ACK, 3, wire.encode_ack(wire.Ack(range(62)))),
         "ack_of_sets_0_1_3_12_short_by_41_without_slot_1": (wire.ACK, 3, partial_ack),

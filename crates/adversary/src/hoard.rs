@@ -43,7 +43,7 @@ impl Hoarder {
                 Ok(Message::RelayMap(part)) => part.slot == slot,
                 _ if to == self.heir => false,
                 Ok(Message::Headers(_, headers)) => headers.iter().any(|it| it.slot == slot),
-                Ok(Message::Tip(_, Some(tip), _)) => tip.slot == slot,
+                Ok(Message::Tip(_, Some(tip), ..)) => tip.slot == slot,
                 _ => false,
             },
         }

@@ -180,6 +180,8 @@ impl From<NotReady> for proto::NotReady {
             NotReady::LateEpoch => Self::LateEpoch,
             NotReady::Behind => Self::Behind,
             NotReady::Isolated => Self::Isolated,
+            NotReady::OtherSettings => Self::OtherSettings,
+            NotReady::OtherEpoch => Self::OtherEpoch,
             _ => Self::Unspecified,
         }
     }
@@ -195,6 +197,8 @@ pub(crate) fn not_ready(number: i32) -> Result<NotReady, Status> {
         Ok(proto::NotReady::LateEpoch) => Ok(NotReady::LateEpoch),
         Ok(proto::NotReady::Behind) => Ok(NotReady::Behind),
         Ok(proto::NotReady::Isolated) => Ok(NotReady::Isolated),
+        Ok(proto::NotReady::OtherSettings) => Ok(NotReady::OtherSettings),
+        Ok(proto::NotReady::OtherEpoch) => Ok(NotReady::OtherEpoch),
         Ok(proto::NotReady::Unspecified) | Err(_) => Err(Status::invalid_argument(format!(
             "{number} is no known reason for not being ready"
         ))),

@@ -79,7 +79,7 @@ pub use tree::duty;
 pub use tree::summary::FirstWaveSummary;
 pub use tree::{Child, Tree, WaveTrees, default_map};
 pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, Report};
-pub use wire::message::{Message, Probe, Request};
+pub use wire::message::{Digests, Message, Probe, Request};
 pub use wire::nonce::Nonce;
 pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,

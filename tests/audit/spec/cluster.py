@@ -58,6 +58,30 @@ class Rules:
         self._median_link = self._link_quantile(lambda member: member.stake, 2)
         self._fast_link = self._link_of_the_fastest_third()
 
+    def settings_digest(self):
+        protocol, (data, recovery) = self.protocol, self.coding
+        values = struct.pack(
+            "<10Q",
+            self.follows_consensus,
+            0 if self.follows_consensus else self.genesis_ms,
+            self.slot_ms,
+            self.max_block_bytes,
+            data,
+            data + recovery,
+            protocol["fanout"],
+            int(protocol["duty_cap_percent"] / 100 * 2**32),
+            protocol["link_cap_percent"],
+            protocol["sets_per_tree"],
+        )
+        return kdf("kestrel turbine v4 settings digest", values)[:8]
+
+    def epoch_digest(self):
+        """The digest of the first epoch."""
+        parts = [struct.pack("<2Q", self.max_block_bytes, len(self.members))]
+        parts += [m.key + struct.pack("<QI", m.stake, m.link_mbit) for m in self.members]
+        parts += [self.members[rank].key for rank in self.leaders]
+        return kdf("kestrel turbine v4 epoch digest", b"".join(parts))[:8]
+
     def seed(self, context, slot, cluster=None):
         material = (cluster or self.id) + struct.pack("<Q", slot)
         return int.from_bytes(kdf(context, material)[:16], "little")

@@ -1,7 +1,7 @@
 //! A cluster whose slots follow consensus, driven through gRPC.
 
 use kestrel_api::Code;
-use kestrel_node::{BlockRef, Slot};
+use kestrel_node::{BlockRef, NotReady, Slot};
 
 use crate::devnet::*;
 
@@ -47,4 +47,18 @@ async fn a_client_opens_slots_and_awaits_reads_and_roots_blocks_by_their_ids() {
     laggard.await_block(block.id).await.unwrap();
     let read = laggard.block_by_id(block.id).await.unwrap().read_to_end().await.unwrap();
     assert_eq!(read, contents);
+}
+
+#[tokio::test]
+async fn a_node_with_another_validator_file_says_what_to_compare() {
+    let mut net = Devnet::init(3, 0);
+    let file = format!("schedule = \"consensus\"\n{}", net.text("validators.toml"));
+    net.write("validators.toml", &file);
+    net.write("other.toml", file.replace("max_block_bytes = 8", "max_block_bytes = 4"));
+    net.edit("node-2/node.toml", "validators.toml", "other.toml");
+    (0..3).for_each(|node| net.start(node));
+    let odd = net.up(2).await;
+    let differs = |why: &NotReady| *why == NotReady::OtherSettings;
+    eventually(async || odd.status().await.unwrap().not_ready.filter(differs)).await;
+    net.at(2, "status").says(0, "max_block_bytes, coding");
 }

@@ -295,14 +295,22 @@ impl Reply {
                 return Vec::from_iter(last.map(|set| repair(set.shred(0).into())));
             }
             (Self::Honest, Request::Headers { set, .. }) => headers(*set),
-            (Self::Honest, Request::Status { .. }) => Message::Tip(nonce, rig.node.tip(), true),
+            (Self::Honest, Request::Status { .. }) => Message::Tip(
+                nonce,
+                rig.node.tip(),
+                true,
+                rig.node.cluster().digests(rig.node.tip()),
+            ),
             (Self::Honest | Self::Nothing | Self::Alive { .. }, _) => Message::Nothing(nonce),
             (Self::Headers(set), _) => {
                 headers(pick(&judge.sets, set).map(|set| set.header().id()).unwrap_or_default())
             }
             (Self::Tip { block, slot }, _) => {
                 let moved = |tip: BlockRef| BlockRef { slot: slot.map_or(tip.slot, Slot), ..tip };
-                Message::Tip(nonce, judge.block(block).map(moved), block % 2 == 0)
+                let tip = judge.block(block).map(moved);
+                let mut digests = rig.node.cluster().digests(tip);
+                digests.settings ^= u64::from(block % 8 == 7);
+                Message::Tip(nonce, tip, block % 2 == 0, digests)
             }
         };
         vec![message.encode()]

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use kestrel_shred::{ClusterId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::digests;
 use crate::wire::feedback::LANDMARKS;
 
 /// What a validator that declares no link is taken to be able to send, in Mbit/s. It paces itself to
@@ -166,6 +167,7 @@ pub struct Member {
 pub struct Epoch {
     spec: EpochSpec,
     max_block_bytes: usize,
+    short_digest: u64,
     members: Vec<Member>,
     /// How many of them have stake.
     staked_count: usize,
@@ -190,6 +192,8 @@ impl Epoch {
     ) -> Self {
         let mut ranked = Vec::from_iter(spec.entries());
         ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
+        let max_block_bytes = spec.max_block_bytes.unwrap_or(usual_block_bytes);
+        let short_digest = digests::of_epoch(max_block_bytes, &ranked, &spec.leaders);
         let members: Vec<_> = (ranked.into_iter())
             .map(|&Validator { key, stake, address, link_mbit }| Member {
                 index: index_of(&key),
@@ -212,7 +216,8 @@ impl Epoch {
         let (common_link, fastest_credible_link) = typical_links(&members);
         let landmarks = Vec::new();
         let epoch = Self {
-            max_block_bytes: spec.max_block_bytes.unwrap_or(usual_block_bytes),
+            max_block_bytes,
+            short_digest,
             spec,
             staked_count: members.partition_point(|member| member.stake > 0),
             members,
@@ -290,6 +295,11 @@ impl Epoch {
     /// The size of the largest block of its slots, in bytes.
     pub fn max_block_bytes(&self) -> usize {
         self.max_block_bytes
+    }
+
+    /// The digest by which peers compare their epochs.
+    pub(crate) fn short_digest(&self) -> u64 {
+        self.short_digest
     }
 
     /// The set as it was given.

@@ -1,6 +1,7 @@
 //! What all nodes agree on: the validator file, and the epochs that have been added to it.
 
 pub(crate) mod auth;
+mod digests;
 mod directory;
 pub(crate) mod epoch;
 pub(crate) mod settings;
@@ -9,7 +10,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use kestrel_shred::{ClusterId, PublicKey, Slot};
+use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::directory::Directory;
@@ -17,6 +18,7 @@ use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, 
 use crate::cluster::settings::{BadSettings, Settings};
 use crate::schedule::{Schedule, ScheduleKind};
 use crate::time::{SlotClock, Time, WallOffset, ms};
+use crate::wire::message::Digests;
 use crate::wire::packet::KeyPrefix;
 
 /// The most epochs that may wait for the disk.
@@ -142,6 +144,7 @@ pub struct Cluster {
     usual_block_bytes: usize,
     largest_block_bytes: usize,
     settings: Settings,
+    settings_digest: u64,
     /// The epochs that are kept, in order. There is always one.
     epochs: Vec<Arc<Epoch>>,
     /// The epochs of the slots before this one have been forgotten.
@@ -170,6 +173,7 @@ impl Cluster {
             schedule: Schedule::new(file.schedule, clock),
             usual_block_bytes: file.max_block_bytes,
             largest_block_bytes: 0,
+            settings_digest: digests::of_settings(&file),
             settings: file.protocol,
             epochs: Vec::new(),
             lost: Vec::new(),
@@ -326,6 +330,13 @@ impl Cluster {
     /// The protocol's settings.
     pub fn settings(&self) -> &Settings {
         &self.settings
+    }
+
+    /// What a node with this `tip` tells its peers of its settings and its epoch (D10).
+    pub fn digests(&self, tip: Option<BlockRef>) -> Digests {
+        let epoch = tip.filter(|tip| self.governs(tip.slot)).map(|tip| self.epoch(tip.slot));
+        let epoch = epoch.map(|epoch| (epoch.spec().first_slot, epoch.short_digest()));
+        Digests { settings: self.settings_digest, epoch }
     }
 
     /// The epochs that are kept, in order.

@@ -144,6 +144,11 @@ impl Settings {
         self.relay_maps && self.zones
     }
 
+    /// `duty_cap_percent` as the trees use it: out of 2^32, rounded down.
+    pub(crate) fn duty_cap(&self) -> u64 {
+        (self.duty_cap_percent / 100.0 * 2f64.powi(32)) as u64
+    }
+
     pub(crate) fn check(&self) -> Result<(), BadSettings> {
         let require = |holds: bool, rule| holds.then_some(()).ok_or(BadSettings::Range(rule));
         require(self.fanout > 0, "fanout must be at least 1")?;

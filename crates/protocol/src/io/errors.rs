@@ -126,4 +126,14 @@ pub enum NotReady {
     NoEpoch,
     #[error("the node was given an epoch late, and is asking its peers what it has missed")]
     LateEpoch,
+    #[error(
+        "the node's validator file differs from its peers'; compare schedule, genesis_unix_ms, slot_ms, \
+         max_block_bytes, coding, fanout, duty_cap_percent, link_cap_percent and sets_per_tree"
+    )]
+    OtherSettings,
+    #[error(
+        "the node's epoch differs from its peers'; compare the keys, stakes, link_mbit, leaders and \
+         max_block_bytes of the epoch, or the validator file, that governs their latest block"
+    )]
+    OtherEpoch,
 }

@@ -14,7 +14,7 @@ use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
 use crate::wire::freshness;
-use crate::wire::message::{Message, Probe};
+use crate::wire::message::{Digests, Message, Probe};
 use crate::wire::nonce::Nonce;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
@@ -59,10 +59,12 @@ impl Protocol {
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(env, from, nonce, headers)?
             }
-            Message::Tip(_, Some(tip), _) if !tip.is_consistent() => {
+            Message::Tip(_, Some(tip), ..) if !tip.is_consistent() => {
                 return Err(DropReason::Malformed);
             }
-            Message::Tip(nonce, tip, is_ready) => self.handle_tip(from, nonce, tip, is_ready)?,
+            Message::Tip(nonce, tip, is_ready, digests) => {
+                self.handle_tip(from, nonce, tip, is_ready, digests)?
+            }
         }
         Ok(())
     }
@@ -73,6 +75,7 @@ impl Protocol {
         nonce: Nonce,
         tip: Option<BlockRef>,
         is_ready: bool,
+        digests: Digests,
     ) -> Result<(), DropReason> {
         let (now, schedule) = (self.env.now, self.env.schedule().clone());
         let own = self.forks.tip_up_to(schedule.latest_possible(now));
@@ -81,6 +84,7 @@ impl Protocol {
         let has_lost = tip.is_some_and(|tip| self.forks.trace(tip) == Trace::Lost);
         let tip_slot = if has_lost { tip_slot.min(own_slot) } else { tip_slot };
         if self.status_poller.answered(now, from, nonce, tip_slot) {
+            self.readiness.note_digests(&self.env, &mut self.out, from, digests);
             self.readiness.note_poll(&mut self.out, now, tip_slot, own_slot);
             self.repair.timed(from, now - nonce.time());
         } else {
@@ -89,6 +93,7 @@ impl Protocol {
             if !is_first.ok_or(DropReason::Unsolicited)? {
                 return Ok(());
             }
+            self.readiness.note_digests(&self.env, &mut self.out, from, digests);
             // Surveys favour the large validators, so repair learns of peers from them only when
             // it is in a hurry. Otherwise every node would come to ask the same few.
             if self.readiness(now).is_err() {

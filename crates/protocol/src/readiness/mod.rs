@@ -1,7 +1,7 @@
 //! Whether this node is *ready*: caught up, as far as it can tell.
 //!
-//! A node is never ready while a root that its client has named is not connected, or while it lacks
-//! the epoch of the running slot. If slots follow consensus, that is all, because the engine knows
+//! A node is never ready while a root that its client has named is not connected, while it lacks
+//! the epoch of the running slot, or while its peers are set up otherwise ([`agreement`]). If slots follow consensus, that is all, because the engine knows
 //! best how far the chain has got. On the clock, the node must also be in touch with the cluster, and
 //! hold the chain that the cluster holds:
 //!
@@ -17,8 +17,9 @@
 //! The evidence is a [`Survey`], which asks a sample of the validators for their tips and weighs
 //! the answers by stake. A node that is not ready surveys continuously. A ready node surveys
 //! only when its ordinary status polls go unanswered, or name a tip that it does not reach.
-//! Requirements D4 to D6 of `docs/protocol.md` state the rules.
+//! Requirements D4 to D6 and D10 of `docs/protocol.md` state the rules.
 
+mod agreement;
 pub(crate) mod survey;
 
 use std::time::Duration;
@@ -30,8 +31,10 @@ use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::errors::NotReady;
 use crate::io::outputs::Outputs;
+use crate::readiness::agreement::{Agreement, Difference};
 use crate::readiness::survey::{Answer, Survey, Tally};
 use crate::time::{Time, ms};
+use crate::wire::message::Digests;
 use crate::wire::nonce::Nonce;
 
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
@@ -80,9 +83,12 @@ pub(crate) struct Observed {
 pub(crate) struct Readiness {
     /// Whether peers are surveyed, which they are only on the clock.
     uses_surveys: bool,
-    /// The state apart from the named roots.
+    /// The state apart from the named roots and the peers' digests.
     state: Result<(), NotReady>,
     lacks_root: bool,
+    agreement: Agreement,
+    /// What that last showed.
+    difference: Option<Difference>,
     /// What the client was last told.
     told: Result<(), NotReady>,
     may_lead: bool,
@@ -117,6 +123,8 @@ impl Readiness {
             uses_surveys,
             state: Err(NotReady::Starting),
             lacks_root: false,
+            agreement: Agreement::default(),
+            difference: None,
             told: Err(NotReady::Starting),
             may_lead: is_early || !uses_surveys,
             awaits_first_poll,
@@ -185,6 +193,19 @@ impl Readiness {
         }
     }
 
+    /// Notes the digests in the answer to a poll or a survey.
+    pub(crate) fn note_digests(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        digests: Digests,
+    ) {
+        self.agreement.note(env, from, digests);
+        self.difference = self.agreement.judge(env);
+        self.enter(out, self.state);
+    }
+
     /// Notes that repair has completed a block.
     pub(crate) fn note_repair(&mut self, now: Time) {
         self.repaired_at = now;
@@ -203,6 +224,7 @@ impl Readiness {
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.survey.iter_mut().for_each(|survey| survey.forget_peer(peer));
+        self.agreement.forget_peer(peer);
     }
 
     /// Makes every transition that is due, and sends the survey's requests.
@@ -213,6 +235,7 @@ impl Readiness {
             self.start_over(out, self.state.and(Err(NotReady::Paused)));
         }
         (self.updated_at, self.lacks_root) = (now, own.lacks_root);
+        self.difference = self.agreement.judge(env);
         let is_early = now < env.schedule().genesis();
         self.awaits_first_poll &= is_early && self.resting_since.is_some() && !own.lacks_root;
         self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
@@ -304,6 +327,11 @@ impl Readiness {
 
     fn enter(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
         self.state = state;
+        // A difference comes first, because it may be the cause of any other reason. Peers that all
+        // differ cannot vouch for a node, however soon they answer.
+        let is_vouched_for = self.uses_surveys && state.is_ok();
+        let difference = self.difference.filter(|it| !it.is_premature || is_vouched_for);
+        let state = difference.map_or(state, |it| Err(it.reason));
         let state = state.and(if self.lacks_root { Err(NotReady::Behind) } else { Ok(()) });
         self.may_lead |= state.is_ok();
         if std::mem::replace(&mut self.told, state) != state {

@@ -220,7 +220,11 @@ impl Server {
                 // be served.
                 let tip =
                     forks.undamaged_tip(env.schedule().latest_possible(env.now), wants.damaged());
-                out.send_message(env, peer, &Message::Tip(nonce, tip, is_ready));
+                out.send_message(
+                    env,
+                    peer,
+                    &Message::Tip(nonce, tip, is_ready, env.cluster.digests(tip)),
+                );
                 // The latest proofs are the urgent ones, but the peer may be unable to check them.
                 // So half of the places go to proofs drawn at random.
                 let mut absent = equivocations.absent_from(from, &proofs);

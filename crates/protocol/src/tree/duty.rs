@@ -146,7 +146,7 @@ impl<'a> Capacity<'a> {
             head_copies: 0,
             budgets: link_budgets(cluster, epoch),
             spare: [ONE; Assignment::ZONES],
-            set_share: (cluster.settings().duty_cap_percent / 100.0 * ONE as f64) as u64,
+            set_share: cluster.settings().duty_cap(),
         };
         room.size_zones();
         room.stretch_budgets();

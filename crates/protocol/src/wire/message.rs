@@ -34,8 +34,17 @@ pub enum Message {
     Nothing(Nonce),
     /// Part of the answer to [`Request::Headers`]. They need no signatures: their hashes are known.
     Headers(Nonce, Vec<Header>),
-    /// The answer to [`Request::Status`]: my latest connected block, and whether I am ready.
-    Tip(Nonce, Option<BlockRef>, bool),
+    /// The answer to [`Request::Status`]: my latest connected block, whether I am ready, and how I am set up.
+    Tip(Nonce, Option<BlockRef>, bool, Digests),
+}
+
+/// Short digests of what nodes must agree on. [`Cluster::digests`](crate::Cluster::digests) gives them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Digests {
+    /// The digest of the validator file's settings.
+    pub settings: u64,
+    /// The first slot and the digest of the epoch that governs the tip's slot. It is sent only with a tip.
+    pub epoch: Option<(Slot, u64)>,
 }
 
 /// What a probe asks for.
@@ -133,12 +142,15 @@ impl Message {
                 let headers = headers.iter().flat_map(Header::to_bytes);
                 start(HEADERS, nonce.0).into_iter().chain(headers).collect()
             }
-            Self::Tip(nonce, tip, is_ready) => {
+            Self::Tip(nonce, tip, is_ready, digests) => {
                 let mut out = start(TIP, nonce.0);
                 out.put_u8((*is_ready).into());
+                out.put_u64_le(digests.settings);
                 if let Some(tip) = tip {
                     out.put_u64_le(tip.slot.0);
                     out.put_slice(&tip.id.0);
+                    let epoch = digests.epoch.iter().flat_map(|&(first, digest)| [first.0, digest]);
+                    epoch.for_each(|word| out.put_u64_le(word));
                 }
                 out
             }
@@ -179,11 +191,16 @@ impl Message {
             }
             TIP => {
                 let is_ready = rest.try_get_u8().ok().filter(|&flag| flag <= 1)? == 1;
+                let settings = rest.try_get_u64_le().ok()?;
                 let tip = match rest {
                     [] => None,
                     _ => Some(BlockRef { slot: slot(rest)?, id: BlockId(array(rest)?) }),
                 };
-                Self::Tip(nonce, tip, is_ready)
+                let epoch = match rest {
+                    [] => None,
+                    _ => Some((slot(rest)?, rest.try_get_u64_le().ok()?)),
+                };
+                Self::Tip(nonce, tip, is_ready, Digests { settings, epoch })
             }
             _ => Self::Request(nonce, Request::read(kind, rest)?),
         })

@@ -41,8 +41,8 @@ fn wipe(net: &mut Net, nodes: Range<usize>) {
 /// Has the `liars` say that they are ready, and that their tip is `tip`.
 fn lie(net: &mut Net, liars: Range<usize>, tip: Option<BlockRef>) {
     net.meddler = Box::new(move |from, _, body: Body| match message(&body) {
-        Some(Message::Tip(nonce, ..)) if liars.contains(&from) => {
-            Some(Message::Tip(nonce, tip, true).encode())
+        Some(Message::Tip(nonce, .., digests)) if liars.contains(&from) => {
+            Some(Message::Tip(nonce, tip, true, digests).encode())
         }
         _ => Some(body),
     });

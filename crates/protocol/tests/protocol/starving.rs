@@ -138,8 +138,9 @@ fn unfinished_versions_offered_as_tips_do_not_pile_up() {
     let all = versions.iter().flat_map(|sets| sets.iter().rev());
     let chain = Vec::from_iter(all.map(|set| **set.header()));
     let mut tips = versions.iter().map(|sets| id_of(sets));
+    let digests = net.cluster.digests(None);
     Puppet::new(&mut net, 0).run(&mut net, 8000, |nonce, ask| match ask {
-        Request::Status { .. } => vec![Message::Tip(nonce, tips.next(), true).encode()],
+        Request::Status { .. } => vec![Message::Tip(nonce, tips.next(), true, digests).encode()],
         Request::Headers { set, .. } => headers(nonce, &chain, set),
         Request::Shreds { set, .. } => {
             let set = versions.iter().flatten().find(|it| it.header().id() == set).unwrap();
@@ -156,8 +157,11 @@ fn imaginary_tips_do_not_hold_up_catching_up() {
     let (mut net, tip) = left_behind(8);
     let chains = Vec::from_iter((0..20).map(|seed| imaginary_chain(&net, 20..28, seed)));
     let mut tips = chains.iter().cycle().map(|chain| chain[0].block());
+    let digests = net.cluster.digests(None);
     Puppet::new(&mut net, 5).run(&mut net, 3000, |nonce, ask| match ask {
-        Request::Status { .. } => vec![Message::Tip(nonce, tips.next().unwrap(), true).encode()],
+        Request::Status { .. } => {
+            vec![Message::Tip(nonce, tips.next().unwrap(), true, digests).encode()]
+        }
         Request::Headers { set, .. } => {
             chains.iter().flat_map(|it| headers(nonce, it, set)).collect()
         }
@@ -210,7 +214,9 @@ fn one_quick_liar_cannot_keep_a_node_from_being_ready() {
         net.distance = |from, to| 20 + 100 * u64::from(from == 2 || to == 2);
         net.restart(VICTIM, net.nodes[VICTIM].disk.clone());
         let tip = Some(BlockRef::made_up(Slot(claimed), 1));
-        puppet.run(&mut net, 8000, |nonce, _| vec![Message::Tip(nonce, tip, true).encode()]);
+        let digests = net.cluster.digests(None);
+        puppet
+            .run(&mut net, 8000, |nonce, _| vec![Message::Tip(nonce, tip, true, digests).encode()]);
         assert!(net.nodes[VICTIM].saw(&Event::Ready));
     }
 }

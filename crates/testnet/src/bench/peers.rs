@@ -121,7 +121,7 @@ impl Peers {
         let answers = match message {
             Message::Probe(nonce, probe) => vec![Message::Alive(nonce, probe.challenge, None)],
             Message::Request(nonce, Request::Status { .. }) => {
-                vec![Message::Tip(nonce, None, true)]
+                vec![Message::Tip(nonce, None, true, stage.cluster.digests(None))]
             }
             Message::Request(_, Request::RelayMap(slot, _)) => {
                 stage.map_parts(slot).into_iter().map(Message::RelayMap).collect()

@@ -205,7 +205,7 @@ impl Rehearsal<'_> {
                 self.answer(to, &Message::Alive(nonce, probe.challenge, report));
             }
             Message::Request(nonce, Request::Status { .. }) => {
-                self.answer(to, &Message::Tip(nonce, None, true));
+                self.answer(to, &Message::Tip(nonce, None, true, self.cluster.digests(None)));
             }
             Message::RelayMap(part) if is_for_node && part.id == RelayMapId::FIRST_WAVE => {
                 self.timetable.announcements.extend((part.number == 0).then_some(elapsed));

@@ -1,0 +1,46 @@
+//! Short digests of what nodes must agree on, by which a node finds out that it was set up otherwise than
+//! its peers (D10). They cover the values that decide the coding and the trees, and nothing else.
+
+use kestrel_shred::PublicKey;
+
+use crate::cluster::ValidatorFile;
+use crate::cluster::epoch::Validator;
+
+/// The digest of the validator file, apart from its first epoch.
+pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
+    let (settings, is_clock) = (&file.protocol, file.schedule.is_clock());
+    let values = [
+        u64::from(!is_clock),
+        if is_clock { file.genesis_unix_ms } else { 0 },
+        file.slot_ms.into(),
+        file.max_block_bytes as u64,
+        settings.coding.full().data() as u64,
+        settings.coding.full().total() as u64,
+        settings.fanout.into(),
+        settings.duty_cap(),
+        settings.link_cap_percent.into(),
+        settings.sets_per_tree.into(),
+    ];
+    digest("kestrel turbine v4 settings digest", values.map(u64::to_le_bytes).as_flattened())
+}
+
+/// The digest of an epoch whose members are `ranked`. It leaves out the addresses, which may differ
+/// from node to node, and the last slot, which some nodes may not have been told.
+pub(super) fn of_epoch(
+    max_block_bytes: usize,
+    ranked: &[&Validator],
+    leaders: &[PublicKey],
+) -> u64 {
+    let mut bytes = [max_block_bytes, ranked.len()].map(|it| (it as u64).to_le_bytes()).concat();
+    for member in ranked {
+        bytes.extend(member.key.0);
+        bytes.extend(member.stake.to_le_bytes());
+        bytes.extend(member.link_mbit.to_le_bytes());
+    }
+    bytes.extend(leaders.iter().flat_map(|key| key.0));
+    digest("kestrel turbine v4 epoch digest", &bytes)
+}
+
+fn digest(context: &str, bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(blake3::derive_key(context, bytes).as_chunks().0[0])
+}

@@ -1,0 +1,83 @@
+//! Whether this node was set up as its peers were (D10).
+//!
+//! A node with another coding rule or other stakes than the rest refuses their shreds, or computes other
+//! trees, and nothing else would tell its operator why. Each peer's tip comes with digests to compare.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::cluster::Cluster;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::env::Env;
+use crate::io::errors::NotReady;
+use crate::time::{Time, ms};
+use crate::wire::message::Digests;
+
+/// How long an answer counts. That is 30 polls, so a minority hardly ever has all the answers.
+const ANSWER_LIFETIME: Duration = ms(15_000);
+
+/// A difference from most of the stake that has lately answered.
+#[derive(Clone, Copy)]
+pub(crate) struct Difference {
+    pub(crate) reason: NotReady,
+    /// Whether it rests only on the first few peers that the node has heard since it started. Those
+    /// may be a minority, and must not be able to make a node unready.
+    pub(crate) is_premature: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Agreement {
+    /// When each peer last answered, and how it differed. At most one entry for each validator.
+    answers: BTreeMap<ValidatorIndex, (Time, Result<(), NotReady>)>,
+}
+
+impl Agreement {
+    /// Notes the digests in an answer that this node has asked for.
+    pub(crate) fn note(&mut self, env: &Env, from: ValidatorIndex, digests: Digests) {
+        self.answers.insert(from, (env.now, compare(&env.cluster, digests)));
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.answers.remove(&peer);
+    }
+
+    /// Drops the old answers, and weighs the others by stake.
+    pub(crate) fn judge(&mut self, env: &Env) -> Option<Difference> {
+        self.answers.retain(|_, (at, _)| env.now < *at + ANSWER_LIFETIME);
+        let epoch = env.cluster.epoch_at(env.now);
+        let (mut agreeing, mut other_settings, mut other_epoch) = (0, 0, 0);
+        for (&peer, (_, verdict)) in &self.answers {
+            *match verdict {
+                Ok(()) => &mut agreeing,
+                Err(NotReady::OtherSettings) => &mut other_settings,
+                Err(_) => &mut other_epoch,
+            } += epoch.member(peer).map_or(0, |member| u128::from(member.stake));
+        }
+        let differing = other_settings + other_epoch;
+        let is_over_a_third = 3 * differing > epoch.total_stake();
+        let reason = if other_settings >= other_epoch {
+            NotReady::OtherSettings
+        } else {
+            NotReady::OtherEpoch
+        };
+        let is_premature = !is_over_a_third && env.now < env.started + ANSWER_LIFETIME;
+        (differing > agreeing && (is_over_a_third || agreeing == 0))
+            .then_some(Difference { reason, is_premature })
+    }
+}
+
+/// Epochs are compared only if this node has one that starts at the same slot, since the peer may be
+/// ahead of it or far behind.
+fn compare(cluster: &Cluster, theirs: Digests) -> Result<(), NotReady> {
+    let is_other = |(first_slot, digest)| {
+        let own = cluster.epoch(first_slot);
+        own.spec().first_slot == first_slot && own.short_digest() != digest
+    };
+    if theirs.settings != cluster.digests(None).settings {
+        Err(NotReady::OtherSettings)
+    } else if theirs.epoch.is_some_and(is_other) {
+        Err(NotReady::OtherEpoch)
+    } else {
+        Ok(())
+    }
+}
