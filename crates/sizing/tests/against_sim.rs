@@ -120,7 +120,8 @@ fn percent(step: u32) -> f64 {
 #[test]
 fn it_finds_the_loss_at_which_blocks_become_late() {
     let case = |step| Case::new(TREE_SHAPES[0], Conditions { loss: percent(step), ..CALM });
-    agree_on_the_cliff((30..70).step_by(2), (12, 0), LATE, case);
+    // The planner does not count on the end of the last resort, so it gives up one step early.
+    agree_on_the_cliff((30..70).step_by(2), (12, 2), LATE, case);
 }
 
 /// Withholders may or may not take over a zone, so with zones only the safe figure can be checked.
