@@ -25,6 +25,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [repair](repair.md) | How does one mechanism fetch gaps, missing parents and hours of history? |
 | [catching-up](catching-up.md) | How does a node fetch a chain that is longer than its disk, when ids prove only their ancestors? |
 | [epochs](epochs.md) | When may a node accept a validator set whose first slot has passed? |
+| [followers](followers.md) | How do hundreds of nodes that no epoch lists get every block, without slowing the validators? |
 | [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |
 | [clock-steps](clock-steps.md) | How does a node carry on when its wall clock steps? |
 | [readiness](readiness.md) | When is a node caught up, and when may it say that a block does not exist? |

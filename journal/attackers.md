@@ -102,9 +102,9 @@ shreds of a set in 12 zones, and a node was sent 1.60 bytes a byte.
 | --- | --- |
 | `jam` with `sole_relay`, for 4 s, in one slot | all 24 later blocks late; 9.9 bytes a byte |
 | `mislabel` | the block before each cheat counted as repaired, the first at 148 of 149 nodes |
-| `complain`, by validators or by followers | 256 shreds of every set, in one zone; 2.5 bytes a byte |
+| `complain`, by validators or by members without stake | 256 shreds of every set, in one zone; 2.5 bytes a byte |
 | `mute` | 1.9 bytes a byte |
-| `stall` with `hold`, by followers | 1.9 bytes a byte |
+| `stall` with `hold`, by members without stake | 1.9 bytes a byte |
 | `stall` | up to 18 zones, and no more bytes |
 | `withhold` with `clique`, by the 14 `nearest` of equal stakes | a later wave for 5.7% of pairs |
 | `empty-trees` | 927 demotions, and one zone |

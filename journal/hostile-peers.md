@@ -72,7 +72,7 @@ A later review found two budgets that a single member could get round. The figur
 `starving.rs` and `equivocation.rs`, in virtual time.
 
 **Header requests.** `AskHeaders` was charged as one read, but over a run of small blocks it read 256 slot files, on
-the one thread that serves repair. With a disk that takes 1 ms a file, a follower that sent 100 such requests a
+the one thread that serves repair. With a disk that takes 1 ms a file, a member without stake that sent 100 such requests a
 second kept honest requests from being answered within 300 ms. Charging for the reads afterwards was considered, but
 a whole burst is admitted before the first charge lands. A limit of 16 slots was considered too, but it would cut
 catching up over small blocks to 16 blocks a round trip. Now a request is charged beforehand for up to 64 slots, and

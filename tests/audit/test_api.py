@@ -80,9 +80,9 @@ def test_the_schedule_is_the_documented_one(make_cluster):
 
 def test_subscribers_resume_with_no_gap_and_streamed_bytes_are_the_block(make_cluster):
     cluster = make_cluster([1000, 1000, 1000, 0]).start()
-    follower, pieces = cluster.nodes[3], {}
+    unstaked, pieces = cluster.nodes[3], {}
     cluster.network.lose(15)
-    stream = follower.api.StreamBytes(pb.StreamBytesRequest())
+    stream = unstaked.api.StreamBytes(pb.StreamBytesRequest())
     stream.initial_metadata()
 
     def collect():
@@ -96,23 +96,23 @@ def test_subscribers_resume_with_no_gap_and_streamed_bytes_are_the_block(make_cl
     with Ledger(cluster, 500_000, quorum=3) as ledger:
         ledger.wait_for_progress()
         first = slot_of(cluster.root)
-        resumed = follower.api.Subscribe(pb.SubscribeRequest(from_slot=first), 3 * PATIENCE)
+        resumed = unstaked.api.Subscribe(pb.SubscribeRequest(from_slot=first), 3 * PATIENCE)
         ledger.wait_for_progress()
     cluster.finalize(cluster.root)
     kinds = "complete", "connected", "rooted"
-    owed = {(e.kind, e.block) for e in follower.events[:] if e.kind in kinds and e.slot >= first}
+    owed = {(e.kind, e.block) for e in unstaked.events[:] if e.kind in kinds and e.slot >= first}
     while owed:
         event = describe(next(resumed))
         owed.discard((event["kind"], event.get("block")))
     for e in cluster.record[:]:
-        if e.op == "published" and e.block in follower.blocks("complete"):
+        if e.op == "published" and e.block in unstaked.blocks("complete"):
             streamed = wait_for(
                 lambda: [pieces[i] for i in unname(e.block)[1:] if i in pieces], "bytes"
             )
             assert streamed == [payload(e.recipe)]
     stream.cancel()
     collector.join()
-    assert follower.counter("relayed_shreds") == follower.counter("relayed_rebuilt_shreds") == 0
+    assert unstaked.counter("relayed_shreds") == unstaked.counter("relayed_rebuilt_shreds") == 0
 
 
 @pytest.mark.parametrize("restart", [False, True], ids=["running", "restarted"])

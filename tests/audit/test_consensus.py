@@ -224,7 +224,7 @@ def test_wrong_calls_are_refused_or_given_up_and_stop_nothing(make_cluster):
         with engine.halted():
             slot = engine.skip_round(0)
             assert node.publish(slot, cluster.root, [[0, 1]]).code == "FAILED_PRECONDITION"
-            assert node.open_slot(slot, 3).code == "FAILED_PRECONDITION", "a follower"
+            assert node.open_slot(slot, 3).code == "FAILED_PRECONDITION", "it has no stake"
             assert node.open_slot(slot).code == node.open_slot(slot).code == "OK"
             assert node.open_slot(slot, 1).code == "FAILED_PRECONDITION"
             assert node.publish(slot, cluster.root, [[0, 2]]).code == "OK"

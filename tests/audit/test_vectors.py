@@ -18,6 +18,7 @@ SLOT = VECTORS["block"]["slot"]
 PARENT = VECTORS["block"]["parent"]["slot"], bytes.fromhex(VECTORS["block"]["parent"]["id"])
 LEADER = KEYS[RULES.leader(SLOT)]
 NONCE, CHALLENGE = 0x0102030405060708, wire.u64(0x1112131415161718)
+COOKIE = 0x2122232425262728
 PROOF = bytes.fromhex(VECTORS["proof_against_an_empty_version"])
 
 
@@ -52,7 +53,18 @@ def test_datagrams_match(sets):
         "set_1_shred_11_bare_under_map_1": link.seal(wire.BARE + 1, sets[1][11].bare).hex(),
         "set_1_shred_20_as_an_answer": link.seal(wire.ANSWER, sets[1][20]).hex(),
         "set_1_shred_21_to_compare": link.seal(wire.HALF_PROOF, sets[1][21]).hex(),
+        "set_1_shred_22_in_a_feed": link.seal(wire.FEED, sets[1][22]).hex(),
         "set_1_shred_0_as_an_ancestor_of_slot_7": link.seal(wire.ANCESTOR + 2, sets[1][0]).hex(),
+    }
+
+
+def test_a_greeting_matches():
+    link, cookie = wire.GuestLink(RULES.id, LEADER, RULES.members[11].key), wire.u64(COOKIE)
+    assert VECTORS["greeting_of_validator_11_by_the_leader"] == {
+        "pair_key": link.pair_key.hex(),
+        "hello": wire.greeting(wire.HELLO, link.own, CHALLENGE).hex(),
+        "cookie": wire.greeting(wire.COOKIE, link.peer, CHALLENGE, cookie).hex(),
+        "join": link.join(cookie).hex(),
     }
 
 
@@ -76,6 +88,9 @@ def test_messages_match():
         "tip": (wire.TIP, NONCE, b"\x01" + settings + block + epoch),
         "no_tip": (wire.TIP, NONCE, b"\x00" + settings),
         "ask_relay_map": (wire.ASK_RELAY_MAP, NONCE, wire.u64(3) + b"\1"),
+        "follow_with_95_percent": (wire.FOLLOW, NONCE, CHALLENGE + bytes([1, 95])),
+        "offer_that_feeds_at_depth_2": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.HELD, 2])),
+        "offer_of_nothing": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.FULL, 16])),
         "ack_of_sets_0_to_61": (wire.ACK, 3, wire.encode_ack(wire.Ack(range(62)))),
         "ack_of_sets_0_1_3_12_short_by_41_without_slot_1": (wire.ACK, 3, partial_ack),
     }

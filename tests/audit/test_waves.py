@@ -46,7 +46,7 @@ def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
 
 @pytest.mark.parametrize("acknowledged", [set(), {0, 2}, {0, 1, 2}], ids=["none", "some", "all"])
 def test_later_waves_bring_only_the_sets_that_are_not_acknowledged(make_cluster, acknowledged):
-    """The audit is a follower, since a head that relays nothing would leave the others short too."""
+    """The audit has no stake, since a head that relays nothing would leave the others short."""
     cluster = make_cluster([1000] * 3 + [0], rogue=True, leaders=[0], coding="32:32").start()
     rogue, leader = cluster.rogue, cluster.nodes[0]
 
@@ -92,7 +92,7 @@ def test_a_silent_address_is_sent_no_more_than_its_allowance_until_it_answers(ma
 
 
 def test_a_head_asks_for_a_map_that_it_missed_and_then_relays(make_cluster):
-    """The audit plays the leader, and a follower that is the wave's only recipient."""
+    """The audit plays the leader, and a stakeless member that is the wave's only recipient."""
     cluster = make_cluster([1000, 900, 0], rogue=True, leaders=[1], slot_ms=60_000, coding="32:32")
     head, leader, rogue = *cluster.nodes, cluster.rogue
     head.start("empty")
@@ -115,7 +115,7 @@ def test_a_head_asks_for_a_map_that_it_missed_and_then_relays(make_cluster):
 
 
 def test_a_head_relays_nothing_more_once_the_first_waves_map_is_contested(make_cluster):
-    """The audit plays the leader, and a follower that is the wave's only recipient."""
+    """The audit plays the leader, and a stakeless member that is the wave's only recipient."""
     cluster = make_cluster([1000, 900, 0], rogue=True, leaders=[1], slot_ms=60_000, coding="32:32")
     head, leader, rogue = *cluster.nodes, cluster.rogue
     head.start("empty")

@@ -72,7 +72,7 @@ def test_each_shred_comes_once_and_from_its_parent_in_the_tree(make_cluster):
 
 
 def test_a_relay_forwards_at_once_never_twice_and_what_it_rebuilds(make_cluster):
-    """The audit plays the leader, and a follower whose parent in every tree is the one relay."""
+    """The audit plays the leader, and a stakeless member whose parent is always the one relay."""
     cluster = make_cluster([1000, 1000, 0], rogue=True, leaders=[1], coding="32:32")
     relay, leader, rogue = *cluster.nodes, cluster.rogue
     cluster.start()

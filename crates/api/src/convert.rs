@@ -3,7 +3,7 @@
 //! A message that does not convert gives `INVALID_ARGUMENT`, and names the field at fault.
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, EpochSpec, FirstWaveSummary, NotReady, Validator};
+use kestrel_protocol::{BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, NotReady, Validator};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tonic::Status;
 
@@ -85,6 +85,35 @@ impl From<proto::FirstWave> for FirstWaveSummary {
             own_zone: wave.own_zone.map(|zone| zone as usize),
             has_duty: wave.has_duty,
         }
+    }
+}
+
+impl From<FeedStatus> for proto::FeedStatus {
+    fn from(feed: FeedStatus) -> Self {
+        let (key, address) = feed.fed_by.unzip();
+        Self {
+            depth: feed.depth.map(u32::from),
+            upstream_key: key.map(|key| name_bytes(key.0)).unwrap_or_default(),
+            upstream_address: address.map(|address| address.to_string()).unwrap_or_default(),
+            upstreams_answering: feed.upstreams_answering as u32,
+            feeding: feed.feeding.iter().map(|key| name_bytes(key.0)).collect(),
+            followers: feed.followers as u32,
+        }
+    }
+}
+
+impl TryFrom<proto::FeedStatus> for FeedStatus {
+    type Error = Status;
+
+    fn try_from(feed: proto::FeedStatus) -> Result<Self, Status> {
+        let key = name("upstream_key", &feed.upstream_key).map(PublicKey);
+        Ok(Self {
+            depth: feed.depth.map(|depth| depth as u8),
+            fed_by: key.ok().zip(feed.upstream_address.parse().ok()),
+            upstreams_answering: feed.upstreams_answering as usize,
+            feeding: keys("feeding", &feed.feeding)?,
+            followers: feed.followers as usize,
+        })
     }
 }
 

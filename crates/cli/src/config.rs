@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use kestrel_api::server::{Options, Tls};
 use kestrel_api::{Address, Token};
 use kestrel_node::{
-    BlockId, BlockRef, Cluster, Config, EpochSpec, History, Slot, Start, read_key_file,
-    read_validator_file,
+    BlockId, BlockRef, Cluster, Config, EpochSpec, FeedPolicy, History, Slot, Start, Upstream,
+    read_key_file, read_validator_file,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -26,6 +26,10 @@ pub struct NodeFile {
     pub validator_file: PathBuf,
     pub data_dir: PathBuf,
     bind: Option<SocketAddr>,
+    #[serde(default)]
+    upstreams: Vec<Upstream>,
+    #[serde(default)]
+    link_mbit: u32,
     socket_buffer_bytes: Option<usize>,
     offloads: Option<bool>,
     turn_us: Option<u64>,
@@ -33,6 +37,8 @@ pub struct NodeFile {
     flood_filter_threads: Option<usize>,
     scrub_bytes_per_second: Option<u64>,
     cache_bytes: Option<usize>,
+    #[serde(default)]
+    feed: FeedPolicy,
     start: Option<StartTable>,
     history: Option<HistoryTable>,
     #[serde(default)]
@@ -130,6 +136,8 @@ impl NodeFile {
         let key = read_key_file(&self.key_file).context("key_file")?;
         let mut config = Config::new(cluster, key, &self.data_dir);
         config.bind = self.bind;
+        (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
+        config.link_mbit = self.link_mbit;
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);
         config.turn = self.turn_us.map_or(config.turn, Duration::from_micros);

@@ -21,7 +21,11 @@ pub struct Args {
     /// The number of validators. They all have the same stake.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: u16,
-    /// The number of followers to add. Followers have no stake, and receive every block.
+    /// The number of members without stake to add. They receive every block, and never lead or relay.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
+    unstaked: u16,
+    /// The number of followers to add. The validator file does not list them, and each follows through
+    /// up to three of the validators.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
     followers: u16,
     /// The first port. Node N uses this port plus N, for UDP and for its API. The ports after those
@@ -40,6 +44,7 @@ pub struct Args {
 }
 
 const STAKE: u64 = 1000;
+const UPSTREAMS: u16 = 3;
 
 pub fn run(args: Args) -> Outcome {
     let dir = args.dir.display();
@@ -71,8 +76,12 @@ pub fn run(args: Args) -> Outcome {
 }
 
 impl Args {
+    fn members(&self) -> u16 {
+        self.nodes + self.unstaked
+    }
+
     fn count(&self) -> u16 {
-        self.nodes + self.followers
+        self.members() + self.followers
     }
 
     fn folder(&self, node: u16) -> PathBuf {
@@ -84,7 +93,7 @@ impl Args {
     }
 
     fn validator_file(&self, keys: &[SecretKey]) -> Result<ValidatorFile> {
-        let validators = (0..).zip(keys).map(|(node, key)| Validator {
+        let validators = (0..self.members()).zip(keys).map(|(node, key)| Validator {
             key: key.public(),
             stake: if node < self.nodes { STAKE } else { 0 },
             address: self.address(node),
@@ -107,13 +116,33 @@ impl Args {
         fs::write(self.dir.join("validators.toml"), toml::to_string(validators)?)?;
         for (node, key) in (0..).zip(keys) {
             let (api, metrics) = (self.address(node), self.address(self.count() + node));
-            write_node(&self.folder(node), key, api, metrics)?;
+            write_node(&self.folder(node), key, &self.following(node), api, metrics)?;
         }
         Ok(())
     }
+
+    /// The lines of a node's config that say whom it follows, or whom it feeds.
+    fn following(&self, node: u16) -> String {
+        if node >= self.members() {
+            let validators = (node..).take(UPSTREAMS.min(self.nodes).into());
+            let upstreams =
+                Vec::from_iter(validators.map(|it| self.address(it % self.nodes).to_string()));
+            format!("bind = \"{}\"\nupstreams = {upstreams:?}\n", self.address(node))
+        } else if node < self.nodes && self.followers > 0 {
+            format!("\n[feed]\nanyone_up_to = {}\n", self.followers)
+        } else {
+            String::new()
+        }
+    }
 }
 
-fn write_node(folder: &Path, key: &SecretKey, api: SocketAddr, metrics: SocketAddr) -> Result<()> {
+fn write_node(
+    folder: &Path,
+    key: &SecretKey,
+    following: &str,
+    api: SocketAddr,
+    metrics: SocketAddr,
+) -> Result<()> {
     fs::create_dir(folder)?;
     write_key_file(&folder.join("node.key"), key)?;
     // A token is written like a key, because it has the same needs: 32 random bytes as text, in a
@@ -124,7 +153,7 @@ fn write_node(folder: &Path, key: &SecretKey, api: SocketAddr, metrics: SocketAd
 key_file = "node.key"
 validator_file = "../validators.toml"
 data_dir = "data"
-
+{following}
 [api]
 listen = ["{api}"]
 token_file = "api.token"

@@ -156,15 +156,15 @@ impl Plan {
     }
 }
 
-/// Draws a validator set. One node may be a follower, and the rogue has little stake or has left.
+/// Draws a validator set. One node may have no stake, and the rogue has little stake or has left.
 fn draw_epoch(rng: &mut Rng, keys: &[PublicKey], first_slot: Slot) -> EpochSpec {
-    let (rogue, follower) = (keys.len() - 1, rng.usize(1..2 * keys.len()));
+    let (rogue, unstaked) = (keys.len() - 1, rng.usize(1..2 * keys.len()));
     let members = if first_slot > Slot(0) && rng.u8(..4) == 0 { &keys[..rogue] } else { keys };
     let validators = Vec::from_iter(members.iter().enumerate().map(|(member, &key)| Validator {
         key,
         stake: match member {
             _ if member == rogue => 15,
-            _ if member == follower => 0,
+            _ if member == unstaked => 0,
             _ => rng.u64(80..120),
         },
         address: ([10, 0, 0, member as u8 + 1], 8000).into(),

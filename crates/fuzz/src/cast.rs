@@ -7,7 +7,7 @@ use kestrel_shred::{BlockRef, ClusterId, CodedSet, CodingRule, SecretKey, Shredd
 
 pub const ID: ClusterId = ClusterId([7; 32]);
 
-/// Validator 0 is the one under test, and the last is a follower.
+/// Validator 0 is the one under test, and the last has no stake.
 pub const STAKES: [u64; 7] = [30, 20, 20, 10, 5, 1, 0];
 
 /// The leader schedule, which repeats and is the same in every epoch.

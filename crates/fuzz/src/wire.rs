@@ -1,7 +1,9 @@
 //! Fuzzes the parsers of what anyone can send: datagrams, messages and proofs. Each value must have
 //! exactly one encoding.
 
-use kestrel_protocol::{Bitmap, Body, MAX_DATAGRAM_BYTES, Message, Packet, RelayMap, Time};
+use kestrel_protocol::{
+    Bitmap, Body, Greeting, MAX_DATAGRAM_BYTES, Message, Packet, RelayMap, Time,
+};
 use kestrel_shred::{BareShred, EquivocationProof, Shred};
 
 use crate::cast::{self, AUTHENTICATORS, CLUSTER, STAKES};
@@ -9,6 +11,7 @@ use crate::trees;
 
 /// Parses a datagram, alone and in a batch with pieces of itself, as the socket's reader would.
 pub fn datagram(input: &[u8]) {
+    assert!(Greeting::parse(input).is_none_or(|greeting| greeting.to_bytes() == input));
     let (front, back) = input.split_at(input.len() / 2);
     let batch = [front, input, back, input];
     let alone = batch.map(Packet::parse);

@@ -51,7 +51,7 @@ mod the_corpus_still_reaches {
     #[test]
     fn every_kind_of_message_and_a_relay_map_that_unpacks() {
         let messages = Vec::from_iter(inputs("message").flat_map(|input| Message::parse(&input)));
-        assert_eq!(HashSet::<_>::from_iter(messages.iter().map(discriminant)).len(), 8);
+        assert_eq!(HashSet::<_>::from_iter(messages.iter().map(discriminant)).len(), 10);
         assert!(messages.iter().any(|it| matches!(it, Message::Alive(_, _, Some(_)))));
         assert!(messages.iter().any(|message| match message {
             Message::RelayMap(part) => RelayMap::from_parts([part], 7).is_some(),

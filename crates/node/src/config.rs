@@ -6,12 +6,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::{Cluster, EpochSpec};
+use kestrel_protocol::{Cluster, EpochSpec, FeedPolicy};
 use kestrel_shred::{BlockRef, SecretKey, Slot};
 use kestrel_store::{Archive, Disk};
 
 use crate::clock::ClockOffset;
 use crate::hook::Hook;
+use crate::net::resolver::Upstream;
 
 /// A limit for the blocks on the local disk, and the archive to which older blocks move.
 ///
@@ -54,8 +55,16 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// The UDP address to listen on. By default the node uses the port that the running epoch lists
     /// for it, on every interface, or only on the listed address if that is a loopback address.
-    /// With the default, the node also moves when an epoch lists another port.
+    /// With the default, the node also moves when an epoch lists another port. A follower that no
+    /// epoch lists takes any free port, so one that feeds others must be given an address.
     pub bind: Option<SocketAddr>,
+    /// The nodes through which this one follows whenever the running epoch does not list it. It takes a
+    /// feed from one of them at a time, and fails over to the others.
+    pub upstreams: Vec<Upstream>,
+    /// The followers that this node feeds. By default there are none.
+    pub feed: FeedPolicy,
+    /// The capacity of this node's link in Mbit/s, for when no running epoch declares it; 0 for no limit.
+    pub link_mbit: u32,
     /// The size to request for the socket's send and receive buffers. [`Stats`](crate::Stats)
     /// reports the size that the system granted.
     pub socket_buffer_bytes: usize,
@@ -97,6 +106,9 @@ impl Config {
             key,
             data_dir: data_dir.into(),
             bind: None,
+            upstreams: Vec::new(),
+            feed: FeedPolicy::default(),
+            link_mbit: 0,
             socket_buffer_bytes: 32 << 20,
             offloads: true,
             turn: Duration::from_micros(1500),

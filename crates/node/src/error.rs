@@ -16,8 +16,8 @@ pub enum StartError {
     #[error(transparent)]
     Protocol(#[from] kestrel_protocol::StartError),
     #[error(
-        "the key {0} is not in the validator file; to wait for an epoch that adds it, set the \
-         address to bind"
+        "the key {0} is not in the validator file; to follow, name upstreams, and to wait for \
+         an epoch that adds it, set the address to bind"
     )]
     Unlisted(PublicKey),
     #[error("the blocks before slot {0} have moved to an archive, and the node was given none")]

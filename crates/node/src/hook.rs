@@ -1,12 +1,13 @@
 //! Lets a test rig intercept a node's packets. A node in production has no hook.
 //!
 //! A [`Hook`] sees incoming datagrams before they are parsed, and outgoing packets before they are
-//! batched. It may forward, alter, delay or drop each one, and may send packets of its own.
+//! batched. It may forward, alter, delay or drop each one, and may send packets of its own. It does not
+//! see the greetings between followers and their upstreams.
 
 use bytes::Bytes;
 use kestrel_protocol::{Event, Protocol, Time, Transmit, ValidatorIndex};
 
-use crate::net::outbox::{Datagram, Outbox};
+use crate::net::outbox::{Datagram, Destination, Outbox};
 
 /// Intercepts the packets between a node and its socket. The default methods forward everything.
 ///
@@ -56,12 +57,14 @@ impl Wire<'_> {
 
     /// Puts a packet on the network.
     pub fn send(&mut self, transmit: Transmit) {
-        self.outbox.push_packet(transmit);
+        self.outbox.push_packet(self.protocol, transmit);
     }
 
     /// Puts any bytes on the network, as one datagram.
     pub fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes) {
-        self.outbox.push(to, Datagram::Raw(datagram), false);
+        if let Some(to) = Destination::of(self.protocol, to) {
+            self.outbox.push(to, Datagram::Raw(datagram), false);
+        }
     }
 
     /// Hands datagrams to the protocol.

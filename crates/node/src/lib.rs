@@ -52,7 +52,8 @@
 //! A node starts its own threads. The *packet thread* owns the protocol, and never waits for a disk
 //! or a client. One thread writes to the store, one reads it for peers, and one reads it for
 //! clients. Send threads start only if the packet thread cannot keep up, and filter threads only
-//! during a flood of junk packets. One thread watches the disk's free space. With a [`History`], six
+//! during a flood of junk packets. One thread watches the disk's free space, and a follower starts one
+//! for each lookup of a name. With a [`History`], six
 //! more wait for the archive, so that none of the others ever does.
 //!
 //! # Reading the source
@@ -93,8 +94,8 @@ pub use files::{
 };
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
-    self as protocol, BlockInfo, Cluster, EpochSpec, Event, NotReady, ScheduleKind, Time,
-    Validator, ValidatorFile,
+    self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, NotReady,
+    ScheduleKind, Time, Validator, ValidatorFile,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,
@@ -102,6 +103,7 @@ pub use kestrel_shred::{
 };
 pub use kestrel_store as store;
 pub use net::listener::default_bind;
+pub use net::resolver::{BadUpstream, Upstream};
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, Stats};

@@ -28,8 +28,9 @@ use crate::error::{Error, StartError};
 use crate::files;
 use crate::net::flood_filter::FloodFilter;
 use crate::net::link_watch::LinkWatch;
-use crate::net::listener::{Listener, SocketOptions, default_bind};
+use crate::net::listener::{Listener, SocketOptions, default_bind, every_interface};
 use crate::net::outbox::Outbox;
+use crate::net::resolver::Resolver;
 use crate::open::{Opened, open, warn_of_bad_entries};
 use crate::reply::Reply;
 use crate::stats::Stats;
@@ -70,11 +71,13 @@ impl Node {
         let key = config.key.public();
         let mut clock = Clock::new(config.clock_offset.take());
         let (seed, compute) = (u64::from_le_bytes(files::random()), Arc::new(Uncached));
-        let Opened { store, protocol } =
+        let Opened { store, mut protocol } =
             open(&config, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
 
         let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
-        let bind = bind.ok_or(StartError::Unlisted(key))?;
+        let any_port = || (!config.upstreams.is_empty()).then(|| (every_interface(), 0).into());
+        let bind = bind.or_else(any_port).ok_or(StartError::Unlisted(key))?;
+        let resolver = Resolver::new(config.upstreams, &mut protocol, clock.now());
         let options = SocketOptions {
             buffer_bytes: config.socket_buffer_bytes,
             offloads: config.offloads,
@@ -99,7 +102,8 @@ impl Node {
         let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
         let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
         let (hook, link_watch) = (config.hook, LinkWatch::default());
-        let machine = Machine { listener, clock, hook, flood_filter, outbox, link_watch, disk };
+        let machine =
+            Machine { listener, clock, hook, flood_filter, outbox, link_watch, resolver, disk };
         let driver = Driver::new(protocol, machine);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());

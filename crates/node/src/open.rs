@@ -44,6 +44,15 @@ pub(crate) fn open(
         tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
     }
 
+    protocol.declare_link(config.link_mbit);
+    protocol.set_feed_policy(config.feed.clone());
+    if let Some((needed_mbit, link_mbit)) = protocol.feeds_exceed_link() {
+        tracing::warn!(
+            needed_mbit,
+            link_mbit,
+            "the feeds of full blocks cannot fit this node's link, so its followers may fall behind"
+        );
+    }
     if let Some(history) = &config.history {
         // No old block is fetched until the room has been measured.
         let limit_bytes = history.local_limit_bytes;

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Compute, Event, Protocol, Query, Time, Transmit, WallOffset, Write};
+use kestrel_protocol::{
+    Compute, Event, Greeting, Protocol, Query, Time, Transmit, WallOffset, Write,
+};
 use kestrel_store::{Reader, Store};
 use tokio::sync::watch;
 
@@ -66,6 +68,9 @@ impl Host for Queues {
         self.turn.packets.push(transmit);
     }
 
+    /// With no socket there are no source addresses, so a stepped node neither follows nor is followed.
+    fn greet(&mut self, _: SocketAddr, _: Greeting) {}
+
     fn observe(&mut self, _: Time, _: &mut Protocol, event: &Event) {
         self.turn.events.push(event.clone());
     }
@@ -117,7 +122,7 @@ pub struct SteppedNode {
 }
 
 impl SteppedNode {
-    /// Like [`Node::start`]. The settings for sockets, threads and hooks are ignored.
+    /// Like [`Node::start`]. The settings for sockets, threads, hooks and upstreams are ignored.
     pub fn start(
         config: Config,
         seed: u64,

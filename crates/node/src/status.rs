@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, NotReady, Protocol, ScheduleKind, SlotClock, Time, WallOffset,
+    BlockInfo, Cluster, FeedStatus, NotReady, Protocol, ScheduleKind, SlotClock, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
@@ -51,6 +51,8 @@ pub struct Status {
     pub capacity_bytes_per_second: u64,
     /// Whether the waves have failed the node in most of the recent slots, as when it cannot keep up.
     pub overloaded: bool,
+    /// Whose feed it has if it is a follower, and whom it feeds.
+    pub feed: FeedStatus,
     /// The slots that it leads and that have not started: up to 16, among the next 4,096.
     pub next_leader_slots: Vec<Slot>,
 }
@@ -84,6 +86,7 @@ impl Status {
             max_block_bytes: epoch.max_block_bytes(),
             capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
             overloaded: protocol.is_overloaded(now),
+            feed: protocol.feed_status(),
             next_leader_slots: Vec::new(),
         }
     }

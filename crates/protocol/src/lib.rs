@@ -22,6 +22,7 @@
 //! | `relay` | sending shreds on down their trees |
 //! | `ingest` | collecting shreds into sets, and sets into blocks |
 //! | `feedback` | probing, judging each slot, and what a node tells the leaders |
+//! | `follow` | following through upstreams, and feeding followers |
 //! | `repair` | asking peers for what the trees did not bring, and answering their requests |
 //! | `readiness` | deciding whether the node has caught up with its peers |
 //! | `leader` | signing and sending this node's own blocks |
@@ -34,6 +35,7 @@ mod chain;
 mod cluster;
 mod equivocation;
 mod feedback;
+mod follow;
 mod ingest;
 mod io;
 mod leader;
@@ -52,14 +54,16 @@ mod tree;
 mod wire;
 
 pub use chain::write_queue::{BLOCK_OVERHEAD_BYTES, DiskRoom};
-pub use cluster::auth::{Authenticator, PairKey, pair_key};
+pub use cluster::auth::{Authenticator, PairKey, join_tag, pair_key};
 pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
 };
+pub use cluster::guests::guest_pair_key;
 pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{
     BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile,
 };
+pub use follow::{FeedPolicy, FeedStatus};
 pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};
@@ -79,6 +83,8 @@ pub use tree::duty;
 pub use tree::summary::FirstWaveSummary;
 pub use tree::{Child, Tree, WaveTrees, default_map};
 pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, Report};
+pub use wire::greeting::{Greeting, GreetingStep};
+pub use wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
 pub use wire::message::{Digests, Message, Probe, Request};
 pub use wire::nonce::Nonce;
 pub use wire::packet::{

@@ -12,15 +12,19 @@ VERSION, MAX_DATAGRAM = 4, 1432
 # The id of a relay map is added to the first two kinds, and an ancestor's age to the third.
 TREE, BARE, ANCESTOR = 0x00, 0x30, 0x40
 MESSAGE, ANSWER, HALF_PROOF = 0x20, 0x21, 0x22
+FEED, GREETING = 0x23, 0x24
+HELLO, COOKIE, JOIN = 1, 2, 3
 # The kind of the first later wave. As under any map, a node uses such a shred from any member (R1).
 LATER_WAVE = TREE + 2
 WHOLE_IN_TREES, BARE_IN_TREES = range(TREE, TREE + 31), range(BARE, BARE + 2)
 IN_TREES, ANCESTORS = (*WHOLE_IN_TREES, *BARE_IN_TREES), range(ANCESTOR + 1, ANCESTOR + 64)
-WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, *ANCESTORS)
+WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, FEED, *ANCESTORS)
 (
     PROBE, ALIVE, RELAY_MAP, ASK_SHREDS, ASK_HEADERS, ASK_TAIL,
     ASK_STATUS, NOTHING, HEADERS, TIP, ASK_RELAY_MAP, ACK,
 ) = range(1, 13)  # fmt: skip
+FOLLOW, OFFER = 20, 21
+FULL, FREE, HELD = range(3)
 _UNKNOWN, _LONGEST_BITMAP = 255, 1280
 
 # There is a round trip, in ms, for each of 32 landmarks. What is unknown is None.
@@ -36,6 +40,8 @@ def map_id(kind):
 class Link:
     """One validator's end of its authenticated link with another."""
 
+    CONTEXT = "kestrel turbine v1 pair key"
+
     def __init__(self, cluster, key, peer):
         self.own, self.peer = bytes(key.verify_key), peer
         secret = bindings.crypto_scalarmult(
@@ -43,7 +49,7 @@ class Link:
             bindings.crypto_sign_ed25519_pk_to_curve25519(peer),
         )
         material = cluster + b"".join(sorted((self.own, peer))) + secret
-        self.pair_key = kdf("kestrel turbine v1 pair key", material)[:16]
+        self.pair_key = kdf(self.CONTEXT, material)[:16]
 
     def _tag(self, sender, kind, body):
         covered = body if kind == MESSAGE else body.digest
@@ -68,6 +74,21 @@ class Link:
         if datagram[2:18] != self.peer[:8] + self._tag(self.peer, kind, body):
             raise Malformed("a datagram with the wrong tag")
         return kind, body
+
+
+class GuestLink(Link):
+    """A follower's end of its link with an upstream, or the upstream's."""
+
+    CONTEXT = "kestrel turbine v4 guest pair key"
+
+    def join(self, cookie):
+        text = self.own[:8] + cookie + bytes([VERSION, GREETING])
+        tag = bindings.crypto_shorthash_siphash24(text, self.pair_key)
+        return greeting(JOIN, self.own, cookie=cookie, tag=tag)
+
+
+def greeting(step, key, challenge=bytes(8), cookie=bytes(8), tag=bytes(8)):
+    return bytes([VERSION, GREETING, step]) + key + challenge + cookie + tag
 
 
 def u64(*numbers):

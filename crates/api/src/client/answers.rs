@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, FirstWaveSummary, NotReady, SlotClock, Time};
+use kestrel_protocol::{BlockInfo, FeedStatus, FirstWaveSummary, NotReady, SlotClock, Time};
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, SetId, Slot};
 use tonic::Status;
 
@@ -166,6 +166,7 @@ pub struct NodeStatus {
     pub lost_epochs: Vec<Slot>,
     pub next_leader_slots: Vec<Slot>,
     pub first_wave: Option<FirstWaveSummary>,
+    pub feed: FeedStatus,
     pub counters: BTreeMap<String, u64>,
 }
 
@@ -205,6 +206,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             lost_epochs: status.lost_epochs.into_iter().map(Slot).collect(),
             next_leader_slots: status.next_leader_slots.into_iter().map(Slot).collect(),
             first_wave: status.first_wave.map(Into::into),
+            feed: optional(status.feed)?.unwrap_or_default(),
             counters: status.counters,
         })
     }

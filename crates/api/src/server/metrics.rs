@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_node::{Histogram, HistoryStats, Stats, Status};
+use kestrel_node::{FeedStatus, Histogram, HistoryStats, Stats, Status};
 use kestrel_protocol::{Event, FirstWaveSummary};
 use kestrel_shred::BlockRef;
 use prometheus::TextEncoder;
@@ -100,7 +100,7 @@ pub(super) fn page(status: &Status, stats: &Stats, event_counts: &EventCounts) -
         [identity],
     ));
     let first_wave = stats.first_wave.iter().flat_map(first_wave_gauges);
-    let others = first_wave.chain(archive_gauges(&stats.history));
+    let others = first_wave.chain(feed_gauges(&status.feed)).chain(archive_gauges(&stats.history));
     for (name, help, value) in gauges(status, stats).into_iter().chain(others) {
         families.push(family(name, help, [gauge(value)]));
     }
@@ -166,6 +166,20 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "1 if the disk is nine tenths full, or will be full within three days.",
             stats.history.disk_filling.into(),
         ),
+    ]
+}
+
+fn feed_gauges(feed: &FeedStatus) -> [(&'static str, &'static str, f64); 4] {
+    let depth = feed.depth.map_or(-1.0, f64::from);
+    [
+        ("feed_depth", "Feeds between the members and this node; -1 without a feed.", depth),
+        (
+            "upstreams_answering",
+            "A follower's upstreams that answer.",
+            feed.upstreams_answering as f64,
+        ),
+        ("feeds", "The followers that this node feeds.", feed.feeding.len() as f64),
+        ("followers", "The followers that it serves, fed or not.", feed.followers as f64),
     ]
 }
 

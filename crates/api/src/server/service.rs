@@ -235,6 +235,7 @@ impl Turbine for Service {
             version: env!("CARGO_PKG_VERSION").into(),
             next_leader_slots: status.next_leader_slots.iter().map(|slot| slot.0).collect(),
             address: status.address.to_string(),
+            feed: Some(status.feed.into()),
             first_wave: stats.first_wave.map(Into::into),
         }))
     }

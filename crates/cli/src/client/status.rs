@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kestrel_api::client::NodeStatus;
 use kestrel_api::{Client, Status};
+use kestrel_node::FeedStatus;
 use kestrel_shred::Slot;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -83,12 +84,25 @@ fn as_text(status: &NodeStatus) -> String {
         ("start", or_genesis(status.start)),
         ("leads", list(&status.next_leader_slots)),
         ("wave", wave),
+        ("feed", feed_as_text(&status.feed)),
         ("capacity", format!("{:.1} MB/s", status.capacity_bytes_per_second as f64 / 1e6)),
         ("epochs", epochs),
         ("disk", disk_as_text(status)),
         ("version", status.version.clone()),
     ];
     rows.map(|(label, value)| format!("{label:8} {value}\n")).concat()
+}
+
+fn feed_as_text(feed: &FeedStatus) -> String {
+    let answering = feed.upstreams_answering;
+    let source = match (feed.depth, feed.fed_by) {
+        (Some(0), _) => "a member needs none".into(),
+        (Some(depth), Some((key, address))) => {
+            format!("from {key:.8} at {address}, at depth {depth}; {answering} upstreams answer")
+        }
+        _ => format!("none; {answering} upstreams answer"),
+    };
+    format!("{source}; it feeds {} of its {} followers", feed.feeding.len(), feed.followers)
 }
 
 fn disk_as_text(status: &NodeStatus) -> String {
@@ -135,6 +149,13 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "start": status.start.map(in_full),
         "next_leader_slots": status.next_leader_slots,
         "first_wave": status.first_wave.as_ref().map(first_wave::as_json),
+        "feed": {
+            "depth": status.feed.depth,
+            "fed_by": status.feed.fed_by.map(|(key, address)| format!("{key}@{address}")),
+            "upstreams_answering": status.feed.upstreams_answering,
+            "feeding": status.feed.feeding,
+            "followers": status.feed.followers,
+        },
         "epochs": status.epochs,
         "lost_epochs": status.lost_epochs,
         "version": status.version,

@@ -42,6 +42,10 @@ pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>) {
 
 async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Finding> {
     let (cluster, key) = (&config.cluster, config.key.public());
+    if cluster.index_of(&key).is_none() && !config.upstreams.is_empty() {
+        let advice = "this node is a follower; `kestrel status` says how many upstreams answer it";
+        return Err(Finding::Unknown(advice.into()));
+    }
     let (Some(me), Some(usual)) = (cluster.index_of(&key), default_bind(cluster, &key, now()))
     else {
         return Err(Finding::Failure(

@@ -15,7 +15,7 @@ use tonic::transport::Endpoint;
 use crate::devnet::*;
 
 #[tokio::test]
-async fn a_published_file_reaches_every_validator_and_a_follower_with_no_stake() {
+async fn a_published_file_reaches_every_validator_and_a_member_without_stake() {
     let (net, clients) = Devnet::init(3, 1).launch().await;
     let mut parent = "genesis".to_string();
     for len in [0, 1, 3_000_000] {

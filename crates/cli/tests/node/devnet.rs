@@ -135,10 +135,15 @@ pub struct Devnet {
 
 impl Devnet {
     /// Writes the files, and starts nothing.
-    pub fn init(nodes: u16, followers: u16) -> Self {
+    pub fn init(nodes: u16, unstaked: u16) -> Self {
+        Self::with_followers(nodes, unstaked, 0)
+    }
+
+    pub fn with_followers(nodes: u16, unstaked: u16, followers: u16) -> Self {
         let (dir, port) = (TempDir::new().unwrap(), free_ports());
-        let net = Self { dir, port, count: nodes + followers, running: BTreeMap::new() };
-        net.run(&format!("init . --nodes {nodes} --followers {followers} --port {port}")).ok();
+        let net = Self { dir, port, count: nodes + unstaked + followers, running: BTreeMap::new() };
+        let counts = format!("--nodes {nodes} --unstaked {unstaked} --followers {followers}");
+        net.run(&format!("init . {counts} --port {port}")).ok();
         net
     }
 

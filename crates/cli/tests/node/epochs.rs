@@ -41,7 +41,7 @@ fn contents(slot: Slot) -> Vec<u8> {
 
 #[tokio::test]
 async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
-    // Three validators, a follower, and a node that the validator file does not list.
+    // Three validators, a member without stake, and a node that the validator file does not list.
     let mut net = Devnet::init(3, 2);
     let mut file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
     let mut validators = file.validators.clone();

@@ -12,7 +12,7 @@ async fn a_running_node_is_given_its_start_and_then_fills_in_what_came_before() 
     let leader = net.ready(0).await;
     let first = publish(&leader, None, b"first").await;
     let second = publish(&leader, Some(first), b"second").await;
-    // The leader is down, so that the follower cannot fetch the chain before it is given its start.
+    // The leader is down, so that the joiner cannot fetch the chain before it is given its start.
     net.signal(0, Signal::TERM);
     net.start(1);
     let joiner = net.up(1).await;

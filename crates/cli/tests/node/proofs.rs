@@ -12,7 +12,7 @@ use kestrel_node::{
 use crate::devnet::*;
 
 /// One shred from each of two blocks that `leader` signs for `slot`.
-fn two_versions(cluster: &Cluster, leader: &SecretKey, slot: Slot) -> [Shred; 2] {
+pub fn two_versions(cluster: &Cluster, leader: &SecretKey, slot: Slot) -> [Shred; 2] {
     [b"one", b"two"].map(|block| {
         let mut shredder =
             Shredder::new(cluster.id(), leader.clone(), cluster.settings().coding, slot, None);

@@ -5,7 +5,9 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Action, Event, Protocol, Query, Time, Transmit, WallOffset, Write};
+use kestrel_protocol::{
+    Action, Event, Greeting, Protocol, Query, Time, Transmit, WallOffset, Write,
+};
 
 use super::log::EventLog;
 use crate::client::mailbox::Mail;
@@ -20,6 +22,7 @@ use crate::stats::Stats;
 pub(crate) trait Host {
     /// Queues a packet. The protocol is passed for the sake of a [`Hook`](crate::Hook).
     fn send(&mut self, now: Time, protocol: &mut Protocol, transmit: Transmit);
+    fn greet(&mut self, to: SocketAddr, greeting: Greeting);
     /// Sees each event before the clients do.
     fn observe(&mut self, now: Time, protocol: &mut Protocol, event: &Event);
     /// Queues a write. `awaited` says that a byte stream is waiting for it.
@@ -95,6 +98,9 @@ impl<H: Host> Core<H> {
     /// Carries out every action that the protocol has queued.
     pub(super) fn drain(&mut self) {
         loop {
+            while let Some((to, greeting)) = self.protocol.poll_greeting() {
+                self.host.greet(to, greeting);
+            }
             while let Some(transmit) = self.protocol.poll_transmit() {
                 self.host.send(self.now, &mut self.protocol, transmit);
             }

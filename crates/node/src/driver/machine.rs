@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Protocol, Query, Time, Transmit, Write};
+use kestrel_protocol::{Event, Greeting, Protocol, Query, Time, Transmit, Write};
 
 use super::core::Host;
 use crate::clock::Clock;
@@ -13,7 +13,8 @@ use crate::hook::{Hook, Wire};
 use crate::net::flood_filter::FloodFilter;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listener::Listener;
-use crate::net::outbox::Outbox;
+use crate::net::outbox::{Datagram, Destination, Outbox};
+use crate::net::resolver::Resolver;
 use crate::stats::{NetworkStats, Stats};
 
 /// What the packet thread owns of the machine that it runs on.
@@ -25,6 +26,7 @@ pub(crate) struct Machine {
     /// Packets wait here until the end of the turn.
     pub(crate) outbox: Outbox,
     pub(crate) link_watch: LinkWatch,
+    pub(crate) resolver: Resolver,
     pub(crate) disk: DiskThreads,
 }
 
@@ -46,9 +48,17 @@ impl Machine {
 impl Host for Machine {
     fn send(&mut self, now: Time, protocol: &mut Protocol, transmit: Transmit) {
         match self.hook_and_wire(now, protocol) {
-            None => self.outbox.push_packet(transmit),
+            None => self.outbox.push_packet(protocol, transmit),
             Some((hook, mut wire)) => hook.outgoing(&mut wire, transmit),
         }
+    }
+
+    fn greet(&mut self, to: SocketAddr, greeting: Greeting) {
+        self.outbox.push(
+            Destination::Address(to),
+            Datagram::Raw(greeting.to_bytes().into()),
+            false,
+        );
     }
 
     fn observe(&mut self, now: Time, protocol: &mut Protocol, event: &Event) {

@@ -10,15 +10,17 @@ mod log;
 pub(crate) mod machine;
 mod on_mail;
 
+use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Protocol, ValidatorIndex};
+use kestrel_protocol::{Greeting, Protocol, ValidatorIndex};
 use kestrel_shred::Slot;
 
 use self::core::Core;
 use self::machine::Machine;
 use crate::client::mailbox::Mailbox;
+use crate::net::BATCH;
 use crate::net::link_watch::Sample;
 use crate::net::socket::{Inbox, Socket};
 
@@ -90,6 +92,7 @@ impl Driver {
         self.watch_link();
         self.follow_addresses();
         let Core { protocol, host, .. } = &mut self.core;
+        host.resolver.poll(protocol, now);
         if host.listener.follow(protocol, now) {
             host.outbox.move_to(host.listener.socket.clone());
             host.flood_filter.move_to(host.listener.socket.clone());
@@ -132,8 +135,7 @@ impl Driver {
         flood_filter.adjust(self.core.now, &self.core.protocol);
         if flood_filter.is_on() {
             let passed = flood_filter.take(max_datagrams);
-            self.deliver(&Vec::from_iter(passed.iter().map(Vec::as_slice)));
-            return passed.len();
+            return self.deliver(passed.iter().map(|(source, datagram)| (source, &datagram[..])));
         }
         self.read(&self.core.host.listener.socket.clone(), inbox, max_datagrams)
     }
@@ -144,9 +146,7 @@ impl Driver {
         let mut count = 0;
         while count < max_datagrams {
             socket.receive(inbox);
-            let datagrams = Vec::from_iter(inbox.datagrams());
-            count += datagrams.len();
-            self.deliver(&datagrams);
+            count += self.deliver(inbox.with_sources());
             if !inbox.is_full() {
                 break;
             }
@@ -154,14 +154,23 @@ impl Driver {
         count
     }
 
-    fn deliver(&mut self, datagrams: &[&[u8]]) {
+    /// Hands datagrams to the protocol, and returns how many. Only a greeting's source address counts.
+    fn deliver<'a>(&mut self, arrived: impl Iterator<Item = (&'a SocketAddr, &'a [u8])>) -> usize {
         let Core { protocol, now, stats, host, .. } = &mut self.core;
-        let network = &mut stats.network;
-        network.packets_received += datagrams.len() as u64;
-        network.bytes_received += datagrams.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
-        match host.hook_and_wire(*now, protocol) {
-            None => protocol.receive_datagrams(*now, datagrams),
-            Some((hook, mut wire)) => hook.incoming(&mut wire, datagrams),
+        let (mut count, mut datagrams) = (0, Vec::with_capacity(BATCH));
+        for (&source, datagram) in arrived {
+            count += 1;
+            stats.network.bytes_received += datagram.len() as u64;
+            match Greeting::parse(datagram) {
+                Some(greeting) => protocol.receive_greeting(*now, source, greeting),
+                None => datagrams.push(datagram),
+            }
         }
+        stats.network.packets_received += count as u64;
+        match host.hook_and_wire(*now, protocol) {
+            None => protocol.receive_datagrams(*now, &datagrams),
+            Some((hook, mut wire)) => hook.incoming(&mut wire, &datagrams),
+        }
+        count
     }
 }

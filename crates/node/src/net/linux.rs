@@ -2,12 +2,12 @@
 
 #![allow(unsafe_code, reason = "no safe wrapper gives each message of a batch its own GSO size")]
 
-use std::net::UdpSocket;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV6, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
 use arrayvec::ArrayVec;
-use libc::{c_int, cmsghdr, iovec, mmsghdr};
+use libc::{c_int, cmsghdr, iovec, mmsghdr, sockaddr_in6};
 use socket2::SockAddr;
 
 use crate::net::message::{BATCH, GsoBatch, RecvMeta};
@@ -61,18 +61,35 @@ pub fn receive<'a>(
         *vector = iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
         count += 1;
     }
+    // SAFETY: it is made of integers, for which all zeros is a value.
+    let mut sources: [sockaddr_in6; BATCH] = unsafe { mem::zeroed() };
+    for (message, source) in headers.messages.iter_mut().zip(&mut sources) {
+        message.msg_hdr.msg_name = ptr::from_mut(source).cast();
+        message.msg_hdr.msg_namelen = size_of::<sockaddr_in6>() as _;
+    }
     let (fd, messages) = (socket.as_raw_fd(), headers.link(count, |_| true));
-    // SAFETY: `count` messages point into `headers`, which has not moved, and at distinct buffers
-    // that are borrowed mutably for the whole of this function.
+    // SAFETY: `count` messages point into `headers` and `sources`, which have not moved, and at
+    // distinct buffers that are borrowed mutably for the whole of this function.
     let received = unsafe { libc::recvmmsg(fd, messages, count as _, 0, ptr::null_mut()) };
     let filled = headers.messages.iter().zip(&headers.controls).take(checked(received)?);
-    metas.extend(filled.map(|(message, control)| {
+    metas.extend(filled.zip(&sources).map(|((message, control), source)| {
         let len = message.msg_len as usize;
         let kind = (control.header.cmsg_level, control.header.cmsg_type);
         let joined = kind == (libc::SOL_UDP, libc::UDP_GRO);
-        RecvMeta { len, datagram_len: if joined { control.value as usize } else { len } }
+        let datagram_len = if joined { control.value as usize } else { len };
+        RecvMeta { source: address_in(source), len, datagram_len }
     }));
     Ok(())
+}
+
+/// Reads the address that the kernel has written. An IPv4 address is shorter, and its four bytes lie
+/// where an IPv6 address has its flow label.
+fn address_in(raw: &sockaddr_in6) -> SocketAddr {
+    let port = u16::from_be(raw.sin6_port);
+    match c_int::from(raw.sin6_family) {
+        libc::AF_INET => (Ipv4Addr::from(raw.sin6_flowinfo.to_ne_bytes()), port).into(),
+        _ => SocketAddrV6::new(raw.sin6_addr.s6_addr.into(), port, 0, raw.sin6_scope_id).into(),
+    }
 }
 
 /// Sends as many of `gso_batches` as the kernel takes, in order, and returns how many. An error

@@ -109,14 +109,11 @@ impl Listener {
 /// IPv6 address, and the port could not be bound again without losing packets.
 pub fn default_bind(cluster: &Cluster, key: &PublicKey, now: Time) -> Option<SocketAddr> {
     let listed = cluster.address(cluster.index_of(key)?, now);
-    let ip = match listed.ip() {
-        ip if ip.is_loopback() => ip,
-        _ if has_ipv6() => IpAddr::V6(Ipv6Addr::UNSPECIFIED),
-        _ => IpAddr::V4(Ipv4Addr::UNSPECIFIED),
-    };
+    let ip = if listed.ip().is_loopback() { listed.ip() } else { every_interface() };
     Some(SocketAddr::new(ip, listed.port()))
 }
 
-fn has_ipv6() -> bool {
-    UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok()
+pub(crate) fn every_interface() -> IpAddr {
+    let has_ipv6 = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+    if has_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() }
 }

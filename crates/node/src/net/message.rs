@@ -30,6 +30,7 @@ impl GsoBatch<'_> {
 /// What the kernel put in one receive buffer: `len` bytes in all, as datagrams of `datagram_len`
 /// bytes. The last datagram may be shorter.
 pub struct RecvMeta {
+    pub source: SocketAddr,
     pub len: usize,
     pub datagram_len: usize,
 }

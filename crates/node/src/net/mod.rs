@@ -12,6 +12,7 @@ mod message;
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod os;
 pub(crate) mod outbox;
+pub(crate) mod resolver;
 pub(crate) mod socket;
 
 pub use message::{BATCH, GsoBatch};

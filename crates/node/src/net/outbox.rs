@@ -15,7 +15,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, select_biased};
-use kestrel_protocol::{MAX_DATAGRAM_BYTES, Packet, Transmit, ValidatorIndex};
+use kestrel_protocol::{MAX_DATAGRAM_BYTES, Packet, Protocol, Transmit, ValidatorIndex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::net::message::{BATCH, GsoBatch};
@@ -60,8 +60,33 @@ impl Datagram {
     }
 }
 
+/// Where a datagram goes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Destination {
+    Member(ValidatorIndex),
+    /// A guest, or a node that is being greeted.
+    Address(SocketAddr),
+}
+
+impl Destination {
+    /// Where `peer` is; `None` if it is a guest that has been dropped.
+    pub(crate) fn of(protocol: &Protocol, peer: ValidatorIndex) -> Option<Self> {
+        match peer.is_guest() {
+            true => protocol.guest_address(peer).map(Self::Address),
+            false => Some(Self::Member(peer)),
+        }
+    }
+
+    fn address(self, members: &Addresses) -> SocketAddr {
+        match self {
+            Self::Member(member) => members[member.get()],
+            Self::Address(address) => address,
+        }
+    }
+}
+
 struct QueuedDatagram {
-    peer: ValidatorIndex,
+    peer: Destination,
     len: u32,
     datagram: Datagram,
 }
@@ -131,7 +156,7 @@ impl BatchSender {
         }
         let gso_batches =
             ArrayVec::<_, BATCH>::from_iter(staged.into_iter().map(|(first, range)| GsoBatch {
-                to: self.socket.route(addresses[first.peer.get()]),
+                to: self.socket.route(first.peer.address(addresses)),
                 bytes: &self.staging[range],
                 datagram_len: first.len as usize,
             }));
@@ -250,14 +275,16 @@ impl Outbox {
     }
 
     /// Queues a datagram until the next [`Self::flush`].
-    pub(crate) fn push(&mut self, peer: ValidatorIndex, datagram: Datagram, is_bulk: bool) {
+    pub(crate) fn push(&mut self, peer: Destination, datagram: Datagram, is_bulk: bool) {
         let queued = QueuedDatagram { peer, len: datagram.len() as u32, datagram };
         self.lanes[usize::from(is_bulk)].datagrams.push(queued);
     }
 
     /// Queues one of the protocol's packets until the next [`Self::flush`].
-    pub(crate) fn push_packet(&mut self, transmit: Transmit) {
-        self.push(transmit.to, Datagram::Packet(transmit.packet), transmit.is_bulk);
+    pub(crate) fn push_packet(&mut self, protocol: &Protocol, transmit: Transmit) {
+        if let Some(peer) = Destination::of(protocol, transmit.to) {
+            self.push(peer, Datagram::Packet(transmit.packet), transmit.is_bulk);
+        }
     }
 
     /// Sends every queued datagram, or hands it to the send threads. Returns whether any was handed
@@ -344,7 +371,7 @@ mod tests {
         let datagram = |peer: u8, nth: u8| [peer, nth].repeat(length(nth) / 2);
         for (nth, peer) in (0..each).flat_map(|nth| (0..count).map(move |peer| (nth, peer))) {
             outbox.push(
-                ValidatorIndex(peer.into()),
+                Destination::Member(ValidatorIndex(peer.into())),
                 Datagram::Raw(datagram(peer, nth).into()),
                 peer % 2 == 1,
             );
@@ -386,7 +413,11 @@ mod tests {
         let wrong_family = "[::1]:9".parse().unwrap();
         outbox.addresses = Arc::new([wrong_family, peer.address()]);
         for index in [0, 0, 1] {
-            outbox.push(ValidatorIndex(index), Datagram::Raw("hello".into()), false);
+            outbox.push(
+                Destination::Member(ValidatorIndex(index)),
+                Datagram::Raw("hello".into()),
+                false,
+            );
         }
         let gso = outbox.stats().gso;
         outbox.flush();

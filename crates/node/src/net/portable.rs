@@ -12,8 +12,8 @@ pub fn receive<'a>(
     metas: &mut Vec<RecvMeta>,
 ) -> io::Result<()> {
     for buffer in buffers {
-        let len = socket.recv(buffer)?;
-        metas.push(RecvMeta { len, datagram_len: len });
+        let (len, source) = socket.recv_from(buffer)?;
+        metas.push(RecvMeta { source, len, datagram_len: len });
     }
     Ok(())
 }

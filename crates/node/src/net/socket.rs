@@ -28,9 +28,15 @@ impl Default for Inbox {
 impl Inbox {
     /// The datagrams of the latest [`Socket::receive`].
     pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
+        self.with_sources().map(|(_, datagram)| datagram)
+    }
+
+    /// The same, each with its source address.
+    pub fn with_sources(&self) -> impl Iterator<Item = (&SocketAddr, &[u8])> {
         let filled = self.buffers.chunks(RECV_BUFFER_BYTES).zip(&self.metas);
-        filled.flat_map(|(buffer, &RecvMeta { len, datagram_len })| {
-            buffer[..len].chunks(datagram_len.max(1)).chain((len == 0).then_some(&[][..]))
+        filled.flat_map(|(buffer, &RecvMeta { ref source, len, datagram_len })| {
+            let datagrams = buffer[..len].chunks(datagram_len.max(1));
+            datagrams.chain((len == 0).then_some(&[][..])).map(move |datagram| (source, datagram))
         })
     }
 

@@ -12,8 +12,9 @@ use siphasher::sip::SipHasher24;
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::Guests;
 use crate::time::Time;
-use crate::wire::packet::{Body, KeyPrefix, Packet, WIRE_VERSION};
+use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, WIRE_VERSION};
 
 /// A packet names its sender by a key prefix. If several members share that prefix, this many of
 /// them are tried for one packet, besides those known to hold their secret keys. The limit is
@@ -42,6 +43,7 @@ pub struct Authenticator {
     /// Of the members that share a prefix, those that have sealed a packet. Finding even three
     /// secret keys with one prefix takes 2^43 tries, so each list stays short.
     key_holders: Arc<Mutex<FxHashMap<KeyPrefix, Vec<ValidatorIndex>>>>,
+    pub(crate) guests: Guests,
 }
 
 impl Authenticator {
@@ -53,7 +55,7 @@ impl Authenticator {
 
     /// Uses pair keys that have been agreed already, given in order of validator index.
     pub fn with_keys(own: &PublicKey, keys: Arc<[PairKey]>) -> Self {
-        Self { prefix: own.into(), keys, key_holders: Arc::default() }
+        Self { prefix: own.into(), keys, key_holders: Arc::default(), guests: Guests::default() }
     }
 
     /// Takes the pair keys of the new holders of these indices, which come in rising order.
@@ -75,12 +77,17 @@ impl Authenticator {
     }
 
     /// The packet that carries `body` to `to`.
+    ///
+    /// # Panics
+    /// If `to` is neither a member nor a guest.
     pub fn seal(&self, to: ValidatorIndex, body: Body) -> Packet {
-        Packet { sender: self.prefix, tag: tag(&self.keys[to.get()], self.prefix, &body), body }
+        let guest = || self.guests.get(to).expect("it is a guest").pair_key;
+        let key = if to.is_guest() { guest() } else { self.keys[to.get()] };
+        Packet { sender: self.prefix, tag: tag(&key, self.prefix, &body), body }
     }
 
-    /// The member of `cluster` that sealed `packet` for this validator; `None` if the packet is not
-    /// authentic.
+    /// The member of `cluster`, or else the guest, that sealed `packet` for this node; `None` if the
+    /// packet is not authentic.
     pub fn open(&self, cluster: &Cluster, now: Time, packet: &Packet) -> Option<ValidatorIndex> {
         let from = match cluster.senders(packet.sender) {
             _ if packet.sender == self.prefix => None,
@@ -88,7 +95,10 @@ impl Authenticator {
             &[only] => self.is_sealed_by(only, packet).then_some(only),
             namesakes => self.find_sealer(namesakes, packet),
         };
-        from.filter(|&from| cluster.hears(from, now))
+        from.filter(|&from| cluster.hears(from, now)).or_else(|| {
+            let guest = self.guests.with_prefix(packet.sender)?;
+            (packet.tag == tag(&guest.pair_key, packet.sender, &packet.body)).then_some(guest.index)
+        })
     }
 
     fn is_sealed_by(&self, from: ValidatorIndex, packet: &Packet) -> bool {
@@ -116,9 +126,18 @@ impl Authenticator {
 /// The MAC of a packet. It covers the sender's prefix, so a packet cannot be reflected back at its
 /// sender.
 fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
+    mac(key, sender, body.covered(), body.kind())
+}
+
+/// The MAC with which the holder of `sender` returns an upstream's `cookie`.
+pub fn join_tag(key: &PairKey, sender: &PublicKey, cookie: u64) -> u64 {
+    mac(key, sender.into(), &cookie.to_le_bytes(), GREETING)
+}
+
+fn mac(key: &PairKey, sender: KeyPrefix, covered: &[u8], kind: u8) -> u64 {
     let mut mac = SipHasher24::new_with_key(key);
     mac.write(&sender.0.to_le_bytes());
-    mac.write(body.covered());
-    mac.write(&[WIRE_VERSION, body.kind()]);
+    mac.write(covered);
+    mac.write(&[WIRE_VERSION, kind]);
     mac.finish()
 }

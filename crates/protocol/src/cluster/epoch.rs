@@ -34,7 +34,7 @@ impl ValidatorIndex {
 pub struct Validator {
     /// The validator's identity.
     pub key: PublicKey,
-    /// The validator's stake. With no stake it is a follower, which gets every block, and never
+    /// The validator's stake. A member without stake gets every block, and never
     /// leads or relays.
     pub stake: u64,
     /// Where the validator receives UDP.
@@ -258,7 +258,7 @@ impl Epoch {
 
     /// The share of the say that the member of this rank has in a leader's decisions: the mean of
     /// its share of the stake and its share of the keys. So neither a few rich keys nor many cheap
-    /// ones have a majority, and followers have no say.
+    /// ones have a majority, and those without stake have no say.
     pub(crate) fn voice(&self, rank: usize) -> f64 {
         match self.members[rank].stake {
             0 => 0.0,

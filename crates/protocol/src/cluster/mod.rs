@@ -4,6 +4,7 @@ pub(crate) mod auth;
 mod digests;
 mod directory;
 pub(crate) mod epoch;
+pub(crate) mod guests;
 pub(crate) mod settings;
 
 use std::collections::BTreeSet;
@@ -33,7 +34,7 @@ pub const MAX_BLOCK_BYTES: usize = 32 << 20;
 /// The shortest slot that any cluster may have, in milliseconds.
 const MIN_SLOT_MS: u32 = 10;
 
-/// The most members of one epoch, followers included.
+/// The most members of one epoch, those without stake included.
 pub const MAX_VALIDATORS: usize = 1 << 16;
 
 /// How long packets are still accepted from a validator that has left, so that its last blocks can

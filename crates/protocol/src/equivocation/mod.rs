@@ -31,6 +31,9 @@ const PUSH_TO: usize = 24;
 /// proofs on may be most of the nodes, but cannot hold most of the stake.
 const PUSH_BY_STAKE: usize = 12;
 
+/// It is pushed this many times to each follower that this node feeds, which may have no other source.
+const PUSHES_TO_FOLLOWER: usize = 3;
+
 /// How many peers are shown each completed block. A node that alone holds another version sends
 /// this many shreds to be compared, and receives about as many.
 const COMPARE_WITH: usize = 4;
@@ -278,6 +281,9 @@ impl Equivocations {
 }
 
 fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
+    if let Some(upstreams) = &out.upstreams {
+        return out.rng.choose_multiple(upstreams.iter().copied(), count);
+    }
     let members = env.cluster.epoch_at(env.now).members().iter().map(|member| member.index);
     out.rng.choose_multiple(members.filter(|&peer| Some(peer) != env.me), count)
 }
@@ -286,6 +292,7 @@ fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
     // In a small cluster, one push to each peer could easily all be lost, so peers get several.
     let mut peers = Vec::from_iter(some_peers(env, out, PUSH_TO).into_iter().cycle().take(PUSH_TO));
     peers.extend((0..PUSH_BY_STAKE).filter_map(|_| out.peer_by_stake(env)));
+    peers.extend(out.fed.repeat(PUSHES_TO_FOLLOWER));
     for peer in peers {
         query::halves(proof).into_iter().for_each(|half| out.send(env, peer, half));
     }

@@ -12,7 +12,8 @@ use crate::wire::packet::Packet;
 /// A packet to send now. The protocol has already paced it.
 #[derive(Clone, Debug)]
 pub struct Transmit {
-    /// The receiver; [`Cluster::address`](crate::Cluster::address) says where it is.
+    /// The receiver; [`Cluster::address`](crate::Cluster::address) says where a member is, and
+    /// [`Protocol::guest_address`](crate::Protocol::guest_address) where a guest is.
     pub to: ValidatorIndex,
     /// The datagram.
     pub packet: Packet,

@@ -10,6 +10,7 @@ use kestrel_shred::{
 
 use crate::cluster::Cluster;
 use crate::cluster::auth::{self, PairKey};
+use crate::cluster::guests;
 use crate::tree::WaveTrees;
 use crate::wire::relay_map::{RelayMap, RelayMapId};
 
@@ -70,6 +71,11 @@ pub trait Compute: Send + Sync {
         peers: &[PublicKey],
     ) -> Arc<[PairKey]> {
         peers.iter().map(|peer| auth::pair_key(cluster, own, peer)).collect()
+    }
+
+    /// The key that `own` shares with a follower or an upstream.
+    fn guest_pair_key(&self, cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> PairKey {
+        guests::guest_pair_key(cluster, own, peer)
     }
 }
 

@@ -11,7 +11,7 @@ use crate::wire::packet::BadPacket;
 #[strum(serialize_all = "snake_case")]
 #[non_exhaustive]
 pub enum Counter {
-    /// A shred came down its tree, and was needed.
+    /// A shred came down its tree or in a feed, and was needed.
     PacketShredNew,
     /// A bare shred came before its set's header or its relay map, and waits for it.
     PacketShredParked,
@@ -40,17 +40,22 @@ pub enum Counter {
     PacketEvidence,
     /// A message was handled.
     PacketMessage,
+    /// A greeting from a follower or an upstream was handled.
+    PacketGreeting,
     /// A reply matched no open request, or a relay map was of no use.
     PacketUnsolicited,
     /// A request had been seen before, or was far from this node's clock.
     PacketReplayed,
     /// The sender had spent its budget.
     PacketOverBudget,
+    /// A greeting or a guest's packet was refused: the feed policy does not allow it, a budget is spent,
+    /// or only members may send such a packet.
+    PacketGuestRefused,
     /// A shred named a signer who does not lead its slot.
     PacketNotLeader,
     /// A signature was not its signer's, or was for another cluster.
     PacketBadSignature,
-    /// The sender is no validator, or the MAC was wrong.
+    /// The sender is neither a member nor a guest, or the MAC was wrong.
     PacketUnauthenticated,
     /// A datagram was not in the format.
     PacketMalformed,
@@ -97,6 +102,16 @@ pub enum Counter {
     RepairTimeouts,
     /// Repair requests served.
     RepairsServed,
+    /// Packets that were taken from followers.
+    FollowerPackets,
+    /// Shreds pushed to followers.
+    FedShreds,
+    /// Sets that a follower was not fed, because too many were waiting for the link.
+    UnfedSets,
+    /// Times that this node began to take an upstream's feed.
+    FeedsTaken,
+    /// Times that this node found its upstream to be withholding the feed.
+    FeedsWithheld,
     /// Sets that this node signed as leader.
     SignedSets,
     /// Shreds of those sets that it sent in first waves, not counting second copies.

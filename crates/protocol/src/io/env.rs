@@ -42,6 +42,8 @@ pub(crate) struct Env {
     pub(crate) compute: Arc<dyn Compute>,
     /// The capacity of this node's link, as the running epoch declares it.
     pub(crate) link_rate: Rate,
+    /// The capacity that the operator declares for when the running epoch does not list the node, or 0.
+    pub(crate) unlisted_link_mbit: u32,
     /// How late the timers that are running now have been started; zero for any other input.
     pub(crate) lateness: Duration,
     /// When the cluster becomes idle, unless a block is seen first.
@@ -66,6 +68,7 @@ impl Env {
             compute,
             lateness: Duration::ZERO,
             link_rate: UNLIMITED_LINK_RATE,
+            unlisted_link_mbit: 0,
         };
         env.update_link_rate();
         env
@@ -106,6 +109,11 @@ impl Env {
         self.signer(slot).is_ok_and(|leader| leader != signer)
     }
 
+    /// Whether the running epoch lists this node.
+    pub(crate) fn is_member(&self) -> bool {
+        self.me.is_some_and(|me| self.cluster.epoch_at(self.now).member(me).is_some())
+    }
+
     /// Whether nobody seems to be publishing blocks. An idle node does not probe the validators
     /// ahead of its slots, and does not ask its peers about each empty slot.
     pub(crate) fn is_idle(&self) -> bool {
@@ -133,7 +141,8 @@ impl Env {
     /// Reads this node's link capacity from the epoch that is running.
     pub(crate) fn update_link_rate(&mut self) {
         let member = self.me.and_then(|me| self.cluster.epoch_at(self.now).member(me));
-        let declared = member.map(|member| member.link_mbit).filter(|&mbit| mbit > 0);
+        let mbit = member.map_or(self.unlisted_link_mbit, |member| member.link_mbit);
+        let declared = Some(mbit).filter(|&mbit| mbit > 0);
         self.link_rate = declared.map_or(UNLIMITED_LINK_RATE, |mbit| Rate::mbit(mbit.into()));
     }
 }

@@ -4,12 +4,14 @@
 //! The random source and the nonces are here too, since drawing from them changes them.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_shred::Slot;
 
 use crate::cluster::auth::{Authenticator, PairKey};
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::Guests;
 use crate::io::action::{Action, Event, Transmit};
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
@@ -22,6 +24,7 @@ use crate::tree::WaveTrees;
 use crate::tree::summary::FirstWaveSummary;
 use crate::wire::feedback::Report;
 use crate::wire::freshness;
+use crate::wire::greeting::Greeting;
 use crate::wire::message::{Message, Probe};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES};
@@ -57,18 +60,35 @@ impl Priority {
 /// Traffic that has had to wait goes on when the link has drained by this much.
 const DRAIN_STEP: Duration = Duration::from_micros(1000);
 
+/// Traffic for followers runs no further ahead of the link than this, which is less than any
+/// [`Priority`] may. It therefore never makes other traffic find the link busy (F7).
+const FOLLOWERS_BURST: Duration = Duration::from_micros(1050);
+
+/// A packet for a guest waits for a spare link if it is longer than this. At most `MAX_WAITING_FOR_GUESTS`
+/// wait, which is several times what the budget for their repair lets through in a burst.
+const LONGEST_URGENT_FOR_GUEST: usize = 128;
+const MAX_WAITING_FOR_GUESTS: usize = 8192;
+
 pub(crate) struct Outputs {
     /// The protocol's only source of randomness. One seed gives one trace.
     pub(crate) rng: fastrand::Rng,
     auth: Authenticator,
     pub(crate) peers: Peers,
+    /// While this node is a follower, the only peers that it asks for anything.
+    pub(crate) upstreams: Option<Vec<ValidatorIndex>>,
+    /// The followers that this node feeds.
+    pub(crate) fed: Vec<ValidatorIndex>,
     counters: Counters,
     latest_first_wave: Option<FirstWaveSummary>,
-    /// The driver drains this queue and `actions` after each batch of inputs, which bounds both.
+    /// The driver drains these three queues after each batch of inputs, which bounds them.
     transmits: VecDeque<Transmit>,
+    greetings: VecDeque<(SocketAddr, Greeting)>,
     actions: VecDeque<Action>,
+    waiting_for_guests: VecDeque<(ValidatorIndex, Body)>,
     /// How far everything sent so far has filled this node's link.
     link: RateLimiter,
+    /// When the last of the traffic that has found the link busy goes on.
+    link_wanted_until: Time,
     last_nonce: Time,
 }
 
@@ -78,18 +98,47 @@ impl Outputs {
             peers,
             rng: fastrand::Rng::with_seed(seed),
             auth,
+            upstreams: None,
+            fed: Vec::new(),
             counters: Counters::default(),
             latest_first_wave: None,
             transmits: VecDeque::new(),
+            greetings: VecDeque::new(),
             actions: VecDeque::new(),
+            waiting_for_guests: VecDeque::new(),
             link: RateLimiter::default(),
+            link_wanted_until: now,
             last_nonce: now,
         }
     }
 
-    /// Sends a packet.
+    /// Sends a packet. A long one for a guest waits until the link has nothing better to do.
     pub(crate) fn send(&mut self, env: &Env, to: ValidatorIndex, body: Body) {
-        self.transmit(env, to, body, false);
+        if !to.is_guest() || body.wire_len() <= LONGEST_URGENT_FOR_GUEST {
+            self.transmit(env, to, body, false);
+        } else if self.waiting_for_guests.len() < MAX_WAITING_FOR_GUESTS {
+            self.waiting_for_guests.push_back((to, body));
+        }
+    }
+
+    /// When [`Self::send_to_guests`] is next needed.
+    pub(crate) fn guests_wake_at(&self, env: &Env) -> Time {
+        if self.waiting_for_guests.is_empty() { Time::NEVER } else { self.link_is_spare_at(env) }
+    }
+
+    /// Sends what waits for guests, for as long as the link is spare.
+    pub(crate) fn send_to_guests(&mut self, env: &Env) {
+        while self.link_is_spare_at(env) <= env.now
+            && let Some((to, body)) = self.waiting_for_guests.pop_front()
+        {
+            self.transmit(env, to, body, true);
+        }
+    }
+
+    /// Sends a greeting.
+    pub(crate) fn greet(&mut self, env: &Env, to: SocketAddr, greeting: Greeting) {
+        self.charge(env, Greeting::BYTES);
+        self.greetings.push_back((to, greeting));
     }
 
     /// Sends one of many packets that fell due at once. The driver lets other packets pass them.
@@ -143,6 +192,10 @@ impl Outputs {
 
     /// Whether `body` may go to an address that may be a stranger's (T4).
     fn admit(&mut self, env: &Env, to: ValidatorIndex, body: &Body) -> bool {
+        if to.is_guest() {
+            // The greeting has confirmed a guest's address, and its lease ends if it leaves.
+            return self.guests().get(to).is_some();
+        }
         let admission = self.peers.admit(env.now, to, body);
         if admission.must_probe {
             self.probe(env, to, None);
@@ -154,10 +207,14 @@ impl Outputs {
     fn seal(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
         let packet = self.auth.seal(to, freshness::to_wire(body, env.cluster.clock().wall));
         debug_assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES, "the datagram would be fragmented");
-        self.link.charge(env.now, env.link_rate.time_for(packet.wire_len() + IP_UDP_BYTES));
-        self.count(Counter::SentPackets);
-        self.count_many(Counter::SentBytes, packet.wire_len());
+        self.charge(env, packet.wire_len());
         self.transmits.push_back(Transmit { to, packet, is_bulk });
+    }
+
+    fn charge(&mut self, env: &Env, datagram_len: usize) {
+        self.link.charge(env.now, env.link_rate.time_for(datagram_len + IP_UDP_BYTES));
+        self.count(Counter::SentPackets);
+        self.count_many(Counter::SentBytes, datagram_len);
     }
 
     /// Tells the client of an event.
@@ -185,9 +242,18 @@ impl Outputs {
 
     /// When traffic of this priority may go on, unless it may now. A node that has been kept from running
     /// makes up for the time that its link stood idle.
-    pub(crate) fn link_busy_until(&self, env: &Env, priority: Priority) -> Option<Time> {
+    pub(crate) fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time> {
         let is_busy = self.link.backlog(env.now) > priority.burst() + env.lateness;
-        is_busy.then(|| self.link.drains_to(priority.burst() - DRAIN_STEP))
+        let go_on = is_busy.then(|| self.link.drains_to(priority.burst() - DRAIN_STEP))?;
+        self.link_wanted_until = self.link_wanted_until.max(go_on);
+        Some(go_on)
+    }
+
+    /// When a full packet may be sent to a follower: once all other traffic has gone on, and the link has
+    /// drained far enough.
+    pub(crate) fn link_is_spare_at(&self, env: &Env) -> Time {
+        let packet = env.link_rate.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES);
+        self.link.drains_to(FOLLOWERS_BURST.saturating_sub(packet)).max(self.link_wanted_until)
     }
 
     /// A nonce that this process has not used. It is a monotonic time, and so also times the reply.
@@ -196,8 +262,22 @@ impl Outputs {
         Nonce::at(self.last_nonce)
     }
 
-    /// Draws another member of the running epoch that has stake, each as likely as the next.
+    /// Whether this node has named upstreams, and the running epoch does not list it.
+    pub(crate) fn is_following(&self) -> bool {
+        self.upstreams.is_some()
+    }
+
+    /// Whether `peer` is one that this node may ask for something.
+    pub(crate) fn may_ask(&self, peer: ValidatorIndex) -> bool {
+        self.upstreams.as_ref().map_or(!peer.is_guest(), |upstreams| upstreams.contains(&peer))
+    }
+
+    /// Draws another member of the running epoch that has stake, each as likely as the next. A follower
+    /// draws one of its upstreams.
     pub(crate) fn any_peer(&mut self, env: &Env) -> Option<ValidatorIndex> {
+        if let Some(upstreams) = &self.upstreams {
+            return self.rng.choice(upstreams).copied();
+        }
         let staked = env.cluster.epoch_at(env.now).staked();
         let draw = self.rng.usize(..staked.len());
         let mut candidates =
@@ -208,7 +288,11 @@ impl Outputs {
     /// Draws another member of the running epoch by stake, so that cheap keys cannot sway the draw.
     pub(crate) fn peer_by_stake(&mut self, env: &Env) -> Option<ValidatorIndex> {
         let peer = env.cluster.epoch_at(env.now).by_stake(self.rng.u128(..));
-        if Some(peer) == env.me { self.any_peer(env) } else { Some(peer) }
+        if Some(peer) == env.me || self.is_following() { self.any_peer(env) } else { Some(peer) }
+    }
+
+    pub(crate) fn guests(&self) -> &Guests {
+        &self.auth.guests
     }
 
     pub(crate) fn authenticator(&self) -> &Authenticator {
@@ -247,6 +331,10 @@ impl Outputs {
 
     pub(crate) fn next_transmit(&mut self) -> Option<Transmit> {
         self.transmits.pop_front()
+    }
+
+    pub(crate) fn next_greeting(&mut self) -> Option<(SocketAddr, Greeting)> {
+        self.greetings.pop_front()
     }
 
     pub(crate) fn next_action(&mut self) -> Option<Action> {

@@ -3,10 +3,11 @@
 //!
 //! This file has the calls for publishing and for reading the node's state. [`on_packet`] follows a
 //! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
-//! those that say who leads a slot, [`on_peers`] the reuse of a peer's index, and [`on_clock`] a step of
-//! the wall clock. [`timers`] lists what happens as time passes.
+//! those that say who leads a slot, [`on_follow`] those for followers, [`on_peers`] the reuse of a peer's
+//! index, and [`on_clock`] a step of the wall clock. [`timers`] lists what happens as time passes.
 
 mod on_clock;
+mod on_follow;
 mod on_leaders;
 mod on_message;
 mod on_packet;
@@ -30,6 +31,7 @@ use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::feedback::Feedback;
+use crate::follow::{Following, Secrets};
 use crate::ingest::Ingest;
 use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
@@ -83,6 +85,7 @@ pub struct Protocol {
     relay: Relay,
     ingest: Ingest,
     feedback: Feedback,
+    following: Following,
     write_queue: WriteQueue,
     deadlines: Deadlines,
     forks: Forks,
@@ -133,6 +136,10 @@ impl Protocol {
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
             server: Server::default(),
+            following: Following::new(Secrets {
+                key: key.clone(),
+                mac_key: secret.as_chunks().0[1],
+            }),
             leader: Leader::new(key),
             led: recovered.led.clone(),
             clock_at_start: *env.cluster.clock(),

@@ -55,6 +55,14 @@ impl Protocol {
                 let held = Servable { assembly, forks, wants, equivocations, relay_maps, is_ready };
                 self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
             }
+            Message::Follow(nonce, follow) => {
+                self.server.admit_probe(env, from, nonce)?;
+                self.following.handle_follow(env, out, from, (nonce, follow))?;
+            }
+            Message::Offer(nonce, offer) => {
+                let upstreams = &mut self.following.upstreams;
+                self.repair.timed(from, upstreams.handle_offer(env, out, from, (nonce, offer))?);
+            }
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(env, from, nonce, headers)?

@@ -3,6 +3,8 @@
 //! Most packets bring a bare shred, or a shred of a set that is already rebuilt, and take a short way
 //! that hashes nothing ([`Protocol::handle_unhashed`]). Messages go on to `on_message`.
 
+use std::sync::Arc;
+
 use kestrel_shred::{
     BlockRef, CodedSet, EquivocationProof, Shred, SignedHeader, Slot, Unhashed, VerifiedShred,
 };
@@ -80,10 +82,19 @@ impl Protocol {
         }
         let from = self.out.authenticator().open(&self.env.cluster, self.env.now, &packet);
         let from = from.ok_or(DropReason::Unauthenticated)?;
+        if !self.may_send(from, &packet.body) {
+            return Err(DropReason::GuestRefused);
+        }
+        let is_follower = from.is_guest() && !self.following.upstreams.has(from);
+        self.out.count_many(Counter::FollowerPackets, is_follower.into());
         let Some(slot) = broadcast_slot(&packet.body).filter(|&it| self.env.awaits_opening(it))
         else {
             return self.handle_authentic(from, packet);
         };
+        if is_follower {
+            // Followers are many, and would crowd out the members' shreds.
+            return Err(DropReason::GuestRefused);
+        }
         if self.ingest.unopened.keep(&self.env, from, slot, packet.clone()) {
             self.out.count(Counter::UnopenedPacketsDropped);
         }
@@ -172,7 +183,9 @@ impl Protocol {
         set.note_arrival(route, index);
         let needs_no_relay =
             |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
-        route != Route::Evidence && route.wave(slot).is_none_or(needs_no_relay)
+        // A follower counts every authentic shred of its feed, to know how many are lost.
+        !matches!(route, Route::Evidence | Route::Feed)
+            && route.wave(slot).is_none_or(needs_no_relay)
     }
 
     fn handle_whole(
@@ -189,7 +202,9 @@ impl Protocol {
         let verified = self.admit(from, route, shred, false)?;
         self.relay_if_owed(from, route, packet, |_| Some(verified.clone()));
         let outcome = self.ingest.assembly.insert_whole(&self.env, &mut self.out, route, verified);
-        if route == Route::Repair && !matches!(outcome, InsertOutcome::Spare) {
+        let is_useful = !matches!(outcome, InsertOutcome::Spare);
+        self.note_reception(from, route, shred, is_useful);
+        if route == Route::Repair && is_useful {
             self.repair.got_shred(&self.env, from, header);
             return self.act_on(outcome).map(|_| Accepted::ShredRepaired);
         }
@@ -277,9 +292,18 @@ impl Protocol {
         Ok(Accepted::ShredNew)
     }
 
-    fn handle_rebuilt(&mut self, coded: &CodedSet) {
+    fn handle_rebuilt(&mut self, coded: &Arc<CodedSet>) {
+        self.out.count(Counter::RebuiltSets);
+        if !self.is_fed(coded.header().slot) {
+            self.relay_and_acknowledge(coded);
+        }
+        self.feed(coded);
+        self.repair.got_set(&self.env, coded.header());
+        self.store_set(coded);
+    }
+
+    fn relay_and_acknowledge(&mut self, coded: &CodedSet) {
         let (env, out, header) = (&self.env, &mut self.out, coded.header());
-        out.count(Counter::RebuiltSets);
         // A set that had to be repaired is too late to be of use to the leaves.
         let set = self.ingest.assembly.find(header.slot, Some(header.number), header.id());
         if let Some(set) = set.filter(|set| env.cluster.settings().relay_rebuilt && !set.repaired) {
@@ -291,8 +315,6 @@ impl Protocol {
             out.note_first_wave(env, trees);
         }
         self.feedback.acks.note_set(env, &self.ingest.assembly, header.slot);
-        self.repair.got_set(env, header);
-        self.store_set(coded);
     }
 
     fn handle_invalid(&mut self, header: &SignedHeader) {
@@ -338,10 +360,14 @@ impl Protocol {
 
         if !route.is_repair() {
             self.note_block_begun(slot, false);
-            self.feedback.judge.set_seen(&self.env, slot);
         }
         self.env.expect_blocks();
-        self.feedback.acks.note_set(&self.env, &self.ingest.assembly, slot);
+        if !self.is_fed(slot) {
+            if !route.is_repair() {
+                self.feedback.judge.set_seen(&self.env, slot);
+            }
+            self.feedback.acks.note_set(&self.env, &self.ingest.assembly, slot);
+        }
         self.ingest.release(Awaited::Header(header.id()));
         Ok(verified.admit(shred.clone()).expect("the header is the shred's own"))
     }

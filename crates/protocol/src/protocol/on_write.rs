@@ -175,6 +175,7 @@ impl Protocol {
         }
         let later_wave = self.ingest.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });
+        self.following.upstreams.note_block(env, out, block.slot);
         self.leader.note_block(&self.env, info.block.slot, info.len as usize);
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
 

@@ -25,9 +25,13 @@ enum Timer {
     Ingest,
     Judge,
     Deadlines,
+    Upstreams,
+    Reception,
     StatusPoll,
     Readiness,
     Repair,
+    AnswersToGuests,
+    Feeds,
     Pruning,
     Sweep,
 }
@@ -60,6 +64,10 @@ impl Protocol {
             Timer::Probing => self.feedback.probing.wake_at(),
             Timer::Judge => self.feedback.judge.wake_at(&self.env),
             Timer::Deadlines => self.deadlines.wake_at(),
+            Timer::Upstreams => self.following.upstreams.wake_at(),
+            Timer::Reception => self.following.upstreams.reception.wake_at(),
+            Timer::AnswersToGuests => self.out.guests_wake_at(&self.env),
+            Timer::Feeds => self.following.leases.wake_at(),
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
             Timer::Repair => self.repair.wake_at(),
@@ -85,6 +93,13 @@ impl Protocol {
                 self.feedback.judge_next(env, out, &self.ingest.assembly, &mut self.relay_maps)
             }
             Timer::Deadlines => self.deadlines.tick(env, out, &self.forks),
+            Timer::Upstreams => self.following.ask_upstreams(env, out),
+            Timer::Reception => {
+                self.following.upstreams.reception.tick(env.now);
+                self.repair.schedule_round(env.now);
+            }
+            Timer::AnswersToGuests => out.send_to_guests(env),
+            Timer::Feeds => self.following.leases.send(env, out),
             Timer::StatusPoll => {
                 self.status_poller.tick(env, out, &self.equivocations);
                 self.update_readiness();
@@ -110,6 +125,7 @@ impl Protocol {
         for coded in signed {
             self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
             self.ingest.assembly.adopt(&coded);
+            self.feed(&coded);
             self.store_set(&coded);
         }
     }
@@ -122,6 +138,7 @@ impl Protocol {
                 forks: &self.forks,
                 deadlines: &self.deadlines,
                 equivocations: &self.equivocations,
+                feed: &self.following.upstreams.reception,
                 long_over: self.status_poller.reached_by(self.env.now - delay),
                 may_fetch: self.write_queue.has_room(self.env.now),
                 catch_up_bytes: self.write_queue.catch_up_bytes(&self.env),
@@ -147,6 +164,7 @@ impl Protocol {
         self.relay_maps.forget(&doomed);
         self.relay.forget(&doomed);
         self.feedback.forget(&doomed);
+        self.following.upstreams.reception.forget(&doomed);
     }
 
     /// Drops the state that has expired, and retries the writes that failed.
@@ -174,6 +192,10 @@ impl Protocol {
         );
         self.equivocations.sweep(&self.env, &mut self.out);
         self.server.sweep(&self.env);
+        // No guest inherits an index, and whatever else is kept for one expires by itself.
+        for guest in self.following.sweep(now, &mut self.out) {
+            self.signatures.forget_peer(guest);
+        }
         self.fill_next();
         if self.write_queue.needs_trial(now) {
             self.records.save_again();

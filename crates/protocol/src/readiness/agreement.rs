@@ -27,7 +27,7 @@ pub(crate) struct Difference {
 
 #[derive(Default)]
 pub(crate) struct Agreement {
-    /// When each peer last answered, and how it differed. At most one entry for each validator.
+    /// When each peer last answered, and how it differed. At most one entry for each validator and upstream.
     answers: BTreeMap<ValidatorIndex, (Time, Result<(), NotReady>)>,
 }
 
@@ -41,20 +41,24 @@ impl Agreement {
         self.answers.remove(&peer);
     }
 
-    /// Drops the old answers, and weighs the others by stake.
+    /// Drops the old answers, and weighs the others by stake. A follower weighs its upstreams alike, and
+    /// differs only if it differs from them all.
     pub(crate) fn judge(&mut self, env: &Env) -> Option<Difference> {
         self.answers.retain(|_, (at, _)| env.now < *at + ANSWER_LIFETIME);
         let epoch = env.cluster.epoch_at(env.now);
         let (mut agreeing, mut other_settings, mut other_epoch) = (0, 0, 0);
+        let mut has_asked_upstreams = false;
         for (&peer, (_, verdict)) in &self.answers {
+            let is_upstream = peer.is_guest() && !env.is_member();
+            has_asked_upstreams |= is_upstream;
             *match verdict {
                 Ok(()) => &mut agreeing,
                 Err(NotReady::OtherSettings) => &mut other_settings,
                 Err(_) => &mut other_epoch,
-            } += epoch.member(peer).map_or(0, |member| u128::from(member.stake));
+            } += epoch.member(peer).map_or(is_upstream.into(), |member| u128::from(member.stake));
         }
         let differing = other_settings + other_epoch;
-        let is_over_a_third = 3 * differing > epoch.total_stake();
+        let is_over_a_third = !has_asked_upstreams && 3 * differing > epoch.total_stake();
         let reason = if other_settings >= other_epoch {
             NotReady::OtherSettings
         } else {

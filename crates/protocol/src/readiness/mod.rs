@@ -256,6 +256,7 @@ impl Readiness {
         let (Some(survey), None) = (&self.survey, self.resting_since) else { return };
         let (tally, age) = (survey.tally(own.tip), now - survey.started);
         let verdict = match self.state {
+            _ if out.is_following() => judge_follower(&tally, age),
             Ok(()) => judge_ready_node(&tally, age),
             Err(_) => self.judge_unready_node(now, &tally, age),
         };
@@ -337,6 +338,17 @@ impl Readiness {
         if std::mem::replace(&mut self.told, state) != state {
             out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }
+    }
+}
+
+/// The state that a survey of its upstreams puts a follower in; `None` if it is too early to say. One
+/// upstream that is ready and not ahead is enough, since the operator chose them all.
+fn judge_follower(tally: &Tally, age: Duration) -> Option<Result<(), NotReady>> {
+    let why_not = if tally.ahead > 0.0 { NotReady::Behind } else { NotReady::Isolated };
+    if tally.vouching > 0.0 {
+        Some(Ok(()))
+    } else {
+        (age >= SURVEY_DURATION).then_some(Err(why_not))
     }
 }
 

@@ -4,6 +4,8 @@
 //! validators are therefore always asked, as is everyone in a cluster of up to 32, and small ones
 //! are still represented when all the large ones are down. A peer that was drawn with chance `p`
 //! stands for `1 / p` peers like it, so the sums estimate the whole cluster's stake and head count.
+//!
+//! A follower asks its upstreams instead, and weighs them alike.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -93,7 +95,7 @@ impl Survey {
         let total: f64 = staked.iter().map(|member| member.stake as f64).sum();
         let floor = f64::from(DRAWN_BY_HEAD) / staked.len() as f64;
         let (mut own_stake, mut peers) = (0.0, BTreeMap::new());
-        for member in staked {
+        for member in if out.is_following() { &[] } else { staked } {
             let stake = member.stake as f64;
             let chance = (f64::from(DRAWN_BY_STAKE) * stake / total + floor).min(1.0);
             if Some(member.index) == env.me {
@@ -111,6 +113,9 @@ impl Survey {
     pub(crate) fn ask(&mut self, env: &Env, out: &mut Outputs) {
         if env.now < self.ask_at {
             return;
+        }
+        for &upstream in out.upstreams.iter().flatten() {
+            self.peers.entry(upstream).or_insert(Sampled { stake: 1.0, heads: 1.0, answer: None });
         }
         let (nonce, mut silent) = (out.nonce(env), 0);
         self.nonces = *self.nonces.start()..=nonce;

@@ -221,6 +221,9 @@ impl Requests {
 
         let mut asked = Vec::from_iter(self.favourite(env, out, slot, hedge, &attempt));
         asked.extend((asked.len()..hedge).filter_map(|_| self.search(env, out, &mut attempt)));
+        // Earlier answers, and the epoch, may suggest peers that are no longer this node's to ask.
+        let allowed = |peer| if out.may_ask(peer) { Some(peer) } else { out.any_peer(env) };
+        let mut asked = Vec::from_iter(asked.into_iter().filter_map(allowed));
         asked.sort();
         asked.dedup();
         let wait =

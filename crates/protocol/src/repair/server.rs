@@ -2,7 +2,8 @@
 //!
 //! Answers go only to the address that the validator set gives for the authenticated asker, and only
 //! a few do until the asker has shown that it is there. Each peer has its own budget, and all peers
-//! together get a quarter of the link, so serving never starves relaying.
+//! together get a quarter of the link, so serving never starves relaying. Guests share a
+//! budget of their own, and are served only while the members ask for little (F7).
 
 use std::time::Duration;
 
@@ -50,6 +51,10 @@ const REQUEST_COST: usize = 2 << 10;
 /// The most queries that may wait for the store. Comparisons of late shreds may take only half of
 /// these places, and so cannot shut out requests.
 const MAX_OPEN_QUERIES: usize = 512;
+
+/// A guest's query is taken only while fewer than this many wait, which bounds how long guests can delay
+/// a member's.
+const MAX_OPEN_QUERIES_FOR_GUESTS: usize = MAX_OPEN_QUERIES / 8;
 
 /// The store answers in order, so this bounds how long one peer's requests can delay another's,
 /// however slow the disk is.
@@ -135,13 +140,14 @@ pub(crate) struct Server {
     /// The peers that have asked lately; at most one entry for each validator.
     askers: FxHashMap<ValidatorIndex, Asker>,
     spent: RateLimiter,
+    spent_on_guests: RateLimiter,
     open_queries: usize,
     /// The sum of the open queries' [`Lookup::extra_reads`].
     extra_reads: usize,
 }
 
 impl Server {
-    /// Decides whether to answer a probe. Old ones are not charged to the prober; otherwise anyone
+    /// Decides whether to answer a probe or a `Follow`. Old ones are not charged to the prober; otherwise anyone
     /// could have this node taken for dead by replaying them.
     pub(crate) fn admit_probe(
         &mut self,
@@ -193,7 +199,8 @@ impl Server {
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
             }
             Request::Headers { slot, set, oldest } => {
-                let allowed = (MAX_EXTRA_READS - self.extra_reads).min(SLOTS_PER_ANSWER - 1);
+                let most = if peer.is_guest() { MAX_EXTRA_READS / 2 } else { MAX_EXTRA_READS };
+                let allowed = most.saturating_sub(self.extra_reads).min(SLOTS_PER_ANSWER - 1);
                 let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
                 (Lookup::Headers { nonce, slot, set, oldest, slots: 1 + extra }, bytes)
@@ -271,7 +278,8 @@ impl Server {
         bytes: usize,
     ) -> Result<(), DropReason> {
         let peers_queries = self.askers.get(&peer).map_or(0, |asker| asker.open_queries);
-        if self.open_queries >= MAX_OPEN_QUERIES || peers_queries >= MAX_OPEN_QUERIES_PER_PEER {
+        let most = if peer.is_guest() { MAX_OPEN_QUERIES_FOR_GUESTS } else { MAX_OPEN_QUERIES };
+        if self.open_queries >= most || peers_queries >= MAX_OPEN_QUERIES_PER_PEER {
             return Err(DropReason::OverBudget);
         }
         self.charge(env, out, peer, bytes.max(READ_COST)).map(|()| self.query(out, peer, lookup))
@@ -294,14 +302,19 @@ impl Server {
         // would otherwise fill the reserved half.
         let used = asker.favoured.backlog(env.now).div_duration_f64(share.time_for(LIGHT_BYTES));
         let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
-        if asker.spent.backlog(env.now) > PEER_BURST || self.spent.backlog(env.now) > burst {
+        let must_yield = peer.is_guest() && self.spent.backlog(env.now) > BURST / 4;
+        let common = if peer.is_guest() { &mut self.spent_on_guests } else { &mut self.spent };
+        if must_yield
+            || asker.spent.backlog(env.now) > PEER_BURST
+            || common.backlog(env.now) > burst
+        {
             return Err(DropReason::OverBudget);
         }
         if is_light {
             asker.favoured.charge(env.now, share.time_for(bytes));
         }
         asker.spent.charge(env.now, peer_rate(env).time_for(bytes));
-        self.spent.charge(env.now, rate.time_for(bytes));
+        common.charge(env.now, rate.time_for(bytes));
         out.count(Counter::RepairsServed);
         Ok(())
     }
@@ -318,8 +331,9 @@ impl Server {
         let header = shred.signed_header();
         let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
         let last = &mut asker.compared[usize::from(header.number) % REMEMBERED_COMPARISONS];
+        let most = if peer.is_guest() { MAX_OPEN_QUERIES_FOR_GUESTS } else { MAX_OPEN_QUERIES / 2 };
         if *last != mark
-            && self.open_queries < MAX_OPEN_QUERIES / 2
+            && self.open_queries < most
             && asker.comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST)
         {
             *last = mark;

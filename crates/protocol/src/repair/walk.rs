@@ -21,6 +21,7 @@ use crate::chain::trail::{Frontier, Traced, Trail};
 use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, Crowding};
 use crate::cluster::MAX_BLOCK_BYTES;
 use crate::equivocation::Equivocations;
+use crate::follow::reception::Reception;
 use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -88,6 +89,8 @@ pub(crate) struct Holdings<'a> {
     pub(crate) forks: &'a Forks,
     pub(crate) deadlines: &'a Deadlines,
     pub(crate) equivocations: &'a Equivocations,
+    /// What a follower's feed has passed over.
+    pub(crate) feed: &'a Reception,
     /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
     pub(crate) long_over: Option<Slot>,
     /// Whether the store can take more sets. If not, a round only traces, which needs no disk.
@@ -285,7 +288,8 @@ impl<'a> Round<'a> {
     fn is_sought_in_vain(&self, Step { slot, number, set }: Step) -> bool {
         let is_known = self.catalogue.contains_key(&set)
             || self.held.assembly.find(slot, number, set).is_some();
-        let is_alone = self.env.cluster.epoch_at(self.env.now).members().len() == 1;
+        let is_alone = self.env.cluster.epoch_at(self.env.now).members().len() == 1
+            && !self.out.is_following();
         self.steps > 0
             && (is_known || is_alone || self.requests.is_hopeless(RequestKey::Headers(slot, set)))
     }
@@ -319,6 +323,7 @@ impl<'a> Round<'a> {
         let schedule = self.env.schedule();
         let due =
             schedule.end(slot).min(final_since + self.env.cluster.clock().slot_len) + self.delay;
+        let due = due.min(self.held.feed.passed_at(self.env, slot));
         let quiet = (self.held.assembly.fed_by_tree(slot) + TREE_SILENCE)
             .clamp(due, due + LONGEST_TREE_EXTENSION);
         let is_named = !matches!(self.priority, Priority::Normal | Priority::Leftover);
@@ -341,16 +346,27 @@ impl<'a> Round<'a> {
         let pointless =
             is_settled || equivocations.has(slot) || Some(slot) <= self.held.left_to_trail;
         let is_known = self.env.signer(slot).is_ok() && slot >= forks.first_slot();
-        if pointless || !is_known || self.steps == 0 || !self.trees_are_done(slot, Time::NEVER) {
+        if pointless || !is_known || self.steps == 0 {
             return;
+        } else if !self.trees_are_done(slot, Time::NEVER) {
+            // A follower need not wait for the sets that later ones of its feed have overtaken (F6).
+            let Some(reached) = self.held.feed.reached_set(slot) else { return };
+            let leading = assembly.sets(slot).find(|set| set.header.number == reached);
+            let start = leading.and_then(|set| Step::before(&set.header));
+            let visited = start.and_then(|start| self.walk(start, slot, |_, _| false));
+            return self.sets_before(slot, visited.unwrap_or(reached));
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);
         let refused = self.requests.refusals(RequestKey::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
         if latest.map_or(!refused && !self.env.is_idle(), |header| !header.last) {
             self.pursue(RequestKey::Tail(slot), Request::Tail(slot));
         }
-        let mut unvisited = u16::MAX;
-        for header in assembly.sets(slot).rev().map(|set| set.header) {
+        self.sets_before(slot, u16::MAX);
+    }
+
+    /// Walks back from each known set of `slot` whose number is below `unvisited`.
+    fn sets_before(&mut self, slot: Slot, mut unvisited: u16) {
+        for header in self.held.assembly.sets(slot).rev().map(|set| set.header) {
             if header.number < unvisited {
                 let start = Step { slot, number: Some(header.number), set: header.id() };
                 unvisited = self.walk(start, slot, |_, _| false).unwrap_or(0).min(header.number);

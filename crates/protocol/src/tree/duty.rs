@@ -38,7 +38,7 @@ impl Zone {
     }
 }
 
-/// Each member's duty, by rank. The leader and followers never relay.
+/// Each member's duty, by rank. The leader and members without stake never relay.
 #[derive(Clone, Debug)]
 pub struct Duty {
     /// Every zone, by number. Most are empty.

@@ -31,6 +31,7 @@ pub(crate) fn to_wire(body: Body, wall: WallOffset) -> Body {
             Ok(Message::Request(nonce, request)) => {
                 Message::Request(to_wall(nonce), request).encode()
             }
+            Ok(Message::Follow(nonce, follow)) => Message::Follow(to_wall(nonce), follow).encode(),
             _ => body,
         },
         _ => body,
@@ -44,8 +45,13 @@ pub(crate) fn from_wire(mut message: Message, wall: WallOffset) -> Message {
         Message::Alive(nonce, ..)
         | Message::Nothing(nonce)
         | Message::Headers(nonce, ..)
+        | Message::Offer(nonce, _)
         | Message::Tip(nonce, ..) => *nonce = Nonce::at(dithered(wall).to_monotonic(nonce.time())),
-        Message::Probe(..) | Message::Request(..) | Message::RelayMap(_) | Message::Ack(..) => {}
+        Message::Probe(..)
+        | Message::Request(..)
+        | Message::Follow(..)
+        | Message::RelayMap(_)
+        | Message::Ack(..) => {}
     }
     message
 }

@@ -6,8 +6,9 @@ use bytes::{Buf, BufMut};
 use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
 use crate::wire::feedback::{Ack, Report};
+use crate::wire::lease::{Follow, Offer};
 use crate::wire::nonce::Nonce;
-use crate::wire::packet::Body;
+use crate::wire::packet::{Body, Flow};
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shred_bitmap::ShredBitmap;
 
@@ -36,6 +37,10 @@ pub enum Message {
     Headers(Nonce, Vec<Header>),
     /// The answer to [`Request::Status`]: my latest connected block, whether I am ready, and how I am set up.
     Tip(Nonce, Option<BlockRef>, bool, Digests),
+    /// A follower keeps its place at an upstream, and may ask for a feed.
+    Follow(Nonce, Follow),
+    /// The upstream's answer.
+    Offer(Nonce, Offer),
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::Cluster::digests) gives them.
@@ -104,6 +109,8 @@ const HEADERS: u8 = 9;
 const TIP: u8 = 10;
 const ASK_RELAY_MAP: u8 = 11;
 const ACK: u8 = 12;
+const FOLLOW: u8 = 20;
+const OFFER: u8 = 21;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -129,6 +136,16 @@ impl Message {
             Self::Ack(slot, ack) => {
                 let mut out = start(ACK, slot.0);
                 ack.write_to(&mut out);
+                out
+            }
+            Self::Follow(nonce, follow) => {
+                let mut out = start(FOLLOW, nonce.0);
+                follow.write_to(&mut out);
+                out
+            }
+            Self::Offer(nonce, offer) => {
+                let mut out = start(OFFER, nonce.0);
+                offer.write_to(&mut out);
                 out
             }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
@@ -163,6 +180,15 @@ impl Message {
         slot(&mut bytes.strip_prefix(&[RELAY_MAP])?)
     }
 
+    /// Between whom an encoded message may travel.
+    pub(crate) fn flow(bytes: &[u8]) -> Flow {
+        match bytes.first().copied() {
+            Some(ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW) => Flow::Request,
+            Some(NOTHING | HEADERS | TIP | OFFER) => Flow::Answer,
+            _ => Flow::AmongMembers,
+        }
+    }
+
     /// Reads a message, which must take up all of `bytes`.
     pub fn parse(mut bytes: &[u8]) -> Result<Self, Malformed> {
         Self::read(&mut bytes).filter(|_| bytes.is_empty()).ok_or(Malformed)
@@ -184,6 +210,8 @@ impl Message {
             }
             ACK => Self::Ack(Slot(word), Ack::read(take(rest))?),
             NOTHING => Self::Nothing(nonce),
+            FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
+            OFFER => Self::Offer(nonce, Offer::read(rest)?),
             RELAY_MAP => Self::RelayMap(RelayMapPart::read(Slot(word), take(rest))?),
             HEADERS => {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);

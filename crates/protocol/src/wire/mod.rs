@@ -2,6 +2,8 @@
 
 pub(crate) mod feedback;
 pub(crate) mod freshness;
+pub(crate) mod greeting;
+pub(crate) mod lease;
 pub(crate) mod message;
 pub(crate) mod nonce;
 pub(crate) mod packet;

@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 use bytes::{BufMut, Bytes};
 use kestrel_shred::{BareShred, PublicKey, Shred, Slot, Unhashed, UnhashedBare};
 
+use crate::wire::message::Message;
 use crate::wire::relay_map::RelayMapId;
 
 /// No datagram is longer, so none is fragmented by an MTU of 1,460 over IPv4, or 1,480 over IPv6.
@@ -22,6 +23,9 @@ const WHOLE_IN_TREE: u8 = 0x00;
 const MESSAGE: u8 = 0x20;
 const REPAIR: u8 = 0x21;
 const EVIDENCE: u8 = 0x22;
+const FEED: u8 = 0x23;
+/// This kind has no envelope: see [`Greeting`](crate::Greeting).
+pub(crate) const GREETING: u8 = 0x24;
 const BARE_IN_TREE: u8 = 0x30;
 /// The age of the ancestor is added to this.
 const ANCESTOR: u8 = 0x40;
@@ -47,6 +51,8 @@ pub enum Route {
     Repair,
     /// It is for comparing: half of a proof, or the end of a block that the sender completed.
     Evidence,
+    /// An upstream pushes it to a follower that it feeds.
+    Feed,
 }
 
 impl Route {
@@ -63,7 +69,7 @@ impl Route {
             Self::Ancestor(age) => {
                 Some((Slot(slot.0.checked_add(age.into())?), RelayMapId::ANCESTOR))
             }
-            Self::Repair | Self::Evidence => None,
+            Self::Repair | Self::Evidence | Self::Feed => None,
         }
     }
 
@@ -85,11 +91,38 @@ pub enum Body {
     Shred(Route, Shred),
     /// A bare shred, on the last hop of its tree under this relay map of a first wave.
     Bare(RelayMapId, BareShred),
-    /// An encoded [`Message`](crate::Message). It is parsed only once it has been authenticated.
+    /// An encoded [`Message`]. It is parsed only once it has been authenticated.
     Message(Bytes),
 }
 
+/// Between whom a packet may travel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Flow {
+    /// Waves, and everything that steers them.
+    AmongMembers,
+    /// From a member, or from a follower to its upstream.
+    Request,
+    /// The other way.
+    Answer,
+    /// Either way.
+    Evidence,
+    /// From an upstream to its follower.
+    Feed,
+}
+
 impl Body {
+    pub(crate) fn flow(&self) -> Flow {
+        match self {
+            Self::Shred(Route::Tree(_) | Route::Ancestor(_), _) | Self::Bare(..) => {
+                Flow::AmongMembers
+            }
+            Self::Shred(Route::Repair, _) => Flow::Answer,
+            Self::Shred(Route::Evidence, _) => Flow::Evidence,
+            Self::Shred(Route::Feed, _) => Flow::Feed,
+            Self::Message(bytes) => Message::flow(bytes),
+        }
+    }
+
     /// The length of the datagram that carries it.
     pub fn wire_len(&self) -> usize {
         let len = match self {
@@ -122,6 +155,7 @@ impl Body {
 
             Self::Shred(Route::Repair, _) => REPAIR,
             Self::Shred(Route::Evidence, _) => EVIDENCE,
+            Self::Shred(Route::Feed, _) => FEED,
             Self::Message(_) => MESSAGE,
         }
     }
@@ -197,6 +231,7 @@ impl<'a> UnhashedPacket<'a> {
             MESSAGE => Some(Self::Message { sender, tag, bytes: body }),
             REPAIR => whole(Route::Repair),
             EVIDENCE => whole(Route::Evidence),
+            FEED => whole(Route::Feed),
 
             ANCESTOR.. => Some(kind - ANCESTOR)
                 .filter(|age| (1..=Route::OLDEST_ANCESTOR).contains(age))

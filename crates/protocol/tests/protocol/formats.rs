@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
-    Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, MAX_DATAGRAM_BYTES,
-    MAX_VALIDATORS, Message, Nonce, Packet, Position, Probe, RelayMap, RelayMapId, RelayMapPart,
-    Report, Request, Route, Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape,
-    WaveTrees, default_map, pair_key,
+    Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, FeedPlace, Follow,
+    Greeting, GreetingStep, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Nonce, Offer, Packet,
+    Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route, Settings,
+    ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees, default_map,
+    guest_pair_key, join_tag, pair_key,
 };
 use kestrel_shred::{
-    BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, Shredder, Slot,
+    BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
+    Shredder, Slot,
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -22,10 +24,10 @@ const PARENT: BlockRef = BlockRef::made_up(Slot(3), 9);
 const NONCE: Nonce = Nonce(0x0102_0304_0506_0708);
 const MEMBERS: usize = 40;
 
-/// Stakes fall with the index, so a validator's index is its rank. The last two are followers.
+/// Stakes fall with the index, so a validator's index is its rank. The last two have no stake.
 fn example_file() -> ValidatorFile {
     let mut file = file((0..MEMBERS as u64 - 4).map(|n| 60_000 / (n + 2)).chain([20, 1, 0, 0]));
-    file.validators[MEMBERS - 2..].sort_by_key(|follower| follower.key);
+    file.validators[MEMBERS - 2..].sort_by_key(|member| member.key);
     (file.leaders, file.protocol.fanout, file.protocol.sets_per_tree) = (Vec::new(), 4, 2);
     for (rank, validator) in file.validators.iter_mut().enumerate() {
         validator.link_mbit = [2000, 0, 1000, 500, 1000, 25_000, 100][rank % 7];
@@ -123,6 +125,8 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
     (orphaned.lacking_ancestor, orphaned.shortfall) = (Some(2), 41);
     let mut whole = Ack::new(0..62);
     whole.shortfall = u8::MAX;
+    let follow = Follow { wants_feed: true, delivery_percent: 95, echo: challenge };
+    let offer = Offer { depth: Some(2), place: FeedPlace::Held, challenge };
     let ask = |request| Message::Request(NONCE, request);
     vec![
         ("probe", Message::Probe(NONCE, Probe { challenge, report_for: None })),
@@ -138,6 +142,12 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("tip", Message::Tip(NONCE, Some(PARENT), true, cluster.digests(Some(PARENT)))),
         ("no_tip", Message::Tip(NONCE, None, false, cluster.digests(None))),
         ("ask_relay_map", ask(Request::RelayMap(slot, RelayMapId::FIRST_WAVE))),
+        ("follow_with_95_percent", Message::Follow(NONCE, follow)),
+        ("offer_that_feeds_at_depth_2", Message::Offer(NONCE, offer)),
+        (
+            "offer_of_nothing",
+            Message::Offer(NONCE, Offer { depth: None, place: FeedPlace::Full, challenge }),
+        ),
         ("ack_of_sets_0_to_61", Message::Ack(slot, whole)),
         ("ack_of_sets_0_1_3_12_short_by_41_without_slot_1", Message::Ack(slot, orphaned)),
     ]
@@ -150,6 +160,21 @@ fn to_bytes(message: &Message) -> Vec<u8> {
 
 fn to_hex(message: &Message) -> String {
     hex::encode(to_bytes(message))
+}
+
+fn greeting(cluster: &Cluster, follower: &SecretKey, upstream: &PublicKey) -> Value {
+    let (key, challenge, cookie) =
+        (follower.public(), 0x1112_1314_1516_1718, 0x2122_2324_2526_2728);
+    let shared = guest_pair_key(cluster.id(), follower, upstream);
+    let tag = join_tag(&shared, &key, cookie);
+    let hello = Greeting { step: GreetingStep::Hello, key, challenge, cookie: 0, tag: 0 };
+    let answer = Greeting { step: GreetingStep::Cookie, key: *upstream, cookie, ..hello };
+    let join = Greeting { step: GreetingStep::Join, key, challenge: 0, cookie, tag };
+    let [hello, answer, join] = [hello, answer, join].map(|step| {
+        assert_eq!(Greeting::parse(&step.to_bytes()), Some(step));
+        hex::encode(step.to_bytes())
+    });
+    json!({"pair_key": hex::encode(shared), "hello": hello, "cookie": answer, "join": join})
 }
 
 /// What `docs/vectors.json` must hold.
@@ -191,8 +216,10 @@ fn vectors() -> Value {
             "set_1_shred_20_as_an_answer": datagram(whole(Route::Repair, 1, 20)),
             "set_1_shred_21_to_compare": datagram(whole(Route::Evidence, 1, 21)),
             "set_1_shred_0_as_an_ancestor_of_slot_7": datagram(whole(Route::Ancestor(2), 1, 0)),
+            "set_1_shred_22_in_a_feed": datagram(whole(Route::Feed, 1, 22)),
             "probe": datagram(messages(&cluster)[0].1.encode()),
         },
+        "greeting_of_validator_11_by_the_leader": greeting(&cluster, &leader_key, cluster.key(to)),
         "messages": serde_json::Map::from_iter(named),
         "proof_against_an_empty_version": hex::encode(proof.unwrap().to_bytes()),
     })
@@ -320,7 +347,7 @@ fn keys_override_a_preset_and_unknown_ones_are_named() {
 proptest! {
     #[test]
     fn a_message_that_parses_has_only_that_encoding(
-        kind in 0..13u8, rest in prop::collection::vec(0..3u8, 0..200),
+        kind in 0..22u8, rest in prop::collection::vec(0..3u8, 0..200),
     ) {
         let bytes = [&[kind], rest.as_slice()].concat();
         if let Ok(message) = Message::parse(&bytes) {

@@ -76,6 +76,7 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
                 assert!(shown[from].insert(to));
             }
             Route::Repair | Route::Ancestor(_) => panic!("nobody lacks a block"),
+            Route::Feed => panic!("there are no followers"),
         }
     }
     assert!(shown.iter().all(|peers| peers.len() == 4), "{shown:?}");
@@ -165,15 +166,15 @@ fn a_leader_that_was_cut_off_until_its_slot_still_gets_its_block_relayed() {
 }
 
 #[test]
-fn followers_get_every_block_and_relay_nothing() {
+fn members_without_stake_get_every_block_and_relay_nothing() {
     for stakes in [vec![1, 0, 0], vec![1, 1, 1, 1, 0, 0]] {
         let mut net = unaided(stakes);
         let block = net.publish(0, None, &bytes(200_000, 1));
         net.run(500);
-        let follower = net.nodes.last().unwrap();
-        assert_eq!(follower.completed(block), Some(false));
-        assert_eq!(follower.count(Counter::RelayedShreds), 0);
-        assert_eq!(follower.count(Counter::RelayedRebuiltShreds), 0);
+        let unstaked = net.nodes.last().unwrap();
+        assert_eq!(unstaked.completed(block), Some(false));
+        assert_eq!(unstaked.count(Counter::RelayedShreds), 0);
+        assert_eq!(unstaked.count(Counter::RelayedRebuiltShreds), 0);
     }
 }
 

@@ -306,11 +306,11 @@ impl StoreReader for CountingDisk<'_> {
     }
 }
 
-/// How many of ten honest requests the victim answers within 300 ms each, while a follower sends it
+/// How many of ten honest requests the victim answers within 300 ms each, while another sends it
 /// `attack` twice every `period` ms. The victim's store answers in order, and takes 1 ms for each
 /// slot.
 fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Request) -> usize {
-    let (honest, follower) = (2, 3);
+    let (honest, greedy) = (2, 3);
     let mut net = Net::new(file([1, 1, 1, 0]));
     let tip = *net.chain(0..300, 5).last().unwrap();
     net.run(20_000);
@@ -334,7 +334,7 @@ fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Request) -> us
                 for nth in 0..2 {
                     let nonce = net.now + std::time::Duration::from_nanos(nth);
                     net.inject(
-                        follower,
+                        greedy,
                         VICTIM,
                         Message::Request(Nonce::at(nonce), attack(tip)).encode(),
                     );
@@ -362,13 +362,13 @@ fn served_during_attack(period: u64, attack: impl Fn(BlockRef) -> Request) -> us
 }
 
 #[test]
-fn a_follower_that_asks_for_long_runs_of_headers_does_not_stop_repair() {
+fn a_member_without_stake_that_asks_for_long_runs_of_headers_does_not_stop_repair() {
     let headers =
         |tip: BlockRef| Request::Headers { slot: tip.slot, set: tip.id.into(), oldest: Slot(0) };
     assert_eq!([20, 1].map(|period| served_during_attack(period, headers)), [10, 10]);
 }
 
 #[test]
-fn a_follower_that_asks_faster_than_the_disk_reads_does_not_stop_repair() {
+fn a_member_without_stake_that_asks_faster_than_the_disk_reads_does_not_stop_repair() {
     assert_eq!(served_during_attack(1, |tip| Request::Tail(tip.slot)), 10);
 }

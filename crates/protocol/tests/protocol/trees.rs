@@ -111,7 +111,7 @@ proptest! {
             for (parent, child) in parents.iter().flat_map(|&p| tree.children(p).map(move |c| (p, c))) {
                 prop_assert_eq!(tree.parent(child.validator), Some(parent));
                 prop_assert_eq!(tree.has_duty(child.validator), child.has_duty);
-                prop_assert!(stakes[parent.get()] > 0, "a follower relays");
+                prop_assert!(stakes[parent.get()] > 0, "a member without stake relays");
                 prop_assert!(parent == LEADER || tree.has_duty(parent));
                 reached[child.validator.get()] += 1;
                 layer.push(child.validator);

@@ -1,0 +1,142 @@
+//! Followers as processes: host names, a chain of them, failing over, proofs, and a newcomer.
+
+use std::net::UdpSocket;
+
+use kestrel_api::Client;
+use kestrel_api::client::Event;
+use kestrel_node::protocol::{Authenticator, Body, RelayMapId, Route, ValidatorIndex};
+use kestrel_node::{
+    BlockRef, EpochSpec, PublicKey, Slot, Time, Validator, read_key_file, read_validator_file,
+};
+use rustix::process::Signal;
+
+use crate::devnet::*;
+use crate::proofs::two_versions;
+
+fn key(net: &Devnet, node: u16) -> PublicKey {
+    read_key_file(&net.path(&format!("node-{node}/node.key"))).unwrap().public()
+}
+
+fn by_name(net: &Devnet, node: u16) -> String {
+    format!("localhost:{}", net.port + node)
+}
+
+/// Replaces the upstreams that `kestrel init` gave a follower, and adds the lines of `more`.
+fn follow(net: &Devnet, node: u16, upstreams: &[String], more: &str) {
+    let config = format!("node-{node}/node.toml");
+    let text = net.text(&config);
+    let named = text.lines().find(|line| line.starts_with("upstreams")).unwrap();
+    net.edit(&config, named, &format!("upstreams = {upstreams:?}\n{more}"));
+}
+
+/// Waits until the follower has a feed from the node with `upstream`, at `depth`.
+async fn fed(follower: &Client, upstream: PublicKey, depth: u8) {
+    eventually(async || {
+        let feed = follower.status().await.unwrap().feed;
+        (feed.fed_by?.0 == upstream && feed.depth == Some(depth)).then_some(())
+    })
+    .await
+}
+
+/// Extends the chain until the follower has had a block without repair. A busy machine may make it ask.
+async fn publish_until_pushed(leader: &Client, follower: &Client, chain: &mut Vec<BlockRef>) {
+    let mut events = follower.subscribe(None).await.unwrap();
+    eventually(async || {
+        let bytes = random_bytes(300_000);
+        let block = publish(leader, chain.last().copied(), &bytes).await;
+        chain.push(block);
+        assert_eq!(read(follower, block).await, bytes);
+        loop {
+            match events.next().await.unwrap().event {
+                Event::Complete { info, repaired, .. } if info.block == block => {
+                    return (!repaired).then_some(());
+                }
+                _ => {}
+            }
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_chain_of_followers_gets_blocks_and_proofs_and_fails_over() {
+    // Node 2 follows the validators, and node 3 follows node 2. Node 4 follows either of those two.
+    let net = Devnet::with_followers(2, 0, 3);
+    let feeds_two = format!("[feed]\nkeys = [\"{}\", \"{}\"]", key(&net, 3), key(&net, 4));
+    follow(&net, 2, &[by_name(&net, 1)], &feeds_two);
+    follow(
+        &net,
+        3,
+        &[format!("{}@{}", key(&net, 2), by_name(&net, 2))],
+        "[feed]\nanyone_up_to = 1",
+    );
+    follow(&net, 4, &["nowhere.invalid:1".into(), by_name(&net, 0), by_name(&net, 3)], "");
+    net.edit("node-4/node.toml", "bind = ", "# bind = ");
+    net.edit("node-0/node.toml", "anyone_up_to = 3", "");
+    let (mut net, clients) = net.launch().await;
+    let (leader, last, mut chain) = (&clients[0], &clients[4], Vec::new());
+    fed(last, key(&net, 3), 3).await;
+    publish_until_pushed(leader, last, &mut chain).await;
+    net.at(4, "status").says(0, "at depth 3");
+
+    let cluster = read_validator_file(&net.path("validators.toml")).unwrap();
+    let secret = read_key_file(&net.path("node-0/node.key")).unwrap();
+    let (auth, victim) = (Authenticator::new(&cluster, &secret), ValidatorIndex(1));
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let proof = eventually(async || {
+        for shred in two_versions(&cluster, &secret, own_slot(leader).await) {
+            let packet = auth.seal(victim, Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred));
+            socket.send_to(&packet.to_bytes(), cluster.address(victim, Time(0))).unwrap();
+        }
+        last.proofs(Slot(0)).await.unwrap().into_iter().next()
+    });
+    assert_eq!(proof.await.verify(cluster.id(), &secret.public()), Ok(()));
+
+    // Node 0 now allows the last follower, which moves up to it. Then node 0 dies, and it moves back.
+    net.signal(0, Signal::TERM);
+    net.edit("node-0/node.toml", "[feed]", "[feed]\nanyone_up_to = 1");
+    net.start(0);
+    fed(last, key(&net, 0), 1).await;
+    publish_until_pushed(&clients[1], last, &mut chain).await;
+    net.signal(0, Signal::KILL);
+    fed(last, key(&net, 3), 3).await;
+    publish_until_pushed(&clients[1], last, &mut chain).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_with_only_the_genesis_file_follows_after_all_its_validators_have_left() {
+    // Node 1 begins as a follower and succeeds node 0, the only validator. Node 2 comes afterwards.
+    let mut net = Devnet::with_followers(1, 0, 2);
+    follow(&net, 1, &[by_name(&net, 0)], "link_mbit = 100\n[feed]\nanyone_up_to = 1");
+    follow(&net, 2, &[by_name(&net, 1)], "");
+    (0..2).for_each(|node| net.start(node));
+    let (founder, successor) = (net.ready(0).await, net.ready(1).await);
+    let mut chain = Vec::new();
+    publish_until_pushed(&founder, &successor, &mut chain).await;
+    assert!(net.text("node-1/log").contains("cannot fit this node's link"));
+
+    let address = ([127, 0, 0, 1], net.port + 1).into();
+    let validators = vec![Validator { key: key(&net, 1), stake: 1, address, link_mbit: 0 }];
+    let first_slot = Slot(chain.last().unwrap().slot.0 + 3);
+    let epoch = EpochSpec {
+        first_slot,
+        last_slot: None,
+        max_block_bytes: None,
+        validators,
+        leaders: Vec::new(),
+    };
+    successor.add_epoch(epoch.clone()).await.unwrap();
+    net.signal(0, Signal::TERM);
+    let decided = publish(&successor, chain.last().copied(), b"by the successor").await;
+    chain.push(decided);
+
+    net.start(2);
+    let newcomer = net.up(2).await;
+    newcomer.set_root(decided).await.unwrap();
+    eventually(async || newcomer.status().await.unwrap().root.filter(|&root| root == decided))
+        .await;
+    assert_eq!(read(&newcomer, chain[0]).await, read(&successor, chain[0]).await);
+    newcomer.add_epoch(epoch).await.unwrap();
+    net.ready(2).await;
+    publish_until_pushed(&successor, &newcomer, &mut chain).await;
+}

@@ -1,0 +1,103 @@
+//! The table of *guests*: the peers that a greeting has introduced, and no epoch need list.
+//!
+//! A guest has a peer index like any member, so MACs, requests, budgets and repair work for it
+//! unchanged. Its index is from a range that no epoch uses, so it is in no tree and has no stake. An
+//! index is not given out again until two billion others have been, so nothing that was kept or queued
+//! for one guest can reach the next.
+//!
+//! A member may be a guest as well, as an upstream usually is. It is then two peers, with two pair keys and
+//! two addresses, so a greeting changes nothing about the member.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, RwLock};
+
+use kestrel_shred::{ClusterId, PublicKey, SecretKey};
+use rustc_hash::FxHashMap;
+
+use crate::cluster::auth::PairKey;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::wire::packet::KeyPrefix;
+
+const FIRST_GUEST: u32 = 1 << 31;
+const UNPOISONED: &str = "no holder panics";
+
+impl ValidatorIndex {
+    /// Whether this is the index of a guest: a follower or an upstream that a greeting has introduced.
+    /// [`Protocol::guest_address`](crate::Protocol::guest_address) says where a guest is.
+    pub fn is_guest(self) -> bool {
+        self.0 >= FIRST_GUEST
+    }
+}
+
+/// The key that a follower shares with an upstream. If `peer` is not a usable key, nobody else knows it.
+pub fn guest_pair_key(cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> PairKey {
+    let secret = own.agree(peer).unwrap_or(own.seed());
+    let (low, high) = (own.public().min(*peer), own.public().max(*peer));
+    let material = [cluster.0, low.0, high.0, secret];
+    blake3::derive_key("kestrel turbine v4 guest pair key", material.as_flattened()).as_chunks().0
+        [0]
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Guest {
+    pub(crate) index: ValidatorIndex,
+    pub(crate) key: PublicKey,
+    pub(crate) pair_key: PairKey,
+    pub(crate) address: SocketAddr,
+}
+
+/// Clones share the table, so that the threads which filter a flood see guests come and go. The
+/// operator's list of upstreams and feed policy bound its size.
+#[derive(Clone, Default)]
+pub(crate) struct Guests(Arc<RwLock<Table>>);
+
+#[derive(Default)]
+struct Table {
+    guests: FxHashMap<ValidatorIndex, Guest>,
+    by_prefix: FxHashMap<KeyPrefix, ValidatorIndex>,
+    admissions: u32,
+}
+
+impl Guests {
+    pub(crate) fn get(&self, index: ValidatorIndex) -> Option<Guest> {
+        self.0.read().expect(UNPOISONED).guests.get(&index).copied()
+    }
+
+    pub(crate) fn with_prefix(&self, prefix: KeyPrefix) -> Option<Guest> {
+        let table = self.0.read().expect(UNPOISONED);
+        table.by_prefix.get(&prefix).map(|index| table.guests[index])
+    }
+
+    pub(crate) fn with_key(&self, key: &PublicKey) -> Option<Guest> {
+        self.with_prefix(key.into()).filter(|guest| guest.key == *key)
+    }
+
+    /// Adds a guest, or moves a known one to `address`. A key that starts like another guest's is refused,
+    /// since a packet names its sender by that prefix.
+    pub(crate) fn admit(
+        &self,
+        key: PublicKey,
+        pair_key: PairKey,
+        address: SocketAddr,
+    ) -> Option<ValidatorIndex> {
+        let Table { guests, by_prefix, admissions } = &mut *self.0.write().expect(UNPOISONED);
+        let index = *by_prefix.entry((&key).into()).or_insert_with(|| {
+            loop {
+                *admissions = admissions.wrapping_add(1);
+                let index = ValidatorIndex(FIRST_GUEST | *admissions);
+                if !guests.contains_key(&index) {
+                    break index;
+                }
+            }
+        });
+        let guest = guests.entry(index).or_insert(Guest { index, key, pair_key, address });
+        (guest.key == key).then(|| guest.address = address).map(|()| index)
+    }
+
+    /// Removes the guests that are no longer `needed`, and returns them.
+    pub(crate) fn dismiss(&self, needed: impl Fn(ValidatorIndex) -> bool) -> Vec<ValidatorIndex> {
+        let Table { guests, by_prefix, .. } = &mut *self.0.write().expect(UNPOISONED);
+        by_prefix.retain(|_, index| needed(*index));
+        guests.extract_if(|&index, _| !needed(index)).map(|(index, _)| index).collect()
+    }
+}

@@ -1,0 +1,197 @@
+//! The followers that this node serves, and which of them it feeds (F2, F3).
+//!
+//! Every answer carries a challenge, and only the echo of the latest one renews a lease. So a feed cannot
+//! be aimed at a stranger, nor kept going to an address that its follower has left.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{CodedSet, PublicKey};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::follow::feed::{self, Feed};
+use crate::follow::{FeedPolicy, Secrets};
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::rate_limiter::Rate;
+use crate::time::{Time, ms};
+use crate::wire::lease::{FeedPlace, Follow, Offer};
+
+/// A feed stops this long after the last fresh echo.
+const FEED_LEASE: Duration = ms(1000);
+
+/// A follower is dropped this long after its greeting, or its last fresh echo.
+const GUEST_LEASE: Duration = ms(5000);
+
+/// For each feed that anyone may take, this many unlisted guests may poll and repair. A follower names
+/// several upstreams, and is fed by only one of them.
+const GUESTS_PER_FEED: usize = 8;
+
+struct Lease {
+    key: PublicKey,
+    challenge: u64,
+    ends: Time,
+    feed_ends: Time,
+    /// When the follower took one of the places among the feeds, if it holds one.
+    fed_since: Option<Time>,
+    feed: Feed,
+}
+
+#[derive(Default)]
+pub(crate) struct Leases {
+    policy: FeedPolicy,
+    /// At most one entry for each listed key, and [`GUESTS_PER_FEED`] for each feed that
+    /// is open to anyone.
+    leases: BTreeMap<ValidatorIndex, Lease>,
+    /// The follower that was sent a shred last.
+    last_served: Option<ValidatorIndex>,
+    send_at: Option<Time>,
+}
+
+impl Leases {
+    pub(super) fn set_policy(&mut self, policy: FeedPolicy) {
+        // Followers that the new policy allows greet this node again.
+        *self = Self { policy, ..Self::default() };
+    }
+
+    pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
+        self.leases.contains_key(&peer)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.leases.len()
+    }
+
+    /// The followers that are being fed.
+    pub(super) fn fed(&self) -> impl Iterator<Item = (ValidatorIndex, &PublicKey)> {
+        let fed = self.leases.iter().filter(|(_, lease)| lease.fed_since.is_some());
+        fed.map(|(&peer, lease)| (peer, &lease.key))
+    }
+
+    /// What this node would send of full blocks with every feed in use; `None` if it feeds nobody.
+    pub(crate) fn most_traffic(&self, env: &Env) -> Option<Rate> {
+        let feeds = self.policy.keys.len().max(self.policy.anyone_up_to);
+        (feeds > 0).then(|| feed::full_rate(env).times(feeds as f64 + f64::from(env.is_member())))
+    }
+
+    /// Whether `key` may become a guest, or is one.
+    pub(super) fn would_admit(&self, key: &PublicKey) -> bool {
+        let is_listed = |key| self.policy.keys.contains(key);
+        let others =
+            self.leases.values().filter(|lease| lease.key != *key && !is_listed(&lease.key));
+        is_listed(key) || others.count() < self.policy.anyone_up_to.saturating_mul(GUESTS_PER_FEED)
+    }
+
+    /// Gives `peer` a lease. If it has one, its address may have changed, and only a challenge that
+    /// went to the new address must count from now on.
+    pub(super) fn open(
+        &mut self,
+        now: Time,
+        secrets: &Secrets,
+        peer: ValidatorIndex,
+        key: PublicKey,
+    ) {
+        let (challenge, ends) = (secrets.mac(("lease", peer, now)), now + GUEST_LEASE);
+        let new = || Lease {
+            key,
+            challenge,
+            ends,
+            feed_ends: now,
+            fed_since: None,
+            feed: Feed::default(),
+        };
+        let lease = self.leases.entry(peer).or_insert_with(new);
+        (lease.challenge, lease.ends) = (challenge, ends);
+    }
+
+    /// Answers a `Follow` for a node that is at `depth`, unless `peer` has no lease.
+    pub(super) fn renew(
+        &mut self,
+        env: &Env,
+        secrets: &Secrets,
+        peer: ValidatorIndex,
+        follow: Follow,
+        depth: Option<u8>,
+    ) -> Option<Offer> {
+        let now = env.now;
+        self.end_lapsed_feeds(now);
+        let is_listed = self.policy.keys.contains(&self.leases.get(&peer)?.key);
+        let has_room =
+            depth.is_some() && (is_listed || self.fed().count() < self.policy.anyone_up_to);
+        let lease = self.leases.get_mut(&peer)?;
+        if follow.echo == lease.challenge {
+            lease.challenge = secrets.mac(("echo", lease.challenge));
+            (lease.ends, lease.feed_ends) = (now + GUEST_LEASE, now + FEED_LEASE);
+        }
+        lease.feed.delivery_percent = follow.delivery_percent;
+        let may_begin = has_room && now < lease.feed_ends;
+        lease.fed_since =
+            lease.fed_since.or(may_begin.then_some(now)).filter(|_| follow.wants_feed);
+        let place = match lease.fed_since {
+            Some(_) => FeedPlace::Held,
+            None if has_room => FeedPlace::Free,
+            None => FeedPlace::Full,
+        };
+        let challenge = lease.challenge;
+        self.displace_stranger();
+        Some(Offer { depth, place, challenge })
+    }
+
+    /// Ends the newest feed of an unlisted follower, if a listed one has taken the node over its limit.
+    fn displace_stranger(&mut self) {
+        if self.fed().count() > self.policy.anyone_up_to {
+            let strangers =
+                self.leases.values_mut().filter(|it| !self.policy.keys.contains(&it.key));
+            if let Some(newest) = strangers.max_by_key(|lease| lease.fed_since) {
+                newest.fed_since = None;
+            }
+        }
+    }
+
+    fn end_lapsed_feeds(&mut self, now: Time) {
+        for lease in self.leases.values_mut().filter(|lease| now >= lease.feed_ends) {
+            lease.fed_since = None;
+            lease.feed.clear();
+        }
+    }
+
+    pub(super) fn sweep(&mut self, now: Time) {
+        self.end_lapsed_feeds(now);
+        self.leases.retain(|_, lease| now < lease.ends);
+    }
+
+    /// Queues a verified set for every follower that is being fed.
+    pub(crate) fn push(&mut self, env: &Env, out: &mut Outputs, coded: &Arc<CodedSet>) {
+        for lease in self.leases.values_mut().filter(|lease| lease.fed_since.is_some()) {
+            lease.feed.push(env, out, coded);
+            self.send_at = Some(env.now);
+        }
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        self.send_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Sends the followers one shred each, in turn, for as long as the link has nothing better to do.
+    /// A follower that asks for many shreds of each set therefore delays only itself.
+    pub(crate) fn send(&mut self, env: &Env, out: &mut Outputs) {
+        self.end_lapsed_feeds(env.now);
+        let mut turns =
+            Vec::from_iter(self.leases.iter_mut().filter(|(_, it)| !it.feed.is_empty()));
+        let first = turns.partition_point(|(peer, _)| Some(**peer) <= self.last_served);
+        turns.rotate_left(first);
+        self.send_at = loop {
+            let due = turns.iter().filter_map(|(_, lease)| lease.feed.due()).min();
+            let due = due.map(|due| due.max(out.link_is_spare_at(env)));
+            if due.is_none_or(|due| due > env.now) {
+                break due;
+            }
+            for (peer, lease) in &mut turns {
+                if out.link_is_spare_at(env) <= env.now && lease.feed.send_next(env, out, **peer) {
+                    self.last_served = Some(**peer);
+                }
+            }
+        };
+    }
+}

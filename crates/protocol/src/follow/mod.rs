@@ -1,0 +1,171 @@
+//! Followers: nodes that no running epoch lists, and that get their blocks from *upstreams* (F1 to F7).
+//!
+//! ```text
+//!   follower                                upstream
+//!      │ ── Hello {key, challenge} ───────────► │  keeps nothing
+//!      │ ◄─ Cookie {key, challenge, cookie} ─── │
+//!      │ ── Join {key, cookie, MAC} ──────────► │  admits it as a guest, at that address
+//!      │ ── Follow {wants a feed?, echo} ─────► │  ten times a second
+//!      │ ◄─ Offer {depth, place, challenge} ─── │
+//!      │ ◄═ shreds of each verified set ═══════ │  until 1 s after the last fresh echo
+//! ```
+//!
+//! Any node can be an upstream, a follower included, so the feeds form trees that hang from the members.
+//!
+//! | module | end | what it decides |
+//! | --- | --- | --- |
+//! | [`admission`] | upstream | which greetings make a guest |
+//! | [`leases`] | upstream | who stays a guest, and who is fed |
+//! | [`feed`] | upstream | how many shreds of each set a follower is sent, and when |
+//! | [`upstreams`] | follower | whom to greet, and whose feed to take |
+//! | [`reception`] | follower | how much of the feed arrives, and what it has missed |
+
+mod admission;
+mod feed;
+pub(crate) mod leases;
+pub(crate) mod reception;
+pub(crate) mod upstreams;
+
+use std::hash::{Hash, Hasher};
+use std::net::SocketAddr;
+
+use kestrel_shred::{PublicKey, SecretKey};
+use siphasher::sip::SipHasher24;
+
+use self::admission::Admission;
+use self::leases::Leases;
+use self::upstreams::Upstreams;
+use crate::cluster::auth::PairKey;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::env::Env;
+use crate::io::outcome::DropReason;
+use crate::io::outputs::Outputs;
+use crate::time::Time;
+use crate::wire::greeting::{Greeting, GreetingStep};
+use crate::wire::lease::{Follow, MAX_DEPTH};
+use crate::wire::message::Message;
+use crate::wire::nonce::Nonce;
+
+/// Whom a node feeds. The default is nobody.
+///
+/// Keys are those with which nodes authenticate their packets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FeedPolicy {
+    /// The followers that are always fed. They displace others if need be.
+    pub keys: Vec<PublicKey>,
+    /// Any other follower is fed while the node has fewer feeds than this in all.
+    pub anyone_up_to: usize,
+}
+
+/// A node's place among the followers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FeedStatus {
+    /// How many feeds lie between the members and this node. It is 0 for a member, and `None` for a
+    /// follower that has no live feed.
+    pub depth: Option<u8>,
+    /// The key and address of the upstream that feeds this node.
+    pub fed_by: Option<(PublicKey, SocketAddr)>,
+    /// How many of its upstreams answer.
+    pub upstreams_answering: usize,
+    /// The followers that it feeds.
+    pub feeding: Vec<PublicKey>,
+    /// How many followers it serves, whether it feeds them or they only poll and repair.
+    pub followers: usize,
+}
+
+/// What both ends need for a greeting.
+pub(crate) struct Secrets {
+    pub(crate) key: SecretKey,
+    /// Known to this process alone. Cookies and challenges are MACs under it.
+    pub(crate) mac_key: [u8; 16],
+}
+
+impl Secrets {
+    fn mac(&self, value: impl Hash) -> u64 {
+        let mut mac = SipHasher24::new_with_key(&self.mac_key);
+        value.hash(&mut mac);
+        mac.finish()
+    }
+
+    fn pair_key(&self, env: &Env, peer: PublicKey) -> PairKey {
+        env.compute.guest_pair_key(env.cluster.id(), &self.key, &peer)
+    }
+}
+
+/// Both ends: this node as an upstream, and as a follower.
+pub(crate) struct Following {
+    secrets: Secrets,
+    admission: Admission,
+    pub(crate) leases: Leases,
+    pub(crate) upstreams: Upstreams,
+}
+
+impl Following {
+    pub(crate) fn new(secrets: Secrets) -> Self {
+        let (admission, leases, upstreams) = Default::default();
+        Self { secrets, admission, leases, upstreams }
+    }
+
+    pub(crate) fn set_policy(&mut self, env: &Env, policy: FeedPolicy) {
+        self.admission.expect(env, &self.secrets, &policy.keys);
+        self.leases.set_policy(policy);
+    }
+
+    pub(crate) fn handle_greeting(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: SocketAddr,
+        greeting: Greeting,
+    ) -> Result<(), DropReason> {
+        let Self { secrets, admission, leases, upstreams } = self;
+        match greeting.step {
+            _ if greeting.key == secrets.key.public() => Err(DropReason::Unsolicited),
+            GreetingStep::Hello => admission.hello(env, out, secrets, leases, from, greeting),
+            GreetingStep::Cookie => upstreams.join(env, out, secrets, leases, greeting),
+            GreetingStep::Join => admission.join(env, out, secrets, leases, from, greeting),
+        }
+    }
+
+    pub(crate) fn handle_follow(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        (nonce, follow): (Nonce, Follow),
+    ) -> Result<(), DropReason> {
+        let depth = self.depth(env).filter(|&depth| depth < MAX_DEPTH);
+        let offer = self.leases.renew(env, &self.secrets, from, follow, depth);
+        out.send_message(env, from, &Message::Offer(nonce, offer.ok_or(DropReason::Unsolicited)?));
+        out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
+        Ok(())
+    }
+
+    fn depth(&self, env: &Env) -> Option<u8> {
+        if env.is_member() { Some(0) } else { self.upstreams.depth(env.now) }
+    }
+
+    pub(crate) fn ask_upstreams(&mut self, env: &Env, out: &mut Outputs) {
+        let is_fed = |key: &PublicKey| self.leases.fed().any(|(_, fed)| fed == key);
+        self.upstreams.tick(env, out, &self.secrets, is_fed);
+    }
+
+    /// Drops the followers that have gone silent, and returns the guests that are no longer needed.
+    pub(crate) fn sweep(&mut self, now: Time, out: &mut Outputs) -> Vec<ValidatorIndex> {
+        self.leases.sweep(now);
+        out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
+        out.guests().dismiss(|guest| self.leases.has(guest) || self.upstreams.has(guest))
+    }
+
+    pub(crate) fn status(&self, env: &Env, out: &Outputs) -> FeedStatus {
+        let feeder = self.upstreams.feeder().and_then(|peer| out.guests().get(peer));
+        FeedStatus {
+            depth: self.depth(env),
+            fed_by: feeder.map(|guest| (guest.key, guest.address)),
+            upstreams_answering: self.upstreams.answering(env.now).count(),
+            feeding: self.leases.fed().map(|(_, &key)| key).collect(),
+            followers: self.leases.len(),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! What a follower makes of its feed: how much of it arrives, which sets it has passed over, and whether
+//! its upstream withholds (F5, F6).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kestrel_shred::{Header, Slot};
+
+use crate::io::env::Env;
+use crate::time::{Time, ms};
+use crate::wire::shred_bitmap::ShredBitmap;
+
+/// A set's shreds are counted for this long after the first, since they may be reordered or held up.
+const COUNTING_TIME: Duration = ms(300);
+
+/// The delivery is an average over about this many shreds. Before any has come, it is taken to be
+/// `FIRST_DELIVERY`, with the weight of `FIRST_SAMPLES` shreds.
+const DELIVERY_SAMPLES: f64 = 4000.0;
+const FIRST_DELIVERY: f64 = 0.85;
+const FIRST_SAMPLES: f64 = 100.0;
+
+/// On a path with no delay to speak of, a set is still given this long to follow a later one.
+const LEAST_OVERTAKING_TIME: Duration = ms(30);
+
+/// An upstream withholds if most of the latest eight blocks had to be repaired from others. A block counts
+/// as that if they sent one of its shreds in this many. Less is ordinary: sets reach a validator out of
+/// order, and so a follower sometimes asks for one that its feed is about to bring.
+const REPAIRED_ONE_IN: u32 = 4;
+
+/// The shreds of one set that the feeder has brought.
+struct Arrivals {
+    since: Time,
+    indices: ShredBitmap,
+    highest: u8,
+}
+
+/// Where a slot's useful shreds came from.
+#[derive(Default)]
+struct Sources {
+    feeder: u32,
+    others: u32,
+}
+
+/// Its maps have entries only for live slots, and for sets whose signatures have been checked.
+pub(crate) struct Reception {
+    /// The round trip to the feeder, if there is one.
+    pub(super) overtaking_time: Option<Duration>,
+    counting: BTreeMap<(Slot, u16), Arrivals>,
+    arrived: f64,
+    sent: f64,
+    /// The sets that the feed has begun, and that have not overtaken the earlier ones yet; oldest first.
+    leading: VecDeque<(Time, Slot, u16)>,
+    /// For each slot, since when it has overtaken the earlier slots, and its latest set that has overtaken
+    /// the earlier sets.
+    reached: BTreeMap<Slot, (Time, u16)>,
+    /// When the feed last began, or moved to another upstream.
+    moved_at: Option<Time>,
+    sources: BTreeMap<Slot, Sources>,
+    /// One bit for each of the latest blocks, which is set if it was repaired from others.
+    repaired_blocks: u8,
+}
+
+impl Default for Reception {
+    fn default() -> Self {
+        let (counting, leading, reached, sources) = Default::default();
+        Self {
+            overtaking_time: None,
+            counting,
+            arrived: FIRST_DELIVERY * FIRST_SAMPLES,
+            sent: FIRST_SAMPLES,
+            leading,
+            reached,
+            moved_at: None,
+            sources,
+            repaired_blocks: 0,
+        }
+    }
+}
+
+impl Reception {
+    pub(super) fn delivery_percent(&self) -> u8 {
+        (100.0 * self.arrived / self.sent).round() as u8
+    }
+
+    pub(super) fn note_move(&mut self, now: Time) {
+        (self.moved_at, self.repaired_blocks) = (Some(now), 0);
+        self.counting.clear();
+    }
+
+    /// Notes a verified shred that the feeder has pushed, whether or not it was needed.
+    pub(crate) fn note_fed(&mut self, env: &Env, header: &Header, index: u8) {
+        let (now, slot) = (env.now, header.slot);
+        if !env.schedule().live(slot).contains(&now) {
+            return;
+        }
+        let arrivals = self.counting.entry((slot, header.number)).or_insert_with(|| {
+            self.leading.push_back((now, slot, header.number));
+            Arrivals { since: now, indices: ShredBitmap::default(), highest: 0 }
+        });
+        arrivals.indices.insert(index);
+        arrivals.highest = arrivals.highest.max(index);
+    }
+
+    /// Notes that a shred of `slot` was needed, and whether the feeder sent it.
+    pub(crate) fn note_useful(&mut self, env: &Env, slot: Slot, is_from_feeder: bool) {
+        if env.schedule().live(slot).contains(&env.now) {
+            let sources = self.sources.entry(slot).or_default();
+            *if is_from_feeder { &mut sources.feeder } else { &mut sources.others } += 1;
+        }
+    }
+
+    /// Judges a block that has just been completed. Returns whether the feeder now counts as withholding.
+    pub(super) fn shows_withholding(&mut self, env: &Env, slot: Slot) -> bool {
+        let is_feeders = self.moved_at.is_some_and(|at| at <= env.schedule().start(slot));
+        let Some(Sources { feeder, others }) = self.sources.remove(&slot).filter(|_| is_feeders)
+        else {
+            return false;
+        };
+        let was_repaired = others * REPAIRED_ONE_IN >= feeder + others;
+        self.repaired_blocks = self.repaired_blocks << 1 | u8::from(was_repaired);
+        was_repaired && self.repaired_blocks.count_ones() > u8::BITS / 2
+    }
+
+    /// From when the feed is not expected to bring any more of `slot`: a later slot has overtaken it, or
+    /// the feed has moved since the slot began.
+    pub(crate) fn passed_at(&self, env: &Env, slot: Slot) -> Time {
+        let overtaken = self.reached.range(slot.next()..).map(|(_, &(since, _))| since);
+        let moved = self.moved_at.filter(|&at| env.schedule().start(slot) < at);
+        let moved = moved.map(|at| at.max(env.schedule().end(slot)));
+        overtaken.chain(moved).min().unwrap_or(Time::NEVER)
+    }
+
+    /// The feed is not expected to bring any more of the sets of `slot` that have a lower number than this.
+    pub(crate) fn reached_set(&self, slot: Slot) -> Option<u16> {
+        self.reached.get(&slot).map(|&(_, number)| number)
+    }
+
+    fn overtaking_time(&self) -> Duration {
+        self.overtaking_time.unwrap_or_default().max(LEAST_OVERTAKING_TIME)
+    }
+
+    /// Sets are looked at in batches, so that repair does not run a round for each.
+    pub(crate) fn wake_at(&self) -> Time {
+        let delay = self.overtaking_time() + LEAST_OVERTAKING_TIME / 2;
+        self.leading.front().map_or(Time::NEVER, |&(at, ..)| at + delay)
+    }
+
+    /// Notes the sets that have by now overtaken the earlier ones, and counts those that have all come.
+    pub(crate) fn tick(&mut self, now: Time) {
+        let begun_by = now - self.overtaking_time();
+        while let Some((_, slot, number)) = self.leading.pop_front_if(|(at, ..)| *at <= begun_by) {
+            let (_, reached) = self.reached.entry(slot).or_insert((now, number));
+            *reached = number.max(*reached);
+        }
+        // Shreds are sent in order of index, so all those below the highest were sent.
+        for (_, set) in self.counting.extract_if(.., |_, set| now >= set.since + COUNTING_TIME) {
+            let kept = (DELIVERY_SAMPLES / self.sent).min(1.0);
+            self.arrived = kept * self.arrived + (set.indices.count() - 1) as f64;
+            self.sent = kept * self.sent + f64::from(set.highest);
+        }
+    }
+
+    /// Forgets the slots that `doomed` picks.
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.reached.retain(|&slot, _| !doomed(slot));
+        self.sources.retain(|&slot, _| !doomed(slot));
+    }
+}

@@ -1,0 +1,353 @@
+//! The upstreams that this node's operator has named: greeting them, asking them for offers, and
+//! choosing whose feed to take (F1, F3, F5).
+//!
+//! The *feeder* is the upstream whose feed the node has. When another would be better, that one becomes
+//! the *successor*, and both are asked for a feed until the successor confirms its own.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kestrel_shred::{PublicKey, Slot};
+
+use crate::cluster::auth;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::follow::Secrets;
+use crate::follow::leases::Leases;
+use crate::follow::reception::Reception;
+use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outcome::DropReason;
+use crate::io::outputs::Outputs;
+use crate::policy::UNKNOWN_ROUND_TRIP;
+use crate::time::{Time, ms};
+use crate::wire::greeting::{Greeting, GreetingStep};
+use crate::wire::lease::{FeedPlace, Follow, Offer};
+use crate::wire::message::Message;
+use crate::wire::nonce::Nonce;
+
+/// How often an upstream is asked, and how often if it is only a standby of a node that is well fed.
+const PERIOD: Duration = ms(100);
+const STANDBY_PERIOD: Duration = ms(500);
+
+/// An upstream is *silent* once it has not answered for its round trip and this long.
+const PATIENCE: Duration = ms(400);
+
+/// A silent upstream is asked again after this share of the time for which it has been silent, and at
+/// least once in `LONGEST_PERIOD`.
+const BACKOFF_DIVISOR: u32 = 8;
+const LONGEST_PERIOD: Duration = ms(2000);
+
+/// For this long, an upstream that has withheld its feed is chosen only if no other offers one.
+const AVOIDANCE: Duration = ms(30_000);
+
+/// The most addresses of one name that are greeted.
+const MAX_ADDRESSES: usize = 4;
+
+#[derive(Default)]
+struct Upstream {
+    /// The key that the operator expects, if any.
+    pinned: Option<PublicKey>,
+    addresses: Vec<SocketAddr>,
+    /// How many cookies have been taken from it. Each changes the challenge, so none is taken twice.
+    cookies: u64,
+    /// Its index and key, once it has answered a greeting.
+    guest: Option<(ValidatorIndex, PublicKey)>,
+    /// Its latest offer, and the nonce of the `Follow` that this answered.
+    offer: Option<Offer>,
+    answered: Nonce,
+    /// When it was last asked, and when first since its latest answer.
+    asked_at: Time,
+    awaited_since: Option<Time>,
+    /// The least round trip lately: a longer sample raises it only slowly, since queues add to it.
+    round_trip: Option<Duration>,
+    avoided_until: Time,
+}
+
+/// How undesirable an upstream's feed is, the weightiest reason first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    offers_nothing: bool,
+    is_avoided: bool,
+    depth: Option<u8>,
+}
+
+impl Upstream {
+    fn peer(&self) -> Option<ValidatorIndex> {
+        self.guest.map(|(peer, _)| peer)
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP)
+    }
+
+    /// Its latest offer, unless it is silent.
+    fn live_offer(&self, now: Time) -> Option<Offer> {
+        let is_in_time = |since| now <= since + self.round_trip() + PATIENCE;
+        self.offer.filter(|_| self.awaited_since.is_none_or(is_in_time))
+    }
+
+    fn rank(&self, now: Time) -> Rank {
+        let depth = self.live_offer(now).and_then(|offer| offer.depth);
+        Rank { offers_nothing: depth.is_none(), is_avoided: now < self.avoided_until, depth }
+    }
+
+    fn would_feed(&self, now: Time) -> bool {
+        self.live_offer(now).is_some_and(|it| it.depth.is_some() && it.place != FeedPlace::Full)
+    }
+
+    fn challenge(&self, secrets: &Secrets, number: usize, address: SocketAddr) -> u64 {
+        secrets.mac(("hello", number, self.cookies, address))
+    }
+
+    fn ask_at(&self, now: Time, is_standby: bool) -> Time {
+        let period = match self.awaited_since {
+            Some(since) if self.live_offer(now).is_none() => {
+                ((self.asked_at - since) / BACKOFF_DIVISOR).clamp(PERIOD, LONGEST_PERIOD)
+            }
+            // A standby's answer that is overdue is asked for again at the usual rate.
+            Some(since) if is_standby => (since + self.round_trip() - self.asked_at) + PERIOD,
+            None if is_standby => STANDBY_PERIOD,
+            _ => PERIOD,
+        };
+        self.asked_at + period
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Upstreams {
+    /// In the operator's order. `feeder` and `successor` are places in this list.
+    named: Vec<Upstream>,
+    feeder: Option<usize>,
+    /// With the time at which it was chosen.
+    successor: Option<(usize, Time)>,
+    pub(crate) reception: Reception,
+    wake_at: Option<Time>,
+}
+
+impl Upstreams {
+    pub(crate) fn add(&mut self, env: &Env, out: &mut Outputs, pinned: Option<PublicKey>) -> usize {
+        self.named.push(Upstream { pinned, ..Upstream::default() });
+        self.list_for_requests(env, out);
+        self.wake_at = Some(env.now);
+        self.named.len() - 1
+    }
+
+    pub(crate) fn locate(&mut self, now: Time, number: usize, mut addresses: Vec<SocketAddr>) {
+        addresses.truncate(MAX_ADDRESSES);
+        let upstream = &mut self.named[number];
+        if upstream.addresses != addresses {
+            (upstream.addresses, upstream.asked_at) = (addresses, Time(0));
+            self.wake_at = Some(now);
+        }
+    }
+
+    pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
+        self.named.iter().any(|upstream| upstream.peer() == Some(peer))
+    }
+
+    pub(crate) fn is_silent(&self, now: Time, number: usize) -> bool {
+        self.named[number].live_offer(now).is_none()
+    }
+
+    pub(super) fn answering(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        self.named.iter().filter(move |it| it.live_offer(now).is_some()).filter_map(Upstream::peer)
+    }
+
+    pub(crate) fn feeder(&self) -> Option<ValidatorIndex> {
+        self.named[self.feeder?].peer()
+    }
+
+    /// This node's depth, if it has a live feed.
+    pub(super) fn depth(&self, now: Time) -> Option<u8> {
+        Some(self.named[self.feeder?].live_offer(now)?.depth? + 1)
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        self.wake_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Takes an upstream's cookie, and sends it back with the proof that this node holds its key.
+    pub(super) fn join(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        secrets: &Secrets,
+        leases: &Leases,
+        Greeting { key, challenge, cookie, .. }: Greeting,
+    ) -> Result<(), DropReason> {
+        let greeted = self.named.iter().enumerate().find_map(|(number, upstream)| {
+            let is_greeted =
+                |it: &&SocketAddr| upstream.challenge(secrets, number, **it) == challenge;
+            Some((number, *upstream.addresses.iter().find(is_greeted)?))
+        });
+        let (number, address) = greeted.ok_or(DropReason::Unsolicited)?;
+        // A cookie proves nothing of its sender's key, so one upstream must not get to claim another's.
+        let is_anothers = self.named.iter().enumerate().any(|(other, it)| {
+            let holds_it =
+                it.guest.is_some_and(|(_, known)| known == key) && !self.is_silent(env.now, other);
+            other != number
+                && (holds_it || (it.pinned == Some(key) && self.named[number].pinned.is_none()))
+        });
+        let upstream = &mut self.named[number];
+        if is_anothers || upstream.pinned.is_some_and(|pinned| pinned != key) {
+            return Err(DropReason::Unauthenticated);
+        }
+        upstream.cookies += 1;
+        let known = out.guests().with_key(&key);
+        let pair_key = known.map_or_else(|| secrets.pair_key(env, key), |guest| guest.pair_key);
+        // Nor may it move one of this node's followers, which has proved where it is.
+        let proven = known.filter(|guest| leases.has(guest.index)).map(|guest| guest.address);
+        let peer = out
+            .guests()
+            .admit(key, pair_key, proven.unwrap_or(address))
+            .ok_or(DropReason::GuestRefused)?;
+        for upstream in self.named.iter_mut().filter(|it| it.peer() == Some(peer)) {
+            upstream.guest = None;
+        }
+        self.named[number].guest = Some((peer, key));
+        let (key, step) = (secrets.key.public(), GreetingStep::Join);
+        let tag = auth::join_tag(&pair_key, &key, cookie);
+        out.greet(env, address, Greeting { step, key, challenge: 0, cookie, tag });
+        self.send_follow(env, out, number);
+        Ok(())
+    }
+
+    /// Takes the answer to a `Follow`, and returns the round trip to its sender.
+    pub(crate) fn handle_offer(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        (nonce, offer): (Nonce, Offer),
+    ) -> Result<Duration, DropReason> {
+        let now = env.now;
+        let is_news = |it: &Upstream| it.answered < nonce && nonce.time() <= now + PERIOD;
+        let number = self.named.iter().position(|it| it.peer() == Some(from) && is_news(it));
+        let number = number.ok_or(DropReason::Unsolicited)?;
+        let (upstream, sample) = (&mut self.named[number], now - nonce.time());
+        (upstream.offer, upstream.answered, upstream.awaited_since) = (Some(offer), nonce, None);
+        let round_trip = upstream.round_trip.map_or(sample, |it| sample.min((it * 7 + sample) / 8));
+        upstream.round_trip = Some(round_trip);
+        if offer.place != FeedPlace::Held {
+            self.feeder.take_if(|feeder| *feeder == number);
+        } else if self.successor.take_if(|(successor, _)| *successor == number).is_some() {
+            self.feeder = Some(number);
+            self.reception.note_move(now);
+            out.count(Counter::FeedsTaken);
+        }
+        self.wake_at = Some(now);
+        Ok(round_trip)
+    }
+
+    /// Notes that a block of `slot` is complete, and avoids a feeder that has been withholding.
+    pub(crate) fn note_block(&mut self, env: &Env, out: &mut Outputs, slot: Slot) {
+        if let Some(feeder) = self.feeder.filter(|_| self.reception.shows_withholding(env, slot)) {
+            self.named[feeder].avoided_until = env.now + AVOIDANCE;
+            out.count(Counter::FeedsWithheld);
+        }
+    }
+
+    /// Chooses a feed, and asks the upstreams that are due. A member does neither, and so its leases
+    /// run out, which leaves time for the last blocks of the epoch before to arrive.
+    pub(super) fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        secrets: &Secrets,
+        is_fed: impl Fn(&PublicKey) -> bool,
+    ) {
+        let now = env.now;
+        let mut wake_at = now + PERIOD;
+        if env.is_member() {
+            (self.feeder, self.successor) = (None, None);
+            self.named.iter_mut().for_each(|it| (it.offer, it.awaited_since) = (None, None));
+        } else {
+            self.choose(env, out, is_fed);
+            let is_content = self.feeder.is_some_and(|it| {
+                let Rank { offers_nothing, is_avoided, .. } = self.named[it].rank(now);
+                !offers_nothing && !is_avoided
+            });
+            for number in 0..self.named.len() {
+                let is_standby = is_content && !self.wants_feed(number);
+                if now >= self.named[number].ask_at(now, is_standby) {
+                    self.ask(env, out, secrets, number);
+                }
+                wake_at = wake_at.min(self.named[number].ask_at(now, is_standby));
+            }
+        }
+        self.list_for_requests(env, out);
+        self.reception.overtaking_time = self.feeder.map(|it| self.named[it].round_trip());
+        self.wake_at = Some(wake_at);
+    }
+
+    /// Says whom polls, surveys and repair may ask. If no upstream answers, they go on asking all of them,
+    /// which is how the node finds that it is isolated.
+    fn list_for_requests(&self, env: &Env, out: &mut Outputs) {
+        let mut peers = Vec::from_iter(self.answering(env.now));
+        if peers.is_empty() {
+            peers.extend(self.named.iter().filter_map(Upstream::peer));
+        }
+        out.upstreams = (!env.is_member()).then_some(peers);
+    }
+
+    fn choose(&mut self, env: &Env, out: &mut Outputs, is_fed: impl Fn(&PublicKey) -> bool) {
+        let now = env.now;
+        // The first to answer a greeting need not be the nearest, and a feed does not move for distance.
+        let is_being_greeted = |it: &Upstream| {
+            it.offer.is_none() && it.awaited_since.is_some_and(|at| now < at + PATIENCE)
+        };
+        if self.named.iter().any(is_being_greeted) {
+            return;
+        }
+        if let Some((number, chosen_at)) = self.successor {
+            let successor = &mut self.named[number];
+            // Its first answer may only bring the challenge that the feed needs.
+            let has_stalled = now > chosen_at + 2 * successor.round_trip() + PATIENCE;
+            if successor.would_feed(now) && !has_stalled {
+                return;
+            } else if has_stalled {
+                successor.avoided_until = now + AVOIDANCE;
+            }
+        }
+        let is_eligible =
+            |it: &Upstream| it.would_feed(now) && it.guest.is_some_and(|(_, key)| !is_fed(&key));
+        let eligible = self.named.iter().enumerate().filter(|(_, it)| is_eligible(it));
+        let best = eligible.min_by_key(|(_, it)| (it.rank(now), it.round_trip()));
+        let is_better =
+            |it: &Upstream| self.feeder.is_none_or(|own| it.rank(now) < self.named[own].rank(now));
+        self.successor = best.filter(|(_, it)| is_better(it)).map(|(number, _)| (number, now));
+        if let Some((number, _)) = self.successor {
+            self.send_follow(env, out, number);
+        }
+    }
+
+    fn wants_feed(&self, number: usize) -> bool {
+        self.feeder == Some(number) || self.successor.is_some_and(|(it, _)| it == number)
+    }
+
+    /// Asks for an offer. A silent upstream is greeted as well, since it may have restarted or moved, or
+    /// a NAT may have given this node another address.
+    fn ask(&mut self, env: &Env, out: &mut Outputs, secrets: &Secrets, number: usize) {
+        let upstream = &self.named[number];
+        for &address in upstream.addresses.iter().filter(|_| self.is_silent(env.now, number)) {
+            let (step, key) = (GreetingStep::Hello, secrets.key.public());
+            let challenge = upstream.challenge(secrets, number, address);
+            out.greet(env, address, Greeting { step, key, challenge, cookie: 0, tag: 0 });
+        }
+        self.send_follow(env, out, number);
+    }
+
+    fn send_follow(&mut self, env: &Env, out: &mut Outputs, number: usize) {
+        let (wants_feed, delivery_percent) =
+            (self.wants_feed(number), self.reception.delivery_percent());
+        let upstream = &mut self.named[number];
+        upstream.asked_at = env.now;
+        upstream.awaited_since.get_or_insert(env.now);
+        if let Some(peer) = upstream.peer() {
+            let echo = upstream.offer.map_or(0, |offer| offer.challenge);
+            let follow =
+                Message::Follow(out.nonce(env), Follow { wants_feed, delivery_percent, echo });
+            out.send_message(env, peer, &follow);
+        }
+    }
+}

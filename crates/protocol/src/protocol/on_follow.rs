@@ -1,0 +1,136 @@
+//! The calls for followers and their upstreams, and what is let in from a guest.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use kestrel_shred::{CodedSet, PublicKey, Shred, Slot};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::follow::{FeedPolicy, FeedStatus};
+use crate::io::counters::Counter;
+use crate::protocol::Protocol;
+use crate::rate_limiter::Rate;
+use crate::time::Time;
+use crate::wire::greeting::Greeting;
+use crate::wire::packet::{Body, Flow, Route};
+
+impl Protocol {
+    /// Names an upstream, through which the node follows whenever no running epoch lists it. If `pinned` is
+    /// given, only that key is accepted. Returns the upstream's number, which counts from 0.
+    pub fn add_upstream(&mut self, now: Time, pinned: Option<PublicKey>) -> usize {
+        self.env.now = now;
+        self.following.upstreams.add(&self.env, &mut self.out, pinned)
+    }
+
+    /// Gives the addresses to which an upstream's name resolves. The first of them to answer is used.
+    ///
+    /// # Panics
+    /// If [`add_upstream`](Self::add_upstream) has not returned `number`.
+    pub fn locate_upstream(&mut self, now: Time, number: usize, addresses: Vec<SocketAddr>) {
+        self.following.upstreams.locate(now, number, addresses);
+    }
+
+    /// Whether the node needs this upstream and has no answer from it, so that its name should be
+    /// resolved again.
+    ///
+    /// # Panics
+    /// If [`add_upstream`](Self::add_upstream) has not returned `number`.
+    pub fn misses_upstream(&self, now: Time, number: usize) -> bool {
+        self.out.is_following() && self.following.upstreams.is_silent(now, number)
+    }
+
+    /// Says whom this node feeds. Any followers that it has must greet it again.
+    pub fn set_feed_policy(&mut self, policy: FeedPolicy) {
+        self.following.set_policy(&self.env, policy);
+    }
+
+    /// Declares the capacity of this node's link for the times when no running epoch lists the node.
+    pub fn declare_link(&mut self, mbit: u32) {
+        self.env.unlisted_link_mbit = mbit;
+        self.env.update_link_rate();
+    }
+
+    /// The Mbit/s that full blocks would take with every feed in use, and those that the link has, if
+    /// that is less. A member also sends about as much as one feed in leading and relaying.
+    pub fn feeds_exceed_link(&self) -> Option<(u64, u64)> {
+        let needed = self.following.leases.most_traffic(&self.env)?;
+        let mbit = |rate: Rate| rate.0 / Rate::mbit(1).0;
+        (needed > self.env.link_rate).then(|| (mbit(needed), mbit(self.env.link_rate)))
+    }
+
+    /// Whose feed this node has, and whom it feeds.
+    pub fn feed_status(&self) -> FeedStatus {
+        self.following.status(&self.env, &self.out)
+    }
+
+    /// Takes a datagram that [`Greeting::parse`] has accepted, with its source address.
+    pub fn receive_greeting(&mut self, now: Time, from: SocketAddr, greeting: Greeting) {
+        self.env.now = now;
+        let outcome = self.following.handle_greeting(&self.env, &mut self.out, from, greeting);
+        self.out.count(outcome.map_or_else(Counter::from, |()| Counter::PacketGreeting));
+    }
+
+    /// The next greeting to send, and where to. Drain these along with
+    /// [`poll_transmit`](Self::poll_transmit), and send them first.
+    pub fn poll_greeting(&mut self) -> Option<(SocketAddr, Greeting)> {
+        self.out.next_greeting()
+    }
+
+    /// Where a guest is; `None` if `peer` is not a guest, or no longer.
+    pub fn guest_address(&self, peer: ValidatorIndex) -> Option<SocketAddr> {
+        peer.is_guest().then(|| self.out.guests().get(peer)).flatten().map(|guest| guest.address)
+    }
+
+    /// Whether `from` has any business sending `body`. A guest has no say in routing, since nothing that
+    /// only members send each other is taken from it (F2).
+    pub(super) fn may_send(&self, from: ValidatorIndex, body: &Body) -> bool {
+        let (leases, upstreams) = (&self.following.leases, &self.following.upstreams);
+        match body.flow() {
+            Flow::Feed => upstreams.has(from),
+            _ if !from.is_guest() => true,
+            Flow::AmongMembers => false,
+            Flow::Request => leases.has(from),
+            Flow::Answer => upstreams.has(from),
+            Flow::Evidence => leases.has(from) || upstreams.has(from),
+        }
+    }
+
+    /// Whether this node gets the block of `slot` from a feed, and so has nothing to tell its leader.
+    pub(super) fn is_fed(&self, slot: Slot) -> bool {
+        self.out.is_following()
+            && self.env.me.is_none_or(|me| self.env.cluster.epoch(slot).member(me).is_none())
+    }
+
+    /// Notes a verified whole shred at a follower, and whether its set had a use for it.
+    pub(super) fn note_reception(
+        &mut self,
+        from: ValidatorIndex,
+        route: Route,
+        shred: &Shred,
+        is_useful: bool,
+    ) {
+        let (upstreams, header) = (&mut self.following.upstreams, shred.signed_header());
+        let Some(is_from_feeder) = upstreams.feeder().map(|feeder| feeder == from) else { return };
+        if is_from_feeder && route == Route::Feed {
+            upstreams.reception.note_fed(&self.env, header, shred.index());
+        }
+        if is_useful {
+            upstreams.reception.note_useful(&self.env, header.slot, is_from_feeder);
+        }
+    }
+
+    /// Pushes a set that has just been signed or rebuilt to the followers, unless it is old (F4). A client
+    /// that only names decided blocks opens no slots, so what its node was pushed counts as new too.
+    pub(super) fn feed(&mut self, coded: &Arc<CodedSet>) {
+        let (env, header) = (&self.env, coded.header());
+        let was_pushed = || {
+            let set = self.ingest.assembly.find(header.slot, Some(header.number), header.id());
+            set.is_some_and(|set| !set.repaired)
+        };
+        if !self.out.fed.is_empty()
+            && (env.schedule().live(header.slot).contains(&env.now) || was_pushed())
+        {
+            self.following.leases.push(env, &mut self.out, coded);
+        }
+    }
+}

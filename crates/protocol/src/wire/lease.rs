@@ -1,0 +1,69 @@
+//! The two messages by which a follower keeps its place at an upstream, and asks for a feed (F3).
+
+use bytes::{Buf, BufMut};
+
+/// A node that is this many feeds away from the members offers nothing, which ends any loop.
+pub const MAX_DEPTH: u8 = 16;
+
+/// What a follower tells an upstream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Follow {
+    /// Whether the follower wants this upstream to feed it.
+    pub wants_feed: bool,
+    /// The share of its feed's shreds that have lately arrived, up to 100.
+    pub delivery_percent: u8,
+    /// The upstream's latest challenge.
+    pub echo: u64,
+}
+
+/// What an upstream answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    /// How many feeds lie between the members and the upstream, below [`MAX_DEPTH`]; `None` if the
+    /// upstream has no feed to pass on.
+    pub depth: Option<u8>,
+    /// Whether it feeds this follower, or would.
+    pub place: FeedPlace,
+    /// A number for the follower to repeat, which shows that it is still at its address.
+    pub challenge: u64,
+}
+
+/// Whether an upstream has a place for a follower among its feeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeedPlace {
+    /// It has none.
+    Full = 0,
+    /// It would begin a feed if it were asked to.
+    Free = 1,
+    /// It is feeding the follower.
+    Held = 2,
+}
+
+impl Follow {
+    pub(super) fn write_to(&self, out: &mut Vec<u8>) {
+        out.put_u64_le(self.echo);
+        out.put_slice(&[self.wants_feed.into(), self.delivery_percent]);
+    }
+
+    pub(super) fn read(rest: &mut &[u8]) -> Option<Self> {
+        let echo = rest.try_get_u64_le().ok()?;
+        let wants_feed = rest.try_get_u8().ok().filter(|&flag| flag <= 1)? == 1;
+        let delivery_percent = rest.try_get_u8().ok().filter(|&percent| percent <= 100)?;
+        Some(Self { wants_feed, delivery_percent, echo })
+    }
+}
+
+impl Offer {
+    pub(super) fn write_to(&self, out: &mut Vec<u8>) {
+        out.put_u64_le(self.challenge);
+        out.put_slice(&[self.place as u8, self.depth.unwrap_or(MAX_DEPTH)]);
+    }
+
+    pub(super) fn read(rest: &mut &[u8]) -> Option<Self> {
+        let challenge = rest.try_get_u64_le().ok()?;
+        let places = [FeedPlace::Full, FeedPlace::Free, FeedPlace::Held];
+        let place = *places.get(usize::from(rest.try_get_u8().ok()?))?;
+        let depth = rest.try_get_u8().ok().filter(|&depth| depth <= MAX_DEPTH)?;
+        Some(Self { depth: (depth < MAX_DEPTH).then_some(depth), place, challenge })
+    }
+}

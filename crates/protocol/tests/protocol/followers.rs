@@ -1,0 +1,568 @@
+//! Nodes that no epoch lists, and that follow through upstreams (F1 to F7).
+
+use std::net::SocketAddr;
+
+use kestrel_protocol::{
+    Ack, Body, Cluster, Counter, EpochSpec, Event, FeedPolicy, FeedStatus, Follow, Greeting,
+    GreetingStep, Message, Nonce, NotReady, Probe, RelayMapId, Request, Route, ScheduleKind,
+    ShredBitmap, ValidatorFile, ValidatorIndex, guest_pair_key, join_tag,
+};
+use kestrel_shred::{BlockRef, Shredder, Slot};
+
+use crate::consensus_slots;
+use crate::net::*;
+
+const VALIDATORS: usize = 3;
+const STRANGER: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::BROADCAST), 9);
+
+fn allow(net: &mut Net, node: usize, listed: &[usize], anyone_up_to: usize) {
+    let keys = listed.iter().map(|&follower| key(follower).public()).collect();
+    net.nodes[node].protocol.set_feed_policy(FeedPolicy { keys, anyone_up_to });
+}
+
+/// Validators that each feed anyone, up to two.
+fn open_net() -> Net {
+    let mut net = Net::of(VALIDATORS);
+    (0..VALIDATORS).for_each(|node| allow(&mut net, node, &[], 2));
+    net
+}
+
+fn name_upstreams(net: &mut Net, node: usize, upstreams: &[usize]) {
+    for &upstream in upstreams {
+        net.with(node, |protocol, now| {
+            let number = protocol.add_upstream(now, None);
+            protocol.locate_upstream(now, number, vec![address(upstream)]);
+        });
+    }
+}
+
+/// Starts a follower that itself feeds anyone, up to two.
+fn follower(net: &mut Net, upstreams: &[usize]) -> usize {
+    let node = net.nodes.len();
+    net.add_node();
+    allow(net, node, &[], 2);
+    name_upstreams(net, node, upstreams);
+    node
+}
+
+fn status(net: &Net, node: usize) -> FeedStatus {
+    net.nodes[node].protocol.feed_status()
+}
+
+fn feeder(net: &Net, node: usize) -> Option<usize> {
+    let (feeder, _) = status(net, node).fed_by?;
+    (0..net.nodes.len()).find(|&it| key(it).public() == feeder)
+}
+
+/// The ms from the start of the block's slot until `node` had it.
+fn wait_ms(net: &Net, node: usize, block: BlockRef) -> u128 {
+    let is_it =
+        |event: &Event| matches!(event, Event::Complete { info, .. } if info.block == block);
+    (net.nodes[node].when(is_it).expect("it is complete") - net.cluster.clock().start(block.slot))
+        .as_millis()
+}
+
+fn is_feed(body: &Body) -> bool {
+    matches!(body, Body::Shred(Route::Feed, _))
+}
+
+/// Has `from` send `body` to its upstream `to`, whatever index it has for that.
+fn send_upstream(net: &mut Net, from: usize, to: usize, body: Body) {
+    let guests = (1..8).map(|number| ValidatorIndex(1 << 31 | number));
+    let mut known =
+        guests.filter(|&it| net.nodes[from].protocol.guest_address(it) == Some(address(to)));
+    let packet = net.authenticator(from).seal(known.next().expect("it has been greeted"), body);
+    net.with(to, |protocol, now| protocol.receive(now, packet));
+}
+
+/// Hands node 0 a greeting, and returns its answer.
+fn greet(net: &mut Net, from: SocketAddr, greeting: Greeting) -> Option<(SocketAddr, Greeting)> {
+    net.nodes[0].protocol.receive_greeting(net.now, from, greeting);
+    net.nodes[0].protocol.poll_greeting()
+}
+
+fn hello(node: usize) -> Greeting {
+    Greeting { step: GreetingStep::Hello, key: key(node).public(), challenge: 5, cookie: 0, tag: 0 }
+}
+
+/// The `Join` with which `node` would answer node 0, after a `Hello` from `source`.
+fn join(net: &mut Net, node: usize, source: SocketAddr) -> Greeting {
+    let cookie = greet(net, source, hello(node)).expect("it is answered").1.cookie;
+    let shared = guest_pair_key(net.cluster.id(), &key(node), &key(0).public());
+    let tag = join_tag(&shared, &key(node).public(), cookie);
+    Greeting { step: GreetingStep::Join, cookie, tag, ..hello(node) }
+}
+
+#[test]
+fn a_chain_of_followers_gets_every_block_without_repair_although_each_hop_loses_packets() {
+    let mut net = open_net();
+    net.loss = 0.1;
+    let chain = Vec::from_iter((0..4).map(|hop| follower(&mut net, &[VALIDATORS - 1 + hop])));
+    net.run_to_slot(5);
+    let blocks = net.chain(5..9, 200_000);
+    net.run(1000);
+    for (depth, &node) in (1..).zip(&chain) {
+        assert_eq!(status(&net, node).depth, Some(depth));
+        assert!(blocks.iter().all(|&block| net.nodes[node].completed(block) == Some(false)));
+        assert_eq!(net.nodes[node].protocol.readiness(net.now), Ok(()));
+    }
+}
+
+#[test]
+fn a_feed_has_as_many_shreds_as_its_own_hop_needs() {
+    for (loss, expected) in [(0.0, 128..=136), (0.2, 175..=200)] {
+        let mut net = open_net();
+        net.loss = loss;
+        follower(&mut net, &[0]);
+        let set_bytes = net.cluster.settings().coding.set_bytes();
+        let earlier = net.chain(3..7, 4 * set_bytes);
+        net.run_to_slot(10);
+        let before = net.nodes[0].count(Counter::FedShreds);
+        net.publish(10, earlier.last().copied(), &bytes(set_bytes, 1));
+        net.run(300);
+        let fed = net.nodes[0].count(Counter::FedShreds) - before;
+        assert!(expected.contains(&fed), "{fed} shreds at a loss of {loss}");
+    }
+}
+
+#[test]
+fn a_follower_talks_only_to_its_upstreams_and_never_acknowledges_or_probes() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[1]);
+    net.meddler = Box::new(|_, _, body| Some(body).filter(|body| !is_feed(body)));
+    net.record();
+    let blocks = net.chain(0..3, 10_000);
+    net.run(3000);
+    assert!(blocks.iter().all(|&block| net.nodes[node].completed(block) == Some(true)));
+    assert!(net.recorded().iter().all(|sent| sent.from != node || sent.to == 1));
+    assert_eq!(net.nodes[1].count(Counter::PacketGuestRefused), 0);
+}
+
+#[test]
+fn nothing_that_steers_a_wave_is_taken_from_a_guest() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[0]);
+    let block = net.publish(0, None, b"block");
+    let (nonce, shred) = (Nonce::at(net.now), net.shred(1, None, b"next")[0].shred(0));
+    let bodies = [
+        Message::Ack(Slot(0), Ack::new([0])).encode(),
+        Message::Probe(nonce, Probe::default()).encode(),
+        Message::Alive(nonce, 0, None).encode(),
+        Message::Tip(nonce, Some(block), true, net.cluster.digests(None)).encode(),
+        Message::Request(nonce, Request::RelayMap(Slot(0), RelayMapId::FIRST_WAVE)).encode(),
+        Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.clone().into()),
+        Body::Shred(Route::Feed, shred.into()),
+    ];
+    let count = bodies.len() as u64;
+    bodies.into_iter().for_each(|body| send_upstream(&mut net, node, 0, body));
+    assert_eq!(net.nodes[0].count(Counter::PacketGuestRefused), count);
+}
+
+#[test]
+fn a_follower_refuses_what_the_leader_did_not_sign() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[1]);
+    let rule = net.cluster.settings().coding;
+    let forged = Shredder::new(net.cluster.id(), key(1), rule, Slot(0), None).sets(b"forged");
+    let forged = Vec::from_iter(forged);
+    let forged_id = id_of(&forged);
+    net.meddler = Box::new(move |_, _, body| match is_feed(&body) {
+        true => Some(Body::Shred(Route::Feed, forged[0].shred(0).into())),
+        false => Some(body),
+    });
+    let block = net.publish(0, None, b"true");
+    net.run(2000);
+    assert!(net.nodes[node].count(Counter::PacketNotLeader) > 0);
+    assert_eq!(net.nodes[node].completed(forged_id), None);
+    assert_eq!(net.nodes[node].completed(block), Some(true));
+}
+
+#[test]
+fn by_default_a_node_answers_no_stranger_and_its_follower_says_that_it_is_isolated() {
+    let mut net = Net::of(VALIDATORS);
+    net.run_to_slot(1);
+    let node = follower(&mut net, &[0]);
+    net.run(4000);
+    assert_eq!(greet(&mut net, STRANGER, hello(9)), None);
+    assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Isolated));
+}
+
+#[test]
+fn a_follower_whose_settings_differ_from_its_upstreams_says_so() {
+    let mut net = open_net();
+    let mut other = file(vec![1; VALIDATORS]);
+    other.protocol.fanout += 1;
+    net.cluster = Cluster::new(other).unwrap().into();
+    let node = follower(&mut net, &[0, 1]);
+    net.run(5000);
+    assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::OtherSettings));
+}
+
+#[test]
+fn a_greeting_admits_only_the_holder_of_the_key_at_the_address_that_got_the_cookie() {
+    let mut net = open_net();
+    let (to, answer) = greet(&mut net, STRANGER, hello(9)).unwrap();
+    assert_eq!((to, answer.key, answer.challenge), (STRANGER, key(0).public(), 5));
+    assert!(answer.to_bytes().len() <= hello(9).to_bytes().len());
+
+    let good = join(&mut net, 9, address(9));
+    greet(&mut net, STRANGER, good);
+    greet(&mut net, address(9), Greeting { tag: good.tag ^ 1, ..good });
+    greet(&mut net, address(9), Greeting { key: key(8).public(), ..good });
+    net.run(4001);
+    greet(&mut net, address(9), good);
+    assert_eq!(status(&net, 0).followers, 0);
+
+    let fresh = join(&mut net, 9, address(9));
+    greet(&mut net, address(9), fresh);
+    assert_eq!(status(&net, 0).followers, 1);
+}
+
+#[test]
+fn a_greeting_does_not_move_a_member() {
+    let mut net = open_net();
+    let moving = join(&mut net, 1, STRANGER);
+    greet(&mut net, STRANGER, moving);
+    net.record();
+    let block = net.publish(0, None, b"block");
+    net.run(500);
+    assert_eq!(net.nodes[1].completed(block), Some(false));
+    assert!(net.recorded().iter().all(|sent| sent.to != NOBODY));
+}
+
+#[test]
+fn strangers_are_limited_and_dropped_when_silent_and_never_keep_a_listed_key_out() {
+    let mut net = Net::of(1);
+    allow(&mut net, 0, &[200], 10);
+    let admit = |net: &mut Net, nodes: std::ops::Range<usize>, pause_ms| {
+        let joins = Vec::from_iter(nodes.map(|node| (node, join(net, node, address(node)))));
+        for (node, join) in joins {
+            greet(net, address(node), join);
+            net.run(pause_ms);
+        }
+        status(net, 0).followers
+    };
+    assert_eq!(admit(&mut net, 1..50, 0), 21, "the budget for agreeing on keys");
+    assert_eq!(admit(&mut net, 200..201, 0), 22);
+    assert_eq!(admit(&mut net, 50..150, 5), 81, "eight strangers for each feed");
+    net.run(5600);
+    assert_eq!(status(&net, 0).followers, 0);
+}
+
+#[test]
+fn a_listed_follower_displaces_a_stranger_which_goes_on_by_repair() {
+    let mut net = Net::of(VALIDATORS);
+    allow(&mut net, 0, &[VALIDATORS + 1], 1);
+    let stranger = follower(&mut net, &[0]);
+    net.run(1000);
+    assert_eq!(feeder(&net, stranger), Some(0));
+    let listed = follower(&mut net, &[0]);
+    let block = net.publish(0, None, &bytes(10_000, 1));
+    net.run(2500);
+    assert_eq!(status(&net, 0).feeding, [key(listed).public()]);
+    assert_eq!(net.nodes[listed].completed(block), Some(false));
+    assert_eq!(net.nodes[stranger].completed(block), Some(true));
+}
+
+#[test]
+fn a_pinned_upstream_must_have_that_key() {
+    for (pinned, expected) in [(1, Some(1)), (2, None)] {
+        let mut net = open_net();
+        let node = follower(&mut net, &[]);
+        net.with(node, |protocol, now| {
+            let number = protocol.add_upstream(now, Some(key(pinned).public()));
+            protocol.locate_upstream(now, number, vec![STRANGER, address(1)]);
+        });
+        net.run(1000);
+        assert_eq!(feeder(&net, node), expected);
+    }
+}
+
+#[test]
+fn a_feed_stops_within_a_second_of_its_follower_leaving_the_address_whatever_it_sends() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[0]);
+    net.run_to_slot(0);
+    net.run(30);
+    net.nodes[node].paused = true;
+    let left_at = net.now;
+    net.record();
+    let mut parent = None;
+    for slot in 1..20 {
+        parent = Some(net.publish(slot, parent, b"block"));
+        let follow = Follow { wants_feed: true, delivery_percent: 0, echo: slot };
+        let follow = Message::Follow(Nonce::at(net.now), follow).encode();
+        send_upstream(&mut net, node, 0, follow);
+    }
+    let sent = Vec::from_iter(net.recorded().into_iter().filter(|sent| sent.to == node));
+    let last_fed = sent.iter().rfind(|sent| is_feed(&sent.body)).unwrap();
+    assert!(last_fed.at <= left_at + ms(1050));
+    assert!(sent.last().unwrap().at <= left_at + ms(5600));
+}
+
+#[test]
+fn a_follower_is_fed_again_after_its_address_changes_or_its_upstream_restarts() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[1]);
+    net.run_to_slot(0);
+    net.nodes[node].address = STRANGER;
+    let first = net.publish(3, None, b"after a NAT forgot it");
+    net.run(300);
+    net.restart(1, net.nodes[1].disk.clone());
+    allow(&mut net, 1, &[node], 0);
+    let second = net.publish(7, Some(first), b"after the restart");
+    net.run(300);
+    assert_eq!([first, second].map(|it| net.nodes[node].completed(it)), [Some(false); 2]);
+}
+
+#[test]
+fn a_follower_takes_the_least_depth_and_then_the_least_round_trip() {
+    let mut net = open_net();
+    net.distance = |a, b| [60, 10, 30, 2, 0][a.min(b)];
+    let near = follower(&mut net, &[0]);
+    net.run(1000);
+    let node = follower(&mut net, &[near, 0, 1, 2]);
+    net.run(1000);
+    assert_eq!(feeder(&net, node), Some(1));
+    assert!(status(&net, near).feeding.is_empty());
+}
+
+#[test]
+fn a_subtree_recovers_as_soon_as_its_top_has_failed_over() {
+    let mut net = open_net();
+    net.distance = |a, b| if a.min(b) == 2 { 30 } else { 20 };
+    let top = follower(&mut net, &[1, 2]);
+    let below = follower(&mut net, &[top]);
+    let first = net.publish(0, None, &bytes(300_000, 0));
+    net.run(390);
+    assert_eq!(feeder(&net, top), Some(1));
+    net.nodes[1].linked = false;
+    let second = net.publish(1, Some(first), &bytes(300_000, 1));
+    net.run(2000);
+    assert_eq!(feeder(&net, top), Some(2));
+    // Repair would not begin until 1,300 ms if it waited as it does for the trees.
+    assert!(wait_ms(&net, top, second) < 1100, "{}", wait_ms(&net, top, second));
+    assert_eq!(net.nodes[below].completed(second), Some(false));
+}
+
+#[test]
+fn a_set_that_the_feed_has_passed_over_is_repaired_within_a_few_round_trips() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[0]);
+    net.meddler = Box::new(|_, _, body| match &body {
+        Body::Shred(Route::Feed, shred) if shred.signed_header().number == 1 => None,
+        _ => Some(body),
+    });
+    let block = net.publish(0, None, &bytes(400_000, 0));
+    net.run(1000);
+    assert!(wait_ms(&net, node, block) < 300, "{}", wait_ms(&net, node, block));
+}
+
+#[test]
+fn a_follower_leaves_an_upstream_that_withholds_and_avoids_it_for_30_s() {
+    let mut net = open_net();
+    let deeper = follower(&mut net, &[2]);
+    let node = follower(&mut net, &[1, deeper]);
+    net.meddler = Box::new(|from, to, body| {
+        Some(body)
+            .filter(|body| (from, to) != (1, VALIDATORS + 1) || matches!(body, Body::Message(_)))
+    });
+    net.run_to_slot(0);
+    assert_eq!(feeder(&net, node), Some(1));
+    let blocks = net.chain(0..14, 10_000);
+    net.run(300);
+    assert_eq!(net.nodes[node].completed(blocks[13]), Some(false));
+    net.run(25_000);
+    assert_eq!(feeder(&net, node), Some(deeper));
+    net.run(6000);
+    assert_eq!(feeder(&net, node), Some(1));
+}
+
+#[test]
+fn followers_that_name_each_other_in_a_ring_offer_nothing_once_they_are_cut_off() {
+    let mut net = open_net();
+    let ring = [VALIDATORS, VALIDATORS + 1, VALIDATORS + 2];
+    follower(&mut net, &[1, ring[2], ring[1]]);
+    follower(&mut net, &[ring[0]]);
+    follower(&mut net, &[ring[1]]);
+    net.run(2000);
+    assert_eq!(ring.map(|node| status(&net, node).depth), [1, 2, 3].map(Some));
+    net.nodes[1].linked = false;
+    for _ in 0..50 {
+        net.run(100);
+        assert_ne!(feeder(&net, ring[0]), Some(ring[1]), "it feeds that node");
+    }
+    assert_eq!(ring.map(|node| status(&net, node).depth), [None; 3]);
+    net.nodes[1].linked = true;
+    net.run(3000);
+    assert_eq!(ring.map(|node| status(&net, node).depth), [1, 2, 3].map(Some));
+}
+
+fn has_proof(net: &Net, node: usize) -> bool {
+    net.nodes[node].when(|event| matches!(event, Event::Equivocation(_))).is_some()
+}
+
+#[test]
+fn a_proof_is_pushed_down_the_feeds_and_a_latecomer_polls_for_it() {
+    let mut net = open_net();
+    let top = follower(&mut net, &[1]);
+    let below = follower(&mut net, &[top]);
+    net.publish(0, None, b"one version");
+    net.run(200);
+    // Polls are lost, so only pushes can bring the proof.
+    net.meddler = Box::new(move |_, _, body| match &body {
+        Body::Message(bytes) if matches!(Message::parse(bytes), Ok(Message::Request(..))) => None,
+        _ => Some(body),
+    });
+    let other = net.shred(0, None, b"another")[0].shred(0);
+    net.inject(0, 2, Body::Shred(Route::Evidence, other.into()));
+    net.run(200);
+    assert!(has_proof(&net, below));
+    net.meddler = Box::new(|_, _, body| Some(body));
+    let latecomer = follower(&mut net, &[below]);
+    net.run(1500);
+    assert!(has_proof(&net, latecomer));
+}
+
+#[test]
+fn a_proof_that_a_follower_makes_goes_up_to_the_validators() {
+    let mut net = open_net();
+    let top = follower(&mut net, &[1]);
+    let below = follower(&mut net, &[top]);
+    let other = net.shred(0, None, b"another");
+    net.meddler = Box::new(move |from, to, body| match body {
+        Body::Shred(Route::Feed, shred) if to == below && shred.index() == 1 => {
+            Some(Body::Shred(Route::Feed, other[0].shred(0).into()))
+        }
+        Body::Shred(Route::Evidence, _) if from == top && to == below => None,
+        body => Some(body),
+    });
+    net.publish(0, None, b"one version");
+    net.run(500);
+    assert!((0..net.nodes.len()).all(|node| has_proof(&net, node)));
+}
+
+fn epoch(first_slot: u64, members: &[usize]) -> EpochSpec {
+    let validators = Vec::from_iter(members.iter().map(|&node| validator(node, 1)));
+    let leaders = vec![key(members[0]).public()];
+    EpochSpec {
+        first_slot: Slot(first_slot),
+        last_slot: None,
+        max_block_bytes: None,
+        validators,
+        leaders,
+    }
+}
+
+fn add_epoch(net: &mut Net, spec: &EpochSpec) {
+    for node in 0..net.nodes.len() {
+        net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
+    }
+}
+
+#[test]
+fn a_follower_becomes_a_member_and_a_member_a_follower_and_neither_misses_a_block() {
+    let mut net = open_net();
+    let joiner = follower(&mut net, &[1]);
+    name_upstreams(&mut net, 2, &[1]);
+    net.run_to_slot(0);
+    add_epoch(&mut net, &epoch(6, &[0, 1, joiner]));
+    let blocks = net.chain(0..12, 10_000);
+    net.run(2000);
+    for node in [joiner, 2] {
+        assert!(blocks.iter().all(|&block| net.nodes[node].completed(block).is_some()));
+        assert!(blocks[7..].iter().all(|&it| net.nodes[node].completed(it) == Some(false)));
+    }
+    assert_eq!((status(&net, joiner).depth, feeder(&net, joiner)), (Some(0), None));
+    assert_eq!(status(&net, 1).feeding, [key(2).public()]);
+
+    // A minute later its former peers no longer hear it as a member, which changes nothing.
+    let block = net.publish(170, blocks.last().copied(), b"much later");
+    net.run(500);
+    assert_eq!(net.nodes[2].completed(block), Some(false));
+}
+
+#[test]
+fn a_newcomer_with_only_the_genesis_file_finds_the_chain_after_all_its_validators_have_left() {
+    let mut net = Net::of(2);
+    (0..2).for_each(|_| net.add_node());
+    let successors = epoch(3, &[2, 3]);
+    add_epoch(&mut net, &successors);
+    let blocks = net.chain(0..8, 10_000);
+    net.run(3000);
+    (0..2).for_each(|node| net.nodes[node].linked = false);
+    allow(&mut net, 3, &[], 1);
+
+    let newcomer = follower(&mut net, &[3]);
+    net.set_root(newcomer, blocks[7]);
+    net.run(3000);
+    assert_eq!(net.nodes[newcomer].protocol.root(), Some(blocks[7]));
+
+    // The chain has told its client of the validators.
+    net.with(newcomer, |protocol, now| protocol.add_epoch(now, successors)).unwrap();
+    let live = net.publish(24, Some(blocks[7]), b"live");
+    net.run(500);
+    assert_eq!(net.nodes[newcomer].completed(live), Some(false));
+    assert_eq!(net.nodes[newcomer].protocol.readiness(net.now), Ok(()));
+}
+
+#[test]
+fn under_consensus_followers_that_are_only_told_decided_ids_use_and_pass_on_their_feeds() {
+    let file =
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 3]) };
+    let mut net = consensus_slots::launch(file);
+    allow(&mut net, 1, &[], 1);
+    let top = follower(&mut net, &[1]);
+    let below = follower(&mut net, &[top]);
+    net.run(1000);
+    (0..VALIDATORS).for_each(|node| consensus_slots::open_at(&mut net, node, 5000, 0));
+    let block = consensus_slots::publish(&mut net, 0, 5000, None, 200_000);
+    for node in [top, below] {
+        net.run(300);
+        net.set_root(node, block);
+    }
+    net.run(300);
+    assert_eq!([top, below].map(|node| net.nodes[node].completed(block)), [Some(false); 2]);
+}
+
+/// The wait of the slowest validator for a block of node 0, whose link is 200 Mbit/s, while this many
+/// followers take its feed and ask it for all the repair that they can.
+fn slowest_validator_ms(followers: usize) -> u128 {
+    let mut net = Net::new(with_links(VALIDATORS, 200));
+    allow(&mut net, 0, &[], followers);
+    let greedy = Vec::from_iter((0..followers).map(|_| follower(&mut net, &[0])));
+    let earlier = bytes(1_000_000, 0);
+    let first = net.publish(0, None, &earlier);
+    let (set, held) = (net.shred(0, None, &earlier)[0].header().id(), ShredBitmap::default());
+    net.run(390);
+    for &node in &greedy {
+        for number in 0..20 {
+            let request = Request::Shreds { slot: Slot(0), set, held, count: 255 };
+            let request = Message::Request(Nonce(net.now.0 + number), request);
+            send_upstream(&mut net, node, 0, request.encode());
+        }
+    }
+    let block = net.publish(1, Some(first), &bytes(1_000_000, 1));
+    net.run(600);
+    (1..VALIDATORS).map(|node| wait_ms(&net, node, block)).max().unwrap()
+}
+
+#[test]
+fn followers_that_want_more_than_the_link_has_do_not_delay_the_validators() {
+    let (alone, followed) = (slowest_validator_ms(0), slowest_validator_ms(8));
+    assert!(followed <= alone + 5, "{followed} ms with followers, and {alone} ms without");
+}
+
+#[test]
+fn a_node_knows_when_its_feeds_of_full_blocks_would_not_fit_its_link() {
+    let mut net = Net::new(with_links(1, 1000));
+    let node = follower(&mut net, &[0]);
+    net.nodes[node].protocol.declare_link(1000);
+    for (node, most) in [(0, 3), (node, 4)] {
+        allow(&mut net, node, &[], most);
+        assert_eq!(net.nodes[node].protocol.feeds_exceed_link(), None);
+        allow(&mut net, node, &[], most + 1);
+        assert!(matches!(net.nodes[node].protocol.feeds_exceed_link(), Some((1001.., 1000))));
+    }
+}
