@@ -4,7 +4,7 @@
 //! It also sends packets of its own. It does no I/O and draws from the scenario's seed, and the
 //! simulator and real clusters both use it. A runner does four things:
 //!
-//! - It hands every packet from the node to [`Adversary::pass`].
+//! - It hands every packet from the node to [`Adversary::pass`] or [`Adversary::pass_to_guest`].
 //! - It calls [`Adversary::tick`] at [`Adversary::next_deadline`].
 //! - It sends whatever [`Adversary::poll_send`] returns, and records what
 //!   [`Adversary::poll_cheated`] returns.
@@ -20,6 +20,7 @@ mod equivocate;
 mod frame;
 mod hoard;
 mod jam;
+mod leech;
 mod lie;
 mod mislead;
 mod noise;
@@ -43,6 +44,7 @@ use kestrel_shred::{BareShred, Place, Shred, Slot};
 use crate::equivocate::Equivocator;
 use crate::hoard::Hoarder;
 use crate::jam::Jammer;
+use crate::leech::Leech;
 use crate::lie::Liar;
 use crate::mislead::Misleader;
 use crate::noise::Noise;
@@ -59,6 +61,7 @@ pub struct Adversary {
     rng: Rng,
     withholders: Vec<Withholder>,
     liars: Vec<Liar>,
+    leeches: Vec<Leech>,
     misleaders: Vec<Misleader>,
     garbles: Vec<Span>,
     noises: Vec<Noise>,
@@ -103,6 +106,9 @@ impl Adversary {
             withholders: faults().filter_map(|(_, fault)| Withholder::new(script, fault)).collect(),
             liars: faults()
                 .filter_map(|(_, fault)| Liar::new(script, cluster, node, fault))
+                .collect(),
+            leeches: faults()
+                .filter_map(|(_, fault)| Leech::new(script, node, fault, compute, (genesis, now)))
                 .collect(),
             garbles: garbling.map(|(_, fault)| fault.span).collect(),
             noises: faults()
@@ -169,6 +175,18 @@ impl Adversary {
         }
     }
 
+    /// The same for a packet to a follower or an upstream.
+    pub fn pass_to_guest(&mut self, now: Micros, to: usize, packet: Packet) {
+        let packet = self.leeches.iter_mut().fold(packet, |it, leech| leech.alter(now, to, it));
+        let is_hidden = self.withholders.iter().any(|it| it.withholds(now, to, &packet.body))
+            || self.hoarders.iter().any(|cheat| cheat.hides(to, &packet.body))
+            || self.jammers.iter().any(|cheat| cheat.hides(&packet.body))
+            || self.timetables.iter().any(|cheat| cheat.hides(&packet.body));
+        if !is_hidden {
+            self.outbox.send(to, packet);
+        }
+    }
+
     /// What is left of `packet` once each of the node's ways of misleading leaders has had its turn.
     fn mislead(&mut self, now: Micros, to: usize, packet: Packet) -> Option<Packet> {
         if self.misleaders.is_empty() || !matches!(packet.body, Body::Message(_)) {
@@ -182,6 +200,7 @@ impl Adversary {
     /// Sends whatever is due. Calling this early is harmless.
     pub fn tick(&mut self, now: Micros) {
         self.noises.iter_mut().for_each(|noise| noise.tick(now, &mut self.rng, &mut self.outbox));
+        self.leeches.iter_mut().for_each(|leech| leech.tick(now, &mut self.rng, &mut self.outbox));
         self.liars.iter_mut().for_each(|liar| liar.tick(now, &mut self.outbox));
         self.misleaders.iter_mut().for_each(|it| it.tick(now, &mut self.outbox));
         self.equivocators.retain_mut(|cheat| cheat.tick(now, &mut self.outbox));
@@ -195,6 +214,7 @@ impl Adversary {
     /// change this.
     pub fn next_deadline(&self) -> Micros {
         (self.noises.iter().map(Noise::next_deadline))
+            .chain(self.leeches.iter().map(Leech::next_deadline))
             .chain(self.liars.iter().map(Liar::next_deadline))
             .chain(self.misleaders.iter().map(Misleader::next_deadline))
             .chain(self.equivocators.iter().map(Equivocator::next_deadline))

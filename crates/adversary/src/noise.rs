@@ -66,7 +66,7 @@ impl Noise {
     pub fn tick(&mut self, now: Micros, rng: &mut Rng, out: &mut Outbox) {
         let due_by = |at: Micros| (at.min(self.span.until) - self.span.from) * self.pps / SECOND;
         for _ in self.spent.max(due_by(now - LONGEST_BURST))..due_by(now) {
-            let nodes = self.script.world.nodes.len();
+            let nodes = self.script.world.validators();
             let to = (self.node + rng.usize(1..nodes)) % nodes;
             match &mut self.source {
                 Source::Replay(replay) => replay.send(to, rng, out),

@@ -33,7 +33,7 @@ impl Usurper {
                 for shred in set.shreds() {
                     let body = Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.into());
                     let others =
-                        (0..self.script.world.nodes.len()).filter(|&n| n != self.scripted.leader);
+                        (0..self.script.world.validators()).filter(|&n| n != self.scripted.leader);
                     others.for_each(|node| out.seal(node, body.clone()));
                 }
             }

@@ -88,6 +88,7 @@ pub fn check(record: &Record) -> Report {
         unsent_rooted_blocks: catch_up.unsent_blocks,
         data_lost: lost_rooted_blocks + unsafe_prunes + catch_up.nodes_that_lost_blocks > 0,
         equivocations,
+        followers: pairs::followers(&run, &blocks),
         costs: costs::measure(&run),
         slowed_nodes: overload::slowed_nodes(&run),
         capacity_bytes_per_second: overload::capacity(&run),

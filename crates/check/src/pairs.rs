@@ -8,7 +8,7 @@ use kestrel_scenario::time::{self, Micros, NEVER, Span};
 
 use crate::durability::has_lost;
 use crate::history::{Completion, History, Run};
-use crate::report::{BlockReport, Percentiles};
+use crate::report::{BlockReport, Followers, Percentiles};
 
 /// The highest loss, and the largest share of faulty nodes, that the timeliness promise covers.
 const MOST_LOSS: f64 = 0.15;
@@ -27,6 +27,8 @@ pub(crate) struct Measured<'a> {
     pub last_shred: Option<Micros>,
     pub within_bounds: bool,
     pub pairs: Vec<Pair>,
+    /// The pairs of the followers, which are measured apart from those of the members.
+    pub followers: Vec<Pair>,
 }
 
 /// One block at one node. A wait is `None` if the node never got that far.
@@ -76,7 +78,7 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
         *node != slot.leader && !has_lost && history.untouched(Span::new(span.from, deadline))
     });
     let backlog = least_backlog(script, slot);
-    let pairs: Vec<_> = live
+    let (followers, pairs): (Vec<_>, Vec<_>) = live
         .map(|(node, history)| {
             let done = history.completion(slot.block());
             let connected_at = history.connected_at(slot.block());
@@ -99,10 +101,10 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
                 }),
             }
         })
-        .collect();
+        .partition(|pair| script.world.is_follower(pair.node));
     let within_bounds = is_within_bounds(run, until(ON_TIME))
         && were_relays_open(run, slot, until(LATEST_OPENING).until);
-    (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs })
+    (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs, followers })
 }
 
 /// Whether a node that completed a block is right, by `at`, to say that it lacks it: it has lost its
@@ -255,6 +257,26 @@ impl Measured<'_> {
         });
         enough?.0
     }
+}
+
+/// How the followers fared, if there are any.
+pub(crate) fn followers(run: &Run, blocks: &[Measured]) -> Option<Followers> {
+    let pairs = || blocks.iter().flat_map(|block| &block.followers);
+    let worst_block_within = |limit: Micros| {
+        let shares = blocks.iter().filter(|block| !block.followers.is_empty()).map(|block| {
+            let is_in_time = |pair: &&Pair| pair.after_last_byte.is_some_and(|wait| wait <= limit);
+            block.followers.iter().filter(is_in_time).count() as f64 / block.followers.len() as f64
+        });
+        shares.reduce(f64::min).unwrap_or(0.0)
+    };
+    Some(Followers {
+        count: run.script.scenario.followers.as_ref()?.count,
+        pairs: pairs().count(),
+        after_last_byte_ms: percentiles(pairs().map(|pair| pair.after_last_byte)),
+        worst_block_within_1s: worst_block_within(ON_TIME),
+        worst_block_within_3s: worst_block_within(ANSWER_TIME),
+        repaired: pairs().filter(|pair| pair.repaired).count(),
+    })
 }
 
 pub(crate) fn worst_node_on_time(run: &Run, blocks: &[Measured]) -> f64 {

@@ -85,7 +85,7 @@ impl Machine {
         if let Some(process) = &mut self.process
             && let Some(at) = self.peripherals.link.receive(packet.at, packet.len.into())
         {
-            process.enqueue(at, packet.at, packet.datagram);
+            process.enqueue(at, packet.at, packet.from, packet.datagram);
         }
     }
 

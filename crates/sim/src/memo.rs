@@ -189,4 +189,10 @@ impl Compute for Meter {
         self.charge(rates::PAIR_KEY, peers.len());
         self.memo.pair_keys.get(peers.len(), || vec![PairKey::default(); peers.len()].into())
     }
+
+    /// Another stand-in, since a member that is also a guest is told from that guest by its key.
+    fn guest_pair_key(&self, _: ClusterId, _: &SecretKey, _: &PublicKey) -> PairKey {
+        self.charge(rates::PAIR_KEY, 1);
+        [1; 16]
+    }
 }

@@ -8,11 +8,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kestrel_adversary::{Adversary, Datagram};
-use kestrel_protocol::{Action, Body, Identity, Packet, Protocol, Recovered, Time, WallOffset};
+use kestrel_protocol::{
+    Action, Body, FeedPolicy, Greeting, Identity, Packet, Protocol, Recovered, Time, Transmit,
+    WallOffset,
+};
 use kestrel_scenario::link::Link;
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::rng;
+use kestrel_scenario::script::{offline_address, offline_node};
 use kestrel_scenario::time::{Micros, NEVER};
+use kestrel_scenario::world::Node;
 use kestrel_shred::PAYLOAD_BYTES;
 
 use crate::client::Client;
@@ -40,8 +45,8 @@ pub(crate) struct Process {
     pub wall: WallOffset,
     /// The share of its usual speed at which the packet thread runs.
     pub cpu_share: f64,
-    /// Datagrams that are passing the link's queue, and before them those in the socket.
-    inbox: VecDeque<(Micros, Datagram)>,
+    /// Datagrams that are passing the link's queue, and before them those in the socket, with their senders.
+    inbox: VecDeque<(Micros, u16, Datagram)>,
     /// When the packet thread is free.
     thread: Nanos,
     /// When the send threads are.
@@ -72,8 +77,9 @@ impl Process {
             WallOffset(0) => shared.first_cluster.clone(),
             _ => Arc::new((*shared.first_cluster).clone().with_wall_offset(wall)),
         };
-        let protocol = Protocol::new(cluster, identity, from, meter.clone(), clock)
+        let mut protocol = Protocol::new(cluster, identity, from, meter.clone(), clock)
             .map_err(|error| error.to_string())?;
+        configure_feeds(&mut protocol, clock, &script.world.nodes[node]);
         let thread = now * MICRO + rates::START + meter.take();
         let inbox = VecDeque::new();
         Ok(Self {
@@ -126,10 +132,10 @@ impl Process {
     }
 
     /// Takes a datagram that came `now` and passes the link's queue `at`, if the socket has room.
-    pub fn enqueue(&mut self, at: Micros, now: Micros, datagram: Datagram) {
-        let full = self.inbox.get(rates::SOCKET_PACKETS - 1).is_some_and(|&(at, _)| at <= now);
+    pub fn enqueue(&mut self, at: Micros, now: Micros, from: u16, datagram: Datagram) {
+        let full = self.inbox.get(rates::SOCKET_PACKETS - 1).is_some_and(|&(at, ..)| at <= now);
         if !full {
-            self.inbox.push_back((at, datagram));
+            self.inbox.push_back((at, from, datagram));
         }
     }
 
@@ -139,7 +145,7 @@ impl Process {
         let own = self.protocol.next_deadline().0.min(1 << 62) as Nanos;
         let deadlines = [
             up(own - self.epoch),
-            self.inbox.front().map_or(NEVER, |&(at, _)| at),
+            self.inbox.front().map_or(NEVER, |&(at, ..)| at),
             with.disk.next_deadline().map_or(NEVER, up),
             with.client.next_deadline(),
             if with.disk.store.has_found_damage() { self.now() } else { NEVER },
@@ -178,12 +184,19 @@ impl Process {
         self.warm_cache(step);
         let read_until = self.thread + rates::LONGEST_READ;
         while self.thread < read_until
-            && let Some((_, datagram)) = self.inbox.pop_front_if(|(at, _)| *at <= step)
+            && let Some((_, from, datagram)) = self.inbox.pop_front_if(|(at, ..)| *at <= step)
         {
             self.work(rates::RECEIVE);
             match datagram {
                 Datagram::Packet(packet) => self.protocol.receive(clock, packet),
-                Datagram::Raw(bytes) => self.protocol.receive_datagrams(clock, &[&bytes]),
+                Datagram::Raw(bytes) => match Greeting::parse(&bytes) {
+                    Some(greeting) => self.protocol.receive_greeting(
+                        clock,
+                        offline_address(from.into()),
+                        greeting,
+                    ),
+                    None => self.protocol.receive_datagrams(clock, &[&bytes]),
+                },
             }
         }
         if self.inbox.is_empty() {
@@ -194,8 +207,8 @@ impl Process {
 
     /// Other cores made these shreds. Touching them all first lets the misses overlap.
     fn warm_cache(&self, step: Micros) {
-        let due = self.inbox.iter().take_while(|(at, _)| *at <= step);
-        let touched = due.map(|(_, datagram)| match datagram {
+        let due = self.inbox.iter().take_while(|(at, ..)| *at <= step);
+        let touched = due.map(|(.., datagram)| match datagram {
             Datagram::Packet(Packet { body: Body::Shred(_, shred), .. }) => {
                 let header = shred.signed_header();
                 shred.digest()[0] ^ header.id().0[0] ^ header.signature()[0] ^ header.slot.0 as u8
@@ -220,10 +233,20 @@ impl Process {
         self.work(self.meter.take());
         let now = self.now();
         let mut adversary = self.adversary.take();
-        while let Some(transmit) = self.protocol.poll_transmit() {
+        while let Some((address, greeting)) = self.protocol.poll_greeting() {
+            if let Some(to) = offline_node(address) {
+                self.send(to, Datagram::Raw(greeting.to_bytes().into()), with, out);
+            }
+        }
+        while let Some(Transmit { to: peer, packet, .. }) = self.protocol.poll_transmit() {
+            let guest = || self.protocol.guest_address(peer).and_then(offline_node);
+            let Some(to) = (if peer.is_guest() { guest() } else { Some(peer.get()) }) else {
+                continue;
+            };
             match &mut adversary {
-                Some(adversary) => adversary.pass(now, transmit.to.get(), transmit.packet),
-                None => self.send(transmit.to.get(), Datagram::Packet(transmit.packet), with, out),
+                Some(adversary) if peer.is_guest() => adversary.pass_to_guest(now, to, packet),
+                Some(adversary) => adversary.pass(now, to, packet),
+                None => self.send(to, Datagram::Packet(packet), with, out),
             }
         }
         if let Some(adversary) = &mut adversary {
@@ -277,6 +300,16 @@ impl Process {
                 Action::Query(query) => with.disk.query(self.thread, query, &self.meter),
             }
         }
+    }
+}
+
+/// Does what the operator of `node` would: names its upstreams, and says whom it feeds.
+fn configure_feeds(protocol: &mut Protocol, now: Time, node: &Node) {
+    protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: node.feeds });
+    for &upstream in &node.upstreams {
+        protocol.declare_link(node.declared_link_mbit);
+        let number = protocol.add_upstream(now, None);
+        protocol.locate_upstream(now, number, vec![offline_address(upstream)]);
     }
 }
 

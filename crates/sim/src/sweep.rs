@@ -33,7 +33,7 @@ impl Resources {
     fn cores_for(self, scenario: &Scenario, runs: usize) -> usize {
         let cores = self.cores.get();
         let for_memory = memory_needed(scenario).div_ceil((self.memory / cores as u64).max(1));
-        let worthwhile = scenario.validators.count.div_ceil(NODES_FOR_A_THREAD);
+        let worthwhile = scenario.node_count().div_ceil(NODES_FOR_A_THREAD);
         (cores / runs).min(worthwhile).max(for_memory as usize).clamp(1, cores)
     }
 }
@@ -41,7 +41,7 @@ impl Resources {
 fn memory_needed(scenario: &Scenario) -> u64 {
     let sizes = &scenario.blocks.size.0;
     let mean_size = sizes.iter().map(|size| size.0).sum::<u64>() / sizes.len() as u64;
-    BYTES_FOR_A_NODE * scenario.validators.count as u64
+    BYTES_FOR_A_NODE * scenario.node_count() as u64
         + BYTES_FOR_A_BLOCK_BYTE * mean_size * scenario.slots
 }
 

@@ -78,6 +78,9 @@ pub struct Report {
     pub data_lost: bool,
     /// How well the nodes exposed equivocating leaders.
     pub equivocations: Equivocations,
+    /// How the followers fared. The figures over pairs above leave them out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub followers: Option<Followers>,
     /// What the run cost.
     #[serde(flatten)]
     pub costs: Costs,
@@ -110,6 +113,23 @@ pub struct Percentiles {
     pub p99: Option<f64>,
     pub p999: Option<f64>,
     pub max: Option<f64>,
+}
+
+/// How the live followers fared. Their waits count from the leader's last byte, with repair or without.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Followers {
+    /// How many followers there were.
+    pub count: usize,
+    /// How many pairs of a block and a live follower were measured.
+    pub pairs: usize,
+    /// The wait until the follower completes the block.
+    pub after_last_byte_ms: Percentiles,
+    /// The share of the followers that waited at most 1 s, for the block where that share is lowest.
+    pub worst_block_within_1s: f64,
+    /// The same for 3 s.
+    pub worst_block_within_3s: f64,
+    /// Pairs that were completed with the help of repair.
+    pub repaired: usize,
 }
 
 /// How well the nodes exposed equivocating leaders.

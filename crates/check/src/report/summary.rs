@@ -4,7 +4,9 @@ use std::fmt::{Display, Formatter, Result};
 
 use kestrel_scenario::record::Mode;
 
-use super::{Concern, Costs, Equivocations, Finding, Percentiles, Report, SlowedNode, Verdict};
+use super::{
+    Concern, Costs, Equivocations, Finding, Followers, Percentiles, Report, SlowedNode, Verdict,
+};
 
 /// How many findings of each concern the summary lists. The JSON report has more.
 const LISTED: usize = 5;
@@ -54,14 +56,17 @@ impl Report {
             "{:<44}{:>8}{:>8}{:>8}{:>8}",
             "wait for a whole block, in ms", "p50", "p99", "p99.9", "max"
         )?;
-        for (label, Percentiles { p50, p99, p999, max }) in [
+        let followers =
+            self.followers.map(|it| ("at followers, after the last byte", it.after_last_byte_ms));
+        let members = [
             ("after the leader got the last byte", self.after_last_byte_ms),
             ("after the leader sent the last shred", self.after_last_shred_ms),
             ("after the last byte, until connected", self.connected_ms),
             ("after the last byte, for 2/3 of stake", self.two_thirds_stake_ms),
             ("for comparison: one packet sent direct", self.direct_ms),
             ("the floor: that, and the leader's link", self.floor_ms),
-        ] {
+        ];
+        for (label, Percentiles { p50, p99, p999, max }) in members.into_iter().chain(followers) {
             write!(f, "  {label:<42}")?;
             for wait in [p50, p99, p999, max] {
                 write!(f, "{:>8}", wait.map_or("never".into(), |ms| format!("{ms:.0}")))?;
@@ -76,6 +81,21 @@ impl Report {
         )?;
         let prompt = percent(self.worst_block_within_1s_of_last_byte);
         writeln!(f, "              {prompt} for the worst block, when timed from its last byte")?;
+        if let Some(Followers {
+            count,
+            worst_block_within_1s,
+            worst_block_within_3s,
+            repaired,
+            ..
+        }) = self.followers
+        {
+            let [soon, late] = [worst_block_within_1s, worst_block_within_3s].map(percent);
+            writeln!(
+                f,
+                "followers     {soon} of {count} had the worst block within 1 s, and {late} within 3 s; \
+                 {repaired} pairs needed repair"
+            )?;
+        }
         self.write_first_waves(f)?;
         let Self { later_wave_pairs, repaired, reported_missing, .. } = self;
         writeln!(

@@ -136,6 +136,13 @@ pub enum FaultKind {
         #[serde(default)]
         outsider: bool,
     },
+    /// The followers claim that none of their feed arrives, and ask their upstreams for whole sets all the
+    /// time. They also send them the acknowledgements, reports and shreds that only members may.
+    Leech {
+        /// The total packets a second that each picked follower sends.
+        #[serde(default = "default_pps")]
+        pps: u32,
+    },
     /// Consensus tells the nodes of no new epoch until the fault ends.
     LateEpoch {},
     /// The nodes go on signing the slots that the previous epoch would have given them.
@@ -290,6 +297,7 @@ impl FaultKind {
             Self::Complain {} => "complain",
             Self::Replay { .. } => "replay",
             Self::Flood { .. } => "flood",
+            Self::Leech { .. } => "leech",
             Self::LateEpoch {} => "late-epoch",
             Self::Usurp { .. } => "usurp",
             Self::Absent {} => "absent",
@@ -335,6 +343,13 @@ impl FaultKind {
     pub fn is_dishonest(self) -> bool {
         self.counts_by_stake()
             || matches!(self, Self::Replay { .. } | Self::Flood { .. } | Self::Usurp { .. })
+            || matches!(self, Self::Leech { .. })
+    }
+
+    /// Whether the fault can pick a follower. The other kinds misuse a place in the trees.
+    pub fn suits_followers(self) -> bool {
+        !self.is_dishonest()
+            || matches!(self, Self::Leech { .. } | Self::Withhold { lie: false, .. })
     }
 
     /// Whether the picked nodes misuse their place in the trees, or their say in them. Both follow
@@ -415,7 +430,7 @@ impl Fault {
                 within("loss_burst", loss_burst.unwrap_or(1.0), 1.0..=1e6)
             }
             FaultKind::Clock { step_ms } => within("step_ms", step_ms, -MAX_STEP_MS..=MAX_STEP_MS),
-            FaultKind::Replay { pps } | FaultKind::Flood { pps, .. } => {
+            FaultKind::Replay { pps } | FaultKind::Leech { pps } | FaultKind::Flood { pps, .. } => {
                 within("pps", pps, 1..=10_000_000)
             }
             FaultKind::Withhold { every, .. } => within("every", every, 1..=1_000_000),

@@ -7,6 +7,7 @@
 mod consensus_slots;
 mod epoch;
 mod fault;
+mod followers;
 mod set;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ pub use self::epoch::EpochChange;
 pub use self::fault::{
     Amount, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Finalize, Jam,
 };
+pub use self::followers::Followers;
 pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
 
 /// A cluster allows blocks of this size even if the scenario makes none so large.
@@ -70,6 +72,9 @@ pub struct Scenario {
     pub consensus: Option<ConsensusSlots>,
     /// The nodes that take part.
     pub validators: Validators,
+    /// The nodes that no epoch lists, if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub followers: Option<Followers>,
     /// What the leaders send.
     pub blocks: Blocks,
     /// What the links do to packets.
@@ -94,6 +99,7 @@ impl Default for Scenario {
             settle_s: 20.0,
             consensus: None,
             validators: Validators::default(),
+            followers: None,
             blocks: Blocks::default(),
             network: Network::default(),
             protocol: toml::Table::new(),
@@ -115,7 +121,7 @@ pub struct Validators {
     pub sybils: usize,
     /// The share of all stake that those keys split evenly.
     pub sybil_stake: f64,
-    /// Whether those keys are followers, which are listed with no stake at all.
+    /// Whether those keys are listed with no stake at all.
     pub sybils_follow: bool,
     /// The region in which those keys stand, if it matters.
     pub sybil_region: Option<Region>,
@@ -290,6 +296,11 @@ impl Scenario {
         toml::to_string(self).map_err(|e| ScenarioError::Invalid(e.to_string()))
     }
 
+    /// How many nodes there are, followers included.
+    pub fn node_count(&self) -> usize {
+        self.validators.count + self.followers.as_ref().map_or(0, |followers| followers.count)
+    }
+
     /// The largest block that the cluster allows.
     pub fn max_block_len(&self) -> u64 {
         self.blocks.size.0.iter().map(|size| size.0).fold(LEAST_BLOCK_LIMIT, u64::max)
@@ -313,6 +324,7 @@ impl Scenario {
         within("slot_ms", self.slot_ms, 10..=60_000)?;
         within("settle_s", self.settle_s, 0.0..=86_400.0)?;
         self.validators.check_ranges()?;
+        self.followers.iter().try_for_each(|followers| followers.check_ranges(self))?;
         within("blocks.finalize_after", self.blocks.finalize_after, 0..=1_000_000)?;
         if self.blocks.size.0.is_empty() {
             return Err("`blocks.size` is an empty list".into());

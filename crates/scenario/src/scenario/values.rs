@@ -210,6 +210,10 @@ pub enum Pick {
     Leader,
     /// The keys of the attacker that `validators.sybils` describes.
     Sybils,
+    /// Followers, in random order.
+    Followers,
+    /// The followers that other followers name as upstreams, in random order.
+    Feeders,
     /// The nodes in one region.
     Region(Region),
     /// These nodes. Node 0 has most stake.
@@ -231,11 +235,13 @@ impl FromStr for Pick {
             None if text == "nearest" => Ok(Self::Nearest),
             None if text == "leader" => Ok(Self::Leader),
             None if text == "sybils" => Ok(Self::Sybils),
+            None if text == "followers" => Ok(Self::Followers),
+            None if text == "feeders" => Ok(Self::Feeders),
             Some(("region", name)) => name.parse().map(Self::Region),
             Some(("nodes", text)) => list(text).map(Self::Nodes),
             Some(("hosts", text)) => list(text).map(Self::Hosts),
             _ => Err(format!(
-                "`{text}` is not random, top-stake, nearest, leader, sybils, region:NAME, nodes:LIST or hosts:LIST"
+                "`{text}` is not random, top-stake, nearest, leader, sybils, followers, feeders, region:NAME, nodes:LIST or hosts:LIST"
             )),
         }
     }
@@ -260,6 +266,8 @@ impl fmt::Display for Pick {
             Self::Nearest => f.write_str("nearest"),
             Self::Leader => f.write_str("leader"),
             Self::Sybils => f.write_str("sybils"),
+            Self::Followers => f.write_str("followers"),
+            Self::Feeders => f.write_str("feeders"),
             Self::Region(region) => write!(f, "region:{region}"),
             Self::Nodes(nodes) => write!(f, "nodes:{}", list(nodes)),
             Self::Hosts(hosts) => write!(f, "hosts:{}", list(hosts)),

@@ -117,7 +117,7 @@ fn script_slot(
 /// Picks an equivocation's victim: a node that the leader reaches, and that no fault touches at the
 /// time. If there is none, it picks the node that is touched last.
 fn victim(script: &Script, slot: Slot, leader: usize) -> usize {
-    let count = script.world.nodes.len();
+    let count = script.world.validators();
     let span = script.span_of(slot);
     let span = Span::new(span.from, span.until + 2 * ANSWER_TIME);
     let first = rng::stream(script.scenario.seed, "victim", slot.0).usize(..count);
@@ -153,7 +153,7 @@ fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
         && (script.settings.repair || !needs_repair)
         && is_untouched(script, slot.leader, span)
         && script.faults_of(slot.leader).all(|(_, fault)| has_recovered(script, slot, fault))
-        && (0..script.world.nodes.len()).any(keeps_it)
+        && (0..script.world.validators()).any(keeps_it)
         // Others fetch a rival version only once a child or a root names it, which may be long after.
         && (slot.equivocation().is_none() || keeps_it(slot.leader))
 }
@@ -218,7 +218,7 @@ fn recovery_time(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) ->
 
 /// If `fault` is a crash, and most nodes were crashed at some time during it, the other nodes.
 fn survivors_of_mass_restart(script: &Script, fault: &ScriptedFault) -> Option<Vec<usize>> {
-    let nodes = script.world.nodes.len();
+    let nodes = script.world.validators();
     let survivors =
         Vec::from_iter((0..nodes).filter(|&it| !has_crashed(script, it, fault.reach())));
     (fault.kind.is_crash() && 2 * survivors.len() < nodes).then_some(survivors)
@@ -230,7 +230,7 @@ fn has_crashed(script: &Script, node: usize, span: Span) -> bool {
 
 /// Whether `node`, back from `crash`, could hear from enough of the others throughout `span`.
 fn could_hear(script: &Script, node: usize, crash: &ScriptedFault, span: Span) -> bool {
-    let nodes = script.world.nodes.len();
+    let nodes = script.world.validators();
     let untouched = |&node: &usize| is_untouched(script, node, span);
     let heard = (0..nodes).filter(untouched).count();
     // A bare majority is enough only if the nodes that never stopped can vouch for the chain.

@@ -134,6 +134,14 @@ pub(super) fn pick(
         take_amount(&mut nodes, fault, &script.world);
         nodes.sort_unstable();
         nodes.dedup();
+        let is_misplaced = |&node: &usize| match script.world.is_follower(node) {
+            true => !fault.kind.suits_followers(),
+            false => matches!(fault.kind, FaultKind::Leech { .. }),
+        };
+        if let Some(node) = nodes.iter().copied().find(is_misplaced) {
+            let cause = format!("fault {}: node {node} cannot `{}`", index + 1, fault.kind.name());
+            return Err(ScenarioError::Invalid(cause));
+        }
         let external_margin = fault.external_margin_ms.map(time::from_ms);
         scripted.push(ScriptedFault { kind: fault.kind, nodes, span, external_margin });
     }
@@ -152,7 +160,8 @@ fn candidates(
     rng: &mut rng::Rng,
 ) -> Result<Vec<usize>, String> {
     let (world, sybils) = (&script.world, script.scenario.validators.sybil_nodes());
-    let mut nodes: Vec<usize> = (0..world.nodes.len()).collect();
+    let mut nodes: Vec<usize> = (0..world.validators()).collect();
+    let followers = world.validators()..world.nodes.len();
     let all_below = |list: &[usize], count: usize, what: &str| {
         let beyond = list.iter().find(|&&index| index >= count);
         beyond.map_or(Ok(()), |index| Err(format!("`pick` names {what} {index} of only {count}")))
@@ -165,6 +174,14 @@ fn candidates(
         }
         Pick::Sybils if sybils.is_empty() => return Err("`pick` needs `validators.sybils`".into()),
         Pick::Sybils => nodes = sybils.collect(),
+        Pick::Followers | Pick::Feeders if followers.is_empty() => {
+            return Err("`pick` needs `[followers]`".into());
+        }
+        Pick::Followers | Pick::Feeders => {
+            let is_named = |node: &usize| world.nodes.iter().any(|it| it.upstreams.contains(node));
+            nodes = followers.filter(|node| *pick == Pick::Followers || is_named(node)).collect();
+            rng.shuffle(&mut nodes);
+        }
         Pick::Random => rng.shuffle(&mut nodes),
         Pick::Leader => nodes = Vec::from_iter(leader),
         Pick::Region(region) => {
@@ -172,7 +189,7 @@ fn candidates(
             rng.shuffle(&mut nodes);
         }
         Pick::Nodes(list) => {
-            all_below(list, nodes.len(), "node")?;
+            all_below(list, world.nodes.len(), "node")?;
             nodes.clone_from(list);
         }
         Pick::Hosts(list) => {
@@ -196,7 +213,9 @@ fn take_amount(nodes: &mut Vec<usize>, fault: &Fault, world: &World) {
         None => {}
         Some(Amount::Count(count)) => nodes.truncate(count),
         Some(Amount::Share(share)) => {
-            nodes.truncate((share * world.nodes.len() as f64).round() as usize);
+            let picks_followers = matches!(fault.pick, Pick::Followers | Pick::Feeders);
+            let all = if picks_followers { nodes.len() } else { world.validators() };
+            nodes.truncate((share * all as f64).round() as usize);
         }
         Some(Amount::Stake(share)) => {
             let mut left = (share * world.total_stake() as f64) as u64;

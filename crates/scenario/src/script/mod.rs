@@ -24,6 +24,7 @@ pub use self::agenda::Cue;
 pub use self::block::{Cheat, ScriptedSlot, Version};
 pub use self::epochs::ScriptedEpoch;
 pub use self::faults::ScriptedFault;
+pub use self::validators::{offline_address, offline_node};
 pub use self::weather::Weather;
 use crate::rng;
 use crate::scenario::{Scenario, ScenarioError};

@@ -44,7 +44,7 @@ fn a_leaders_cheat_can_be_limited_to_the_slots_of_the_sybils() {
 }
 
 #[test]
-fn the_nearest_nodes_stand_with_most_of_the_stake_and_followers_are_listed_with_none() {
+fn the_nearest_nodes_stand_with_most_of_the_stake_and_sybils_may_be_listed_with_none() {
     let script = script(
         "validators = { count = 20, stake = 'equal', sybils = 2, sybils_follow = true }
         network.sites = ['Tokyo', 'Paris', 'Tokyo']

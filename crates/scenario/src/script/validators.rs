@@ -91,6 +91,15 @@ impl Script {
     }
 }
 
-fn offline_address(node: usize) -> SocketAddr {
-    (Ipv4Addr::from_bits(Ipv4Addr::new(10, 0, 0, 1).to_bits() + node as u32), 1).into()
+const FIRST_OFFLINE_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 1).to_bits();
+
+/// The made-up address of `node`, for when no packet meets a socket.
+pub fn offline_address(node: usize) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_OFFLINE_ADDRESS + node as u32), 1).into()
+}
+
+/// The node whose [`offline_address`] is `address`.
+pub fn offline_node(address: SocketAddr) -> Option<usize> {
+    let SocketAddr::V4(address) = address else { return None };
+    Some(address.ip().to_bits().checked_sub(FIRST_OFFLINE_ADDRESS)? as usize)
 }

@@ -1,9 +1,10 @@
 //! The nodes of a scenario: their stakes, locations, links and clocks.
 //!
 //! A [`World`] follows from the scenario and the files that it names. Nodes are numbered from the
-//! most stake to the least, except that sybils come last.
+//! most stake to the least, except that sybils come last. Followers come after them all.
 
 mod atlas;
+mod followers;
 mod stake;
 mod sybils;
 #[cfg(test)]
@@ -22,7 +23,7 @@ use crate::time::{self, Micros};
 /// Every node, and the distances between them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct World {
-    /// The nodes, most stake first, and then the sybils.
+    /// The nodes, most stake first, then the sybils, and then the followers.
     pub nodes: Vec<Node>,
     /// The names of the cities that the nodes are in.
     pub cities: Vec<String>,
@@ -34,10 +35,10 @@ pub struct World {
     dead_pairs: Vec<Vec<u16>>,
 }
 
-/// One validator.
+/// One validator or follower.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Node {
-    /// The node's stake, which is never 0.
+    /// The node's stake, which is 0 only for a follower.
     pub stake: u64,
     /// The index of the node's city in [`World::cities`].
     pub city: usize,
@@ -49,6 +50,12 @@ pub struct Node {
     pub declared_link_mbit: u32,
     /// How far the node's clock is ahead of true time.
     pub clock_skew: Micros,
+    /// The nodes that a follower names as its upstreams. A validator names none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upstreams: Vec<usize>,
+    /// How many followers the node feeds at most.
+    #[serde(default)]
+    pub feeds: usize,
 }
 
 impl World {
@@ -80,6 +87,8 @@ impl World {
                 link_mbit,
                 declared_link_mbit: link_mbit,
                 clock_skew: rng.i64(-most_skew..=most_skew),
+                upstreams: Vec::new(),
+                feeds: 0,
             });
         }
         sybils::add(&scenario.validators, &mut nodes)?;
@@ -90,8 +99,19 @@ impl World {
                 (nodes[index].city, nodes[index].region) = site;
             }
         }
+        followers::add(scenario, &atlas, &mut nodes)?;
         let dead_pairs = draw_dead_pairs(scenario);
         Ok(Self { nodes, cities: atlas.cities, hosts, one_way: atlas.one_way, dead_pairs })
+    }
+
+    /// How many of the nodes, the first ones, are validators in some epoch.
+    pub fn validators(&self) -> usize {
+        self.nodes.partition_point(|node| node.upstreams.is_empty())
+    }
+
+    /// Whether `node` is a follower.
+    pub fn is_follower(&self, node: usize) -> bool {
+        !self.nodes[node].upstreams.is_empty()
     }
 
     /// Whether every packet between two nodes is lost, both ways.
@@ -124,7 +144,7 @@ impl World {
 
 /// Draws exactly the scenario's share of all pairs of nodes, by selection sampling.
 fn draw_dead_pairs(scenario: &Scenario) -> Vec<Vec<u16>> {
-    let count = scenario.validators.count as u16;
+    let count = scenario.node_count() as u16;
     let mut undecided = u64::from(count) * u64::from(count - 1) / 2;
     let mut wanted = (undecided as f64 * scenario.network.dead_pairs).round() as u64;
     let mut rng = rng::stream(scenario.seed, "dead pairs", 0);

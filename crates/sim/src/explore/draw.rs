@@ -39,6 +39,7 @@ pub fn draw(seed: u64) -> Scenario {
             stake: one_of(rng, &[Stake::Mainnet, Stake::Equal, Stake::Zipf(1.0), Stake::Zipf(2.0)]),
             ..Validators::default()
         },
+        followers: None,
         blocks: blocks(rng),
         network: network(rng),
         protocol: protocol(rng),

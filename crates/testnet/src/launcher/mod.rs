@@ -79,6 +79,9 @@ pub enum ClusterError {
     /// The scenario has the clients open the slots.
     #[error("the scenario has a `[consensus]` table, which only `kestrel sim` can run")]
     ConsensusSlots,
+    /// The launcher cannot shape the links of followers.
+    #[error("the scenario has a `[followers]` table, which only `kestrel sim` can run")]
+    Followers,
     /// The record could not be written.
     #[error(transparent)]
     Record(#[from] RecordError),
