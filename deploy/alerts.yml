@@ -17,6 +17,11 @@ groups:
         expr: kestrel_disk_fault == 1
         labels: { severity: critical }
         annotations: { summary: "Writes are failing, so no block completes. Is the disk full?" }
+      - alert: KestrelSignerFault
+        expr: kestrel_signer_fault == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The signer is not connected, or has failed, so this validator publishes nothing. See kestrel status." }
       - alert: KestrelDiskFilling
         expr: kestrel_disk_filling == 1
         for: 10m

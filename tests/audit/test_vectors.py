@@ -68,6 +68,17 @@ def test_a_greeting_matches():
     }
 
 
+def test_transport_keys_match():
+    vector = VECTORS["with_transport_keys"]
+    seeds = vector["test_only_transport_seeds_of_validators_0_and_11"]
+    own, peer = (SigningKey(bytes.fromhex(seed)) for seed in seeds)
+    names = [bytes(KEYS[n].verify_key) for n in (0, 11)]
+    link = wire.Link(RULES.id, own, bytes(peer.verify_key), names)
+    probe = link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE, CHALLENGE))
+    assert link.pair_key.hex() == vector["pair_key"]
+    assert probe.hex() == vector["probe_from_0_to_11"]
+
+
 def test_messages_match():
     block = wire.u64(PARENT[0]) + PARENT[1]
     report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}))

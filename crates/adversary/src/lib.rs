@@ -34,7 +34,9 @@ mod withhold;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_protocol::{Authenticator, Body, Cluster, Compute, Packet, Route, ValidatorIndex};
+use kestrel_protocol::{
+    Authenticator, Body, Cluster, Compute, NodeKeys, Packet, Route, ValidatorIndex,
+};
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
@@ -92,9 +94,9 @@ impl Adversary {
         let garbling = faults().filter(|(_, fault)| matches!(fault.kind, FaultKind::Garble { .. }));
         let to_come = || cheats().filter(|slot| script.publish_at(slot) >= now);
         let genesis = cluster.clock().genesis;
-        let own = script.test_key(node);
-        let pair_keys = compute.pair_keys(cluster.id(), &own, cluster.keys());
-        let authenticator = Authenticator::with_keys(&own.public(), pair_keys);
+        let own = NodeKeys::from(script.test_key(node));
+        let pair_keys = compute.pair_keys(cluster, &own, &Vec::from_iter(cluster.indices()));
+        let authenticator = Authenticator::with_keys(&own.key, pair_keys);
         let misleaders = faults().filter_map(|(_, it)| Misleader::new(script, cluster, node, it));
         let mut misleaders = Vec::from_iter(misleaders);
         misleaders.sort_by_key(Misleader::stalls);

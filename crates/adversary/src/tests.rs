@@ -84,7 +84,7 @@ impl Bench {
     /// The bodies of the datagrams until `end` that pass their receiver's MAC check as coming from
     /// this node.
     fn authentic_until(&mut self, end: Micros) -> Vec<Body> {
-        let key = |node| Authenticator::new(&self.cluster, &self.script.test_key(node));
+        let key = |node| Authenticator::new(&self.cluster, self.script.test_key(node));
         let keys = Vec::from_iter((0..5).map(key));
         let sent = self.sent_until(end).into_iter().filter_map(|(to, datagram)| {
             let packet = Packet::parse(&datagram.to_bytes()).ok()?;

@@ -34,7 +34,7 @@ fn cluster() -> Result<Cluster> {
     let mut validators = Vec::new();
     for index in 0..=LAGGARD {
         let address = UdpSocket::bind("127.0.0.1:0")?.local_addr()?;
-        validators.push(Validator { key: key(index).public(), stake: 1, address, link_mbit: 0 });
+        validators.push(Validator::new(key(index).public(), 1, address));
     }
     let mut file = ValidatorFile::new(ClusterId([5; 32]), 0, validators);
     file.schedule = ScheduleKind::Consensus;

@@ -4,7 +4,9 @@
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, NotReady, Validator};
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
+use kestrel_shred::{
+    BlockId, BlockRef, ClusterId, EquivocationProof, Header, PublicKey, SignRequest, Slot,
+};
 use tonic::Status;
 
 use crate::proto;
@@ -154,8 +156,15 @@ impl TryFrom<proto::EquivocationProof> for EquivocationProof {
 }
 
 impl From<Validator> for proto::Validator {
-    fn from(Validator { key, stake, address, link_mbit }: Validator) -> Self {
-        Self { key: name_bytes(key.0), stake, address: address.to_string(), link_mbit }
+    fn from(Validator { key, transport_key, stake, address, link_mbit }: Validator) -> Self {
+        let transport_key = transport_key.map(|key| name_bytes(key.0)).unwrap_or_default();
+        Self {
+            key: name_bytes(key.0),
+            transport_key,
+            stake,
+            address: address.to_string(),
+            link_mbit,
+        }
     }
 }
 
@@ -163,11 +172,16 @@ impl TryFrom<proto::Validator> for Validator {
     type Error = Status;
 
     fn try_from(validator: proto::Validator) -> Result<Self, Status> {
-        let proto::Validator { key, stake, address, link_mbit } = validator;
+        let proto::Validator { key, transport_key, stake, address, link_mbit } = validator;
         let address = address.parse().map_err(|_| {
             Status::invalid_argument(format!("the address {address:.64} is not IP:PORT"))
         })?;
-        Ok(Self { key: PublicKey(name("a validator's key", &key)?), stake, address, link_mbit })
+        let key = PublicKey(name("a validator's key", &key)?);
+        let transport_key = match &transport_key[..] {
+            [] => None,
+            given => Some(PublicKey(name("a validator's transport key", given)?)),
+        };
+        Ok(Self { key, transport_key, stake, address, link_mbit })
     }
 }
 
@@ -207,6 +221,7 @@ impl From<NotReady> for proto::NotReady {
             NotReady::ClockStepped => Self::ClockStepped,
             NotReady::NoEpoch => Self::NoEpoch,
             NotReady::LateEpoch => Self::LateEpoch,
+            NotReady::WrongTransportKey => Self::WrongTransportKey,
             NotReady::Behind => Self::Behind,
             NotReady::Isolated => Self::Isolated,
             NotReady::OtherSettings => Self::OtherSettings,
@@ -224,6 +239,7 @@ pub(crate) fn not_ready(number: i32) -> Result<NotReady, Status> {
         Ok(proto::NotReady::ClockStepped) => Ok(NotReady::ClockStepped),
         Ok(proto::NotReady::NoEpoch) => Ok(NotReady::NoEpoch),
         Ok(proto::NotReady::LateEpoch) => Ok(NotReady::LateEpoch),
+        Ok(proto::NotReady::WrongTransportKey) => Ok(NotReady::WrongTransportKey),
         Ok(proto::NotReady::Behind) => Ok(NotReady::Behind),
         Ok(proto::NotReady::Isolated) => Ok(NotReady::Isolated),
         Ok(proto::NotReady::OtherSettings) => Ok(NotReady::OtherSettings),
@@ -231,5 +247,32 @@ pub(crate) fn not_ready(number: i32) -> Result<NotReady, Status> {
         Ok(proto::NotReady::Unspecified) | Err(_) => Err(Status::invalid_argument(format!(
             "{number} is no known reason for not being ready"
         ))),
+    }
+}
+
+impl From<SignRequest> for proto::SignRequest {
+    fn from(request: SignRequest) -> Self {
+        let SignRequest { cluster, header } = request;
+        Self {
+            cluster: name_bytes(cluster.0),
+            header: header.to_bytes().to_vec().into(),
+            slot: header.slot.0,
+            number: header.number.into(),
+            set_id: name_bytes(header.id().0),
+            message: request.message().to_vec().into(),
+        }
+    }
+}
+
+/// Only the cluster and the header are read, so a node cannot show one thing and have another signed.
+impl TryFrom<proto::SignRequest> for SignRequest {
+    type Error = Status;
+
+    fn try_from(request: proto::SignRequest) -> Result<Self, Status> {
+        let header = request.header[..].try_into().ok().and_then(|it| Header::from_bytes(it).ok());
+        Ok(Self {
+            cluster: ClusterId(name("cluster", &request.cluster)?),
+            header: header.ok_or_else(|| Status::invalid_argument("`header` is malformed"))?,
+        })
     }
 }

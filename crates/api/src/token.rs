@@ -3,8 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
+use bytes::Bytes;
 use subtle::ConstantTimeEq;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
+use zeroize::Zeroizing;
 
 const METADATA_KEY: &str = "authorization";
 
@@ -12,7 +14,7 @@ const METADATA_KEY: &str = "authorization";
 /// guessed.
 const MIN_LEN: usize = 16;
 
-/// A bearer token. It is never printed.
+/// A bearer token. It is never printed, and is wiped when its last clone is dropped.
 #[derive(Clone)]
 pub struct Token(AsciiMetadataValue);
 
@@ -44,8 +46,8 @@ impl FromStr for Token {
         if text.len() < MIN_LEN || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(BadToken);
         }
-        let mut value: AsciiMetadataValue =
-            format!("Bearer {text}").parse().map_err(|_| BadToken)?;
+        let bytes = Bytes::from_owner(Zeroizing::new([b"Bearer ", text.as_bytes()].concat()));
+        let mut value = AsciiMetadataValue::try_from(bytes).map_err(|_| BadToken)?;
         value.set_sensitive(true);
         Ok(Self(value))
     }

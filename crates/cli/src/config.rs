@@ -3,17 +3,19 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_api::server::{Options, Tls};
-use kestrel_api::{Address, Token};
+use kestrel_api::server::{Options, RemoteSigner, Tls};
+use kestrel_api::{Address, BadToken, Token};
 use kestrel_node::{
-    BlockId, BlockRef, Cluster, Config, EpochSpec, FeedPolicy, History, Slot, Start, Upstream,
-    read_key_file, read_validator_file,
+    BlockId, BlockRef, Cluster, Config, EpochSpec, FeedPolicy, History, PublicKey, Slot, Start,
+    Upstream, read_key_file, read_validator_file,
 };
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
+use zeroize::Zeroizing;
 
 use crate::log::Log;
 
@@ -22,7 +24,12 @@ use crate::log::Log;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeFile {
+    /// The transport key, which is also the signing key unless one of the next two is set.
     pub key_file: PathBuf,
+    pub signing_key_file: Option<PathBuf>,
+    /// The validator's public key, if a client of the API holds its secret.
+    #[serde(default, deserialize_with = "remote_signer")]
+    remote_signer: Option<RemoteSigner>,
     pub validator_file: PathBuf,
     pub data_dir: PathBuf,
     bind: Option<SocketAddr>,
@@ -46,6 +53,10 @@ pub struct NodeFile {
     metrics: Option<Metrics>,
     #[serde(default)]
     pub log: Log,
+}
+
+fn remote_signer<'de, D: Deserializer<'de>>(key: D) -> Result<Option<RemoteSigner>, D::Error> {
+    PublicKey::deserialize(key).map(|key| Some(RemoteSigner::new(key)))
 }
 
 /// The `[start]` table.
@@ -118,7 +129,8 @@ impl NodeFile {
             Address::Tcp(_) => None,
         });
         let required = [&mut file.key_file, &mut file.validator_file, &mut file.data_dir];
-        let optional = [token_file, tls_certificate_file, tls_key_file].into_iter().flatten();
+        let optional = [&mut file.signing_key_file, token_file, tls_certificate_file, tls_key_file];
+        let optional = optional.into_iter().flatten();
         let epoch_file = file.start.as_mut().and_then(|start| start.epoch_file.as_mut());
         for relative in sockets.chain(required).chain(optional).chain(epoch_file) {
             *relative = path.parent().unwrap_or(path).join(&*relative);
@@ -130,11 +142,17 @@ impl NodeFile {
         Ok(file)
     }
 
-    /// Reads the key and the validator file.
+    /// Reads the keys and the validator file.
     pub fn node(&self) -> Result<Config> {
         let cluster = read_validator_file(&self.validator_file).context("validator_file")?;
         let key = read_key_file(&self.key_file).context("key_file")?;
         let mut config = Config::new(cluster, key, &self.data_dir);
+        config.signer = match (&self.signing_key_file, &self.remote_signer) {
+            (None, None) => None,
+            (Some(file), None) => Some(Arc::new(read_key_file(file).context("signing_key_file")?)),
+            (None, Some(remote)) => Some(Arc::new(remote.clone())),
+            (Some(_), Some(_)) => bail!("give signing_key_file or remote_signer, and not both"),
+        };
         config.bind = self.bind;
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.link_mbit = self.link_mbit;
@@ -160,7 +178,7 @@ impl NodeFile {
         let tls = match (&self.api.tls_certificate_file, &self.api.tls_key_file) {
             (Some(certificate), Some(key)) => Some(Tls::from_pem(
                 &read(certificate).context("tls_certificate_file")?,
-                &read(key).context("tls_key_file")?,
+                &read_secret(key).context("tls_key_file")?,
             )),
             (None, None) => None,
             _ => bail!("[api] needs both tls_certificate_file and tls_key_file, or neither"),
@@ -170,6 +188,7 @@ impl NodeFile {
             listen: self.api.listen.clone(),
             token: token.transpose().context("token_file")?,
             tls,
+            signer: self.remote_signer.clone(),
             metrics: self.metrics.as_ref().map(|metrics| metrics.listen),
         };
         options.check().context("[api] needs token_file, tls_certificate_file and tls_key_file")?;
@@ -182,12 +201,18 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| path.display().to_string())
 }
 
+fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
+    read(path).map(Zeroizing::new)
+}
+
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     toml::from_slice(&read(path)?).with_context(|| path.display().to_string())
 }
 
 pub fn read_token(path: &Path) -> Result<Token> {
-    String::from_utf8_lossy(&read(path)?).parse().with_context(|| path.display().to_string())
+    let bytes = read_secret(path)?;
+    let token = str::from_utf8(&bytes).or(Err(BadToken)).and_then(str::parse);
+    token.with_context(|| path.display().to_string())
 }
 
 /// `cluster` with the epochs in these files, which may be given in any order.

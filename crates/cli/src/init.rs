@@ -38,6 +38,9 @@ pub struct Args {
     /// Let each node's consensus engine open the slots, in place of the clock.
     #[arg(long)]
     consensus_slots: bool,
+    /// Give each validator a transport key, and leave its signing key to `kestrel sign`.
+    #[arg(long)]
+    remote_signers: bool,
     /// The size of the largest block that the cluster allows, in bytes.
     #[arg(long, default_value_t = 8_000_000)]
     max_block_bytes: usize,
@@ -46,11 +49,22 @@ pub struct Args {
 const STAKE: u64 = 1000;
 const UPSTREAMS: u16 = 3;
 
+/// One node's secrets.
+struct Keys {
+    /// The key that the node holds.
+    own: SecretKey,
+    /// The signing key, if that is another.
+    signing: Option<SecretKey>,
+}
+
 pub fn run(args: Args) -> Outcome {
     let dir = args.dir.display();
     let used = fs::read_dir(&args.dir).is_ok_and(|mut entries| entries.next().is_some());
     ensure!(!used, "{dir} is not empty, and keys are never overwritten");
-    let keys = Vec::from_iter((0..args.count()).map(|_| generate_key()));
+    let keys = Vec::from_iter((0..args.count()).map(|node| Keys {
+        own: generate_key(),
+        signing: (args.remote_signers && node < args.nodes).then(generate_key),
+    }));
     let validators = args.validator_file(&keys)?;
     args.write(&keys, &validators).with_context(|| format!("cannot write {dir}"))?;
 
@@ -61,6 +75,14 @@ pub fn run(args: Args) -> Outcome {
     for node in 0..=last {
         let log = args.folder(node).join("log");
         println!("    kestrel node {} 2>{} &", config(node), log.display());
+    }
+    if args.remote_signers {
+        println!("\nStart their signers, each of which may be on another machine:\n");
+        for node in 0..args.nodes {
+            let [key, log] = ["signing.key", "signer.log"].map(|it| args.folder(node).join(it));
+            let (key, log, cluster) = (key.display(), log.display(), validators.cluster);
+            println!("    kestrel sign {key} --cluster {cluster} {} 2>{log} &", config(node));
+        }
     }
     if args.consensus_slots {
         println!(
@@ -92,16 +114,18 @@ impl Args {
         (Ipv4Addr::LOCALHOST, self.port + offset).into()
     }
 
-    fn validator_file(&self, keys: &[SecretKey]) -> Result<ValidatorFile> {
-        let validators = (0..self.members()).zip(keys).map(|(node, key)| Validator {
-            key: key.public(),
-            stake: if node < self.nodes { STAKE } else { 0 },
-            address: self.address(node),
-            link_mbit: 0,
-        });
+    fn validator_file(&self, keys: &[Keys]) -> Result<ValidatorFile> {
+        let validators =
+            (0..self.members()).zip(keys).map(|(node, Keys { own, signing })| Validator {
+                key: signing.as_ref().unwrap_or(own).public(),
+                transport_key: signing.is_some().then(|| own.public()),
+                stake: if node < self.nodes { STAKE } else { 0 },
+                address: self.address(node),
+                link_mbit: 0,
+            });
         let genesis = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
         let mut file =
-            ValidatorFile::new(ClusterId(generate_key().seed()), genesis, validators.collect());
+            ValidatorFile::new(ClusterId(generate_key().public().0), genesis, validators.collect());
         file.slot_ms = self.slot_ms;
         if self.consensus_slots {
             file.schedule = kestrel_node::ScheduleKind::Consensus;
@@ -111,12 +135,12 @@ impl Args {
         Ok(file)
     }
 
-    fn write(&self, keys: &[SecretKey], validators: &ValidatorFile) -> Result<()> {
+    fn write(&self, keys: &[Keys], validators: &ValidatorFile) -> Result<()> {
         fs::create_dir_all(&self.dir)?;
         fs::write(self.dir.join("validators.toml"), toml::to_string(validators)?)?;
-        for (node, key) in (0..).zip(keys) {
+        for (node, keys) in (0..).zip(keys) {
             let (api, metrics) = (self.address(node), self.address(self.count() + node));
-            write_node(&self.folder(node), key, &self.following(node), api, metrics)?;
+            write_node(&self.folder(node), keys, &self.following(node), api, metrics)?;
         }
         Ok(())
     }
@@ -138,20 +162,25 @@ impl Args {
 
 fn write_node(
     folder: &Path,
-    key: &SecretKey,
+    keys: &Keys,
     following: &str,
     api: SocketAddr,
     metrics: SocketAddr,
 ) -> Result<()> {
     fs::create_dir(folder)?;
-    write_key_file(&folder.join("node.key"), key)?;
+    write_key_file(&folder.join("node.key"), &keys.own)?;
+    let mut signer = String::new();
+    if let Some(key) = &keys.signing {
+        write_key_file(&folder.join("signing.key"), key)?;
+        signer = format!("remote_signer = \"{}\"\n", key.public());
+    }
     // A token is written like a key, because it has the same needs: 32 random bytes as text, in a
     // file that only its owner can read.
     write_key_file(&folder.join("api.token"), &generate_key())?;
     let config = format!(
         r#"# Paths are relative to this file. docs/operations.md lists every key.
 key_file = "node.key"
-validator_file = "../validators.toml"
+{signer}validator_file = "../validators.toml"
 data_dir = "data"
 {following}
 [api]

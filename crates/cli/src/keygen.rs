@@ -8,6 +8,8 @@ use kestrel_node::{generate_key, read_key_file, write_key_file};
 use crate::Outcome;
 
 /// Write a new secret key, and print its public key for the validator file.
+///
+/// A signing key and a transport key are made alike, and one key may be both.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file to write. Only its owner can read it, and an existing file is never overwritten.

@@ -17,7 +17,7 @@ fn fixture<const N: usize>(slots: [u64; N]) -> (TempDir, [BlockRef; N]) {
     let [leader, other] = [2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
     for (name, key) in [("right.toml", leader.public()), ("wrong.toml", other.public())] {
         let address = "127.0.0.1:7000".parse().unwrap();
-        let validators = vec![Validator { key, stake: 1, address, link_mbit: 0 }];
+        let validators = vec![Validator::new(key, 1, address)];
         let text = toml::to_string(&ValidatorFile::new(CLUSTER, 0, validators)).unwrap();
         fs::write(dir.path().join(name), text).unwrap();
     }

@@ -101,7 +101,7 @@ impl Plan {
         Self {
             archiving: archiving.collect(),
             is_rogue_active: rng.bool(),
-            rogue_keys: Authenticator::new(&clusters[0], &keys[nodes]),
+            rogue_keys: Authenticator::new(&clusters[0], keys[nodes].clone()),
             first_slot: Slot(first_height << shift),
             seed,
             nodes,
@@ -162,6 +162,7 @@ fn draw_epoch(rng: &mut Rng, keys: &[PublicKey], first_slot: Slot) -> EpochSpec 
     let members = if first_slot > Slot(0) && rng.u8(..4) == 0 { &keys[..rogue] } else { keys };
     let validators = Vec::from_iter(members.iter().enumerate().map(|(member, &key)| Validator {
         key,
+        transport_key: None,
         stake: match member {
             _ if member == rogue => 15,
             _ if member == unstaked => 0,

@@ -92,11 +92,8 @@ fn key(node: usize) -> SecretKey {
 
 impl Net {
     fn new(schedule: ScheduleKind) -> Self {
-        let validators = (0..NODES).map(|node| Validator {
-            key: key(node).public(),
-            stake: 1,
-            address: ([10, 0, 0, node as u8 + 1], 8000).into(),
-            link_mbit: 0,
+        let validators = (0..NODES).map(|node| {
+            Validator::new(key(node).public(), 1, ([10, 0, 0, node as u8 + 1], 8000).into())
         });
         let mut file = ValidatorFile::new(ClusterId([9; 32]), GENESIS_MS, validators.collect());
         (file.schedule, file.slot_ms, file.max_block_bytes) =

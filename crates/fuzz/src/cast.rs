@@ -30,15 +30,13 @@ pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
 });
 
 pub static AUTHENTICATORS: LazyLock<Vec<Authenticator>> =
-    LazyLock::new(|| KEYS.iter().map(|key| Authenticator::new(&CLUSTER, key)).collect());
+    LazyLock::new(|| KEYS.iter().map(|key| Authenticator::new(&CLUSTER, key.clone())).collect());
 
 /// An epoch with the same members and the same schedule, but with other stakes.
 pub fn epoch(first_slot: Slot, stakes: [u64; STAKES.len()]) -> EpochSpec {
     let validators = KEYS.iter().zip(stakes).zip(1000..).map(|((key, stake), port)| Validator {
-        key: key.public(),
-        stake,
-        address: ([127, 0, 0, 1], port).into(),
         link_mbit: 100,
+        ..Validator::new(key.public(), stake, ([127, 0, 0, 1], port).into())
     });
     let turns = (first_slot.0..).take(LEADERS.len());
     let leaders = turns.map(|slot| KEYS[LEADERS[slot as usize % LEADERS.len()]].public());

@@ -37,7 +37,7 @@ fn run(cluster: Cluster) {
     }
     trees::check(&cluster, slot, &map);
     let mut now = cluster.clock().live(slot).start;
-    let identity = Identity { key: KEYS[0].clone(), seed: 0 };
+    let identity = Identity::with_one_key(KEYS[0].clone(), 0);
     let mut node =
         Protocol::new(cluster.into(), identity, Recovered::default(), Arc::new(Uncached), now)
             .unwrap();

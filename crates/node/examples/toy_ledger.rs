@@ -25,7 +25,7 @@ fn main() -> Result<()> {
     let mut validators = Vec::new();
     for key in &keys {
         let address = UdpSocket::bind("127.0.0.1:0")?.local_addr()?;
-        validators.push(Validator { key: key.public(), stake: 1, address, link_mbit: 0 });
+        validators.push(Validator::new(key.public(), 1, address));
     }
     let genesis_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + 500;
     let file = ValidatorFile::new(ClusterId([1; 32]), genesis_unix_ms, validators);

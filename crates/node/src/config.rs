@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{Cluster, EpochSpec, FeedPolicy};
-use kestrel_shred::{BlockRef, SecretKey, Slot};
+use kestrel_shred::{BlockRef, PublicKey, SecretKey, Slot};
 use kestrel_store::{Archive, Disk};
 
 use crate::clock::ClockOffset;
 use crate::hook::Hook;
 use crate::net::resolver::Upstream;
+use crate::signer::Signer;
 
 /// A limit for the blocks on the local disk, and the archive to which older blocks move.
 ///
@@ -49,8 +50,12 @@ pub struct Start {
 pub struct Config {
     /// The cluster, as its validator file defines it. Later epochs come from the data folder.
     pub cluster: Cluster,
-    /// This validator's key.
+    /// The secret that the node holds. It is the validator's transport key, and without a `signer` it
+    /// is the signing key too.
     pub key: SecretKey,
+    /// What signs this validator's blocks in place of `key`. The signer's public key then names the
+    /// validator, and the validator's entry must list `key` as its `transport_key`.
+    pub signer: Option<Arc<dyn Signer>>,
     /// Where blocks are kept. It is created if need be, and only one node can have it open.
     pub data_dir: PathBuf,
     /// The UDP address to listen on. By default the node uses the port that the running epoch lists
@@ -104,6 +109,7 @@ impl Config {
         Self {
             cluster,
             key,
+            signer: None,
             data_dir: data_dir.into(),
             bind: None,
             upstreams: Vec::new(),
@@ -122,5 +128,14 @@ impl Config {
             clock_offset: None,
             disk: None,
         }
+    }
+
+    /// The key that names this validator.
+    pub fn validator_key(&self) -> PublicKey {
+        self.signer().public_key()
+    }
+
+    pub(crate) fn signer(&self) -> Arc<dyn Signer> {
+        self.signer.clone().unwrap_or_else(|| Arc::new(self.key.clone()))
     }
 }

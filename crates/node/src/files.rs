@@ -7,6 +7,10 @@ use std::path::{Path, PathBuf};
 
 use kestrel_protocol::{BadCluster, Cluster};
 use kestrel_shred::SecretKey;
+use zeroize::Zeroizing;
+
+/// No more than this is read of a key file.
+const MAX_KEY_FILE_BYTES: usize = 1024;
 
 /// A file that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -66,7 +70,9 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), FileError> {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(FileProblem::Exists)?,
             opened => opened?,
         };
-        file.write_all(format!("{}\n", hex::encode(key.seed())).as_bytes())?;
+        let mut line = Zeroizing::new([b'\n'; 65]);
+        hex::encode_to_slice(key.seed(), &mut line[..64]).expect("a byte takes two digits");
+        file.write_all(&*line)?;
         Ok(file.sync_all()?)
     })
 }
@@ -79,10 +85,12 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, FileError> {
         if mode & 0o077 != 0 {
             return Err(FileProblem::Exposed(mode));
         }
-        let mut text = Vec::new();
-        file.take(1024).read_to_end(&mut text)?;
-        let seed = hex::FromHex::from_hex(text.trim_ascii()).or(Err(FileProblem::NotAKey))?;
-        Ok(SecretKey::from_seed(seed))
+        // A buffer that grew would leave a copy behind.
+        let mut text = Zeroizing::new(Vec::with_capacity(2 * MAX_KEY_FILE_BYTES));
+        file.take(MAX_KEY_FILE_BYTES as u64).read_to_end(&mut text)?;
+        let mut seed = Zeroizing::new([0; 32]);
+        hex::decode_to_slice(text.trim_ascii(), &mut *seed).or(Err(FileProblem::NotAKey))?;
+        Ok(SecretKey::from_seed(*seed))
     })
 }
 

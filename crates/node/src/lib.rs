@@ -12,7 +12,7 @@
 //! # let genesis_unix_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
 //! // A cluster of one. A real one comes from `read_validator_file`.
 //! let key = kestrel_node::generate_key();
-//! let me = Validator { key: key.public(), stake: 1, address, link_mbit: 0 };
+//! let me = Validator::new(key.public(), 1, address);
 //! let cluster = Cluster::new(ValidatorFile::new(ClusterId([7; 32]), genesis_unix_ms, vec![me]))?;
 //!
 //! let node = Node::start(Config::new(cluster, key, folder.path()))?;
@@ -54,12 +54,13 @@
 //! clients. Send threads start only if the packet thread cannot keep up, and filter threads only
 //! during a flood of junk packets. One thread watches the disk's free space, and a follower starts one
 //! for each lookup of a name. With a [`History`], six
-//! more wait for the archive, so that none of the others ever does.
+//! more wait for the archive, so that none of the others ever does. With a [`Signer`], one more
+//! calls that.
 //!
 //! # Reading the source
 //!
 //! Each module imports only those before it: `net` moves datagrams, `disk` runs the store's
-//! threads, `client` holds the commands and streams that callers use, `driver` is the packet
+//! threads, `signer` is the way to the signing key, `client` holds the commands and streams that callers use, `driver` is the packet
 //! thread, and `node` starts them all. `rig` runs the same code with no socket, thread or clock.
 
 mod client;
@@ -77,6 +78,7 @@ mod open;
 mod reply;
 #[doc(hidden)]
 pub mod rig;
+mod signer;
 mod stats;
 mod status;
 
@@ -95,17 +97,18 @@ pub use files::{
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
     self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, NotReady,
-    ScheduleKind, Time, Validator, ValidatorFile,
+    ScheduleKind, SignerFault, Time, Validator, ValidatorFile,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,
-    Slot,
+    SignRequest, Signature, Slot,
 };
 pub use kestrel_store as store;
 pub use net::listener::default_bind;
 pub use net::resolver::{BadUpstream, Upstream};
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
+pub use signer::{PendingSignature, Signer};
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, Stats};
 pub use status::{Fork, Forks, Status};
 

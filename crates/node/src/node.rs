@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
-use kestrel_protocol::{BadCluster, Cluster, Dropped, EpochSpec, RootError, RootStatus, Uncached};
+use kestrel_protocol::{
+    BadCluster, Cluster, Dropped, EpochSpec, RootError, RootStatus, SignerFault, Uncached,
+};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio::sync::watch;
 
@@ -33,6 +35,7 @@ use crate::net::outbox::Outbox;
 use crate::net::resolver::Resolver;
 use crate::open::{Opened, open, warn_of_bad_entries};
 use crate::reply::Reply;
+use crate::signer::{Signer, Signing};
 use crate::stats::Stats;
 use crate::status::{Forks, Status};
 
@@ -55,6 +58,7 @@ pub enum RootOutcome {
 #[derive(Clone)]
 pub struct Node {
     key: PublicKey,
+    signer: Option<Arc<dyn Signer>>,
     address: watch::Receiver<SocketAddr>,
     stop_on_drop: Arc<StopOnDrop>,
     reads: Reads,
@@ -68,11 +72,12 @@ impl Node {
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
     pub fn start(mut config: Config) -> Result<Self, StartError> {
-        let key = config.key.public();
+        let signer = config.signer();
+        let key = signer.public_key();
         let mut clock = Clock::new(config.clock_offset.take());
         let (seed, compute) = (u64::from_le_bytes(files::random()), Arc::new(Uncached));
         let Opened { store, mut protocol } =
-            open(&config, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
+            open(&config, key, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
 
         let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
         let any_port = || (!config.upstreams.is_empty()).then(|| (every_interface(), 0).into());
@@ -88,6 +93,10 @@ impl Node {
         let (address, socket) = (listener.watch_address(), listener.socket.clone());
 
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
+        let (signing, signer_queue) = Signing::new(signer, mailer.for_signer());
+        if config.signer.is_some() {
+            signer_queue.start().map_err(StartError::Threads)?;
+        }
         let disk_mailer = mailer.clone();
         let report = move |result| disk_mailer.post(Mail::Disk(result));
         let options = DiskOptions {
@@ -104,7 +113,7 @@ impl Node {
         let (hook, link_watch) = (config.hook, LinkWatch::default());
         let machine =
             Machine { listener, clock, hook, flood_filter, outbox, link_watch, resolver, disk };
-        let driver = Driver::new(protocol, machine);
+        let driver = Driver::new(protocol, signing, machine);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());
         let run = move || {
@@ -112,17 +121,18 @@ impl Node {
             drop(alive);
         };
         packet_thread.spawn(run).map_err(StartError::Threads)?;
-        Ok(Self::new(key, address, mailer, reads, running))
+        Ok(Self::new(key, config.signer, address, mailer, reads, running))
     }
 
     pub(crate) fn new(
         key: PublicKey,
+        signer: Option<Arc<dyn Signer>>,
         address: watch::Receiver<SocketAddr>,
         mailer: Mailer,
         reads: Reads,
         running: watch::Receiver<()>,
     ) -> Self {
-        Self { key, address, stop_on_drop: Arc::new(StopOnDrop(mailer)), reads, running }
+        Self { key, signer, address, stop_on_drop: Arc::new(StopOnDrop(mailer)), reads, running }
     }
 
     /// Stops the node. When this returns its writes are done, and its folder and port are free.
@@ -372,8 +382,11 @@ impl Node {
 
     /// A snapshot of the node's readiness, root, tip and coming leader slots.
     pub async fn status(&self) -> Result<Status, Error> {
-        let (status, cluster) =
+        let (mut status, cluster) =
             self.mailer().call(|reply| Command::GetStatus(self.key, reply)).await?;
+        if self.signer.as_ref().is_some_and(|signer| signer.is_down()) {
+            status.signer_fault = Some(SignerFault::Down);
+        }
         Ok(status.with_leader_slots(&cluster))
     }
 

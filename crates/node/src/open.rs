@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    BadCluster, Compute, DiskRoom, EpochSpec, Identity, Protocol, Time, WallOffset,
+    BadCluster, Compute, DiskRoom, EpochSpec, Identity, NodeKeys, Protocol, Time, WallOffset,
 };
-use kestrel_shred::Slot;
+use kestrel_shred::{PublicKey, Slot};
 use kestrel_store::{OsDisk, Reader, Store};
 
 use crate::config::{Config, Start};
@@ -17,10 +17,11 @@ pub(crate) struct Opened {
     pub(crate) protocol: Protocol,
 }
 
-/// Opens the node that `config` describes. `read_clock` gives the monotonic time and the wall
+/// Opens the node that `config` describes, as the validator `key`. `read_clock` gives the monotonic time and the wall
 /// clock's offset, and is called after the slow work.
 pub(crate) fn open(
     config: &Config,
+    key: PublicKey,
     seed: u64,
     compute: Arc<dyn Compute>,
     read_clock: impl FnOnce() -> (Time, WallOffset),
@@ -37,7 +38,7 @@ pub(crate) fn open(
 
     let (now, wall) = read_clock();
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
-    let identity = Identity { key: config.key.clone(), seed };
+    let identity = Identity { keys: NodeKeys { key, transport_key: config.key.clone() }, seed };
     let stored_fill = recovered.instructions.fill_from;
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
     for lost in protocol.cluster().lost_epochs() {

@@ -24,11 +24,12 @@ use crate::driver::core::{Core, Host};
 use crate::error::StartError;
 use crate::node::Node;
 use crate::open::{Opened, open};
+use crate::signer::{SignerQueue, Signing};
 use crate::stats::Stats;
 
 const NO_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
-/// A disk thread that works through a queue.
+/// A thread that works through a queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Worker {
     /// Applies the protocol's writes.
@@ -41,6 +42,8 @@ pub enum Worker {
     Read,
     /// Reads the archive for clients.
     ReadArchived,
+    /// Hands requests to a signer that does not sign at once.
+    Sign,
 }
 
 /// What a turn of the packet thread has produced.
@@ -116,6 +119,7 @@ pub struct SteppedNode {
     archive_queries: (Sender<Query>, Receiver<Query>),
     reads: Receiver<Job>,
     archive_reads: Receiver<Job>,
+    signer_queue: SignerQueue,
     scrub: Scrub,
     mover: Option<Mover>,
     _alive: watch::Sender<()>,
@@ -130,15 +134,18 @@ impl SteppedNode {
         now: Time,
         wall: WallOffset,
     ) -> Result<(Node, Self), StartError> {
+        let key = config.validator_key();
         let Opened { mut store, protocol, .. } =
-            open(&config, seed, compute.clone(), || (now, wall))?;
+            open(&config, key, seed, compute.clone(), || (now, wall))?;
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
         let (write_sender, writes) = crossbeam_channel::unbounded();
         let (query_sender, queries) = crossbeam_channel::unbounded();
         let (client_reads, reads, archive_reads) = Reads::new();
         let (alive, running) = watch::channel(());
-        let (key, address) = (config.key.public(), watch::channel(NO_ADDRESS).1);
-        let node = Node::new(key, address, mailer.clone(), client_reads.clone(), running);
+        let address = watch::channel(NO_ADDRESS).1;
+        let (signing, signer_queue) = Signing::new(config.signer(), mailer.for_signer());
+        let node =
+            Node::new(key, config.signer, address, mailer.clone(), client_reads.clone(), running);
         let largest_block = LargestBlock::of(protocol.cluster());
         let mover =
             config.history.map(|history| Mover::new(&mut store, history, largest_block.clone()));
@@ -150,7 +157,7 @@ impl SteppedNode {
             largest_block,
         };
         let stepped = Self {
-            core: Core::new(protocol, queues, now),
+            core: Core::new(protocol, signing, queues, now),
             mailbox,
             scrub: Scrub::new(store.reader(), config.scrub_bytes_per_second.max(1)),
             store,
@@ -161,6 +168,7 @@ impl SteppedNode {
             archive_queries: crossbeam_channel::bounded(steps::MAX_ARCHIVE_QUERIES),
             reads,
             archive_reads,
+            signer_queue,
             mover,
             _alive: alive,
         };
@@ -188,6 +196,7 @@ impl SteppedNode {
             Worker::ServeArchived => self.archive_queries.1.is_empty(),
             Worker::Read => self.reads.is_empty(),
             Worker::ReadArchived => self.archive_reads.is_empty(),
+            Worker::Sign => self.signer_queue.is_empty(),
         }
     }
 
@@ -217,6 +226,7 @@ impl SteppedNode {
             }
             Worker::Read => read(&self.reads),
             Worker::ReadArchived => read(&self.archive_reads),
+            Worker::Sign => self.signer_queue.step(),
         }
     }
 

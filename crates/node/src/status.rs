@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, FeedStatus, NotReady, Protocol, ScheduleKind, SlotClock, Time, WallOffset,
+    BlockInfo, Cluster, FeedStatus, NotReady, Protocol, ScheduleKind, SignerFault, SlotClock, Time,
+    WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
@@ -34,6 +35,8 @@ pub struct Status {
     pub readiness: Result<(), NotReady>,
     /// Whether its writes are failing.
     pub disk_fault: bool,
+    /// That its signer is down, or else why that last failed, unless it has signed in time since.
+    pub signer_fault: Option<SignerFault>,
     /// The end of its rooted chain.
     pub root: Option<BlockRef>,
     /// The first block of its rooted chain, if it joined late and lacks the blocks before that.
@@ -78,6 +81,7 @@ impl Status {
             slot: cluster.schedule().running(now),
             readiness: protocol.readiness(now),
             disk_fault: protocol.has_disk_fault(),
+            signer_fault: protocol.signer_fault().cloned(),
             root: protocol.root(),
             start: protocol.start().map(|start| start.block),
             tip: protocol.tip(),

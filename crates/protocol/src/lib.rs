@@ -54,7 +54,7 @@ mod tree;
 mod wire;
 
 pub use chain::write_queue::{BLOCK_OVERHEAD_BYTES, DiskRoom};
-pub use cluster::auth::{Authenticator, PairKey, join_tag, pair_key};
+pub use cluster::auth::{Authenticator, NodeKeys, PairKey, join_tag};
 pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
 };
@@ -67,7 +67,9 @@ pub use follow::{FeedPolicy, FeedStatus};
 pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};
-pub use io::errors::{NotReady, OpenError, PublishError, RootError, RootStatus, StartError};
+pub use io::errors::{
+    NotReady, OpenError, PublishError, RootError, RootStatus, SignerFault, StartError,
+};
 pub use io::query::{Answer, Query};
 pub use io::storage::{
     BlockInfo, Dropped, Instructions, Recovered, StoreReader, Write, WriteFailed,

@@ -8,7 +8,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use kestrel_shred::Slot;
+use kestrel_shred::{Secret, Slot};
 use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher24;
 
@@ -88,7 +88,7 @@ pub(crate) struct Observation<'a> {
 }
 
 pub(crate) struct Peers {
-    key: [u8; 16],
+    key: Secret<16>,
     /// By validator index.
     addresses: Vec<Address>,
     allowance_bytes: usize,
@@ -102,7 +102,7 @@ pub(crate) struct Peers {
 
 impl Peers {
     /// `key` is a secret of this process.
-    pub(crate) fn new(key: [u8; 16], cluster: &Cluster, now: Time) -> Self {
+    pub(crate) fn new(key: Secret<16>, cluster: &Cluster, now: Time) -> Self {
         let (addresses, watched) = Default::default();
         let mut peers = Self {
             key,
@@ -171,7 +171,7 @@ impl Peers {
     }
 
     fn mac(&self, value: impl Hash) -> u64 {
-        let mut mac = SipHasher24::new_with_key(&self.key);
+        let mut mac = SipHasher24::new_with_key(self.key.expose());
         value.hash(&mut mac);
         mac.finish()
     }

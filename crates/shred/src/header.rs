@@ -180,6 +180,37 @@ fn signed_message(cluster: ClusterId, id: SetId) -> [u8; 80] {
     padded(&[b"kestrel v1 set..", &cluster.0, &id.0])
 }
 
+/// What a leader asks its signer to sign. It has the whole header, so that the signer can keep its own
+/// guard against signing a slot twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SignRequest {
+    /// The cluster that the signature is for.
+    pub cluster: ClusterId,
+    /// The header. Its `signer` is the key that must sign.
+    pub header: Header,
+}
+
+impl SignRequest {
+    /// The bytes that are to be signed, with plain Ed25519.
+    pub fn message(&self) -> [u8; 80] {
+        signed_message(self.cluster, self.header.id())
+    }
+
+    /// Signs with a key that this process holds, so that the signature needs no check.
+    ///
+    /// # Panics
+    /// If `key` is not the header's signer.
+    pub fn sign(&self, key: &SecretKey) -> VerifiedHeader {
+        assert_eq!(key.public(), self.header.signer, "only the header's signer can sign it");
+        self.header.sign(self.cluster, key)
+    }
+
+    /// Checks a signature that was made elsewhere.
+    pub fn verify(&self, signature: Signature) -> Result<VerifiedHeader, BadSignature> {
+        SignedHeader::new(self.header, signature).verify(self.cluster)
+    }
+}
+
 /// A header with a signature that may or may not be its signer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignedHeader {

@@ -52,6 +52,42 @@ impl fmt::Debug for Set {
     }
 }
 
+/// A set that is coded, and waits for its signature. Its id does not depend on the signature, so the
+/// next set can be coded meanwhile.
+pub struct UnsignedSet {
+    header: Header,
+    payloads: Payloads,
+    tree: Tree,
+}
+
+impl UnsignedSet {
+    /// Fills in the Merkle root of `header`.
+    pub(crate) fn new(header: Header, payloads: Payloads) -> Self {
+        let tree = tree_over(&payloads);
+        Self { header: Header { merkle_root: tree.root(), ..header }, payloads, tree }
+    }
+
+    /// The header that is to be signed.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Adds the signature.
+    ///
+    /// # Panics
+    /// If `signed` is not this set's header.
+    pub fn with_signature(self, signed: VerifiedHeader) -> CodedSet {
+        assert_eq!(signed.header, self.header, "a signature is good for one set");
+        CodedSet { header: *signed, payloads: self.payloads, tree: self.tree }
+    }
+}
+
+impl fmt::Debug for UnsignedSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "UnsignedSet({}/{})", self.header.slot, self.header.number)
+    }
+}
+
 /// A set with everything needed to make any of its shreds.
 pub struct CodedSet {
     header: SignedHeader,
@@ -73,18 +109,9 @@ impl CodedSet {
     ) -> Self {
         assert_eq!(payloads.len(), header.shape.total() * PAYLOAD_BYTES);
         let parity = payloads.split_off(header.shape.data() * PAYLOAD_BYTES);
-        Self::signed(header, Payloads { data: payloads.into(), parity }, cluster, leader)
-    }
-
-    pub(crate) fn signed(
-        header: Header,
-        payloads: Payloads,
-        cluster: ClusterId,
-        leader: &SecretKey,
-    ) -> Self {
-        let tree = tree_over(&payloads);
-        let header = *Header { merkle_root: tree.root(), ..header }.sign(cluster, leader);
-        Self { header, payloads, tree }
+        let unsigned = UnsignedSet::new(header, Payloads { data: payloads.into(), parity });
+        let header = unsigned.header.sign(cluster, leader);
+        Self { header: *header, payloads: unsigned.payloads, tree: unsigned.tree }
     }
 
     /// Computes a stored set's parity again.

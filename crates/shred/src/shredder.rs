@@ -1,17 +1,17 @@
-//! The leader's side: cutting a block into a chain of signed sets.
+//! The leader's side: cutting a block into a chain of sets, and signing them.
 
 use crate::coder;
 use crate::coding::CodingRule;
 use crate::header::Header;
-use crate::ids::{BlockRef, ClusterId, SetId, Slot};
+use crate::ids::{BlockRef, ClusterId, PublicKey, SetId, Slot};
 use crate::keys::SecretKey;
-use crate::set::CodedSet;
+use crate::set::{CodedSet, UnsignedSet};
 
-/// Cuts one block into sets. The same bytes always give the same shreds and the same block id.
+/// Cuts one block into sets, and leaves the signing to the caller. The same bytes always give the
+/// same sets and the same block id.
 #[derive(Debug)]
-pub struct Shredder {
-    cluster: ClusterId,
-    leader: SecretKey,
+pub struct UnsignedShredder {
+    signer: PublicKey,
     rule: CodingRule,
     slot: Slot,
     parent_slot: Option<Slot>,
@@ -19,30 +19,24 @@ pub struct Shredder {
     next: Option<(u16, SetId)>,
 }
 
-impl Shredder {
+impl UnsignedShredder {
     /// Starts the block of `slot`, as a child of `parent`, or of genesis if that is `None`.
     ///
     /// # Panics
     /// If `parent` is not of an earlier slot, or is not [consistent](BlockRef::is_consistent).
-    pub fn new(
-        cluster: ClusterId,
-        leader: SecretKey,
-        rule: CodingRule,
-        slot: Slot,
-        parent: Option<BlockRef>,
-    ) -> Self {
+    pub fn new(signer: PublicKey, rule: CodingRule, slot: Slot, parent: Option<BlockRef>) -> Self {
         let parent_slot = parent.map(|parent| parent.slot);
         assert!(parent_slot < Some(slot), "a parent comes before its child");
         assert!(parent.is_none_or(BlockRef::is_consistent), "the parent's id is of another slot");
         let previous = parent.map(|parent| parent.id.into()).unwrap_or_default();
-        Self { cluster, leader, rule, slot, parent_slot, next: Some((0, previous)) }
+        Self { signer, rule, slot, parent_slot, next: Some((0, previous)) }
     }
 
-    /// Codes and signs the next set. Fewer bytes than [`CodingRule::set_bytes`] end the block.
+    /// Codes the next set. Fewer bytes than [`CodingRule::set_bytes`] end the block.
     ///
     /// # Panics
     /// If `data` is longer than a set, or the block has ended.
-    pub fn next_set(&mut self, data: &[u8]) -> CodedSet {
+    pub fn next_set(&mut self, data: &[u8]) -> UnsignedSet {
         assert!(data.len() <= self.rule.set_bytes());
         let (number, previous) = self.next.expect("no set follows the last");
         let header = Header {
@@ -53,18 +47,46 @@ impl Shredder {
             len: data.len() as u32,
             last: data.len() < self.rule.set_bytes(),
             previous,
-            signer: self.leader.public(),
+            signer: self.signer,
             merkle_root: [0; 32],
         };
-        let payloads = coder::encode(header.shape, data);
-        let coded = CodedSet::signed(header, payloads, self.cluster, &self.leader);
-        self.next = (!header.last).then(|| (number + 1, coded.header().id()));
-        coded
+        let set = UnsignedSet::new(header, coder::encode(header.shape, data));
+        self.next = (!header.last).then(|| (number + 1, set.header().id()));
+        set
+    }
+}
+
+/// An [`UnsignedShredder`] for a caller that holds the leader's secret key, and signs each set at once.
+#[derive(Debug)]
+pub struct Shredder {
+    cluster: ClusterId,
+    leader: SecretKey,
+    unsigned: UnsignedShredder,
+}
+
+impl Shredder {
+    /// Starts a block, as [`UnsignedShredder::new`] does.
+    pub fn new(
+        cluster: ClusterId,
+        leader: SecretKey,
+        rule: CodingRule,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Self {
+        let unsigned = UnsignedShredder::new(leader.public(), rule, slot, parent);
+        Self { cluster, leader, unsigned }
+    }
+
+    /// Codes the next set, as [`UnsignedShredder::next_set`] does, and signs it.
+    pub fn next_set(&mut self, data: &[u8]) -> CodedSet {
+        let set = self.unsigned.next_set(data);
+        let signed = set.header().sign(self.cluster, &self.leader);
+        set.with_signature(signed)
     }
 
     /// Every set of a whole block. The last one's [`Header::block`] names the block.
     pub fn sets(mut self, block: &[u8]) -> impl Iterator<Item = CodedSet> {
-        let full = block.chunks_exact(self.rule.set_bytes());
+        let full = block.chunks_exact(self.unsigned.rule.set_bytes());
         let last = full.remainder();
         full.chain([last]).map(move |data| self.next_set(data))
     }

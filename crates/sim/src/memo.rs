@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, RwLock};
 
 use bytes::Bytes;
-use kestrel_protocol::{Cluster, Compute, PairKey, RelayMap, RelayMapId, Uncached, WaveTrees};
+use kestrel_protocol::{
+    Cluster, Compute, NodeKeys, PairKey, RelayMap, RelayMapId, Uncached, ValidatorIndex, WaveTrees,
+};
 use kestrel_scenario::digest::Digest;
 use kestrel_shred::{
     BadCode, BadSignature, ClusterId, CodedSet, MAX_SHREDS, Payload, PublicKey, SecretKey, Set,
@@ -185,14 +187,14 @@ impl Compute for Meter {
 
     /// One stand-in key for every pair, which no simulated node takes advantage of. Every MAC is
     /// still made and checked, but the keys stay in cache.
-    fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
+    fn pair_keys(&self, _: &Cluster, _: &NodeKeys, peers: &[ValidatorIndex]) -> Arc<[PairKey]> {
         self.charge(rates::PAIR_KEY, peers.len());
-        self.memo.pair_keys.get(peers.len(), || vec![PairKey::default(); peers.len()].into())
+        self.memo.pair_keys.get(peers.len(), || vec![PairKey::from([0; 16]); peers.len()].into())
     }
 
     /// Another stand-in, since a member that is also a guest is told from that guest by its key.
     fn guest_pair_key(&self, _: ClusterId, _: &SecretKey, _: &PublicKey) -> PairKey {
         self.charge(rates::PAIR_KEY, 1);
-        [1; 16]
+        PairKey::from([1; 16])
     }
 }

@@ -18,7 +18,7 @@ use kestrel_scenario::rng;
 use kestrel_scenario::script::{offline_address, offline_node};
 use kestrel_scenario::time::{Micros, NEVER};
 use kestrel_scenario::world::Node;
-use kestrel_shred::PAYLOAD_BYTES;
+use kestrel_shred::{PAYLOAD_BYTES, SecretKey};
 
 use crate::client::Client;
 use crate::context::{STEP, Shared};
@@ -37,6 +37,7 @@ pub(crate) struct Peripherals {
 
 pub(crate) struct Process {
     protocol: Protocol,
+    signing_key: SecretKey,
     meter: Arc<Meter>,
     adversary: Option<Box<Adversary>>,
     /// The node's monotonic time at genesis.
@@ -70,7 +71,7 @@ impl Process {
         let epoch =
             cluster.clock().genesis.0 as Nanos + script.world.nodes[node].clock_skew * MICRO;
         let seed = rng::stream(script.scenario.seed, "identity", node as u64).u64(..) ^ now as u64;
-        let identity = Identity { key: script.test_key(node), seed };
+        let identity = Identity::with_one_key(script.test_key(node), seed);
         let clock = Time((epoch + now * MICRO) as u64);
         let wall = WallOffset::from_ms(script.clock_step_ms(node, now));
         let cluster = match wall {
@@ -84,6 +85,7 @@ impl Process {
         let inbox = VecDeque::new();
         Ok(Self {
             protocol,
+            signing_key: script.test_key(node),
             meter,
             adversary,
             epoch,
@@ -177,7 +179,9 @@ impl Process {
             self.has_been_overloaded |= self.protocol.is_overloaded(clock);
         }
         self.transmit(with, out);
-        self.act(with);
+        while self.act(clock, with) {
+            self.transmit(with, out);
+        }
     }
 
     fn drain_socket(&mut self, step: Micros, clock: Time) {
@@ -287,7 +291,9 @@ impl Process {
         }
     }
 
-    fn act(&mut self, with: &mut Peripherals) {
+    /// Carries out the actions that are waiting. Returns whether it signed, which brings more to send.
+    fn act(&mut self, clock: Time, with: &mut Peripherals) -> bool {
+        let mut requests = Vec::new();
         while let Some(action) = self.protocol.poll_action() {
             match action {
                 Action::Event(event) => {
@@ -298,8 +304,13 @@ impl Process {
                     with.disk.write(self.thread, write)
                 }
                 Action::Query(query) => with.disk.query(self.thread, query, &self.meter),
+                Action::Sign(request) => requests.push(request),
             }
         }
+        for request in &requests {
+            self.protocol.handle_signature(clock, request, Ok(request.sign(&self.signing_key)));
+        }
+        !requests.is_empty()
     }
 }
 

@@ -53,6 +53,7 @@ pub fn made_up_file(scenario: &Scenario) -> Result<ValidatorFile, ScenarioError>
     let nodes = World::new(scenario, 1)?.nodes.into_par_iter().enumerate();
     let validators = nodes.map(|(index, node)| Validator {
         key: SecretKey::from_seed(rng::derive(0, "planner", index as u64)).public(),
+        transport_key: None,
         stake: node.stake,
         address: (Ipv4Addr::from_bits(index as u32), 1).into(),
         link_mbit: node.link_mbit,

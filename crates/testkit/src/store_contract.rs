@@ -372,6 +372,6 @@ fn proof_by(seed: u8, slot: u64) -> EquivocationProof {
 /// An epoch whose only member, and so whose leader, has the key with this seed.
 fn epoch(first_slot: u64, seed: u8) -> EpochSpec {
     let address = ([127, 0, 0, 1], 1000).into();
-    let validators = vec![Validator { key: key(seed).public(), stake: 1, address, link_mbit: 0 }];
+    let validators = vec![Validator::new(key(seed).public(), 1, address)];
     EpochSpec::new(Slot(first_slot), validators)
 }

@@ -54,7 +54,7 @@ fn address(settings: &Settings, index: u16) -> SocketAddr {
 pub fn kestrel_validators(settings: &Settings, epoch: u64) -> Vec<Validator> {
     let validator = |index| {
         let (key, address) = (kestrel_key(index).public(), address(settings, index));
-        Validator { key, stake: 1, address, link_mbit: 0 }
+        Validator::new(key, 1, address)
     };
     epoch::members(epoch).map(validator).collect()
 }

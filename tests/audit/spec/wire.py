@@ -38,17 +38,20 @@ def map_id(kind):
 
 
 class Link:
-    """One validator's end of its authenticated link with another."""
+    """One validator's end of its authenticated link with another.
+
+    `key` and `peer` are their transport keys. `names` has their two keys, if those are others.
+    """
 
     CONTEXT = "kestrel turbine v1 pair key"
 
-    def __init__(self, cluster, key, peer):
+    def __init__(self, cluster, key, peer, names=None):
         self.own, self.peer = bytes(key.verify_key), peer
         secret = bindings.crypto_scalarmult(
             bytes(key.to_curve25519_private_key()),
             bindings.crypto_sign_ed25519_pk_to_curve25519(peer),
         )
-        material = cluster + b"".join(sorted((self.own, peer))) + secret
+        material = cluster + b"".join(sorted(names or (self.own, peer))) + secret
         self.pair_key = kdf(self.CONTEXT, material)[:16]
 
     def _tag(self, sender, kind, body):

@@ -22,6 +22,8 @@
 mod answers;
 mod streams;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, EpochSpec};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
@@ -30,7 +32,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
 pub use self::answers::{Event, Forks, NodeStatus, Piece, TimedEvent};
-pub use self::streams::{BlockReader, ByteStream, Publisher, Subscription};
+pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription};
 use crate::convert::{keys, name_bytes};
 use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
@@ -39,6 +41,10 @@ use crate::token::Token;
 /// The largest HTTP/2 frame that the client accepts. With the default of 16 KiB, the node would
 /// spend CPU time on many frames for each set of a block.
 const MAX_FRAME_BYTES: u32 = 512 << 10;
+
+/// How often an idle TCP connection is probed. A stream that only waits, as a signer's does, would
+/// otherwise never learn that the node's machine has restarted.
+const KEEPALIVE: Duration = Duration::from_secs(5);
 
 /// How to reach a node.
 #[derive(Clone, Debug)]
@@ -67,6 +73,8 @@ impl Target {
             Some(pem) => Endpoint::from_shared(format!("https://{address}"))?
                 .tls_config(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))?,
         };
+        let endpoint =
+            endpoint.tcp_keepalive(Some(KEEPALIVE)).tcp_keepalive_interval(Some(KEEPALIVE));
         endpoint.max_frame_size(MAX_FRAME_BYTES).connect().await
     }
 }
@@ -183,6 +191,13 @@ impl Client {
     pub async fn allow_signing_from(&self, lowest: Slot) -> Result<(), Status> {
         let request = self.request(proto::AllowSigningFromRequest { slot: lowest.0 });
         self.stub().allow_signing_from(request).await.map(drop)
+    }
+
+    /// Becomes the signer of a node that does not hold the signing key of its validator, `key`.
+    pub async fn sign_for(&self, key: PublicKey) -> Result<SignRequests, Status> {
+        let (answers, messages) = SignRequests::messages(key);
+        let requests = self.stub().sign(self.request(messages)).await?.into_inner();
+        Ok(SignRequests { requests, answers })
     }
 
     /// The completed blocks above the root.

@@ -2,19 +2,20 @@
 
 use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, SignRequest, Signature, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
+use tokio_stream::{Stream, StreamExt};
 use tonic::transport::Channel;
 use tonic::{Request, Status, Streaming};
 
 use crate::client::answers::{Piece, TimedEvent};
-use crate::convert::required;
+use crate::convert::{name_bytes, required};
 use crate::proto::publish_request::{Begin, Part};
+use crate::proto::signer_message::{self, answer::Outcome};
 use crate::proto::turbine_client::TurbineClient;
-use crate::proto::{self, PublishRequest};
+use crate::proto::{self, PublishRequest, SignerMessage};
 use crate::token::Token;
 
 /// The most block bytes in one message. Small messages let the node broadcast a block's first sets
@@ -110,6 +111,40 @@ impl ByteStream {
     /// The next set's bytes. Cancel-safe.
     pub async fn next(&mut self) -> Result<Piece, Status> {
         self.0.message().await?.ok_or_else(ended)?.try_into()
+    }
+}
+
+/// A node's requests for signatures, and the way to answer them.
+#[derive(Debug)]
+pub struct SignRequests {
+    pub(super) requests: Streaming<proto::SignRequest>,
+    pub(super) answers: mpsc::Sender<signer_message::Part>,
+}
+
+impl SignRequests {
+    /// The messages of the signer that has `key`, and the way to add its answers to them.
+    pub(super) fn messages(
+        key: PublicKey,
+    ) -> (mpsc::Sender<signer_message::Part>, impl Stream<Item = SignerMessage>) {
+        let (answers, rest) = mpsc::channel(WAITING_MESSAGES);
+        let first = tokio_stream::once(signer_message::Part::Key(name_bytes(key.0)));
+        let all = first.chain(ReceiverStream::new(rest));
+        (answers, all.map(|part| SignerMessage { part: Some(part) }))
+    }
+
+    /// The next request. Cancel-safe.
+    pub async fn next(&mut self) -> Result<SignRequest, Status> {
+        self.requests.message().await?.ok_or_else(ended)?.try_into()
+    }
+
+    /// Answers a request with its signature, or with the reason for refusing it. If the call has
+    /// ended, [`Self::next`] says why.
+    pub async fn answer(&self, request: &SignRequest, answer: Result<Signature, String>) {
+        let outcome =
+            answer.map_or_else(Outcome::Refusal, |it| Outcome::Signature(it.to_vec().into()));
+        let set_id = name_bytes(request.header.id().0);
+        let answer = signer_message::Answer { set_id, outcome: Some(outcome) };
+        let _ = self.answers.send(signer_message::Part::Answer(answer)).await;
     }
 }
 

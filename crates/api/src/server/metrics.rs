@@ -130,6 +130,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             status.readiness.is_ok().into(),
         ),
         ("disk_fault", "1 while writes are failing.", status.disk_fault.into()),
+        (
+            "signer_fault",
+            "1 while the signer is down, or has failed and has not signed since.",
+            status.signer_fault.is_some().into(),
+        ),
         ("overloaded", "1 while the waves fail the node in most slots.", status.overloaded.into()),
         (
             "capacity_bytes_per_second",

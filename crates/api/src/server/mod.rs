@@ -12,6 +12,7 @@ mod metrics;
 mod monitor;
 mod options;
 mod refusal;
+mod remote_signer;
 mod service;
 
 use std::convert::Infallible;
@@ -31,6 +32,7 @@ use self::listen::Listener;
 use self::monitor::Monitor;
 use self::options::Access;
 pub use self::options::{Options, ServeError, Tls};
+pub use self::remote_signer::RemoteSigner;
 use self::service::Service;
 use crate::address::Address;
 use crate::proto::turbine_server::TurbineServer;
@@ -82,6 +84,7 @@ pub struct Server {
 struct GrpcListener {
     listener: Listener,
     access: Access,
+    signer: Option<RemoteSigner>,
     transport: transport::Server,
 }
 
@@ -136,12 +139,12 @@ impl GrpcListener {
         }
         let listener = bind(address).await?;
         tracing::info!(address = %listener.address, "serving the API");
-        Ok(Self { listener, access, transport })
+        Ok(Self { listener, access, signer: options.signer.clone(), transport })
     }
 
     async fn serve(self, node: Node, standard: Routes) {
-        let Self { listener, access, mut transport } = self;
-        let service = Service { node: node.clone(), access: access.clone() };
+        let Self { listener, access, signer, mut transport } = self;
+        let service = Service { node: node.clone(), access: access.clone(), signer };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let readers = access.clone();
         let may_read = move |call: Request<()>| readers.check_read(call.metadata()).map(|()| call);

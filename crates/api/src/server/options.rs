@@ -6,11 +6,13 @@
 //! | loopback      | anyone                        | the token's holders, if there is one |
 //! | anywhere else | the token's holders, over TLS | the same                             |
 
+use std::fmt;
 use std::net::SocketAddr;
 
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 
+use super::remote_signer::RemoteSigner;
 use crate::address::Address;
 use crate::token::Token;
 
@@ -26,16 +28,24 @@ pub struct Options {
     pub tls: Option<Tls>,
     /// Where to serve `/metrics`, `/livez` and `/readyz` over plain HTTP.
     pub metrics: Option<SocketAddr>,
+    /// The node's signer, if that is to be a client of the `Sign` call.
+    pub signer: Option<RemoteSigner>,
 }
 
-/// A server's TLS identity.
-#[derive(Clone, Debug)]
+/// A server's TLS identity. Its key is never printed.
+#[derive(Clone)]
 pub struct Tls(pub(super) tonic::transport::Identity);
 
 impl Tls {
     /// The identity with this certificate chain and private key.
     pub fn from_pem(certificate: &[u8], key: &[u8]) -> Self {
         Self(tonic::transport::Identity::from_pem(certificate, key))
+    }
+}
+
+impl fmt::Debug for Tls {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Tls(..)")
     }
 }
 

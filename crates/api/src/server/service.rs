@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use kestrel_node::{Node, RootOutcome};
+use kestrel_node::{Node, RootOutcome, SignerFault};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::options::Access;
 use super::refusal::refusal;
+use super::remote_signer::RemoteSigner;
 use super::{events, metrics};
 use crate::convert::{name, name_bytes, optional, required};
 use crate::proto::publish_request::Part;
@@ -26,6 +27,7 @@ type Items<T> = BoxStream<'static, Result<T, Status>>;
 pub(super) struct Service {
     pub(super) node: Node,
     pub(super) access: Access,
+    pub(super) signer: Option<RemoteSigner>,
 }
 
 impl Service {
@@ -40,6 +42,7 @@ impl Turbine for Service {
     type SubscribeStream = Items<proto::Event>;
     type StreamBytesStream = Items<proto::VerifiedBytes>;
     type GetBlockStream = Items<proto::GetBlockResponse>;
+    type SignStream = Items<proto::SignRequest>;
     type ListProofsStream = Items<proto::EquivocationProof>;
 
     async fn publish(
@@ -163,6 +166,17 @@ impl Turbine for Service {
         Ok(Response::new(proto::Nothing {}))
     }
 
+    async fn sign(
+        &self,
+        request: Request<Streaming<proto::SignerMessage>>,
+    ) -> Answer<Self::SignStream> {
+        let messages = self.change(request)?;
+        let is_local = || Status::failed_precondition("this node holds its own signing key");
+        let call = self.signer.as_ref().ok_or_else(is_local)?.connect(messages).await?;
+        let node = self.node.clone();
+        Ok(Response::new(call.into_requests(async move { node.stopped().await }).boxed()))
+    }
+
     async fn list_forks(
         &self,
         _: Request<proto::ListForksRequest>,
@@ -213,6 +227,8 @@ impl Turbine for Service {
             ready: status.readiness.is_ok(),
             not_ready: status.readiness.err().map(|why| proto::NotReady::from(why).into()),
             disk_fault: status.disk_fault,
+            signer_down: status.signer_fault == Some(SignerFault::Down),
+            signer_fault: status.signer_fault.map(|why| why.to_string()).unwrap_or_default(),
             disk_free_bytes: stats.history.disk_free_bytes,
             disk_filling: stats.history.disk_filling,
             archive: stats.history.limit_bytes.map(|limit_bytes| proto::ArchiveStatus {

@@ -9,6 +9,7 @@ mod get;
 mod proofs;
 mod publish;
 mod set_root;
+mod sign;
 mod status;
 mod watch;
 
@@ -34,6 +35,7 @@ pub enum Command {
     Fill(fill::Args),
     AddEpoch(add_epoch::Args),
     Proofs(proofs::Args),
+    Sign(sign::Args),
 }
 
 pub async fn run(command: Command) -> Outcome {
@@ -47,6 +49,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Fill(args) => fill::run(args).await,
         Command::AddEpoch(args) => add_epoch::run(args).await,
         Command::Proofs(args) => proofs::run(args).await,
+        Command::Sign(args) => sign::run(args).await,
     }
 }
 

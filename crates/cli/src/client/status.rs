@@ -20,7 +20,7 @@ pub struct Args {
     /// Print one JSON object, with the node's counters too.
     #[arg(long)]
     json: bool,
-    /// Wait this long for the node to start and catch up, and exit with 1 if it has not.
+    /// Wait this long for the node to start, catch up and have its signer, and exit with 1 if it has not.
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
     #[command(flatten)]
@@ -33,7 +33,7 @@ pub async fn run(args: Args) -> Outcome {
     let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0).into());
     let status = loop {
         let status = ask(args.node.open().await).await;
-        let starting = status.as_ref().map_or_else(|why| why.is::<Status>(), |it| !it.ready);
+        let starting = status.as_ref().map_or_else(|why| why.is::<Status>(), |it| !is_fit(it));
         if !starting || Instant::now() >= deadline {
             break status?;
         }
@@ -41,7 +41,11 @@ pub async fn run(args: Args) -> Outcome {
     };
     let text = if args.json { format!("{}\n", as_json(&status)) } else { as_text(&status) };
     io::stdout().write_all(text.as_bytes())?;
-    Ok(if status.ready || args.wait.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if is_fit(&status) || args.wait.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn is_fit(status: &NodeStatus) -> bool {
+    status.ready && !status.signer_down
 }
 
 async fn ask(client: anyhow::Result<Client>) -> anyhow::Result<NodeStatus> {
@@ -55,6 +59,7 @@ fn as_text(status: &NodeStatus) -> String {
     };
     let state = match status {
         NodeStatus { disk_fault: true, .. } => "writes to the disk are failing".into(),
+        NodeStatus { signer_fault: Some(why), ready: true, .. } => format!("ready, but {why}"),
         NodeStatus { overloaded: true, ready: true, .. } => "ready, but overloaded".into(),
         NodeStatus { overloaded: true, not_ready: Some(why), .. } => {
             format!("not ready: {why}; overloaded")
@@ -126,6 +131,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "ready": status.ready,
         "not_ready": status.not_ready.map(|why| why.to_string()),
         "disk_fault": status.disk_fault,
+        "signer_fault": status.signer_fault,
         "disk_free_bytes": status.disk_free_bytes,
         "disk_filling": status.disk_filling,
         "archive": status.archive.as_ref().map(|archive| json!({

@@ -67,7 +67,8 @@ pub async fn run(args: Args) -> Outcome {
     }
     file.api()?;
     let mut config = file.node()?;
-    config.cluster = with_epochs(config.cluster, &args.epoch)?;
+    let cluster = with_epochs(config.cluster, &args.epoch)?;
+    config.cluster = cluster.with_transport_keys_at(now()).unwrap_or(cluster);
     let (peers, clock_offsets_ms) = peers::check(&config, &file).await;
     let well = [
         machine::buffers(&config).tell("buffers"),
@@ -112,9 +113,10 @@ fn archive(data_dir: &Path, history: &History) -> Finding {
 }
 
 fn secrets(file: &NodeFile) -> Finding {
-    // A token and a TLS key may be shared with a group; the validator's key may not.
+    // A token and a TLS key may be shared with a group; the validator's keys may not.
     let shared = [&file.api.token_file, &file.api.tls_key_file].into_iter().flatten();
-    let secrets = [(&file.key_file, 0o077)].into_iter().chain(shared.map(|path| (path, 0o007)));
+    let keys = [&file.key_file].into_iter().chain(&file.signing_key_file);
+    let secrets = keys.map(|path| (path, 0o077)).chain(shared.map(|path| (path, 0o007)));
     let exposed = secrets.filter(|(path, forbidden)| {
         fs::metadata(path).is_ok_and(|file| file.permissions().mode() & forbidden != 0)
     });

@@ -13,8 +13,8 @@ use kestrel_api::Client;
 use kestrel_node::net::Socket;
 use kestrel_node::{Config, default_bind};
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, Nonce, Packet, Time,
-    ValidatorIndex,
+    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, NodeKeys, Nonce, Packet,
+    Time, ValidatorIndex,
 };
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
@@ -41,7 +41,7 @@ pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>) {
 }
 
 async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Finding> {
-    let (cluster, key) = (&config.cluster, config.key.public());
+    let (cluster, key) = (&config.cluster, config.validator_key());
     if cluster.index_of(&key).is_none() && !config.upstreams.is_empty() {
         let advice = "this node is a follower; `kestrel status` says how many upstreams answer it";
         return Err(Finding::Unknown(advice.into()));
@@ -53,13 +53,20 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
             "check key_file; if a later epoch adds this node, give it with --epoch".into(),
         ));
     };
+    if *cluster.transport_key(me) != config.key.public() {
+        let (listed, held) = (cluster.transport_key(me), config.key.public());
+        return Err(Finding::Failure(
+            format!("this node's entry has the transport key {listed}, and key_file holds {held}"),
+            "correct key_file; if a later epoch has changed the key, give it with --epoch".into(),
+        ));
+    }
     let listed = cluster.address(me, now());
     let bind = config.bind.unwrap_or(usual);
     let socket = match listen_on(bind, config.socket_buffer_bytes) {
         Ok(socket) => socket,
         Err(error) => return Err(cannot_bind(file, bind, error).await),
     };
-    let auth = Authenticator::new(cluster, &config.key);
+    let auth = Authenticator::new(cluster, NodeKeys { key, transport_key: config.key.clone() });
     let members = cluster.epoch_at(now()).members();
     let peers = Vec::from_iter(members.iter().filter(|peer| peer.index != me).copied());
     let (round_trips, clocks) = Default::default();

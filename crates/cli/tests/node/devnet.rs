@@ -140,10 +140,15 @@ impl Devnet {
     }
 
     pub fn with_followers(nodes: u16, unstaked: u16, followers: u16) -> Self {
-        let (dir, port) = (TempDir::new().unwrap(), free_ports());
-        let net = Self { dir, port, count: nodes + unstaked + followers, running: BTreeMap::new() };
         let counts = format!("--nodes {nodes} --unstaked {unstaked} --followers {followers}");
-        net.run(&format!("init . {counts} --port {port}")).ok();
+        Self::with_options(nodes + unstaked + followers, &counts)
+    }
+
+    /// The files of the `count` nodes that `kestrel init` makes with these options.
+    pub fn with_options(count: u16, options: &str) -> Self {
+        let (dir, port) = (TempDir::new().unwrap(), free_ports());
+        let net = Self { dir, port, count, running: BTreeMap::new() };
+        net.run(&format!("init . {options} --port {port}")).ok();
         net
     }
 
@@ -176,7 +181,7 @@ impl Devnet {
         self.write(name, text.replace(old, new));
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(KESTREL);
         command.args(line.split(' ')).current_dir(&self.dir).env_clear();
         command

@@ -81,7 +81,7 @@ async fn a_chain_of_followers_gets_blocks_and_proofs_and_fails_over() {
 
     let cluster = read_validator_file(&net.path("validators.toml")).unwrap();
     let secret = read_key_file(&net.path("node-0/node.key")).unwrap();
-    let (auth, victim) = (Authenticator::new(&cluster, &secret), ValidatorIndex(1));
+    let (auth, victim) = (Authenticator::new(&cluster, secret.clone()), ValidatorIndex(1));
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let proof = eventually(async || {
         for shred in two_versions(&cluster, &secret, own_slot(leader).await) {
@@ -116,7 +116,7 @@ async fn a_newcomer_with_only_the_genesis_file_follows_after_all_its_validators_
     assert!(net.text("node-1/log").contains("cannot fit this node's link"));
 
     let address = ([127, 0, 0, 1], net.port + 1).into();
-    let validators = vec![Validator { key: key(&net, 1), stake: 1, address, link_mbit: 0 }];
+    let validators = vec![Validator::new(key(&net, 1), 1, address)];
     let first_slot = Slot(chain.last().unwrap().slot.0 + 3);
     let epoch = EpochSpec {
         first_slot,

@@ -48,6 +48,12 @@ async fn the_commands_that_init_prints_work() {
 }
 
 #[tokio::test]
+async fn the_commands_that_init_prints_for_remote_signers_work() {
+    let init = format!("kestrel init net --nodes 2 --remote-signers --port {}", free_ports());
+    run(&format!("eval \"$({init} | grep '^    kestrel')\"")).await;
+}
+
+#[tokio::test]
 async fn the_integration_guide_works() {
     follow(include_str!("../../../../docs/integration.md")).await;
 }

@@ -25,7 +25,7 @@ async fn a_leader_that_signs_twice_is_reported_with_a_proof_that_checks_offline(
     let (net, clients) = Devnet::init(3, 0).launch().await;
     let cluster = read_validator_file(&net.path("validators.toml")).unwrap();
     let leader = read_key_file(&net.path("node-0/node.key")).unwrap();
-    let (auth, victim) = (Authenticator::new(&cluster, &leader), ValidatorIndex(1));
+    let (auth, victim) = (Authenticator::new(&cluster, leader.clone()), ValidatorIndex(1));
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let proof = eventually(async || {
         for shred in two_versions(&cluster, &leader, own_slot(&clients[0]).await) {
@@ -47,7 +47,7 @@ fn a_proof_is_valid_only_against_the_epoch_in_which_its_signer_led() {
     let (net, key) = (Devnet::init(1, 0), generate_key());
     let cluster = read_validator_file(&net.path("validators.toml")).unwrap();
     let address = "127.0.0.1:1".parse().unwrap();
-    let validators = vec![Validator { key: key.public(), stake: 1, address, link_mbit: 0 }];
+    let validators = vec![Validator::new(key.public(), 1, address)];
     let epoch = EpochSpec::new(Slot(100), validators);
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     let [one, two] = two_versions(&cluster, &key, Slot(100));

@@ -28,6 +28,8 @@ pub struct Judge {
     sent_twice: BTreeSet<(Slot, RelayMapId)>,
     /// Slots that the node has recorded as its own.
     led: BTreeSet<Slot>,
+    /// The headers that the node has asked its signer to sign, whether or not they were signed.
+    requested: Vec<Header>,
     /// The blocks that the store has confirmed as rooted. `damaged` has the slots whose stored
     /// bytes were damaged.
     rooted: BTreeSet<BlockRef>,
@@ -112,12 +114,19 @@ impl Judge {
     fn check_leader_signed(&mut self, header: &SignedHeader) {
         if leads(header.slot) && !self.genuine.contains_key(&header.id()) {
             assert!(header.verify_from(ID, &leader(header.slot).public()).is_ok(), "I2: a forgery");
-            assert!(self.led.contains(&header.slot), "L1: signed before it was recorded");
-            let conflicts = self.genuine.values().any(|other| other.conflict(header).is_some());
-            assert!(!conflicts, "L1: slot {} was signed twice", header.slot);
+            assert!(self.requested.contains(header), "I2: a signature that nobody asked for");
             self.genuine.insert(header.id(), *header);
         }
         assert_eq!(self.genuine.get(&header.id()), Some(header), "I2: a forgery");
+    }
+
+    pub fn asked_to_sign(&mut self, now: Time, header: Header) {
+        assert!(self.led.contains(&header.slot), "L1: signed before it was recorded");
+        assert!(now >= CLUSTER.clock().start(header.slot), "L1: signed early");
+        let mut signed = self.requested.iter().chain(self.genuine.values().map(|it| &**it));
+        let conflicts = signed.any(|other| other.conflict(&header).is_some());
+        assert!(!conflicts, "L1: slot {} was signed twice", header.slot);
+        self.requested.push(header);
     }
 
     pub fn sent(&mut self, now: Time, Transmit { to, packet, .. }: &Transmit) {

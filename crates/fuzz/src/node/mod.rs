@@ -49,8 +49,9 @@ enum Step {
         slot: i8,
         stakes: [u8; STAKES.len()],
     },
-    /// While the disk is slow, writes and queries wait.
+    /// While the disk is slow, writes and queries wait, and so do requests for signatures.
     SlowDisk(bool),
+    /// One of the writes that wait is applied, and one of the signatures is given.
     OneWrite,
     FullDisk(bool),
     Damage(u8),
@@ -103,7 +104,10 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
             _ = node.add_epoch(now, cast::epoch(near(slot).max(Slot(1)), stakes.map(u64::from)))
         }
         Step::SlowDisk(slow) => rig.slow_disk = slow,
-        Step::OneWrite => rig.write(1),
+        Step::OneWrite => {
+            rig.write(1);
+            rig.sign(1);
+        }
         Step::FullDisk(full) => rig.folder.set_full(full),
         Step::Damage(block) => _ = rig.judge.block(block).map(|block| rig.damage(block)),
         Step::Wait(hundredths) => rig.run_until(now + ms(10 * u64::from(hundredths))),

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use kestrel_protocol::{
-    Action, Body, Compute, Identity, Message, PairKey, Protocol, Query, Time, Uncached,
-    ValidatorIndex, Write, WriteFailed,
+    Action, Body, Cluster, Compute, Identity, Message, NodeKeys, PairKey, Protocol, Query, Time,
+    Uncached, ValidatorIndex, Write, WriteFailed,
 };
-use kestrel_shred::{BlockRef, ClusterId, PublicKey, SecretKey};
+use kestrel_shred::{BlockRef, SignRequest};
 use kestrel_store::Store;
 
 use super::judge::Judge;
 use super::ms;
-use crate::cast::{self, AUTHENTICATORS, CLUSTER, KEYS};
+use crate::cast::{AUTHENTICATORS, CLUSTER, KEYS};
 use crate::folder::Folder;
 
 /// The most packets and actions that one input or one tick may cause.
@@ -25,10 +25,12 @@ const MAX_HEARD: usize = 32;
 struct CachedPairKeys;
 
 impl Compute for CachedPairKeys {
-    fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
-        static ALL: LazyLock<Arc<[PairKey]>> =
-            LazyLock::new(|| Uncached.pair_keys(cast::ID, &KEYS[0], CLUSTER.keys()));
-        ALL[ALL.len() - peers.len()..].into()
+    fn pair_keys(&self, _: &Cluster, _: &NodeKeys, peers: &[ValidatorIndex]) -> Arc<[PairKey]> {
+        static ALL: LazyLock<Arc<[PairKey]>> = LazyLock::new(|| {
+            let own = NodeKeys::from(KEYS[0].clone());
+            CLUSTER.indices().map(|peer| own.pair_key(&CLUSTER, peer)).collect()
+        });
+        peers.iter().map(|peer| ALL[peer.get()].clone()).collect()
     }
 }
 
@@ -42,6 +44,7 @@ pub struct Rig {
     store: Store,
     writes: VecDeque<Write>,
     queries: Vec<Query>,
+    sign_requests: Vec<SignRequest>,
 }
 
 impl Rig {
@@ -52,12 +55,23 @@ impl Rig {
     fn boot(now: Time, folder: Folder, mut judge: Judge) -> Self {
         let (store, recovered) = folder.open_store().unwrap();
         judge.started(&recovered);
-        let identity = Identity { key: KEYS[0].clone(), seed: 0 };
+        let identity = Identity::with_one_key(KEYS[0].clone(), 0);
         let node =
             Protocol::new(CLUSTER.clone(), identity, recovered, Arc::new(CachedPairKeys), now);
-        let (heard, writes, queries) = Default::default();
+        let (heard, writes, queries, sign_requests) = Default::default();
         let node = node.unwrap();
-        Self { now, node, judge, folder, slow_disk: false, heard, store, writes, queries }
+        Self {
+            now,
+            node,
+            judge,
+            folder,
+            slow_disk: false,
+            heard,
+            store,
+            writes,
+            queries,
+            sign_requests,
+        }
     }
 
     /// Kills the node, which loses the writes that were still queued, and starts it again.
@@ -113,6 +127,14 @@ impl Rig {
         }
     }
 
+    /// Has the signer answer up to `most` of the requests that wait, newest first.
+    pub fn sign(&mut self, most: usize) {
+        for _ in 0..most {
+            let Some(request) = self.sign_requests.pop() else { return };
+            self.node.handle_signature(self.now, &request, Ok(request.sign(&KEYS[0])));
+        }
+    }
+
     /// Carries out what the node asks for, until it asks for no more.
     pub fn drain(&mut self) {
         let mut outputs = 0;
@@ -122,9 +144,11 @@ impl Rig {
             }
             outputs += self.take_actions() + self.take_transmits();
             assert!(outputs <= MAX_OUTPUTS, "one input led to {outputs} outputs");
-            if self.slow_disk || (self.writes.is_empty() && self.queries.is_empty()) {
+            let waiting = self.writes.len() + self.queries.len() + self.sign_requests.len();
+            if self.slow_disk || waiting == 0 {
                 return;
             }
+            self.sign(usize::MAX);
             self.write(usize::MAX);
             for query in self.queries.drain(..) {
                 self.node
@@ -138,6 +162,10 @@ impl Rig {
         let taken = actions.map(|action| match action {
             Action::Event(event) => self.judge.told(event, &self.store.reader()),
             Action::Query(query) => self.queries.push(query),
+            Action::Sign(request) => {
+                self.judge.asked_to_sign(self.now, request.header);
+                self.sign_requests.push(request);
+            }
             Action::Write(write) => {
                 self.judge.asked_to_write(&write);
                 self.writes.push_back(write);

@@ -1,7 +1,7 @@
 //! How other threads reach the packet thread: they post [`Mail`], and wake the thread if it sleeps.
 //!
 //! Clients share a fixed number of places in the mailbox, and wait when none is free. The disk
-//! threads never wait, because they post only one result for each thing that they were asked to do.
+//! threads and the signer never wait, because they post only one result for each thing that they were asked to do.
 
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use crate::disk::reporter::DiskResult;
 use crate::error::Error;
 use crate::net::socket::Socket;
 use crate::reply::{Replier, Reply};
+use crate::signer;
 
 /// The most client commands that may wait in the mailbox at once.
 const MAX_QUEUED_COMMANDS: usize = 256;
@@ -26,6 +27,7 @@ pub(crate) enum Mail {
     /// A client's command, and the place in the mailbox that it holds until it has been handled.
     Command(Command, Option<OwnedSemaphorePermit>),
     Disk(DiskResult),
+    Signer(Box<signer::Answer>),
 }
 
 /// Wakes the packet thread through a pipe. That costs a system call only when the thread is asleep.
@@ -56,6 +58,12 @@ impl Mailer {
             // This write cannot fail: the pipe is never full, and both its ends live in the waker.
             let _ = (&self.waker.pipe.1).write(&[0]);
         }
+    }
+
+    /// The function by which a signer's answers are posted.
+    pub(crate) fn for_signer(&self) -> impl Fn(signer::Answer) + use<> {
+        let mailer = self.clone();
+        move |answer| mailer.post(Mail::Signer(answer.into()))
     }
 
     /// Posts a command without waiting for a place, as a destructor must.

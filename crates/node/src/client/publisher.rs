@@ -14,8 +14,8 @@ use crate::reply::Reply;
 /// A block that this node is publishing. Each set is broadcast as soon as its bytes have been
 /// appended.
 ///
-/// Dropping the publisher abandons the block. If no set had been signed yet, the slot may be begun
-/// again. Otherwise the block stays unfinished, because a node never signs a slot twice.
+/// Dropping the publisher abandons the block. If the signer had not been asked for a set yet, the slot
+/// may be begun again. Otherwise the block stays unfinished, because a node never signs a slot twice.
 pub struct Publisher {
     mailer: Mailer,
     attempt: Attempt,

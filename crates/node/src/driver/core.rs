@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use kestrel_protocol::{
     Action, Event, Greeting, Protocol, Query, Time, Transmit, WallOffset, Write,
 };
+use kestrel_shred::SignRequest;
 
 use super::log::EventLog;
 use crate::client::mailbox::Mail;
@@ -16,6 +17,7 @@ use crate::client::subscribers::{Subscribers, TimedEvent};
 use crate::client::waiters::Waiters;
 use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
+use crate::signer::Signing;
 use crate::stats::Stats;
 
 /// The network and the disk threads, as a [`Core`] uses them. No method waits.
@@ -45,6 +47,7 @@ pub(crate) struct Core<H> {
     pub(crate) now: Time,
     /// The wall clock's offset at that time.
     wall: WallOffset,
+    signing: Signing,
     pub(super) subscribers: Subscribers,
     pub(super) waiters: Waiters,
     log: EventLog,
@@ -58,11 +61,12 @@ pub(crate) struct Core<H> {
 }
 
 impl<H: Host> Core<H> {
-    pub(crate) fn new(protocol: Protocol, host: H, now: Time) -> Self {
+    pub(crate) fn new(protocol: Protocol, signing: Signing, host: H, now: Time) -> Self {
         Self {
             protocol,
             now,
             wall: WallOffset(0),
+            signing,
             subscribers: Subscribers::default(),
             waiters: Waiters::default(),
             log: EventLog::default(),
@@ -110,10 +114,21 @@ impl<H: Host> Core<H> {
                     self.host.write(write, self.subscribers.wants_bytes())
                 }
                 Some(Action::Query(query)) => self.host.query(query),
+                Some(Action::Sign(request)) => self.sign(request),
                 None => break,
             }
         }
+        self.signing.withdraw_unwanted(&self.protocol);
         self.waiters.poll(&mut self.protocol, self.now);
+    }
+
+    fn sign(&mut self, request: SignRequest) {
+        // The block may have been given up earlier in this turn.
+        if self.protocol.awaits_signer(request.header.slot)
+            && let Some(signed) = self.signing.request(request)
+        {
+            self.protocol.handle_signature(self.now, &request, Ok(signed));
+        }
     }
 
     fn handle_event(&mut self, event: Event) {

@@ -23,6 +23,7 @@ use crate::client::mailbox::Mailbox;
 use crate::net::BATCH;
 use crate::net::link_watch::Sample;
 use crate::net::socket::{Inbox, Socket};
+use crate::signer::Signing;
 
 /// Timers wake the thread no more often than this.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
@@ -40,9 +41,9 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) fn new(protocol: Protocol, mut machine: Machine) -> Self {
+    pub(crate) fn new(protocol: Protocol, signing: Signing, mut machine: Machine) -> Self {
         let now = machine.clock.now();
-        Self { core: Core::new(protocol, machine, now), addressed_by: None }
+        Self { core: Core::new(protocol, signing, machine, now), addressed_by: None }
     }
 
     /// Runs turns until the node is stopped. A busy node runs one turn in each `period`.

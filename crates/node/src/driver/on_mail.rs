@@ -1,4 +1,4 @@
-//! What the packet thread does with each client's command and each disk thread's result.
+//! What the packet thread does with each client's command, disk thread's result and signer's answer.
 
 use std::time::Duration;
 
@@ -30,6 +30,9 @@ impl<H: Host> Core<H> {
         match mail {
             Mail::Command(command, _place) => self.handle_command(command),
             Mail::Disk(result) => self.handle_disk_result(result),
+            Mail::Signer(answer) => {
+                self.protocol.handle_signature(self.now, &answer.request, answer.result)
+            }
         }
     }
 

@@ -41,12 +41,7 @@ impl Rig {
 
     pub fn on(ip: IpAddr, count: usize) -> Self {
         let keys = Vec::from_iter((0..count).map(|_| generate_key()));
-        let validators = keys.iter().map(|key| Validator {
-            key: key.public(),
-            stake: 1,
-            address: free_address(ip),
-            link_mbit: 0,
-        });
+        let validators = keys.iter().map(|key| Validator::new(key.public(), 1, free_address(ip)));
         let genesis_unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let mut file =
             ValidatorFile::new(ClusterId([3; 32]), genesis_unix_ms, validators.collect());

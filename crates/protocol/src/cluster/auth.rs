@@ -6,7 +6,7 @@
 use std::hash::Hasher;
 use std::sync::{Arc, Mutex};
 
-use kestrel_shred::{ClusterId, PublicKey, SecretKey};
+use kestrel_shred::{PublicKey, Secret, SecretKey};
 use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher24;
 
@@ -16,22 +16,46 @@ use crate::cluster::guests::Guests;
 use crate::time::Time;
 use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, WIRE_VERSION};
 
-/// A packet names its sender by a key prefix. If several members share that prefix, this many of
-/// them are tried for one packet, besides those known to hold their secret keys. The limit is
+/// A packet names its sender by a prefix of its transport key. If several members share that, this
+/// many of them are tried for one packet, besides those known to hold their secret keys. The limit is
 /// needed because anyone can list many keys that start like another's, and then send junk.
 const NAMESAKES_TRIED: usize = 16;
 
 /// The key that two validators share.
-pub type PairKey = [u8; 16];
+pub type PairKey = Secret<16>;
 
-/// The key that `own` shares with `peer`. If `peer` is not a usable key, nobody else knows it.
-pub fn pair_key(cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> PairKey {
-    let secret = own
-        .agree(peer)
-        .unwrap_or_else(|| blake3::derive_key("kestrel turbine v1 no peer", &own.seed()));
-    let (low, high) = (own.public().min(*peer), own.public().max(*peer));
-    let material = [cluster.0, low.0, high.0, secret];
-    blake3::derive_key("kestrel turbine v1 pair key", material.as_flattened()).as_chunks().0[0]
+/// The keys by which a node's peers know it.
+#[derive(Clone, Debug)]
+pub struct NodeKeys {
+    /// The key that names the validator and signs its sets. The protocol never holds its secret, and
+    /// asks for each signature by an [`Action::Sign`](crate::Action::Sign).
+    pub key: PublicKey,
+    /// The key that authenticates the node's packets, and signs its relay maps.
+    pub transport_key: SecretKey,
+}
+
+/// The keys of a validator whose signing key is also its transport key.
+impl From<SecretKey> for NodeKeys {
+    fn from(key: SecretKey) -> Self {
+        Self { key: key.public(), transport_key: key }
+    }
+}
+
+impl NodeKeys {
+    /// The key that this node shares with `peer`. If the peer's transport key is not usable, nobody
+    /// else knows it.
+    ///
+    /// The secret comes from the two transport keys, and is bound to the two validators. So a validator
+    /// that lists another's transport key gets a pair key of its own, and is never taken for the other.
+    pub fn pair_key(&self, cluster: &Cluster, peer: ValidatorIndex) -> PairKey {
+        let own = &self.transport_key;
+        let secret = own.agree(cluster.transport_key(peer));
+        let secret =
+            secret.unwrap_or_else(|| Secret::derive("kestrel turbine v1 no peer", &[own.seed()]));
+        let (low, high) = (self.key.min(*cluster.key(peer)), self.key.max(*cluster.key(peer)));
+        let material = [&cluster.id().0[..], &low.0, &high.0, secret.expose()];
+        Secret::derive("kestrel turbine v1 pair key", &material)
+    }
 }
 
 /// Seals the packets that one validator sends, and opens those that it receives.
@@ -48,24 +72,31 @@ pub struct Authenticator {
 
 impl Authenticator {
     /// Agrees on a key with everyone in `cluster`, at about 40 µs each.
-    pub fn new(cluster: &Cluster, own: &SecretKey) -> Self {
-        let keys = cluster.keys().iter().map(|peer| pair_key(cluster.id(), own, peer));
-        Self::with_keys(&own.public(), keys.collect())
+    pub fn new(cluster: &Cluster, own: impl Into<NodeKeys>) -> Self {
+        let own = own.into();
+        let keys = cluster.indices().map(|peer| own.pair_key(cluster, peer));
+        Self::with_keys(&own.transport_key.public(), keys.collect())
     }
 
     /// Uses pair keys that have been agreed already, given in order of validator index.
-    pub fn with_keys(own: &PublicKey, keys: Arc<[PairKey]>) -> Self {
-        Self { prefix: own.into(), keys, key_holders: Arc::default(), guests: Guests::default() }
+    pub fn with_keys(own_transport_key: &PublicKey, keys: Arc<[PairKey]>) -> Self {
+        Self {
+            prefix: own_transport_key.into(),
+            keys,
+            key_holders: Arc::default(),
+            guests: Guests::default(),
+        }
     }
 
-    /// Takes the pair keys of the new holders of these indices, which come in rising order.
+    /// Takes new pair keys for these indices, which come in rising order and leave no gap at the end.
     pub(crate) fn set_keys(&mut self, peers: &[ValidatorIndex], pair_keys: &[PairKey]) {
-        let mut keys = self.keys.to_vec();
-        for (peer, &key) in peers.iter().zip(pair_keys) {
-            keys.resize(keys.len().max(peer.get() + 1), key);
-            keys[peer.get()] = key;
-        }
-        self.keys = keys.into();
+        let len = peers.last().map_or(0, |last| last.get() + 1).max(self.keys.len());
+        let key = |index: usize| match peers.binary_search(&ValidatorIndex(index as u32)) {
+            Ok(place) => pair_keys[place].clone(),
+            Err(_) => self.keys[index].clone(),
+        };
+        // This writes the keys straight to their place. A vector on the way would not be wiped.
+        self.keys = (0..len).map(key).collect();
     }
 
     /// Forgets whether `peer` has been seen to hold its secret key.
@@ -81,9 +112,9 @@ impl Authenticator {
     /// # Panics
     /// If `to` is neither a member nor a guest.
     pub fn seal(&self, to: ValidatorIndex, body: Body) -> Packet {
-        let guest = || self.guests.get(to).expect("it is a guest").pair_key;
-        let key = if to.is_guest() { guest() } else { self.keys[to.get()] };
-        Packet { sender: self.prefix, tag: tag(&key, self.prefix, &body), body }
+        let guest = to.is_guest().then(|| self.guests.get(to).expect("it is a guest"));
+        let key = guest.as_ref().map_or_else(|| &self.keys[to.get()], |guest| &guest.pair_key);
+        Packet { sender: self.prefix, tag: tag(key, self.prefix, &body), body }
     }
 
     /// The member of `cluster`, or else the guest, that sealed `packet` for this node; `None` if the
@@ -135,7 +166,7 @@ pub fn join_tag(key: &PairKey, sender: &PublicKey, cookie: u64) -> u64 {
 }
 
 fn mac(key: &PairKey, sender: KeyPrefix, covered: &[u8], kind: u8) -> u64 {
-    let mut mac = SipHasher24::new_with_key(key);
+    let mut mac = SipHasher24::new_with_key(key.expose());
     mac.write(&sender.0.to_le_bytes());
     mac.write(covered);
     mac.write(&[WIRE_VERSION, kind]);

@@ -24,8 +24,8 @@ pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
     digest("kestrel turbine v4 settings digest", values.map(u64::to_le_bytes).as_flattened())
 }
 
-/// The digest of an epoch whose members are `ranked`. It leaves out the addresses, which may differ
-/// from node to node, and the last slot, which some nodes may not have been told.
+/// The digest of an epoch whose members are `ranked`. It leaves out the addresses and transport keys,
+/// which shape no tree, and the last slot, which some nodes may not have been told.
 pub(super) fn of_epoch(
     max_block_bytes: usize,
     ranked: &[&Validator],

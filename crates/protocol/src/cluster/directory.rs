@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use kestrel_shred::{PublicKey, Slot};
 use rustc_hash::FxHashMap;
 
-use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::epoch::{Validator, ValidatorIndex};
 use crate::wire::packet::KeyPrefix;
 
 /// What is known of the latest holder of an index, besides its key.
@@ -24,6 +24,10 @@ use crate::wire::packet::KeyPrefix;
 pub(super) struct Holder {
     /// Its address in the latest epoch that lists it.
     pub(super) address: SocketAddr,
+    /// Its transport key in that epoch.
+    pub(super) latest_transport_key: PublicKey,
+    /// The transport key by which its packets are authenticated now.
+    pub(super) transport_key: PublicKey,
     /// The first slot from which it is in no epoch, if it has left.
     pub(super) left_at: Option<Slot>,
 }
@@ -36,18 +40,21 @@ pub(super) struct Directory {
     holders: Vec<Holder>,
     /// The indices that are held.
     indices: BTreeMap<PublicKey, ValidatorIndex>,
-    /// The usable keys that start with each prefix, in order of joining. There is one, unless
-    /// somebody has listed a key that is made to look like another.
+    /// The holders whose transport keys start with each prefix, in order of taking them. There is one,
+    /// unless somebody has listed another's key, or one that is made to look like it.
     senders: FxHashMap<KeyPrefix, Vec<ValidatorIndex>>,
     free: BTreeSet<ValidatorIndex>,
 }
 
 impl Directory {
-    /// Gives `key` the lowest free index, unless it holds one already.
-    pub(super) fn enrol(&mut self, key: PublicKey, address: SocketAddr) -> ValidatorIndex {
-        let holder = Holder { address, left_at: None };
+    /// Gives the entry's key the lowest free index, unless it holds one already.
+    pub(super) fn enrol(&mut self, entry: &Validator) -> ValidatorIndex {
+        let (key, address, transport_key) = (entry.key, entry.address, entry.transport_key());
+        let holder =
+            Holder { address, latest_transport_key: transport_key, transport_key, left_at: None };
         if let Some(&index) = self.indices.get(&key) {
-            self.holders[index.get()] = holder;
+            let known = &mut self.holders[index.get()];
+            *known = Holder { transport_key: known.transport_key, ..holder };
             return index;
         }
         let index = self.free.pop_first().unwrap_or_else(|| {
@@ -57,10 +64,31 @@ impl Directory {
         });
         (self.keys[index.get()], self.holders[index.get()]) = (key, holder);
         self.indices.insert(key, index);
-        if key.is_usable() {
-            self.senders.entry((&key).into()).or_default().push(index);
-        }
+        self.add_sender(index);
         index
+    }
+
+    /// Puts another transport key in force for a held index.
+    pub(super) fn set_transport_key(&mut self, index: ValidatorIndex, transport_key: PublicKey) {
+        self.remove_sender(index);
+        self.holders[index.get()].transport_key = transport_key;
+        self.add_sender(index);
+    }
+
+    fn add_sender(&mut self, index: ValidatorIndex) {
+        let (key, transport_key) = (self.keys[index.get()], self.holder(index).transport_key);
+        if key.is_usable() && (transport_key == key || transport_key.is_usable()) {
+            self.senders.entry((&transport_key).into()).or_default().push(index);
+        }
+    }
+
+    fn remove_sender(&mut self, index: ValidatorIndex) {
+        let prefix = KeyPrefix::from(&self.holder(index).transport_key);
+        let namesakes = self.senders.entry(prefix).or_default();
+        namesakes.retain(|&namesake| namesake != index);
+        if namesakes.is_empty() {
+            self.senders.remove(&prefix);
+        }
     }
 
     /// Notes that everyone has left by `slot`, except for those who are enrolled again after this.
@@ -74,11 +102,7 @@ impl Directory {
     pub(super) fn release(&mut self, index: ValidatorIndex) {
         let key = self.keys[index.get()];
         assert_eq!(self.indices.remove(&key), Some(index), "only a held index is released");
-        let namesakes = self.senders.entry((&key).into()).or_default();
-        namesakes.retain(|&namesake| namesake != index);
-        if namesakes.is_empty() {
-            self.senders.remove(&(&key).into());
-        }
+        self.remove_sender(index);
     }
 
     /// Lets a released index be given to another key.

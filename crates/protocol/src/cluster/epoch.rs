@@ -32,8 +32,11 @@ impl ValidatorIndex {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Validator {
-    /// The validator's identity.
+    /// The validator's identity, which signs its blocks.
     pub key: PublicKey,
+    /// The key that authenticates its packets and signs its relay maps, if that is not `key`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transport_key: Option<PublicKey>,
     /// The validator's stake. A member without stake gets every block, and never
     /// leads or relays.
     pub stake: u64,
@@ -43,6 +46,18 @@ pub struct Validator {
     /// is then capped as for 10 Gbit/s.
     #[serde(default)]
     pub link_mbit: u32,
+}
+
+impl Validator {
+    /// An entry with one key, and with no limit on its link.
+    pub fn new(key: PublicKey, stake: u64, address: SocketAddr) -> Self {
+        Self { key, transport_key: None, stake, address, link_mbit: 0 }
+    }
+
+    /// The key that authenticates its packets and signs its relay maps.
+    pub fn transport_key(&self) -> PublicKey {
+        self.transport_key.unwrap_or(self.key)
+    }
 }
 
 /// A validator set as consensus gives it. It governs the slots from `first_slot` until the next
@@ -83,7 +98,10 @@ pub enum BadEntry {
     /// Whoever is not at that address counts as down.
     #[error("the address {0} is listed twice")]
     RepeatedAddress(SocketAddr),
-    /// The member counts as down.
+    /// Whoever lacks its secret counts as down.
+    #[error("the transport key {0} is listed twice")]
+    RepeatedTransportKey(PublicKey),
+    /// The member counts as down, whichever of its keys it is.
     #[error("{0} is not a usable Ed25519 public key")]
     UnusableKey(PublicKey),
 }
@@ -109,9 +127,10 @@ impl EpochSpec {
         let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
         hasher.update(&self.last_slot.map_or(u64::MAX, |slot| slot.0).to_le_bytes());
         hasher.update(&(self.validators.len() as u64).to_le_bytes());
-        for Validator { key, stake, address, link_mbit } in &self.validators {
+        for Validator { key, transport_key, stake, address, link_mbit } in &self.validators {
             hasher.update(&key.0).update(&stake.to_le_bytes()).update(&link_mbit.to_le_bytes());
-            hasher.update(address.to_string().as_bytes()).update(&[0]);
+            hasher.update(address.to_string().as_bytes()).update(&[transport_key.is_some().into()]);
+            transport_key.iter().for_each(|key| _ = hasher.update(&key.0));
         }
         self.leaders.iter().for_each(|key| _ = hasher.update(&key.0));
         self.max_block_bytes.iter().for_each(|&it| _ = hasher.update(&(it as u64).to_le_bytes()));
@@ -122,11 +141,16 @@ impl EpochSpec {
     /// What is wrong with the epoch's entries, for warning an operator.
     pub fn bad_entries(&self) -> Vec<BadEntry> {
         let (mut keys, mut addresses, mut bad) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        for &Validator { key, address, .. } in &self.validators {
+        let mut transport_keys = BTreeSet::new();
+        for validator @ &Validator { key, transport_key, address, .. } in &self.validators {
             if !keys.insert(key) {
                 bad.push(BadEntry::RepeatedKey(key));
-            } else if !key.is_usable() {
+            } else if let Some(key) =
+                [key].into_iter().chain(transport_key).find(|it| !it.is_usable())
+            {
                 bad.push(BadEntry::UnusableKey(key));
+            } else if !transport_keys.insert(validator.transport_key()) {
+                bad.push(BadEntry::RepeatedTransportKey(validator.transport_key()));
             } else if !addresses.insert(address) {
                 bad.push(BadEntry::RepeatedAddress(address));
             }
@@ -169,6 +193,8 @@ pub struct Epoch {
     max_block_bytes: usize,
     short_digest: u64,
     members: Vec<Member>,
+    /// By rank: the transport keys of the members that list one.
+    transport_keys: BTreeMap<usize, PublicKey>,
     /// How many of them have stake.
     staked_count: usize,
     /// The rank of each member, by validator index.
@@ -194,8 +220,11 @@ impl Epoch {
         ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
         let max_block_bytes = spec.max_block_bytes.unwrap_or(usual_block_bytes);
         let short_digest = digests::of_epoch(max_block_bytes, &ranked, &spec.leaders);
+        let listed = ranked.iter().enumerate();
+        let transport_keys =
+            listed.filter_map(|(rank, it)| Some((rank, it.transport_key?))).collect();
         let members: Vec<_> = (ranked.into_iter())
-            .map(|&Validator { key, stake, address, link_mbit }| Member {
+            .map(|&Validator { key, stake, address, link_mbit, .. }| Member {
                 index: index_of(&key),
                 stake,
                 link_mbit,
@@ -221,6 +250,7 @@ impl Epoch {
             spec,
             staked_count: members.partition_point(|member| member.stake > 0),
             members,
+            transport_keys,
             ranks,
             stake_so_far,
             leaders,
@@ -325,6 +355,15 @@ impl Epoch {
     /// The entry of `validator`, if it is a member.
     pub fn member(&self, validator: ValidatorIndex) -> Option<&Member> {
         Some(&self.members[self.rank(validator)?])
+    }
+
+    /// The transport key of `validator`, whose key is `key`, if it is a member.
+    pub(super) fn transport_key(
+        &self,
+        validator: ValidatorIndex,
+        key: PublicKey,
+    ) -> Option<PublicKey> {
+        Some(self.transport_keys.get(&self.rank(validator)?).copied().unwrap_or(key))
     }
 
     /// The member that a uniformly random `draw` picks, with a chance in proportion to its stake.

@@ -11,7 +11,7 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, RwLock};
 
-use kestrel_shred::{ClusterId, PublicKey, SecretKey};
+use kestrel_shred::{ClusterId, PublicKey, Secret, SecretKey};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::auth::PairKey;
@@ -29,16 +29,15 @@ impl ValidatorIndex {
     }
 }
 
-/// The key that a follower shares with an upstream. If `peer` is not a usable key, nobody else knows it.
+/// The key that a follower shares with an upstream, by their transport keys. If `peer` is not a usable key, nobody else knows it.
 pub fn guest_pair_key(cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> PairKey {
-    let secret = own.agree(peer).unwrap_or(own.seed());
+    let secret = own.agree(peer).unwrap_or_else(|| Secret::from(*own.seed()));
     let (low, high) = (own.public().min(*peer), own.public().max(*peer));
-    let material = [cluster.0, low.0, high.0, secret];
-    blake3::derive_key("kestrel turbine v4 guest pair key", material.as_flattened()).as_chunks().0
-        [0]
+    let material = [&cluster.0[..], &low.0, &high.0, secret.expose()];
+    Secret::derive("kestrel turbine v4 guest pair key", &material)
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Guest {
     pub(crate) index: ValidatorIndex,
     pub(crate) key: PublicKey,
@@ -60,12 +59,12 @@ struct Table {
 
 impl Guests {
     pub(crate) fn get(&self, index: ValidatorIndex) -> Option<Guest> {
-        self.0.read().expect(UNPOISONED).guests.get(&index).copied()
+        self.0.read().expect(UNPOISONED).guests.get(&index).cloned()
     }
 
     pub(crate) fn with_prefix(&self, prefix: KeyPrefix) -> Option<Guest> {
         let table = self.0.read().expect(UNPOISONED);
-        table.by_prefix.get(&prefix).map(|index| table.guests[index])
+        table.by_prefix.get(&prefix).map(|index| table.guests[index].clone())
     }
 
     pub(crate) fn with_key(&self, key: &PublicKey) -> Option<Guest> {

@@ -218,9 +218,9 @@ impl Cluster {
         let directory = next.directory_mut();
         for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
             directory.note_all_left(spec.first_slot);
-            spec.validators.iter().for_each(|it| _ = directory.enrol(it.key, it.address));
+            spec.validators.iter().for_each(|it| _ = directory.enrol(it));
             // Of a key that is listed twice, only one entry counts.
-            spec.entries().for_each(|it| _ = directory.enrol(it.key, it.address));
+            spec.entries().for_each(|it| _ = directory.enrol(it));
         }
         let index_of = |key: &_| directory.index_of(key).expect("it was enrolled");
         let epoch = Epoch::new(spec, self.usual_block_bytes, index_of);
@@ -276,7 +276,8 @@ impl Cluster {
         Arc::make_mut(&mut self.directory)
     }
 
-    /// A number that rises whenever the epochs change, or the holders of the validator indices.
+    /// A number that rises whenever the epochs change, the holders of the validator indices, or
+    /// their transport keys.
     pub fn revision(&self) -> u64 {
         self.revision
     }
@@ -415,6 +416,11 @@ impl Cluster {
         self.directory.keys()
     }
 
+    /// Every validator index, in order.
+    pub fn indices(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        (0..self.keys().len() as u32).map(ValidatorIndex)
+    }
+
     /// The key of `validator`.
     pub fn key(&self, validator: ValidatorIndex) -> &PublicKey {
         &self.keys()[validator.get()]
@@ -431,7 +437,35 @@ impl Cluster {
         running.map_or(self.directory.holder(validator).address, |member| member.address)
     }
 
-    /// The validators whose keys start with `prefix`.
+    /// The transport key that is in force for `validator`: see [`Self::with_transport_keys_at`].
+    pub fn transport_key(&self, validator: ValidatorIndex) -> &PublicKey {
+        &self.directory.holder(validator).transport_key
+    }
+
+    /// This cluster with the transport keys of the epoch that is running at `now` in force, and for any
+    /// other validator that of the latest epoch that lists it. It is `None` if they are in force already.
+    pub fn with_transport_keys_at(&self, now: Time) -> Option<Self> {
+        let (running, mut next) = (self.epoch_at(now), None::<Self>);
+        for peer in self.directory.held() {
+            let listed = running.transport_key(peer, *self.key(peer));
+            let due = listed.unwrap_or(self.directory.holder(peer).latest_transport_key);
+            if due != *self.transport_key(peer) {
+                next.get_or_insert_with(|| self.clone())
+                    .directory_mut()
+                    .set_transport_key(peer, due);
+            }
+        }
+        next
+    }
+
+    /// The key that must have signed the relay maps of `slot`: its leader's transport key in the slot's
+    /// own epoch. It is `None` if the slot has no [`signer`](Self::signer).
+    pub fn map_signer(&self, slot: Slot) -> Option<PublicKey> {
+        let key = *self.signer(slot)?;
+        self.epoch(slot).transport_key(self.leader(slot), key)
+    }
+
+    /// The validators whose transport keys start with `prefix`.
     pub(crate) fn senders(&self, prefix: KeyPrefix) -> &[ValidatorIndex] {
         self.directory.senders(prefix)
     }

@@ -88,7 +88,7 @@ impl Admission {
             return Err(DropReason::GuestRefused);
         }
         let known = out.guests().with_key(&join.key);
-        let pair_key = match known.map(|it| it.pair_key).or(self.listed.get(&join.key).copied()) {
+        let pair_key = match known.map(|it| it.pair_key).or(self.listed.get(&join.key).cloned()) {
             Some(pair_key) => pair_key,
             None if self.agreements.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST) => {
                 secrets.pair_key(env, join.key)

@@ -29,7 +29,7 @@ pub(crate) mod upstreams;
 use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
-use kestrel_shred::{PublicKey, SecretKey};
+use kestrel_shred::{PublicKey, Secret, SecretKey};
 use siphasher::sip::SipHasher24;
 
 use self::admission::Admission;
@@ -76,14 +76,15 @@ pub struct FeedStatus {
 
 /// What both ends need for a greeting.
 pub(crate) struct Secrets {
+    /// The transport key.
     pub(crate) key: SecretKey,
     /// Known to this process alone. Cookies and challenges are MACs under it.
-    pub(crate) mac_key: [u8; 16],
+    pub(crate) mac_key: Secret<16>,
 }
 
 impl Secrets {
     fn mac(&self, value: impl Hash) -> u64 {
-        let mut mac = SipHasher24::new_with_key(&self.mac_key);
+        let mut mac = SipHasher24::new_with_key(self.mac_key.expose());
         value.hash(&mut mac);
         mac.finish()
     }

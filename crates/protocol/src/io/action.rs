@@ -1,6 +1,6 @@
 //! What the protocol asks of its driver, and what it tells its client.
 
-use kestrel_shred::{BlockRef, EquivocationProof, SetId, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, SetId, SignRequest, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::errors::{NotReady, PublishError};
@@ -35,6 +35,10 @@ pub enum Action {
     /// [`Protocol::handle_answer`](crate::Protocol::handle_answer). Queries may be answered in any
     /// order, but every query must be answered.
     Query(Query),
+    /// Have the validator's signing key sign this, and hand the answer to
+    /// [`Protocol::handle_signature`](crate::Protocol::handle_signature). A driver that holds the key
+    /// answers at once, with the same time. Other answers may come in any order, late, or never.
+    Sign(SignRequest),
 }
 
 /// Something that the client may act on.

@@ -9,7 +9,8 @@ use kestrel_shred::{
 };
 
 use crate::cluster::Cluster;
-use crate::cluster::auth::{self, PairKey};
+use crate::cluster::auth::{NodeKeys, PairKey};
+use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests;
 use crate::tree::WaveTrees;
 use crate::wire::relay_map::{RelayMap, RelayMapId};
@@ -66,11 +67,11 @@ pub trait Compute: Send + Sync {
     /// The key that `own` shares with each of `peers`.
     fn pair_keys(
         &self,
-        cluster: ClusterId,
-        own: &SecretKey,
-        peers: &[PublicKey],
+        cluster: &Cluster,
+        own: &NodeKeys,
+        peers: &[ValidatorIndex],
     ) -> Arc<[PairKey]> {
-        peers.iter().map(|peer| auth::pair_key(cluster, own, peer)).collect()
+        peers.iter().map(|&peer| own.pair_key(cluster, peer)).collect()
     }
 
     /// The key that `own` shares with a follower or an upstream.

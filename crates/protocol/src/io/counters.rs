@@ -112,6 +112,10 @@ pub enum Counter {
     FeedsTaken,
     /// Times that this node found its upstream to be withholding the feed.
     FeedsWithheld,
+    /// Signatures that this node, as leader, asked of its signer.
+    SignatureRequests,
+    /// Blocks that it gave up, because its signer was down, refused, signed wrongly or was too slow.
+    SignerFailures,
     /// Sets that this node signed as leader.
     SignedSets,
     /// Shreds of those sets that it sent in first waves, not counting second copies.

@@ -58,6 +58,24 @@ pub enum PublishError {
     NotOpen(Slot),
     #[error("the slot could not be recorded on disk, so it is not safe to sign")]
     DiskFault,
+    #[error("slot {0} was not signed: {1}")]
+    Signer(Slot, SignerFault),
+}
+
+/// Why the signer gave no signature.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
+pub enum SignerFault {
+    #[error("the signer is down, or is not connected")]
+    Down,
+    /// The signer has refused, or has broken down over a request. The text is for people to read.
+    #[error("the signer failed: {0}")]
+    Failed(String),
+    #[error("the signer gave a signature that is not this validator's for the request")]
+    BadSignature,
+    #[error("the signer did not answer before the slot was over")]
+    TooSlow,
 }
 
 /// Why a slot is not opened.
@@ -136,4 +154,6 @@ pub enum NotReady {
          max_block_bytes of the epoch, or the validator file, that governs their latest block"
     )]
     OtherEpoch,
+    #[error("the node's entry lists another transport key than it holds, so no peer hears it")]
+    WrongTransportKey,
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{SignRequest, Slot};
 
 use crate::cluster::auth::{Authenticator, PairKey};
 use crate::cluster::epoch::ValidatorIndex;
@@ -232,6 +232,12 @@ impl Outputs {
         self.actions.push_back(Action::Query(query));
     }
 
+    /// Has the signer sign a header.
+    pub(crate) fn request_signature(&mut self, request: SignRequest) {
+        self.count(Counter::SignatureRequests);
+        self.actions.push_back(Action::Sign(request));
+    }
+
     pub(crate) fn count(&mut self, counter: Counter) {
         self.count_many(counter, 1);
     }
@@ -299,7 +305,7 @@ impl Outputs {
         &self.auth
     }
 
-    /// Takes the pair keys of the new holders of these indices, which come in rising order.
+    /// Takes new pair keys for these indices, which come in rising order.
     pub(crate) fn set_pair_keys(&mut self, peers: &[ValidatorIndex], keys: &[PairKey]) {
         self.auth.set_keys(peers, keys);
     }

@@ -37,6 +37,7 @@ use crate::wire::relay_map::RelayMapId;
 
 /// What all of a leader's broadcasts share.
 pub(super) struct Shared<'a> {
+    /// The transport key, which signs relay maps.
     pub key: &'a SecretKey,
     pub maps: &'a mut RelayMaps,
     pub forks: &'a Forks,
@@ -136,7 +137,7 @@ impl Broadcast {
             audience.last_byte_at = audience.last_byte_at.min(env.now);
         }
         if !self.has_sent_block() {
-            let go_on = self.send_first_wave(env, out, shared, publication, &mut led.signed);
+            let go_on = self.send_first_wave(env, out, shared, publication, led);
             if !self.has_sent_block() {
                 // Whatever the first wave leaves of the link goes to the later waves.
                 let has_begun = !self.first_wave.sets.is_empty();
@@ -198,21 +199,19 @@ impl Broadcast {
         }
     }
 
-    /// Signs and sends sets for as long as there are bytes, and the pace allows. Returns when to go on.
+    /// Sends signed sets for as long as the pace allows, and asks for more. Returns when to go on.
     fn send_first_wave(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         shared: &mut Shared,
         mut publication: Option<&mut Publication>,
-        signed: &mut Vec<Arc<CodedSet>>,
+        led: &mut Led,
     ) -> Option<Time> {
         loop {
             let go_on = self.first_wave.send(env, out, shared.first_wave_pace);
-            let Some(publication) = publication.as_mut().filter(|_| go_on.is_none()) else {
-                return go_on;
-            };
-            if let Feed::Signed(block) = publication.feed {
+            let Some(publication) = publication.as_mut() else { return go_on };
+            if let (None, Feed::Signed(block)) = (go_on, publication.feed) {
                 publication.feed = Feed::Over;
                 self.first_wave.report(env, out);
                 out.emit(Event::Sent(block));
@@ -220,10 +219,14 @@ impl Broadcast {
                     (Stage::LaterWaves(block), env.now);
                 return None;
             }
-            let sets = publication.sign_next(env, out);
-            sets.first()?;
+            let sets = if go_on.is_none() { publication.take_signed(env, out) } else { Vec::new() };
+            if sets.is_empty() {
+                let code_more = publication.request(env, out, go_on.is_none());
+                led.requested.extend(publication.awaits_signer().then_some(self.slot));
+                return go_on.into_iter().chain(code_more).min();
+            }
             self.first_wave.push(env, out, &sets, publication.waiting_sets(env));
-            signed.extend(sets);
+            led.signed.extend(sets);
         }
     }
 

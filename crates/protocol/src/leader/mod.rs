@@ -10,7 +10,7 @@
 //! | [`outlook`] | guesses how large the block will be, and how it will be handed over |
 //! | [`routing`] | turns what the probes showed into a relay map for each wave |
 //! | [`send`] | paces the first wave, and pushes later waves to those who have not acknowledged |
-//! | [`publication`] | holds a block's bytes, and signs its sets |
+//! | [`publication`] | holds a block's bytes, codes its sets, and has the signer sign them |
 //! | [`broadcast`] | takes one slot through all of that |
 //! | [`forecast`] | says what a leader would send under given conditions, for `kestrel plan` |
 
@@ -25,7 +25,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, CodedSet, SecretKey, Shredder, Slot};
+use kestrel_shred::{
+    BlockRef, CodedSet, Header, SecretKey, Slot, UnsignedShredder, VerifiedHeader,
+};
 
 use self::broadcast::{Broadcast, Shared};
 use self::outlook::RecentBlocks;
@@ -35,8 +37,9 @@ use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::feedback::outcome::SlotOutcome;
 use crate::io::action::Event;
+use crate::io::counters::Counter;
 use crate::io::env::Env;
-use crate::io::errors::PublishError;
+use crate::io::errors::{PublishError, SignerFault};
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
@@ -54,13 +57,16 @@ const _: () = assert!(BEGIN_BY.as_millis() + WAVES_END_AFTER.as_millis() < SEND_
 /// What one tick of the leader has produced for the rest of the node.
 #[derive(Default)]
 pub(crate) struct Led {
-    /// The sets that it has signed.
+    /// The slots for which it has asked the signer.
+    pub(crate) requested: Vec<Slot>,
+    /// The sets that have been signed.
     pub(crate) signed: Vec<Arc<CodedSet>>,
     /// The outcomes of its slots whose waves have ended.
     pub(crate) outcomes: Vec<SlotOutcome>,
 }
 
 pub(crate) struct Leader {
+    /// The transport key. The signing key stays with the signer.
     key: SecretKey,
     /// A slot stays in both maps until it is too late to begin it again.
     publications: BTreeMap<Slot, Publication>,
@@ -69,6 +75,10 @@ pub(crate) struct Leader {
     spare_capacity_pace: RateLimiter,
     recent_blocks: RecentBlocks,
     send_at: Time,
+    /// When the latest tick ran, and when it had been due.
+    latest_tick: (Time, Time),
+    /// Why the signer last failed, unless it has signed in time since.
+    signer_fault: Option<SignerFault>,
 }
 
 impl Leader {
@@ -81,12 +91,9 @@ impl Leader {
             spare_capacity_pace: RateLimiter::default(),
             recent_blocks: RecentBlocks::default(),
             send_at: Time::NEVER,
+            latest_tick: (Time::NEVER, Time::NEVER),
+            signer_fault: None,
         }
-    }
-
-    /// The signing key, which a new epoch needs for agreeing pair keys.
-    pub(crate) fn key(&self) -> &SecretKey {
-        &self.key
     }
 
     pub(crate) fn wake_at(&self) -> Time {
@@ -112,7 +119,7 @@ impl Leader {
         }
 
         let rule = env.cluster.settings().coding;
-        let shredder = Shredder::new(env.cluster.id(), self.key.clone(), rule, slot, parent);
+        let shredder = UnsignedShredder::new(env.public_key, rule, slot, parent);
         self.publications.insert(slot, Publication::new(shredder));
         out.write(Write::Lead(slot));
         Ok(())
@@ -143,10 +150,10 @@ impl Leader {
         self.open(env, slot).map(|publication| publication.feed = Feed::Closed)
     }
 
-    /// Gives up a block that is still open. If nothing was signed, the slot is free again.
+    /// Gives up a block that is still open. If the signer was not asked, the slot is free again.
     pub(crate) fn abort(&mut self, slot: Slot) {
         match self.publications.get_mut(&slot).filter(|it| it.feed == Feed::Open) {
-            Some(open) if open.has_signed() => _ = open.give_up(),
+            Some(open) if open.may_have_signed() => _ = open.give_up(),
             Some(_) => drop(self.publications.remove(&slot)),
             None => {}
         }
@@ -155,7 +162,7 @@ impl Leader {
     /// Gives up the blocks below a new signing floor that still have a set to be signed (S3).
     pub(crate) fn raise_floor(&mut self, out: &mut Outputs, lowest: Slot) {
         for (&slot, publication) in self.publications.range_mut(..lowest) {
-            if matches!(publication.feed, Feed::Open | Feed::Closed) {
+            if matches!(publication.feed, Feed::Open | Feed::Closed | Feed::Requested) {
                 publication.give_up();
                 let why = PublishError::BelowSigningFloor { slot, lowest };
                 out.emit(Event::PublishFailed(slot, why));
@@ -181,6 +188,50 @@ impl Leader {
             self.publications.remove(&slot);
             out.emit(Event::PublishFailed(slot, PublishError::DiskFault));
         }
+    }
+
+    /// Takes the signer's answer for `header`. An answer for a block that has been given up is dropped.
+    /// Returns whether that was the last signature that the block was waiting for.
+    pub(crate) fn handle_signature(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        header: &Header,
+        answer: Result<VerifiedHeader, SignerFault>,
+    ) -> bool {
+        let slot = header.slot;
+        let Some(publication) = self.publications.get_mut(&slot).filter(|it| it.awaits(header))
+        else {
+            return false;
+        };
+        self.signer_fault = None;
+        match answer {
+            Ok(signed) if **signed == *header => publication.note_signed(env.now, signed),
+            failure => {
+                publication.give_up();
+                let fault = failure.err().unwrap_or(SignerFault::BadSignature);
+                self.fail_for_signer(out, slot, fault);
+                return false;
+            }
+        }
+        // An answer that comes at once carries on the tick that asked, however late that was running.
+        let (ran_at, due_at) = self.latest_tick;
+        self.send_at = self.send_at.min(if ran_at == env.now { due_at } else { env.now });
+        !publication.awaits_signer()
+    }
+
+    fn fail_for_signer(&mut self, out: &mut Outputs, slot: Slot, fault: SignerFault) {
+        out.count(Counter::SignerFailures);
+        self.signer_fault = Some(fault.clone());
+        out.emit(Event::PublishFailed(slot, PublishError::Signer(slot, fault)));
+    }
+
+    pub(crate) fn signer_fault(&self) -> Option<&SignerFault> {
+        self.signer_fault.as_ref()
+    }
+
+    pub(crate) fn awaits_signer(&self, slot: Slot) -> bool {
+        self.publications.get(&slot).is_some_and(Publication::awaits_signer)
     }
 
     /// Takes an acknowledgement of one of this node's blocks.
@@ -219,7 +270,8 @@ impl Leader {
                 out.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
             }
         }
-        let has_begun = |slot| self.publications.get(&slot).is_some_and(Publication::has_signed);
+        let has_begun =
+            |slot| self.publications.get(&slot).is_some_and(Publication::may_have_signed);
         self.broadcasts.retain(|&slot, _| slot < first || (has_begun(slot) && !is_lost(slot)));
         self.broadcasts.range_mut(first..).for_each(|(_, it)| it.follow_epoch(env));
     }
@@ -256,7 +308,18 @@ impl Leader {
         }
     }
 
-    /// Plans, signs and sends whatever is due. `own_slots` are the coming slots that this node leads.
+    /// Drops the slots that it is too late to send, and blames the signer where that has yet to answer.
+    fn drop_late_slots(&mut self, env: &Env, out: &mut Outputs) {
+        let is_late = |slot| env.now >= env.schedule().end(slot) + SEND_BY;
+        let unanswered =
+            self.publications.extract_if(.., |&slot, it| is_late(slot) && it.awaits_signer());
+        for slot in Vec::from_iter(unanswered.map(|(slot, _)| slot)) {
+            self.fail_for_signer(out, slot, SignerFault::TooSlow);
+        }
+        self.drop_slots(out, is_late, PublishError::TooLate);
+    }
+
+    /// Plans, codes and sends whatever is due. `own_slots` are the coming slots that this node leads.
     pub(crate) fn tick(
         &mut self,
         env: &Env,
@@ -266,7 +329,8 @@ impl Leader {
         own_slots: &[Slot],
     ) -> Led {
         let (now, schedule) = (env.now, env.schedule());
-        self.drop_slots(out, |slot| now >= schedule.end(slot) + SEND_BY, PublishError::TooLate);
+        self.latest_tick = (now, now - env.lateness);
+        self.drop_late_slots(env, out);
         let open = self.publications.iter().filter(|(_, it)| it.feed != Feed::Over);
         let coming = own_slots.iter().copied().filter(|&slot| now < schedule.start(slot));
         let mut slots = Vec::from_iter(

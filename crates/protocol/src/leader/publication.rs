@@ -1,17 +1,31 @@
-//! One block of this node's: its bytes as the client hands them over, and its sets as they are signed.
+//! One block of this node's: its bytes as the client hands them over, and its sets as they are coded
+//! and signed.
+//!
+//! The signer may take a while. A set's id does not depend on its signature, so later sets are coded
+//! and requested while earlier ones wait, and a block is delayed only once. A request counts as a
+//! signature for every rule against signing a slot twice, since nobody can take it back.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use kestrel_shred::{BlockRef, CodedSet, Shredder};
+use kestrel_shred::{
+    BlockRef, CodedSet, Header, SignRequest, UnsignedSet, UnsignedShredder, VerifiedHeader,
+};
 
 use super::outlook::Outlook;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::time::{Time, ms};
 
 /// How many sets' shreds are mixed on the leader's link, when it has the bytes for that many.
 const MIXED_SETS: usize = 8;
+
+/// While sets are coded ahead of the first wave, the node does its other work for this long between
+/// two batches.
+const CODING_PAUSE: Duration = ms(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Feed {
@@ -19,17 +33,30 @@ pub(super) enum Feed {
     Open,
     /// The client has given them all.
     Closed,
-    /// The last set has been signed.
+    /// The signer has been asked to sign the last set.
+    Requested,
+    /// The last set has been signed, and given to the first wave.
     Signed(BlockRef),
     /// The first wave has been sent, or the block has been given up.
     Over,
 }
 
+/// A set that the signer has been asked to sign.
+struct Requested {
+    set: UnsignedSet,
+    asked_at: Time,
+    signed: Option<VerifiedHeader>,
+}
+
 pub(super) struct Publication {
-    shredder: Shredder,
+    shredder: UnsignedShredder,
     pub(super) feed: Feed,
-    /// The bytes that are not yet in a set. The limit on block size bounds them.
-    unsigned: BytesMut,
+    /// The bytes that are not yet in a set. The limit on block size bounds them, and `requested` too.
+    uncoded: BytesMut,
+    /// The sets that the first wave has yet to take, in order.
+    requested: VecDeque<Requested>,
+    /// Whether the signer has ever left a request of this block unanswered until a later time.
+    is_signer_slow: bool,
     /// All the bytes that the client has given.
     pub(super) len: usize,
     /// Whether the store has confirmed that this node leads the slot (L1).
@@ -37,17 +64,31 @@ pub(super) struct Publication {
 }
 
 impl Publication {
-    pub(super) fn new(shredder: Shredder) -> Self {
-        Self { shredder, feed: Feed::Open, unsigned: BytesMut::new(), len: 0, is_recorded: false }
+    pub(super) fn new(shredder: UnsignedShredder) -> Self {
+        Self {
+            shredder,
+            feed: Feed::Open,
+            uncoded: BytesMut::new(),
+            requested: VecDeque::new(),
+            is_signer_slow: false,
+            len: 0,
+            is_recorded: false,
+        }
     }
 
     pub(super) fn append(&mut self, bytes: &[u8]) {
         self.len += bytes.len();
-        self.unsigned.extend_from_slice(bytes);
+        self.uncoded.extend_from_slice(bytes);
     }
 
-    pub(super) fn has_signed(&self) -> bool {
-        self.len > self.unsigned.len() || matches!(self.feed, Feed::Signed(_) | Feed::Over)
+    /// Whether the signer may have been asked to sign any of the block.
+    pub(super) fn may_have_signed(&self) -> bool {
+        self.len > self.uncoded.len() || !matches!(self.feed, Feed::Open | Feed::Closed)
+    }
+
+    /// Whether a request is still unanswered.
+    pub(super) fn awaits_signer(&self) -> bool {
+        self.requested.iter().any(|it| it.signed.is_none())
     }
 
     /// Whether the slot is recorded on disk, and there are the bytes for a set.
@@ -63,38 +104,86 @@ impl Publication {
         }
     }
 
-    /// Signs nothing more. Returns whether the client is still waiting to hear of the block.
+    /// Asks for no more signatures, and uses none that is still to come. Returns whether the client is
+    /// still waiting to hear of the block.
     pub(super) fn give_up(&mut self) -> bool {
-        self.unsigned = BytesMut::new();
+        (self.uncoded, self.requested) = Default::default();
         std::mem::replace(&mut self.feed, Feed::Over) != Feed::Over
     }
 
-    /// How many full sets the unsigned bytes would make.
+    /// How many sets the first wave has yet to take, of those for which there are the bytes.
     pub(super) fn waiting_sets(&self, env: &Env) -> usize {
-        self.unsigned.len() / env.cluster.settings().coding.set_bytes()
+        self.requested.len() + self.uncoded.len() / env.cluster.settings().coding.set_bytes()
     }
 
-    /// Signs the next few sets that it has the bytes for. Sets that share trees go together (L2).
-    pub(super) fn sign_next(&mut self, env: &Env, out: &mut Outputs) -> Vec<Arc<CodedSet>> {
-        let settings = env.cluster.settings();
-        let shared = usize::from(settings.sets_per_tree);
-        let most = MIXED_SETS.next_multiple_of(shared);
-        let count = match self.feed {
-            Feed::Open => most.min(self.waiting_sets(env) / shared * shared),
-            Feed::Closed => most,
-            Feed::Signed(_) | Feed::Over => 0,
-        };
-        let mut sets = Vec::new();
-        while sets.len() < count && !matches!(self.feed, Feed::Signed(_)) {
-            let len = self.unsigned.len().min(settings.coding.set_bytes());
-            let coded = self.shredder.next_set(&self.unsigned[..len]);
-            self.unsigned.advance(len);
-            if let Some(block) = coded.header().block() {
-                (self.feed, self.unsigned) = (Feed::Signed(block), BytesMut::new());
-            }
-            sets.push(Arc::new(coded));
+    /// Codes the next few sets and asks for their signatures, if they are due. Returns when to go on.
+    ///
+    /// Coding takes time from sending. So for a signer that answers at once, sets are due only when the
+    /// first wave has run out. For any other they are due as soon as there are the bytes.
+    pub(super) fn request(&mut self, env: &Env, out: &mut Outputs, is_idle: bool) -> Option<Time> {
+        self.is_signer_slow |=
+            self.requested.iter().any(|it| it.signed.is_none() && it.asked_at < env.now);
+        if self.is_signer_slow || (is_idle && self.requested.is_empty()) {
+            (0..self.codable_sets(env)).for_each(|_| self.request_one(env, out));
+        }
+        let codes_ahead = self.is_signer_slow || self.awaits_signer();
+        (codes_ahead && self.codable_sets(env) > 0).then(|| env.now + CODING_PAUSE)
+    }
+
+    /// How many sets the next batch has.
+    fn codable_sets(&self, env: &Env) -> usize {
+        let full = self.uncoded.len() / env.cluster.settings().coding.set_bytes();
+        match self.feed {
+            Feed::Open => batch_of(env, full, false),
+            Feed::Closed => batch_of(env, full + 1, true),
+            Feed::Requested | Feed::Signed(_) | Feed::Over => 0,
+        }
+    }
+
+    fn request_one(&mut self, env: &Env, out: &mut Outputs) {
+        let len = self.uncoded.len().min(env.cluster.settings().coding.set_bytes());
+        let set = self.shredder.next_set(&self.uncoded[..len]);
+        self.uncoded.advance(len);
+        if set.header().last {
+            (self.feed, self.uncoded) = (Feed::Requested, BytesMut::new());
+        }
+        out.request_signature(SignRequest { cluster: env.cluster.id(), header: *set.header() });
+        self.requested.push_back(Requested { set, asked_at: env.now, signed: None });
+    }
+
+    /// Whether the request for `header` is still unanswered.
+    pub(super) fn awaits(&self, header: &Header) -> bool {
+        self.requested.iter().any(|it| it.signed.is_none() && it.set.header() == header)
+    }
+
+    /// Takes a signature that is [awaited](Self::awaits).
+    pub(super) fn note_signed(&mut self, now: Time, signed: VerifiedHeader) {
+        if let Some(it) = self.requested.iter_mut().find(|it| *it.set.header() == **signed) {
+            it.signed = Some(signed);
+            self.is_signer_slow |= it.asked_at < now;
+        }
+    }
+
+    /// The next few sets for the first wave, as far as they have been signed.
+    pub(super) fn take_signed(&mut self, env: &Env, out: &mut Outputs) -> Vec<Arc<CodedSet>> {
+        let signed = self.requested.iter().take_while(|it| it.signed.is_some()).count();
+        let ends_block = self.feed == Feed::Requested && signed == self.requested.len();
+        let batch = self.requested.drain(..batch_of(env, signed, ends_block));
+        let sets = Vec::from_iter(
+            batch.filter_map(|it| Some(Arc::new(it.set.with_signature(it.signed?)))),
+        );
+        if let Some(block) = sets.last().and_then(|set| set.header().block()) {
+            self.feed = Feed::Signed(block);
         }
         out.count_many(Counter::SignedSets, sets.len());
         sets
     }
+}
+
+/// How many of `available` sets make the next batch. Sets that share trees go together (L2), unless
+/// the block ends first.
+fn batch_of(env: &Env, available: usize, ends_block: bool) -> usize {
+    let shared = usize::from(env.cluster.settings().sets_per_tree);
+    let whole = if ends_block { available } else { available / shared * shared };
+    whole.min(MIXED_SETS.next_multiple_of(shared))
 }

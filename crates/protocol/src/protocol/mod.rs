@@ -19,7 +19,7 @@ mod timers;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockId, BlockRef, SecretKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, Secret, SecretKey, SignRequest, Slot, VerifiedHeader};
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
@@ -27,7 +27,7 @@ use crate::chain::forks::{Forks, Trace};
 use crate::chain::records::Records;
 use crate::chain::write_queue::WriteQueue;
 use crate::cluster::Cluster;
-use crate::cluster::auth::Authenticator;
+use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::feedback::Feedback;
@@ -37,7 +37,7 @@ use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
 use crate::io::counters::Counters;
 use crate::io::env::Env;
-use crate::io::errors::{NotReady, PublishError, StartError};
+use crate::io::errors::{NotReady, PublishError, SignerFault, StartError};
 use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
@@ -56,23 +56,31 @@ use crate::time::{SlotClock, Time};
 use crate::tree::pace;
 use crate::tree::summary::FirstWaveSummary;
 
-/// A node's key, and the seed of its random choices.
+/// A node's keys, and the seed of its random choices.
 #[derive(Clone, Debug)]
 pub struct Identity {
-    /// The node's key. If no epoch lists the key yet, the node waits for an epoch that does.
-    pub key: SecretKey,
+    /// If no epoch lists the node's key yet, the node waits for an epoch that does.
+    pub keys: NodeKeys,
     /// Seeds the node's choices of peers, which other nodes should not be able to predict.
     pub seed: u64,
 }
 
+impl Identity {
+    /// A validator whose signing key is also its transport key.
+    pub fn with_one_key(key: SecretKey, seed: u64) -> Self {
+        Self { keys: key.into(), seed }
+    }
+}
+
 /// One validator, without sockets, threads, disk or clock.
 ///
-/// Give it packets, ticks, and the results of its writes and queries, each with a monotonic
+/// Give it packets, ticks, and the results of its writes, queries and signature requests, each with a monotonic
 /// time, and tell it of each step of the wall clock by [`set_wall_offset`](Self::set_wall_offset).
 /// After each batch, drain [`poll_transmit`](Self::poll_transmit) and
 /// [`poll_action`](Self::poll_action), and call [`tick`](Self::tick) again by
 /// [`next_deadline`](Self::next_deadline).
 pub struct Protocol {
+    keys: NodeKeys,
     env: Env,
     out: Outputs,
     signatures: SignatureBudget,
@@ -99,7 +107,7 @@ pub struct Protocol {
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
-    /// The first slot of the epoch whose addresses the table of peers has.
+    /// The first slot of the epoch whose addresses and transport keys are in force.
     addressed_by: Slot,
     /// The indices that have been released and are not free yet, each with the end of its rest.
     released: Vec<(ValidatorIndex, Time)>,
@@ -123,24 +131,23 @@ impl Protocol {
         if recovered.epochs_kept_from > cluster.kept_from() {
             cluster = Arc::new(cluster.keeping_epochs_from(recovered.epochs_kept_from));
         }
-        let Identity { key, seed } = identity;
-        let pair_keys = compute.pair_keys(cluster.id(), &key, cluster.keys());
-        let secret = blake3::derive_key(
-            "kestrel turbine v3 probe challenges",
-            &[key.seed().as_slice(), &seed.to_le_bytes()].concat(),
-        );
-        let peers = Peers::new(secret.as_chunks().0[0], &cluster, now);
-        let mut out =
-            Outputs::new(now, Authenticator::with_keys(&key.public(), pair_keys), peers, seed);
-        let env = Env::new(now, cluster, key.public(), compute);
+        let cluster = cluster.with_transport_keys_at(now).map_or(cluster, Arc::new);
+        let Identity { keys, seed } = identity;
+        let pair_keys = compute.pair_keys(&cluster, &keys, &Vec::from_iter(cluster.indices()));
+        let auth = Authenticator::with_keys(&keys.transport_key.public(), pair_keys);
+        let material = [keys.transport_key.seed().as_slice(), &seed.to_le_bytes()];
+        let secret = Secret::derive("kestrel turbine v3 probe challenges", &material);
+        let peers = Peers::new(secret, &cluster, now);
+        let mut out = Outputs::new(now, auth, peers, seed);
+        let env = Env::new(now, cluster, keys.key, compute);
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
             server: Server::default(),
             following: Following::new(Secrets {
-                key: key.clone(),
-                mac_key: secret.as_chunks().0[1],
+                key: keys.transport_key.clone(),
+                mac_key: Secret::derive("kestrel turbine v4 greetings", &material),
             }),
-            leader: Leader::new(key),
+            leader: Leader::new(keys.transport_key.clone()),
             led: recovered.led.clone(),
             clock_at_start: *env.cluster.clock(),
             relay_maps: RelayMaps::default(),
@@ -161,6 +168,7 @@ impl Protocol {
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
             released: Vec::new(),
+            keys,
             env,
             out,
         };
@@ -196,7 +204,9 @@ impl Protocol {
         let tip = tip.map(|block| block.slot);
         let lacks_root = self.finality.lacks_root(&self.forks);
         let silences = self.status_poller.silences(self.env.now);
-        let observed = Observed { tip, lacks_root, silences };
+        let listed = self.env.me.map(|me| *self.env.cluster.transport_key(me));
+        let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
+        let observed = Observed { tip, lacks_root, silences, has_wrong_key };
         self.readiness.update(&self.env, &mut self.out, observed);
     }
 
@@ -205,7 +215,7 @@ impl Protocol {
         self.out.next_transmit()
     }
 
-    /// The next event, write or query.
+    /// The next event, write, query or request for a signature.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.out.next_action()
     }
@@ -272,7 +282,33 @@ impl Protocol {
         self.leader.finish(&self.env, slot).map(|()| self.tick(now))
     }
 
-    /// Gives up an open block. If none of it was signed yet, the slot may be begun again.
+    /// Handles the answer to an [`Action::Sign`]. A failure ends the block in
+    /// [`Event::PublishFailed`](crate::Event::PublishFailed). The slot cannot be begun again, since a
+    /// signer that seems to have failed may have signed.
+    pub fn handle_signature(
+        &mut self,
+        now: Time,
+        request: &SignRequest,
+        answer: Result<VerifiedHeader, SignerFault>,
+    ) {
+        self.env.now = now;
+        if self.leader.handle_signature(&self.env, &mut self.out, &request.header, answer) {
+            self.tick(now);
+        }
+    }
+
+    /// Whether the block of `slot` is waiting for a signature. Once it is not, a request for that slot
+    /// that has yet to reach the signer should be dropped.
+    pub fn awaits_signer(&self, slot: Slot) -> bool {
+        self.leader.awaits_signer(slot)
+    }
+
+    /// Why the signer last failed, unless it has signed in time since.
+    pub fn signer_fault(&self) -> Option<&SignerFault> {
+        self.leader.signer_fault()
+    }
+
+    /// Gives up an open block. If no signature has been asked for yet, the slot may be begun again.
     pub fn abort_block(&mut self, slot: Slot) {
         self.leader.abort(slot);
     }

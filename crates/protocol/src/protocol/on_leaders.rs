@@ -54,7 +54,7 @@ impl Protocol {
                 }
                 _ => {}
             }
-            self.adopt_cluster(cluster);
+            self.adopt_cluster(Arc::new(cluster));
             self.enter_epoch(first);
         }
         self.records.add_epoch(spec);

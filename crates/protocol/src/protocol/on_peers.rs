@@ -17,18 +17,23 @@ use crate::time::ms;
 const REST_BEFORE_REUSE: Duration = ms(3000);
 
 impl Protocol {
-    /// Switches to a cluster that has enrolled more keys, and agrees on a pair key with each of those.
-    pub(super) fn adopt_cluster(&mut self, cluster: Cluster) {
-        let (old_keys, keys) = (self.env.cluster.keys(), cluster.keys());
-        let (indices, joiners): (Vec<_>, Vec<_>) = (keys.iter().enumerate())
-            .filter(|&(index, key)| old_keys.get(index) != Some(key))
-            .map(|(index, &key)| (ValidatorIndex(index as u32), key))
-            .unzip();
-        if !joiners.is_empty() {
-            let pair_keys = self.env.compute.pair_keys(cluster.id(), self.leader.key(), &joiners);
-            self.out.set_pair_keys(&indices, &pair_keys);
+    /// Switches to a cluster that may have enrolled more keys, and puts the running epoch's addresses and
+    /// transport keys in force.
+    ///
+    /// A transport key may have been replaced because it was stolen, so nothing that was done under the
+    /// old one is held against its validator, or believed of it.
+    pub(super) fn adopt_cluster(&mut self, cluster: Arc<Cluster>) {
+        let new = cluster.with_transport_keys_at(self.env.now).map_or(cluster, Arc::new);
+        let old = self.env.cluster.clone();
+        let is_held = |peer: ValidatorIndex| old.keys().get(peer.get()) == Some(new.key(peer));
+        let is_known = |peer| is_held(peer) && old.transport_key(peer) == new.transport_key(peer);
+        let changed = Vec::from_iter(new.indices().filter(|&peer| !is_known(peer)));
+        changed.iter().filter(|&&peer| is_held(peer)).for_each(|&peer| self.forget_peer(peer));
+        if !changed.is_empty() {
+            let pair_keys = self.env.compute.pair_keys(&new, &self.keys, &changed);
+            self.out.set_pair_keys(&changed, &pair_keys);
         }
-        self.env.set_cluster(Arc::new(cluster));
+        self.env.set_cluster(new);
         self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
     }
 
@@ -51,7 +56,7 @@ impl Protocol {
     }
 
     /// Wipes everything that the node keeps by the index `peer`. The pair key is replaced when the
-    /// index gets another holder.
+    /// index gets another holder, or its holder another transport key.
     fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.out.forget_peer(peer);
         self.signatures.forget_peer(peer);

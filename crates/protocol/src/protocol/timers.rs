@@ -111,10 +111,10 @@ impl Protocol {
         }
     }
 
-    /// Lets the leader sign and send, and stores the sets that it signed.
+    /// Lets the leader code and send, and stores the sets that have been signed.
     fn lead(&mut self) {
         let own_slots = self.feedback.probing.own_slots();
-        let Led { signed, outcomes } = self.leader.tick(
+        let Led { requested, signed, outcomes } = self.leader.tick(
             &self.env,
             &mut self.out,
             &mut self.relay_maps,
@@ -122,8 +122,10 @@ impl Protocol {
             own_slots,
         );
         outcomes.iter().for_each(|outcome| self.feedback.service.note(&self.env, outcome));
+        for slot in requested {
+            self.led.insert(slot, self.root().map(|root| root.slot));
+        }
         for coded in signed {
-            self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
             self.ingest.assembly.adopt(&coded);
             self.feed(&coded);
             self.store_set(&coded);
@@ -174,7 +176,7 @@ impl Protocol {
         self.env.update_link_rate();
         let running = self.env.cluster.epoch_at(now).spec().first_slot;
         if std::mem::replace(&mut self.addressed_by, running) != running {
-            self.out.peers.follow_addresses(&self.env.cluster, now);
+            self.adopt_cluster(self.env.cluster.clone());
         }
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));

@@ -1,7 +1,8 @@
 //! Whether this node is *ready*: caught up, as far as it can tell.
 //!
 //! A node is never ready while a root that its client has named is not connected, while it lacks
-//! the epoch of the running slot, or while its peers are set up otherwise ([`agreement`]). If slots follow consensus, that is all, because the engine knows
+//! the epoch of the running slot or the transport key that its entry lists, or while its peers are set
+//! up otherwise ([`agreement`]). If slots follow consensus, that is all, because the engine knows
 //! best how far the chain has got. On the clock, the node must also be in touch with the cluster, and
 //! hold the chain that the cluster holds:
 //!
@@ -78,6 +79,8 @@ pub(crate) struct Observed {
     pub(crate) lacks_root: bool,
     /// How many of the last eight status polls are unanswered.
     pub(crate) silences: usize,
+    /// Whether the node's entry lists another transport key than the one that it holds.
+    pub(crate) has_wrong_key: bool,
 }
 
 pub(crate) struct Readiness {
@@ -244,6 +247,11 @@ impl Readiness {
             // The node refuses every new block, so no answer from a peer could make it ready.
             self.resting_since = Some(now);
             return self.enter(out, Err(NotReady::NoEpoch));
+        }
+        if own.has_wrong_key {
+            // No peer hears the node, and it hears none.
+            self.resting_since = Some(now);
+            return self.enter(out, Err(NotReady::WrongTransportKey));
         }
         if !self.uses_surveys {
             self.resting_since = Some(now);

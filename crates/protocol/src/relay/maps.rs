@@ -1,7 +1,7 @@
 //! The relay maps of the live slots, and the trees that follow from them.
 //!
-//! A part of a map is taken from anyone, if the slot's leader signed it. The first part under each
-//! number stands.
+//! A part of a map is taken from anyone, if the transport key of the slot's leader signed it. The first
+//! part under each number stands.
 //!
 //! A leader could sign each relay a first wave's map of its own, in which that relay has all the
 //! duty, and so have them all flood one victim. So each node shows that map to a few peers, and a
@@ -84,7 +84,7 @@ impl RelayMaps {
         if !is_new && !is_conflict {
             return Ok(false);
         }
-        let leader = env.signer(part.slot)?;
+        let leader = env.cluster.map_signer(part.slot).ok_or(DropReason::NoEpoch)?;
         signatures.check(env, out, from, || part.verify(env.cluster.id(), &leader))?;
         let map = self.maps.entry(name).or_default();
         if let Some(rival) = rival.filter(|_| is_conflict) {

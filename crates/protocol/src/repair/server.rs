@@ -372,7 +372,10 @@ impl Server {
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.askers.remove(&peer);
+        if let Some(asker) = self.askers.get_mut(&peer) {
+            // The store will still answer the open queries. The sweep removes the entry after that.
+            *asker = Asker { open_queries: asker.open_queries, ..Asker::default() };
+        }
     }
 
     /// Forgets the peers that owe nothing to any budget, and whose requests are too old to be

@@ -93,7 +93,7 @@ fn blocks_flow_beside_entries_that_imitate_their_leader() {
 fn a_newcomer_is_heard_as_itself_however_many_keys_start_like_its_own() {
     let extra = Vec::from_iter(namesakes(5, 1).take(200).chain([validator(5, 1)]));
     let cluster = Cluster::new(file(vec![1; 3])).unwrap().with_epoch(epoch(1, 3, &extra)).unwrap();
-    let [sender, receiver, forger] = [5, 0, 1].map(|n| Authenticator::new(&cluster, &key(n)));
+    let [sender, receiver, forger] = [5, 0, 1].map(|n| Authenticator::new(&cluster, key(n)));
     let probe = |from: &Authenticator, nonce| {
         let mut packet = from.seal(
             ValidatorIndex(0),

@@ -5,10 +5,10 @@ use std::time::Duration;
 use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
     Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, FeedPlace, Follow,
-    Greeting, GreetingStep, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Nonce, Offer, Packet,
-    Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route, Settings,
+    Greeting, GreetingStep, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, NodeKeys, Nonce, Offer,
+    Packet, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route, Settings,
     ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees, default_map,
-    guest_pair_key, join_tag, pair_key,
+    guest_pair_key, join_tag,
 };
 use kestrel_shred::{
     BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
@@ -174,7 +174,24 @@ fn greeting(cluster: &Cluster, follower: &SecretKey, upstream: &PublicKey) -> Va
         assert_eq!(Greeting::parse(&step.to_bytes()), Some(step));
         hex::encode(step.to_bytes())
     });
-    json!({"pair_key": hex::encode(shared), "hello": hello, "cookie": answer, "join": join})
+    json!({"pair_key": hex::encode(shared.expose()), "hello": hello, "cookie": answer, "join": join})
+}
+
+/// Validators 0 and 11 of the example, in an epoch that gives each a transport key.
+fn transport_vector() -> Value {
+    let (mut file, seeds) = (example_file(), [[0xa0; 32], [0xb0; 32]]);
+    let [from, to] = seeds.map(SecretKey::from_seed);
+    file.validators[0].transport_key = Some(from.public());
+    file.validators[11].transport_key = Some(to.public());
+    let keys = NodeKeys { key: file.validators[0].key, transport_key: from };
+    let (cluster, to) = (Cluster::new(file).unwrap(), ValidatorIndex(11));
+    let probe =
+        Authenticator::new(&cluster, keys.clone()).seal(to, messages(&cluster)[0].1.encode());
+    json!({
+        "test_only_transport_seeds_of_validators_0_and_11": seeds.map(hex::encode),
+        "pair_key": hex::encode(keys.pair_key(&cluster, to).expose()),
+        "probe_from_0_to_11": hex::encode(probe.to_bytes()),
+    })
 }
 
 /// What `docs/vectors.json` must hold.
@@ -184,13 +201,13 @@ fn vectors() -> Value {
     let leader_key = key(cluster.leader(SLOT).get());
     let block = Vec::from_iter((0..140_000).map(|i| (i % 251) as u8));
     let (sets, empty) = (sets_of(&cluster, &block), sets_of(&cluster, b""));
-    let auth = Authenticator::new(&cluster, &leader_key);
+    let auth = Authenticator::new(&cluster, leader_key.clone());
     let datagram = |body| hex::encode(auth.seal(to, body).to_bytes());
     let whole = |route, set: usize, index| Body::Shred(route, sets[set].shred(index).into());
     let bare = Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(&sets[1].shred(11)));
     let proof = EquivocationProof::new(sets[0].shred(0).into(), empty[0].shred(0).into());
     let large_map = sign(&cluster, RelayMapId::FIRST_WAVE, &incompressible_map(1501));
-    let seed_of = |public| (0..).map(key).find(|it| it.public() == public).unwrap().seed();
+    let seed_of = |public| *(0..).map(key).find(|it| it.public() == public).unwrap().seed();
     let named = messages(&cluster).into_iter().map(|(name, it)| (name.into(), to_hex(&it).into()));
     json!({
         "validator_file": example_file(),
@@ -209,7 +226,7 @@ fn vectors() -> Value {
         "headers": Vec::from_iter(sets.iter().map(|set| hex::encode(set.header().to_bytes()))),
         "set_ids": Vec::from_iter(sets.iter().map(|set| set.header().id())),
         "from_the_leader_to_validator_11": {
-            "pair_key": hex::encode(pair_key(cluster.id(), &leader_key, cluster.key(to))),
+            "pair_key": hex::encode(NodeKeys::from(leader_key.clone()).pair_key(&cluster, to).expose()),
             "set_0_shred_200_under_map_0": datagram(whole(Route::Tree(RelayMapId::DEFAULT), 0, 200)),
             "set_1_shred_8_under_map_30": datagram(whole(Route::Tree(RelayMapId::later_wave(28)), 1, 8)),
             "set_1_shred_11_bare_under_map_1": datagram(bare),
@@ -220,6 +237,7 @@ fn vectors() -> Value {
             "probe": datagram(messages(&cluster)[0].1.encode()),
         },
         "greeting_of_validator_11_by_the_leader": greeting(&cluster, &leader_key, cluster.key(to)),
+        "with_transport_keys": transport_vector(),
         "messages": serde_json::Map::from_iter(named),
         "proof_against_an_empty_version": hex::encode(proof.unwrap().to_bytes()),
     })
@@ -261,7 +279,7 @@ fn every_message_survives_the_wire() {
     let largest =
         [Message::Alive(NONCE, 1, Some(report)), Message::Ack(SLOT, Ack::new(1..=u16::MAX))];
     let usual = messages(&cluster).into_iter().map(|(_, message)| message);
-    let auth = Authenticator::new(&cluster, &key(0));
+    let auth = Authenticator::new(&cluster, key(0));
     for message in usual.chain(largest).chain(parts.into_iter().map(Message::RelayMap)) {
         let sent = auth.seal(ValidatorIndex(1), message.encode());
         let datagram = sent.to_bytes();
@@ -306,7 +324,7 @@ fn a_map_may_be_deflated_in_any_way_and_bytes_after_the_stream_are_ignored() {
 #[test]
 fn no_flipped_bit_leaves_a_datagram_authentic() {
     let cluster = example_cluster();
-    let [sender, receiver] = [0, 1].map(|node| Authenticator::new(&cluster, &key(node)));
+    let [sender, receiver] = [0, 1].map(|node| Authenticator::new(&cluster, key(node)));
     let opens = |bytes: &[u8]| receiver.open(&cluster, Time(0), &Packet::parse(bytes).ok()?);
     let shred = sets_of(&cluster, b"x")[0].shred(3);
     let bare = Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(&shred));

@@ -40,7 +40,7 @@ fn strangers_reflections_and_alterations_fail_before_any_signature_check() {
     let mut net = started(3);
     let set = net.shred(0, None, b"block").remove(0);
     let larger = Cluster::new(file([1; 4])).unwrap();
-    let stranger = Authenticator::new(&larger, &key(3));
+    let stranger = Authenticator::new(&larger, key(3));
     let honest = net.authenticator(0).seal(ValidatorIndex(1), by_tree(&set, 0));
     let (mut reflected, mut rerouted) = (honest.clone(), honest.clone());
     reflected.sender = (&key(1).public()).into();

@@ -47,6 +47,7 @@ impl Script {
         let follows = |node| validators.sybils_follow && validators.sybil_nodes().contains(&node);
         let entry = |node| Validator {
             key: self.test_key(node).public(),
+            transport_key: None,
             stake: if follows(node) { 0 } else { epoch.stakes[node] },
             address: address_of(node),
             link_mbit: self.world.nodes[node].declared_link_mbit,

@@ -89,7 +89,7 @@ pub fn proof(slot: u64) -> EquivocationProof {
 
 pub fn epoch(first_slot: u64) -> EpochSpec {
     let address = "127.0.0.1:1".parse().unwrap();
-    let validators = vec![Validator { key: leader().public(), stake: 1, address, link_mbit: 0 }];
+    let validators = vec![Validator::new(leader().public(), 1, address)];
     EpochSpec::new(Slot(first_slot), validators)
 }
 

@@ -34,12 +34,8 @@ impl Cast {
         let mut rng = rng::stream(0, "bench keys", 0);
         let key = |_| SecretKey::from_seed(std::array::from_fn(|_| rng.u8(..)));
         let keys = Vec::from_iter(addresses.iter().map(key));
-        let validators = (0..keys.len()).map(|i| Validator {
-            key: keys[i].public(),
-            stake: world.nodes[i].stake,
-            address: addresses[i],
-            link_mbit: 0,
-        });
+        let validators = (0..keys.len())
+            .map(|i| Validator::new(keys[i].public(), world.nodes[i].stake, addresses[i]));
         Ok(Self { validators: validators.collect(), keys, loss, world })
     }
 

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Action, Authenticator, Bitmap, Body, Cluster, Compute, Identity, Message, Packet, PairKey,
-    Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report, Request,
-    Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
+    Action, Authenticator, Bitmap, Body, Cluster, Compute, Identity, Message, NodeKeys, Packet,
+    PairKey, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report,
+    Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
 };
 use kestrel_scenario::rng;
-use kestrel_shred::{ClusterId, PublicKey, SecretKey, Slot};
+use kestrel_shred::Slot;
 
 use super::BLOCK_BYTES;
 use super::cast::Cast;
@@ -45,8 +45,8 @@ pub(super) struct Timetable {
 struct OnePairKey;
 
 impl Compute for OnePairKey {
-    fn pair_keys(&self, _: ClusterId, _: &SecretKey, peers: &[PublicKey]) -> Arc<[PairKey]> {
-        vec![PairKey::default(); peers.len()].into()
+    fn pair_keys(&self, _: &Cluster, _: &NodeKeys, peers: &[ValidatorIndex]) -> Arc<[PairKey]> {
+        vec![PairKey::from([0; 16]); peers.len()].into()
     }
 }
 
@@ -96,7 +96,7 @@ pub(super) fn rehearse(
     let slot = Slot(0);
     let (key, now) =
         (&cast.keys[cluster.leader(slot).get()], cluster.clock().start(slot) - BEFORE_SLOT);
-    let identity = Identity { key: key.clone(), seed: turn as u64 };
+    let identity = Identity::with_one_key(key.clone(), turn as u64);
     let leader =
         Protocol::new(cluster.clone(), identity, Recovered::default(), Arc::new(OnePairKey), now);
     let rehearsal = Rehearsal {
@@ -176,6 +176,10 @@ impl Rehearsal<'_> {
         while let Some(action) = self.leader.poll_action() {
             match action {
                 Action::Write(write) => self.leader.handle_write_result(self.now, write, Ok(())),
+                Action::Sign(request) => {
+                    let key = &self.cast.keys[self.cluster.leader(self.slot).get()];
+                    self.leader.handle_signature(self.now, &request, Ok(request.sign(key)));
+                }
                 Action::Event(_) | Action::Query(_) => {}
             }
         }
@@ -239,7 +243,7 @@ impl Rehearsal<'_> {
     }
 
     fn send(&mut self, at: Time, from: ValidatorIndex, message: &Message) {
-        let keys = Arc::new([PairKey::default()]);
+        let keys = Arc::new([PairKey::from([0; 16])]);
         let sender = Authenticator::with_keys(self.cluster.key(from), keys);
         self.schedule(at, Input::Packet(sender.seal(ValidatorIndex(0), message.encode())));
     }

@@ -33,7 +33,7 @@ impl Link {
     fn new(cast: &Cast, node: usize, peer: usize) -> Option<Self> {
         let both = vec![cast.validators[node].clone(), cast.validators[peer].clone()];
         let pair = Cluster::new(ValidatorFile::new(CLUSTER, 0, both)).ok()?;
-        Some(Self { authenticator: Authenticator::new(&pair, &cast.keys[peer]), pair })
+        Some(Self { authenticator: Authenticator::new(&pair, cast.keys[peer].clone()), pair })
     }
 
     pub fn seal(&self, body: Body) -> Packet {

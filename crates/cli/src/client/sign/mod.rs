@@ -1,0 +1,80 @@
+//! `kestrel sign`.
+
+mod guard;
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kestrel_api::{Code, Status};
+use kestrel_node::{ClusterId, SecretKey, read_key_file};
+
+use self::guard::Guard;
+use super::Connection;
+use crate::Outcome;
+
+/// Sign the blocks of a node that is configured with `remote_signer`, until stopped.
+///
+/// The signer connects again whenever the node restarts. It keeps its own guard against signing two
+/// versions of a slot, so a node that has been broken into cannot make the validator equivocate.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file with the validator's signing key.
+    key_file: PathBuf,
+    /// The id of the only cluster to sign for, as in the validator file.
+    #[arg(long, value_name = "ID")]
+    cluster: ClusterId,
+    /// The file that records the highest slot signed. It is made if need be [default: KEY_FILE.signed].
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+    #[command(flatten)]
+    node: Connection,
+}
+
+const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+
+pub async fn run(args: Args) -> Outcome {
+    let key = read_key_file(&args.key_file)?;
+    let record = args.record.clone().unwrap_or(args.key_file.with_added_extension("signed"));
+    let guard = Guard::open(&record, args.cluster, key.public());
+    let mut guard = guard.with_context(|| record.display().to_string())?;
+    let mut complaint = String::new();
+    loop {
+        let Err(error) = serve(&args.node, &key, &mut guard, &mut complaint).await;
+        let Some(status) = error.downcast_ref::<Status>().filter(|it| may_pass(it)) else {
+            return Err(error);
+        };
+        if complaint != status.message() {
+            complaint = status.message().into();
+            eprintln!("waiting for the node: {complaint}");
+        }
+        tokio::time::sleep(RECONNECT_AFTER).await;
+    }
+}
+
+/// Whether connecting again may help. A signer that has been replaced must stop, or two would take
+/// turns in throwing each other out.
+fn may_pass(status: &Status) -> bool {
+    use Code::*;
+    let is_refusal = matches!(status.code(), Unauthenticated | PermissionDenied | Unimplemented);
+    !is_refusal && !matches!(status.code(), Aborted | FailedPrecondition | InvalidArgument)
+}
+
+/// Connects, and answers requests until the call ends.
+async fn serve(
+    node: &Connection,
+    key: &SecretKey,
+    guard: &mut Guard,
+    complaint: &mut String,
+) -> Result<Infallible> {
+    let mut requests = node.open().await?.sign_for(key.public()).await?;
+    eprintln!("signing as {}", key.public());
+    complaint.clear();
+    loop {
+        let request = requests.next().await?;
+        let answer = guard.admit(&request).map(|()| key.sign(&request.message()));
+        let answer = answer.map_err(|why| format!("{why:#}"));
+        requests.answer(&request, answer.inspect_err(|why| eprintln!("refused: {why}"))).await;
+    }
+}

@@ -1,0 +1,150 @@
+//! A node that does not hold its signing key, and `kestrel sign`.
+
+use std::process::{Child, Stdio};
+
+use kestrel_api::{Client, Code, Target};
+use kestrel_node::{BlockRef, PublicKey, Slot, ValidatorFile, read_key_file};
+use rustix::process::Signal;
+
+use crate::devnet::*;
+use crate::operating::http_get;
+
+/// A `kestrel sign` process, which is killed when this is dropped.
+struct Signer(Child);
+
+impl Drop for Signer {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Two validators whose slots follow consensus, and are so long that no test outlasts one.
+struct Pair {
+    net: Devnet,
+    clients: Vec<Client>,
+    file: ValidatorFile,
+}
+
+impl Pair {
+    async fn launch() -> Self {
+        let net = Devnet::with_options(
+            2,
+            "--nodes 2 --remote-signers --consensus-slots --slot-ms 120000",
+        );
+        let (net, clients) = net.launch().await;
+        for client in &clients {
+            client.allow_signing_from(Slot(0)).await.unwrap();
+        }
+        Self { file: toml::from_str(&net.text("validators.toml")).unwrap(), net, clients }
+    }
+
+    fn key(&self, node: usize) -> PublicKey {
+        self.file.validators[node].key
+    }
+
+    fn sign_command(&self, node: usize) -> String {
+        let (folder, cluster) = (format!("node-{node}"), self.file.cluster);
+        format!("sign {folder}/signing.key --cluster {cluster} --config {folder}/node.toml")
+    }
+
+    async fn start_signer(&self, node: usize) -> Signer {
+        let mut command = self.net.command(&self.sign_command(node));
+        let signer = Signer(command.stderr(Stdio::null()).spawn().unwrap());
+        self.await_signer(node, true).await;
+        signer
+    }
+
+    async fn await_signer(&self, node: usize, is_connected: bool) {
+        let is_down = async || self.clients[node].status().await.ok().map(|it| it.signer_down);
+        eventually(async || (is_down().await? != is_connected).then_some(())).await;
+    }
+
+    async fn publish(&self, slot: u64, leader: usize) -> Result<BlockRef, kestrel_api::Status> {
+        for client in &self.clients {
+            client.open_slot(Slot(slot), self.key(leader)).await?;
+        }
+        let bytes = random_bytes(400_000);
+        let block =
+            patiently(self.clients[leader].publish(Slot(slot), None, bytes.clone())).await?;
+        assert!(read(&self.clients[1 - leader], block).await == bytes);
+        Ok(block)
+    }
+}
+
+#[tokio::test]
+async fn a_node_receives_while_its_signer_is_dead_and_leads_again_once_that_has_restarted() {
+    let pair = Pair::launch().await;
+    let (signer, _other) = (pair.start_signer(0).await, pair.start_signer(1).await);
+    pair.publish(1, 0).await.unwrap();
+
+    drop(signer);
+    pair.await_signer(0, false).await;
+    let refusal = pair.publish(2, 0).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::Unavailable);
+    assert!(refusal.message().ends_with("the signer failed: it is not connected"), "{refusal}");
+    pair.publish(3, 1).await.unwrap();
+    pair.net.at(0, "status").says(0, "ready, but the signer is down");
+    let metrics = http_get(pair.net.port + 2, "/metrics");
+    assert!(metrics.contains("\nkestrel_signer_fault 1\n"));
+    assert!(metrics.contains("\nkestrel_signer_failures_total 1\n"));
+
+    let _signer = pair.start_signer(0).await;
+    assert_eq!(pair.publish(2, 0).await.unwrap_err().code(), Code::AlreadyExists);
+    pair.publish(4, 0).await.unwrap();
+    assert_eq!(pair.clients[0].status().await.unwrap().signer_fault, None);
+}
+
+#[tokio::test]
+async fn a_signer_finds_its_restarted_node_and_keeps_it_from_signing_a_slot_twice() {
+    let mut pair = Pair::launch().await;
+    let _signer = pair.start_signer(0).await;
+    pair.publish(5, 0).await.unwrap();
+
+    // The node loses its disk, is given a false floor, and has no peer to show it the first version.
+    pair.net.signal(1, Signal::KILL);
+    pair.net.signal(0, Signal::KILL);
+    std::fs::remove_dir_all(pair.net.path("node-0/data")).unwrap();
+    pair.net.start(0);
+    pair.clients = vec![pair.net.ready(0).await];
+    pair.await_signer(0, true).await;
+    pair.clients[0].allow_signing_from(Slot(0)).await.unwrap();
+    let refusal = pair.publish(5, 0).await.unwrap_err();
+    assert!(refusal.message().contains("what has been signed of slot 5"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_signer_that_leaves_with_a_request_fails_the_block_at_once() {
+    let pair = Pair::launch().await;
+    let mut requests = pair.clients[0].sign_for(pair.key(0)).await.unwrap();
+    let leave = async move { patiently(requests.next()).await.unwrap() };
+    let (outcome, request) = tokio::join!(pair.publish(1, 0), leave);
+    assert_eq!((request.cluster, request.header.slot), (pair.file.cluster, Slot(1)));
+    assert!(outcome.unwrap_err().message().contains("the signer failed"));
+}
+
+#[tokio::test]
+async fn only_the_tokens_holder_with_the_validators_key_takes_the_signers_place() {
+    let pair = Pair::launch().await;
+    let mut signer = pair.start_signer(0).await;
+    let anonymous = Client::connect(&Target::new(pair.net.target(0).address)).await.unwrap();
+    assert_eq!(anonymous.sign_for(pair.key(0)).await.unwrap_err().code(), Code::Unauthenticated);
+    let wrong_key = pair.sign_command(0).replacen("node-0", "node-1", 1);
+    pair.net.run(&wrong_key).says(1, "this node is the validator");
+    pair.net.run(&pair.sign_command(0)).says(2, "another signer is using this record");
+    pair.publish(1, 0).await.unwrap();
+
+    let _newer = pair.clients[0].sign_for(pair.key(0)).await.unwrap();
+    assert_eq!(eventually(async || signer.0.try_wait().unwrap()).await.code(), Some(1));
+}
+
+#[tokio::test]
+async fn a_node_may_hold_both_its_keys_and_then_takes_no_signer() {
+    let net = Devnet::with_options(1, "--nodes 1 --remote-signers");
+    let key = read_key_file(&net.path("node-0/signing.key")).unwrap().public();
+    let remote = format!("remote_signer = \"{key}\"");
+    net.edit("node-0/node.toml", &remote, "signing_key_file = \"signing.key\"");
+    let (_net, clients) = net.launch().await;
+    let block = publish(&clients[0], None, b"block").await;
+    assert_eq!(clients[0].await_block(block.id).await.unwrap().signer, key);
+    assert_eq!(clients[0].sign_for(key).await.unwrap_err().code(), Code::FailedPrecondition);
+}
