@@ -213,9 +213,10 @@ impl Node {
     /// before `from`, because those can be reported after a later root. A proof or a missing slot
     /// may be reported twice.
     ///
-    /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
+    /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`]. If the replay
+    /// needs a block that is damaged, it waits while the node fetches that again.
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
-        self.mailer().call(|reply| Command::Subscribe(from, reply)).await
+        self.mailer().call(|reply| Command::Subscribe(from, self.mailer().clone(), reply)).await
     }
 
     /// Follows the bytes of every block that starts to arrive from now on, so that executing it

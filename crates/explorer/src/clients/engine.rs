@@ -1,6 +1,8 @@
 //! A node's consensus engine. It keeps to the documents, but it is late, skips slots and roots,
 //! gives epochs in any order, and loses its subscription. Once the faults end it is prompt.
 
+use std::time::Duration;
+
 use kestrel_node::Error;
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockRef, Slot};
@@ -10,6 +12,9 @@ use crate::clients::{consensus, stray_calls};
 use crate::model::subscriber::Cursor;
 use crate::plan::{KEEPER, ms};
 use crate::story::require;
+
+/// How long a replay is promised to wait for a damaged block.
+const MENDING_PATIENCE: Duration = ms(10_000);
 
 /// Starts the engine of a process that has just started.
 pub fn start(client: &Client) {
@@ -156,12 +161,14 @@ async fn subscribe(client: &Client) {
         let Ok(mut events) = client.call(format!("subscribe {from}"), call).await else { continue };
         cursor.begin(&client.model());
         while !world.mishap(0.015) {
-            let timed = events.next().await;
+            let (asked_at, timed) = (world.now(), events.next().await);
             world.counts().delivered += 1;
             let mut is_sound = false;
             client.check(|model, ledger, now| {
                 is_sound = timed.is_err();
-                let is_excused = model.stored.is_damaged || timed.is_ok();
+                let is_hasty =
+                    matches!(timed, Err(Error::Damaged(_))) && now < asked_at + MENDING_PATIENCE;
+                let is_excused = timed.is_ok() || (model.stored.is_damaged && !is_hasty);
                 require!(is_excused, "ends a subscription", "{timed:?}");
                 let Ok(timed) = &timed else { return Ok(()) };
                 cursor.check(model, ledger, now, timed)?;

@@ -14,7 +14,7 @@ use crate::clients::engine;
 use crate::model::node::Stored;
 use crate::model::subscriber::Subscriber;
 use crate::plan::{KEEPER, ms};
-use crate::rig::machine::PROOFS;
+use crate::rig::machine::{PROOFS, slot_of_block};
 use crate::story::{Failure, Weight};
 use crate::world::{Engine, World};
 
@@ -55,18 +55,45 @@ fn stop(world: &World, node: usize) {
 }
 
 fn change_disk(world: &World, node: usize) {
-    let member = &world.nodes[node];
     match world.draw(0..=9) {
         0 | 1 => empty_disk(world, node),
-        2 | 3 => {
-            let Some((image, stored)) = member.backup.borrow().clone() else { return };
-            world.note(node, Weight::Fault, "has its disk restored from a backup".into());
-            replace_disk(world, node, image, stored);
-            member.engine.borrow_mut().owes_floor = true;
-        }
+        2 | 3 => restore_backup(world, node),
         4 => damage(world, node),
+        5 => {
+            back_up(world, node);
+            restore_backup(world, node);
+            lose_late_writes(world, node);
+        }
         _ => {}
     }
+}
+
+fn restore_backup(world: &World, node: usize) {
+    let member = &world.nodes[node];
+    let Some((image, stored)) = member.backup.borrow().clone() else { return };
+    world.note(node, Weight::Fault, "has its disk restored from a backup".into());
+    replace_disk(world, node, image, stored);
+    member.engine.borrow_mut().owes_floor = true;
+}
+
+/// Makes the disk like a backup that was copied while the node ran, with the state files last. It then
+/// lacks the latest rooted blocks, and the index that lists them.
+fn lose_late_writes(world: &World, node: usize) {
+    let machine = world.nodes[node].machine.borrow();
+    let stored = &mut world.nodes[node].model.borrow_mut().stored;
+    let root = stored.root.map(|root| root.slot);
+    let rooted = machine.slot_files().into_iter().filter(|&slot| Some(slot) <= root);
+    let lost = Vec::from_iter(rooted.rev().take(world.draw(1..=40) as usize));
+    let image = &mut machine.disk.machine().image;
+    for path in image.files().into_keys() {
+        if path.ends_with("chain") || slot_of_block(&path).is_some_and(|it| lost.contains(&it)) {
+            image.lose(&path);
+        }
+    }
+    stored.note_damage(lost.first().copied());
+    stored.is_index_damaged = true;
+    let what = format!("lacks the chain's index, and the latest {} rooted blocks", lost.len());
+    world.note(node, Weight::Fault, what);
 }
 
 fn empty_disk(world: &World, node: usize) {

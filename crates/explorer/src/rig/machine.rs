@@ -132,8 +132,11 @@ impl Machine {
 
     fn slot_sizes(&self) -> impl Iterator<Item = (Slot, u64)> {
         let files = self.disk.machine().image.files().into_iter();
-        files.filter(|(path, _)| path.starts_with(BLOCKS)).filter_map(|(path, size)| {
-            Some((Slot(path.file_name()?.to_str()?.parse().ok()?), size as u64))
-        })
+        files.filter_map(|(path, size)| Some((slot_of_block(&path)?, size as u64)))
     }
+}
+
+/// The slot whose blocks are in this file, if it is a slot's file.
+pub fn slot_of_block(path: &Path) -> Option<Slot> {
+    path.strip_prefix(BLOCKS).ok()?.file_name()?.to_str()?.parse().ok().map(Slot)
 }

@@ -8,6 +8,7 @@ use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
+use crate::client::mailbox::Mailer;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::Attempt;
 use crate::reply::Replier;
@@ -30,7 +31,8 @@ pub(crate) enum Command {
     AppendBlock(Attempt, Bytes),
     FinishBlock(Attempt),
     AbandonBlock(Attempt),
-    Subscribe(Option<Slot>, Replier<Subscription>),
+    /// The mailer is for the replay, which may have to wait for a damaged block.
+    Subscribe(Option<Slot>, Mailer, Replier<Subscription>),
     FollowBytes(Replier<ByteStream>),
     /// Asks how to interpret what the store has for a slot, or for one version of it.
     GetStanding(Slot, Option<BlockId>, Replier<Standing>),
@@ -47,6 +49,8 @@ pub(crate) enum Command {
     OpenSlot(Slot, PublicKey, Replier<()>),
     /// Answered when the block is complete, or can no longer be rooted.
     AwaitBlock(BlockRef, Replier<()>),
+    /// Answered when a damaged block has been fetched again, or when that has taken too long.
+    AwaitMending(BlockRef, Replier<()>),
     /// These two are answered when the instruction is on disk.
     AllowSigningFrom(Slot, Replier<()>),
     FillFrom(Slot, Replier<()>),

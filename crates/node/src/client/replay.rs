@@ -21,6 +21,8 @@ use kestrel_protocol::{BlockInfo, Dropped, Event, Protocol, Schedule, Time};
 use kestrel_shred::{BlockRef, Slot};
 use kestrel_store::Reader;
 
+use crate::client::command::Command;
+use crate::client::mailbox::Mailer;
 use crate::client::subscribers::TimedEvent;
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -207,6 +209,7 @@ fn fork_events(fork: &Fork) -> impl Iterator<Item = Event> + use<> {
 /// The events that a subscriber missed.
 pub(crate) struct Replay {
     reads: Reads,
+    mailer: Mailer,
     snapshot: Arc<Snapshot>,
     /// The first slot that is yet to be read from the store.
     unread: Option<Slot>,
@@ -225,6 +228,7 @@ impl Replay {
         now: Time,
         recent: &VecDeque<TimedEvent>,
         reads: Reads,
+        mailer: Mailer,
         from: Slot,
     ) -> Self {
         // A node that joined late knows nothing of the slots before its start. A start that is still
@@ -249,6 +253,7 @@ impl Replay {
         let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader))));
         Self {
             reads,
+            mailer,
             snapshot,
             unread: Some(Slot(0)),
             reading: None,
@@ -268,12 +273,27 @@ impl Replay {
             self.page = dropped?;
         }
         while let Some(first) = self.unread.filter(|_| self.page.is_empty()) {
+            (self.page, self.unread) = self.read_page(first).await?;
+        }
+        Ok(self.page.pop_front().or_else(|| self.recent.pop_front()))
+    }
+
+    /// Reads the page that begins at `first`. A lost part of the chain's index is made again from the
+    /// blocks, and some of those may be lost too, as in a backup that was copied while the node ran.
+    /// The node fetches them, so the read waits once for each.
+    async fn read_page(&mut self, first: Slot) -> Result<Page, Error> {
+        let mut awaited = None;
+        loop {
             let snapshot = self.snapshot.clone();
             let read = move |reader: &Reader| snapshot.page(reader, first);
             let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
             self.reading = None;
-            (self.page, self.unread) = page?;
+            match page {
+                Err(Error::Damaged(block)) if awaited.replace(block) != Some(block) => {
+                    self.mailer.call(|reply| Command::AwaitMending(block, reply)).await?;
+                }
+                page => return page,
+            }
         }
-        Ok(self.page.pop_front().or_else(|| self.recent.pop_front()))
     }
 }

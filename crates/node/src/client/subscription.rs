@@ -16,7 +16,8 @@ impl Subscription {
     /// # Errors
     /// [`Error::Lagged`] if the subscriber fell too far behind, and [`Error::Stopped`] if the node
     /// has stopped. Either comes after all the events that were queued, and every later call
-    /// returns it again.
+    /// returns it again. [`Error::Damaged`] if the replay needs a damaged block that no peer has sent
+    /// within 10 s; the next call waits again.
     pub async fn next(&mut self) -> Result<TimedEvent, Error> {
         if let Some(replay) = &mut self.replay {
             match replay.next().await? {

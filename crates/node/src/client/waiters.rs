@@ -21,6 +21,8 @@ pub(crate) enum Awaited {
     InstructionsSaved,
     /// The block is complete, or can no longer be rooted.
     Block(BlockRef),
+    /// The damaged block has been fetched again, or this time has come.
+    Mending(BlockRef, Time),
 }
 
 /// One attempt at publishing a slot. A slot may be begun again if nothing was signed, so a late
@@ -107,6 +109,7 @@ impl Waiters {
         let is_over = |call| match call {
             Awaited::InstructionsSaved => protocol.has_saved_instructions(),
             Awaited::Block(block) => protocol.await_block(now, block),
+            Awaited::Mending(block, until) => now >= until || !protocol.is_mending(block),
             _ => false,
         };
         self.answer(is_over, Ok(()));
@@ -118,7 +121,7 @@ impl Waiters {
     /// Fails the calls that are waiting only for a write, because the disk is failing.
     fn fail_for_disk(&mut self) {
         self.answer(
-            |call| !matches!(call, Awaited::Ready | Awaited::Block(_)),
+            |call| !matches!(call, Awaited::Ready | Awaited::Block(_) | Awaited::Mending(..)),
             Err(Error::DiskFault),
         );
         for (_, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {

@@ -11,7 +11,7 @@ use super::core::{Core, Host};
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::Command;
-use crate::client::mailbox::Mail;
+use crate::client::mailbox::{Mail, Mailer};
 use crate::client::replay::Replay;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::{Attempt, Awaited};
@@ -19,6 +19,9 @@ use crate::disk::reporter::DiskResult;
 use crate::error::Error;
 use crate::reply::Replier;
 use crate::status::{Forks, Status};
+
+/// How long a replay waits for a damaged block. Repair brings a block within 3 s if a peer has it.
+const MENDING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Answers a call. Its caller may have stopped waiting, which is no error.
 fn answer<T>(replier: Replier<T>, result: Result<T, Error>) {
@@ -52,7 +55,7 @@ impl<H: Host> Core<H> {
                 self.continue_block(attempt, |it| it.protocol.finish_block(now, attempt.slot));
             }
             Command::AbandonBlock(attempt) => self.abandon_block(attempt, Error::Stopped),
-            Command::Subscribe(from, reply) => answer(reply, self.subscribe(from)),
+            Command::Subscribe(from, mailer, reply) => answer(reply, self.subscribe(from, mailer)),
             Command::FollowBytes(reply) => answer(reply, self.follow_bytes()),
             Command::GetStanding(slot, id, reply) => {
                 answer(reply, Ok(Standing::of(&self.protocol, now, slot, id)))
@@ -84,6 +87,11 @@ impl<H: Host> Core<H> {
                 self.waiters.add(Awaited::InstructionsSaved, reply);
             }
             Command::AwaitBlock(block, reply) => self.waiters.add(Awaited::Block(block), reply),
+            Command::AwaitMending(block, reply) => {
+                // The read thread's own report of the damage may still be on its way.
+                self.protocol.handle_damage(now, block);
+                self.waiters.add(Awaited::Mending(block, now + MENDING_PATIENCE), reply);
+            }
             Command::FillFrom(slot, reply) => {
                 self.protocol.fill_from(now, slot);
                 self.waiters.add(Awaited::InstructionsSaved, reply);
@@ -142,14 +150,15 @@ impl<H: Host> Core<H> {
         }
     }
 
-    fn subscribe(&mut self, from: Option<Slot>) -> Result<Subscription, Error> {
+    fn subscribe(&mut self, from: Option<Slot>, mailer: Mailer) -> Result<Subscription, Error> {
         // The replay is made from the protocol's state, so the events that led to that state must
         // go out first. Otherwise the new subscriber would get them twice.
         self.drain();
         let live = self.subscribers.events.add()?;
         let recent = &self.subscribers.recent;
-        let replay =
-            from.map(|from| Replay::new(&self.protocol, self.now, recent, self.host.reads(), from));
+        let replay = from.map(|from| {
+            Replay::new(&self.protocol, self.now, recent, self.host.reads(), mailer, from)
+        });
         Ok(Subscription { live, replay })
     }
 

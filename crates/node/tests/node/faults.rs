@@ -8,14 +8,16 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::{
-    Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex, WIRE_VERSION,
+    Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex, WIRE_VERSION, Write,
 };
 use kestrel_node::shred::Shredder;
 use kestrel_node::store::{OsDisk, Reader};
 use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
 use kestrel_testkit::FillingDisk;
 
-use crate::rig::{Rig, contents, pause, publish, read, run, told, until};
+use crate::rig::{
+    Rig, block_writes, contents, pause, publish, read, run, signed, store, told, until,
+};
 
 /// Loses every fifth packet, delays the rest, and sends junk in place of the lost ones.
 #[derive(Default)]
@@ -197,6 +199,40 @@ fn damaged_bytes_are_never_returned_and_are_fetched_again() {
         let (nodes, block, bytes) = damaged(&rig, 0).await?;
         assert_eq!(read(&nodes[1], block).await.err(), Some(Error::Damaged(block)));
         assert!(mended(&nodes[1], block).await? == bytes);
+        Ok(())
+    });
+}
+
+/// Stores a rooted chain that is long enough for its index to have a page in a file.
+fn store_chain(rig: &Rig, node: usize) -> Vec<BlockRef> {
+    let (mut chain, mut writes) = (Vec::new(), Vec::new());
+    for slot in 0..34 {
+        let set = signed(rig, Slot(slot), chain.last().copied(), b"a block");
+        writes.extend(block_writes(&set));
+        chain.extend(set.header().block());
+    }
+    writes.push(Write::Root(chain.clone()));
+    store(rig, node, &writes);
+    chain
+}
+
+#[test]
+fn a_replay_waits_for_the_blocks_that_a_backup_of_a_running_node_lacks() {
+    let mut rig = Rig::new(2);
+    rig.file.genesis_unix_ms -= 60_000;
+    let [_, chain] = [0, 1].map(|node| store_chain(&rig, node));
+    // The state files were copied last, when the root had moved on and filled a page of the index.
+    let folder = rig.config(1).data_dir;
+    let reader = Reader::open(&folder).unwrap();
+    let late = chain[29..].iter().map(|&block| reader.locate(block).unwrap().0);
+    late.chain([folder.join("chain")]).for_each(|file| std::fs::remove_file(file).unwrap());
+
+    let nodes = rig.start_all();
+    run(async {
+        let mut events = nodes[1].subscribe(Some(Slot(0))).await?;
+        let mut seen = until(&mut events, &Event::Rooted(chain[33])).await?;
+        seen.retain(|event| matches!(event, Event::Rooted(_)));
+        assert_eq!(seen, Vec::from_iter(chain.into_iter().map(Event::Rooted)));
         Ok(())
     });
 }

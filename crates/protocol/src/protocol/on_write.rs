@@ -192,4 +192,9 @@ impl Protocol {
             self.repair.schedule_round(now);
         }
     }
+
+    /// Whether `block` has been [found damaged](Self::handle_damage), and is not stored again yet.
+    pub fn is_mending(&self, block: BlockRef) -> bool {
+        self.repair.wants().reason(block) == Some(Reason::Damaged)
+    }
 }
