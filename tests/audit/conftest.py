@@ -1,14 +1,18 @@
 """Gives tests their clusters, and judges the record of each once the test's body has run."""
 
+import itertools
 import os
+import re
 
 import pytest
 
 from checker import liveness, safety, timing
 from harness import REPOSITORY
-from harness.cluster import Cluster
+from harness.cluster import Cluster, each
+from harness.node import Node
 
 _CLUSTERS = pytest.StashKey[list]()
+_DIAGNOSES = pytest.StashKey[list]()
 
 
 def pytest_addoption(parser):
@@ -51,6 +55,9 @@ def pytest_runtest_call(item):
                 failure.add_note(f"{rule}: {text}")
         raise
     finally:
+        # The verdict comes only once the nodes have stopped, and then they can say no more.
+        diagnoses = [each(cluster.nodes, Node.diagnosis) for cluster in clusters]
+        item.stash[_DIAGNOSES] = list(itertools.chain(*diagnoses))
         for cluster in clusters:
             cluster.stop()
     for cluster in clusters:
@@ -64,8 +71,20 @@ def pytest_runtest_call(item):
             pytest.fail("\n".join([f"{len(wrong)} violations", *wrong[:20]]), pytrace=False)
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    """Shows the nodes that a failure names, or else the first few."""
+    report = yield
+    if report.when == "call" and report.failed and (diagnoses := item.stash.get(_DIAGNOSES, [])):
+        names = tuple(f"{name}," for name in re.findall(r"node \d+", report.longreprtext))
+        shown = [text for text in diagnoses if text.startswith(names)] or diagnoses
+        report.sections.append(("the nodes at the end", "\n".join(shown[:4])))
+    return report
+
+
 def pytest_terminal_summary(terminalreporter, config):
-    reports = terminalreporter.getreports("passed") + terminalreporter.getreports("failed")
+    # The timings of the tests that passed would push a failure out of the end of a log.
+    reports = terminalreporter.getreports("failed") or terminalreporter.getreports("passed")
     reports = sorted((r for r in reports if r.user_properties), key=lambda report: report.nodeid)
     if not reports:
         return

@@ -13,6 +13,7 @@ a list of [seed, length] pieces. A *life* is one process of a node, counted from
     signed     block, parent, recipe, valid, usurped     the dishonest validator made this block
     overheard  headers                         every signed header that reached it
     event      node, life, kind, at, replayed, slot; by kind: block, parent, length, signer, proof
+    events_end node, life, code, why           the subscription that gives those events has ended
     read       node, life, began, slot, asked, code, block, length, hash
     resumed    node, disk, told, slot, block   what a subscriber that comes and goes was told
     awaited    node, life, began, asked, code, block, parent, length, signer

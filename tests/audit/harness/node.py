@@ -8,6 +8,7 @@ import socket
 import subprocess
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -16,7 +17,7 @@ from blake3 import blake3
 
 from checker.record import payload, slot_of
 from harness import KESTREL, PATIENCE, wait_for
-from harness.api import attempt, connect, describe, named, pb, ref
+from harness.api import attempt, connect, describe, grpc, named, pb, ref
 
 CONFIG = """\
 key_file = "node.key"
@@ -28,6 +29,7 @@ listen = ["unix:api.sock", "127.0.0.1:{port}"]
 token_file = "api.token"
 """
 _PIECE = 100_000
+_FAULTS = "start", "kill", "crashed", "pause", "resume", "cut", "heal", "events_end"
 
 
 class Node:
@@ -77,7 +79,7 @@ class Node:
         self._channel, self.api = connect(f"unix:{self.folder}/api.sock")
         self.life, self.disk = self.life + 1, self.disk + (disk != "kept")
         stream = self.api.Subscribe(pb.SubscribeRequest(from_slot=0))
-        self._follower = threading.Thread(target=attempt, args=[lambda: self._follow(stream)])
+        self._follower = threading.Thread(target=self._follow, args=[stream])
         self._follower.start()
         stream.initial_metadata()
         self.status()
@@ -89,11 +91,13 @@ class Node:
             return probe.connect_ex(str(self.folder / "api.sock")) == 0
 
     def _follow(self, stream):
-        for event in stream:
-            entry = self.note("event", life=self.life, **describe(event))
-            self.events.append(entry)
-            if entry.kind == "complete" and not entry.replayed and self.cluster.reads_at_once:
-                self._reader.submit(self.read, entry.block)
+        with suppress(grpc.RpcError):
+            for event in stream:
+                entry = self.note("event", life=self.life, **describe(event))
+                self.events.append(entry)
+                if entry.kind == "complete" and not entry.replayed and self.cluster.reads_at_once:
+                    self._reader.submit(self.read, entry.block)
+        self.note("events_end", life=self.life, code=stream.code().name, why=stream.details())
 
     def kill(self, how=signal.SIGKILL):
         """Ends the process, and gives its exit code."""
@@ -160,6 +164,26 @@ class Node:
 
     def told(self, kind, slot=None):
         return [e for e in list(self.events) if e.kind == kind and slot in (None, e.slot)]
+
+    def diagnosis(self):
+        """Its state and its latest doings, for whoever has only a failed test's output."""
+        lines = [f"node {self.index}, in life {self.life} on disk {self.disk}"]
+        if self.process and self.life:
+            threads = Path(f"/proc/{self.process.pid}/task").glob("*")
+            with suppress(OSError):
+                lines.append(f"threads: {dict(Counter(map(_where_it_waits, threads)))}")
+            fields, status = self._call("GetStatus", pb.GetStatusRequest(), within=3)
+            lines.append(f"status: {_summary(status) if status else fields['code']}")
+        own = [entry for entry in list(self.cluster.record) if entry.node == self.index]
+        faults = [entry for entry in own if entry.op in _FAULTS]
+        events = [entry for entry in own if entry.op == "event"]
+        failed = [entry for entry in own if entry.code not in (None, "OK") and entry not in faults]
+        for entry in sorted(faults[-6:] + events[-3:] + failed[-3:], key=lambda entry: entry.t):
+            fields = (f"{key}={str(value)[:100]}" for key, value in entry.items() if key != "node")
+            lines.append(" ".join(fields))
+        with suppress(FileNotFoundError):
+            lines += (self.folder / "log").read_text().splitlines()[-6:]
+        return "\n    ".join(lines)
 
     def wait_ready(self):
         wait_for(lambda: self.status().ready, f"node {self.index} to be ready")
@@ -276,6 +300,18 @@ class Node:
         fields, proofs = self._call("ListProofs", pb.ListProofsRequest(), list)
         pairs = [(proof.slot, proof.encoded.hex()) for proof in proofs]
         return self.note("proofs", proofs=pairs, **fields).proofs
+
+
+def _where_it_waits(thread):
+    return f"{(thread / 'comm').read_text().strip()} in {(thread / 'wchan').read_text()}"
+
+
+def _summary(status):
+    counters = {name: value for name, value in sorted(status.counters.items()) if value}
+    return (
+        f"ready={status.ready} not_ready={pb.NotReady.Name(status.not_ready)} "
+        f"disk_fault={status.disk_fault} root={named(status.root)} tip={named(status.tip)} {counters}"
+    )
 
 
 def _peak_mb(process):
