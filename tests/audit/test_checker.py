@@ -213,6 +213,15 @@ def lose_a_block_that_came_after_a_backup(story):
     story.hold(1, TRUNK), story.read(1, TRUNK, "DATA_LOSS")
 
 
+def prune_on_a_backup(block, **fields):
+    def edit(story):
+        story.life[1] = 3
+        story.add("start", 1, disk="backup")
+        story.event(1, "pruned", block, **fields)
+
+    return edit
+
+
 def be_ready_below_a_root(story):
     story.add("set_root", 0, block=ONE, code="OK")
     story.add("status", 0, ready=True, root=WINNER, tip=WINNER)
@@ -283,6 +292,9 @@ BREAKS = {
         lambda s: s.event(0, "pruned", ONE),
         prune_early,
         replay_a_prune_of_the_winner,
+        prune_on_a_backup(ONE, replayed=True, at=0),
+        prune_on_a_backup(LOSER, replayed=True),
+        prune_on_a_backup(LOSER),
     ],
     "parents_are_told_of_first": [
         lambda s: s.event(0, "connected", OTHER),

@@ -242,14 +242,19 @@ def the_root_moves_only_forward_and_as_told(history):
 
 @rule
 def only_losers_are_pruned_and_only_after_the_root(history):
-    """A replay tells of losers before the root, so those go by the status that follows its start."""
+    """A replay tells of losers before the root, so those go by the status that follows its start.
+
+    A backup's list of losers may have been copied after its root, and so may go by a later one.
+    """
     for disk in history.every_disk():
         root, at_replay = None, {e.life: e.root for e in reversed(disk) if e.op == "status"}
+        before_restore = _root_named(history, disk[0]) if disk[0].disk == "backup" else None
         for e in disk:
             if e.kind == "rooted":
                 root = max(root, e.block, key=slot_of)
             elif e.kind == "pruned":
-                winner = max(root, at_replay.get(e.life) if e.replayed else None, key=slot_of)
+                earlier = (at_replay.get(e.life), before_restore if e.at == 0 else None)
+                winner = max(root, *earlier, key=slot_of) if e.replayed else root
                 if not history.loses(e.block, winner):
                     yield f"node {e.node} pruned {e.block}, which has not lost to its root {winner}"
 

@@ -96,11 +96,15 @@ class Archive:
                     self._archived.update(lacking)
 
     def _has_a_copy(self, node, block):
+        backup = node.restored
         if (node.data / f"blocks/{_bucket(block)}/{slot_of(block)}").exists():
+            if backup:
+                backup.files.add(str(slot_of(block)))
             return True
         if found := self.object_of(block).exists():
             self._archived.add(block)
-        return found
+        # A node cannot have deleted a file that its backup missed, and that it has not had since.
+        return found or bool(backup and backup.missed(block))
 
     @contextmanager
     def measuring(self, node):

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import threading
 import time
-from collections import Counter
+from collections import Counter, namedtuple
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -32,6 +32,16 @@ _PIECE = 100_000
 _FAULTS = "start", "kill", "crashed", "pause", "resume", "cut", "heal", "events_end"
 
 
+class Backup(namedtuple("Backup", "earlier_blocks files last_slot")):
+    """What the node held when a copy began, the slots' files in it, and the root when it ended."""
+
+    def missed(self, block):
+        """Whether the block came during the copy, too late for its file but perhaps not for the root."""
+        slot = slot_of(block)
+        is_late = block not in self.earlier_blocks and str(slot) not in self.files
+        return is_late and slot <= self.last_slot
+
+
 class Node:
     def __init__(self, cluster, index, key):
         self.cluster, self.index = cluster, index
@@ -41,6 +51,7 @@ class Node:
         self.environment, self.launcher = {}, []
         self.life, self.disk, self.process = 0, 0, None
         self.events, self._start_in_config = [], None
+        self._backup, self.restored = None, None
         self._reader = ThreadPoolExecutor(1)
         self.data.parent.mkdir(parents=True)
         (self.folder / "node.toml").write_text(CONFIG.format(port=cluster.base_port + index))
@@ -113,14 +124,18 @@ class Node:
 
     def back_up(self):
         """Copies the data folder while the node runs. A file that goes meanwhile is left out."""
+        earlier = self.blocks("complete")
         with suppress(shutil.Error):
             shutil.copytree(self.data, self.folder / "backup")
+        copied = {file.name for file in self.folder.glob("backup/blocks/*/*")}
+        self._backup = Backup(earlier, copied, slot_of(self.cluster.root))
 
     def restart_on(self, disk):
         """Restarts it on its "kept" disk, on an "empty" one, or on its "backup"."""
         self.kill()
         if disk != "kept":
             shutil.rmtree(self.data)
+            self.restored = self._backup if disk == "backup" else None
         if disk == "backup":
             shutil.move(self.folder / "backup", self.data)
         self.start(disk)
