@@ -2,7 +2,8 @@
 
 import functools
 import time
-from collections import Counter
+from collections import defaultdict
+from itertools import product
 
 import pytest
 
@@ -34,6 +35,28 @@ def test_a_leaders_shreds_are_those_of_the_second_implementation(make_cluster, c
     cluster.root = version.block
 
 
+def waves_that_explain(cluster, trees, heard, shred):
+    """The ids of the waves in whose trees the audit's parent may have sent it this datagram."""
+    header, rank, named = shred.header, cluster.rogue.rank, wire.map_id(heard.kind)
+
+    def is_from_parent(wave):
+        parent = wave.tree(header.number, shred.index).parents[rank]
+        return parent is not None and heard.sender == cluster.index_of(parent)
+
+    wave, first = trees(header.slot, named), trees(header.slot, maps.FIRST_WAVE)
+    ids = []
+    # A wave whose map the audit was not sent cannot be checked.
+    if not wave or is_from_parent(wave) and (heard.kind, heard.body) == wave.hop(shred, rank):
+        ids.append(named)
+    # R3: a certain shred that a later wave helped to rebuild names map 2 in the first wave's tree.
+    if heard.kind == wire.LATER_WAVE and heard.sender != cluster.leader(header.slot):
+        first = first or trees(header.slot, maps.DEFAULT)
+        is_certain = shred.index < first.map.shape.certain(cluster.rules, header.k, header.r)
+        if is_certain and heard.body == shred and is_from_parent(first):
+            ids.append(first.map.id)
+    return ids
+
+
 def test_each_shred_comes_once_and_from_its_parent_in_the_tree(make_cluster):
     stakes = [5000, 900, 800, 700, 600, 500, 400, 0, 650]
     cluster = make_cluster(stakes, rogue=True, leaders=[0, 1, 2], fanout=2, coding="32:32").start()
@@ -48,26 +71,18 @@ def test_each_shred_comes_once_and_from_its_parent_in_the_tree(make_cluster):
         whole |= {shred.bare: shred for each_set in sets for shred in each_set}
     cluster.wait_complete(cluster.root)
     sleep_until(cluster.rules.start_of(slot + 3))
-    trees, relayed, forms = functools.cache(rogue.trees), Counter(), set()
-    for sender, kind, body, _ in rogue.shreds_heard(wire.IN_TREES):
-        shred = whole[body.bare]
-        slot, number = shred.header.slot, shred.header.number
-
-        def is_from_parent(wave):
-            rank = wave.tree(number, shred.index).parents[rogue.rank]
-            return rank is not None and sender == cluster.index_of(rank)
-
-        if wave := trees(slot, wire.map_id(kind)):
-            if kind == wire.TREE + maps.FIRST_WAVE + 1 and not is_from_parent(wave):
-                # R3: what a later wave helped to rebuild goes down the first wave's tree, whole and under map 2.
-                wave = trees(slot, maps.FIRST_WAVE)
-                assert body == shred
-            else:
-                assert (kind, body) == wave.hop(shred, rogue.rank)
-            assert is_from_parent(wave)
-            relayed[slot, wave.map.id, number, shred.index] += sender != cluster.leader(slot)
-            forms.add(kind)
-    assert max(relayed.values()) == 1
+    trees, relayed, forms = functools.cache(rogue.trees), defaultdict(list), set()
+    for heard in rogue.shreds_heard(wire.IN_TREES):
+        shred = whole[heard.body.bare]
+        waves = waves_that_explain(cluster, trees, heard, shred)
+        assert waves, f"no tree has node {heard.sender} send shred {shred.index} as {heard.kind}"
+        if heard.sender != cluster.leader(shred.header.slot):
+            relayed[shred].append(waves)
+        if trees(shred.header.slot, wire.map_id(heard.kind)):
+            forms.add(heard.kind)
+    assert relayed
+    for copies in relayed.values():
+        assert any(len(set(waves)) == len(waves) for waves in product(*copies)), "R2"
     assert {wire.TREE + maps.FIRST_WAVE, wire.BARE + maps.FIRST_WAVE} <= forms
 
 
