@@ -84,7 +84,10 @@ impl SlotWriter {
         self.write_waiting().inspect_err(|_| {
             self.waiting.retain(|set| set.header().id() != id);
             self.slot(slot).loose.remove(&id);
-        })
+        })?;
+        // Sync a new file's name now, so that its block does not have to wait for that later. If this
+        // fails the set stays, so that a retry does not append it again.
+        self.files.sync_names()
     }
 
     /// Makes a set that the slot's manifest lists loose as well, as if it had been written again.
@@ -101,8 +104,7 @@ impl SlotWriter {
             let entries = self.stage(slot);
             self.append(slot, entries)?;
         }
-        // Sync a new file's name now, so that its block does not have to wait for that later.
-        self.files.sync_names()
+        Ok(())
     }
 
     /// Copies a slot's waiting sets into the buffer, and returns the entries that they will have in
@@ -124,10 +126,15 @@ impl SlotWriter {
         let path = self.index.folder.slot_file(slot);
         let file = self.files.open(&path)?;
         let start = self.slot(slot).end;
-        // A partial write that could not be truncated must go first. Writing after it instead would
+        // Bytes in doubt that could not be truncated must go first. Writing after them instead would
         // lengthen the file with every retry, for as long as the disk fails.
         if self.slot(slot).has_stray_manifest {
             file.truncate(start).at(&path)?;
+            // A crash must not bring back a stray manifest whose sets have been overwritten. If loose
+            // sets come before `start`, a failed sync could lose them, so theirs is left to their block.
+            if start == self.slot(slot).manifest.end {
+                file.sync().at(&path)?;
+            }
         }
         file.write_at(&self.buffer, start).at(&path).inspect_err(|_| {
             if file.truncate(start).is_err() {
@@ -201,9 +208,8 @@ impl SlotWriter {
         self.failing = true;
         self.slot(slot).loose.clear();
         let end = self.slot(slot).manifest.end;
-        if file.truncate(end).and_then(|()| file.sync()).is_ok() {
-            self.slot(slot).end = end;
-        } else {
+        self.slot(slot).end = end;
+        if file.truncate(end).and_then(|()| file.sync()).is_err() {
             self.slot(slot).has_stray_manifest = true;
         }
     }

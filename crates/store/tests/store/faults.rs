@@ -174,6 +174,30 @@ fn a_slot_file_does_not_grow_with_each_retry_on_a_failing_disk() {
 }
 
 #[test]
+fn a_slot_file_does_not_grow_with_each_retry_whose_sync_fails() {
+    let block = Block::new(0, None, 3 * SET);
+    let slot_bytes = |disk: &FrailDisk| disk.machine().image.bytes_under("/data/blocks".as_ref());
+    let (disk, mut store, _) = open(Image::default());
+    apply(&mut store, &block.writes());
+    let needed = slot_bytes(&disk);
+    // Each retry fails from the same step on. For some of those, the writes succeed and the sync fails.
+    for good_steps in 0..12 {
+        let (disk, mut store, _) = open(Image::default());
+        for _ in 0..20 {
+            let first_failure = disk.machine().steps + good_steps;
+            disk.machine().failing = first_failure..usize::MAX;
+            if store.apply(&block.writes()).iter().all(Result::is_ok) {
+                break;
+            }
+            assert!(slot_bytes(&disk) <= needed, "{} after {good_steps} steps", slot_bytes(&disk));
+        }
+        disk.machine().failing = 0..0;
+        apply(&mut store, &block.writes());
+        assert_eq!(open(disk.machine().image.after_power_cut(0)).2.blocks, [block.info]);
+    }
+}
+
+#[test]
 fn a_full_disk_can_still_prune_and_record_what_it_pruned() {
     let (disk, mut store, _) = open(Image::default());
     let blocks = chain(0..200, None, 10);
