@@ -241,7 +241,7 @@ impl<'a> Round<'a> {
                 break;
             };
             room = left;
-            if self.trees_are_done(block.slot, since) {
+            if self.is_due(block.slot, since) {
                 self.walk(Step::last_set_of(block), block.slot, |_, _| false);
             }
         }
@@ -255,7 +255,7 @@ impl<'a> Round<'a> {
         since: Time,
         untraceable: &mut Vec<BlockRef>,
     ) -> Option<Traced> {
-        if !self.env.awaits_opening(block.slot) && !self.trees_are_done(block.slot, since) {
+        if !self.env.awaits_opening(block.slot) && !self.is_due(block.slot, since) {
             return None;
         }
         let (mut step, mut bytes) = (Step::last_set_of(block), 0);
@@ -304,6 +304,15 @@ impl<'a> Round<'a> {
         }
     }
 
+    /// Whether a block that is known by its id is to be fetched now (T2). The clock alone cannot show
+    /// that a broadcast passed before this process started, since the clock may be fast.
+    fn is_due(&mut self, slot: Slot, final_since: Time) -> bool {
+        let started = self.env.started;
+        let was_missed = self.env.schedule().start(slot) < started
+            && self.held.assembly.fed_by_tree(slot) < started;
+        was_missed || self.trees_are_done(slot, final_since)
+    }
+
     /// Whether the trees of `slot` are unlikely to bring more shreds (T2). If they still may, this
     /// schedules a round for when they will be done. A slot that is not opened is timed from when it
     /// became final, if it has.
@@ -315,7 +324,6 @@ impl<'a> Round<'a> {
             .clamp(due, due + LONGEST_TREE_EXTENSION);
         let is_named = !matches!(self.priority, Priority::Normal | Priority::Leftover);
         let done = self.env.now >= quiet
-            || schedule.start(slot) < self.env.started
             || self.held.equivocations.has(slot)
             || (is_named && Some(slot) <= self.held.long_over);
         if !done {
@@ -367,7 +375,7 @@ impl<'a> Round<'a> {
         if !is_worth_fetching(block.slot) {
             return;
         }
-        if self.trees_are_done(block.slot, Time::NEVER) {
+        if self.is_due(block.slot, Time::NEVER) {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
             let is_passing = !self.has_room_for(block.slot);
             if is_passing && self.held.is_at_limit {
@@ -381,7 +389,7 @@ impl<'a> Round<'a> {
                 let enters = forks.lacks(parent)
                     && round.wants.reason(parent) < reason
                     && is_worth_fetching(parent.slot)
-                    && round.trees_are_done(parent.slot, Time::NEVER);
+                    && round.is_due(parent.slot, Time::NEVER);
                 deepest = if enters { parent } else { deepest };
                 enters
             });

@@ -67,13 +67,11 @@ pub(crate) struct PeerClock {
 }
 
 impl PeerClock {
-    /// A lower nonce is believed after this long without a higher one, since the peer may have
-    /// restarted with its clock set back.
-    const LONGEST_SILENCE: Duration = ms(5000);
-
-    /// What the peer's clock shows `now`, given that it has just sent `nonce`.
+    /// What the peer's clock shows `now`, given that it has just sent `nonce`. A lower nonce that comes
+    /// too late to have been overtaken is believed, since the peer may have restarted with its clock
+    /// set back. Until then its probes go unanswered, so it cannot confirm this node's address (T4).
     pub(crate) fn read(&mut self, now: Time, nonce: Nonce) -> Time {
-        if nonce.time() > self.highest || now >= self.came + Self::LONGEST_SILENCE {
+        if nonce.time() > self.highest || now >= self.came + LONGEST_TRANSIT {
             (self.highest, self.came) = (nonce.time(), now);
         }
         self.highest + (now - self.came)
