@@ -97,11 +97,15 @@ fn check_faults(run: &Run, findings: &mut Findings) {
 fn check_cheats(run: &Run, findings: &mut Findings) {
     for slot in run.script.slots.iter().filter(|slot| slot.cheat.is_some()) {
         let leader = &run.nodes[slot.leader];
-        let after_slot = match slot.cheat {
-            Some(Cheat::Jam(jam)) => run.script.jam_time(jam).max(LATE_VERSION),
-            _ => LATE_VERSION,
+        let done_by = match slot.cheat {
+            // A jam begins with the next slot, which a halt may put off.
+            Some(Cheat::Jam(jam)) => {
+                let next = run.script.span_of(run.script.scenario.slot_after(slot.slot));
+                next.from + run.script.jam_time(jam).max(LATE_VERSION)
+            }
+            _ => run.script.span_of(slot.slot).until + LATE_VERSION,
         };
-        let so_far = Span::new(-NEVER, run.script.span_of(slot.slot).until + after_slot + ON_TIME);
+        let so_far = Span::new(-NEVER, done_by + ON_TIME);
         let able = leader.untouched(so_far) || run.script.on_chain(slot.block());
         if able && leader.in_slot(slot.slot).cheated.is_none() {
             findings.add(

@@ -233,18 +233,35 @@ fn could_hear(script: &Script, node: usize, crash: &ScriptedFault, span: Span) -
     let nodes = script.world.nodes.len();
     let untouched = |&node: &usize| is_untouched(script, node, span);
     let heard = (0..nodes).filter(untouched).count();
-    // A bare majority is enough only if the nodes that never stopped can vouch for the chain.
+    // A bare majority is enough only if the nodes that never stopped can vouch for the chain, which
+    // they do only while they are ready.
     let never_crashed = |node| !has_crashed(script, node, Span::new(-NEVER, span.until));
     let epoch = script.epoch_at(span.from);
     let is_vouched_for = || {
         let vouching = epoch.stake_share(|node| untouched(&node) && never_crashed(node));
         3.0 * vouching > epoch.stake_share(|node| untouched(&node))
+            && !are_survivors_isolated(script, span.until)
     };
     // Only the survivors of a mass restart have the blocks that were sent meanwhile.
     let survivors = survivors_of_mass_restart(script, crash).unwrap_or_default();
     untouched(&node)
         && (3 * heard >= 2 * nodes || (2 * heard > nodes && is_vouched_for()))
         && (survivors.is_empty() || survivors.iter().any(untouched))
+}
+
+/// Whether the untouched nodes may be isolated at `at`: they have lacked a majority, and have not been
+/// two thirds since. Both go by stake or by head count, whichever is greater (D4).
+fn are_survivors_isolated(script: &Script, at: Micros) -> bool {
+    let share_at = |at: Micros| {
+        let (epoch, now) = (script.epoch_at(at), Span::new(at, at + 1));
+        let untouched = |node: usize| is_untouched(script, node, now);
+        let heads = epoch.members().filter(|&node| untouched(node)).count();
+        epoch.stake_share(untouched).max(heads as f64 / epoch.members().count() as f64)
+    };
+    let changes = script.faults.iter().flat_map(|fault| [fault.reach().from, fault.reach().until]);
+    let shares = changes.filter(|&change| change < at).map(|change| (change, share_at(change)));
+    let decisive = shares.filter(|&(_, share)| share <= 0.5 || share >= 2.0 / 3.0);
+    decisive.max_by_key(|&(change, _)| change).is_some_and(|(_, share)| share <= 0.5)
 }
 
 /// `tip` and its ancestors, newest first.

@@ -285,13 +285,17 @@ fn a_node_that_is_left_alone_need_not_end_ready_whatever_its_stake() {
 }
 
 #[test]
-fn a_restarted_node_need_not_end_ready_if_a_third_of_the_stake_that_answers_it_is_dishonest() {
+fn a_restarted_node_need_not_end_ready_if_a_third_of_the_stake_that_answers_it_serves_no_block() {
     // Node 0 has 66% of the stake, and the others 17%, 7%, 4%, 3%, 2% and 1%.
     let text = "validators = { count = 7, stake = 'zipf:2' }
         fault = [{ pick = 'nodes:0', until_slot = 2 }, { kind = 'withhold', pick = 'nodes:1-2' }]";
     assert_eq!(script(text).must_end_ready(), [3, 4, 5, 6]);
     assert_eq!(script(&text.replace("1-2", "2-4")).must_end_ready(), [0, 1, 5, 6]);
     assert_eq!(script(&text.replace("nodes:0", "nodes:3")).must_end_ready(), [0, 3, 4, 5, 6]);
+    assert_eq!(script(&text.replace("withhold", "garble")).must_end_ready(), [3, 4, 5, 6]);
+    for kind in ["mute", "stall", "complain", "replay", "flood"] {
+        assert_eq!(script(&text.replace("withhold", kind)).must_end_ready(), [0, 3, 4, 5, 6]);
+    }
 }
 
 #[test]
@@ -304,6 +308,19 @@ fn a_bare_majority_that_has_all_restarted_is_not_relied_on_to_lead() {
     };
     assert!(chain_slots(&script("0-6")).iter().all(|&slot| slot < 10));
     assert!(chain_slots(&script("0-5")).iter().any(|&slot| slot > 10));
+}
+
+#[test]
+fn a_leader_is_not_relied_on_if_those_who_could_vouch_for_it_were_isolated_while_it_was_down() {
+    let leads_again = |down: &str| {
+        let script = script(&format!(
+            "validators = {{ count = 8, stake = 'equal' }}
+             fault = [{{ pick = 'nodes:0', until_slot = 10 }}, {{ pick = 'nodes:1-3', {down} }}]"
+        ));
+        script.chain.iter().any(|block| script.slot(block.slot).unwrap().leader == 0)
+    };
+    assert!(!leads_again("from_slot = 0"));
+    assert!(leads_again("from_slot = 13"));
 }
 
 const SYBILS: &str = "validators = { count = 40, sybils = 10, sybil_stake = 0.05 }\n";
