@@ -188,9 +188,9 @@ impl Client {
 
     /// Asks for the status, and returns whether the node is ready.
     pub async fn status(&self) -> bool {
-        let lacking = self.model().lacking_root(&self.ledger());
+        let lacking = self.model().lacking_roots(&self.ledger());
         let Ok(status) = self.call("status".into(), self.node.status()).await else { return false };
-        self.check(|model, ledger, _| model.check_status(ledger, lacking, &status));
+        self.check(|model, ledger, _| model.check_status(ledger, &lacking, &status));
         status.readiness.is_ok()
     }
 

@@ -143,9 +143,15 @@ impl NodeModel {
             || (ledger.is_final(block) && Some(block) <= self.stored.root)
     }
 
-    /// A root that has been named since the node started, and is not connected.
-    pub fn lacking_root(&self, ledger: &Ledger) -> Option<BlockRef> {
-        self.running.roots_named.last().copied().filter(|&it| !self.is_connected(ledger, it))
+    /// The latest roots that have been named since the node started, as far back as none is connected.
+    pub fn lacking_roots(&self, ledger: &Ledger) -> Vec<BlockRef> {
+        let named = self.running.roots_named.iter().rev().copied();
+        named.take_while(|&it| !self.is_connected(ledger, it)).collect()
+    }
+
+    /// One of the roots that were lacking `before`, if it has been neither connected nor given up since.
+    pub fn still_lacking(&self, ledger: &Ledger, before: &[BlockRef]) -> Option<BlockRef> {
+        self.lacking_roots(ledger).into_iter().find(|root| before.contains(root))
     }
 
     /// The slot before which the node knows nothing, because it has joined late or is about to.

@@ -25,7 +25,7 @@ pub type Read = Result<(BlockInfo, bool, Vec<u8>), Error>;
 #[derive(PartialEq)]
 pub struct Binding {
     held: Option<BlockRef>,
-    lacking_root: Option<BlockRef>,
+    lacking_roots: Vec<BlockRef>,
     start_slot: Slot,
 }
 
@@ -51,7 +51,7 @@ impl NodeModel {
         Binding {
             held: versions
                 .find(|&it| id.is_none_or(|id| id == it.id) && self.must_hold(ledger, it)),
-            lacking_root: self.lacking_root(ledger),
+            lacking_roots: self.lacking_roots(ledger),
             start_slot: self.start_slot(ledger),
         }
     }
@@ -84,7 +84,7 @@ impl NodeModel {
                     None => ledger.chain.range(slot..).next().is_some_and(|(&it, _)| it > slot),
                 };
                 require!(is_ruled_out, "denies a block that is or may become final", "slot {slot}");
-                let lacking = before.lacking_root.filter(|&it| !self.is_connected(ledger, it));
+                let lacking = self.still_lacking(ledger, &before.lacking_roots);
                 require!(lacking.is_none(), "denies a block while it catches up", "slot {slot}");
             }
             Error::NotYetKnown(_) => {
@@ -112,14 +112,9 @@ impl NodeModel {
         Ok(())
     }
 
-    /// Checks a status. `lacking` is the [lacking root](Self::lacking_root) when it was asked for.
-    pub fn check_status(
-        &self,
-        ledger: &Ledger,
-        lacking: Option<BlockRef>,
-        status: &Status,
-    ) -> Checked {
-        let lacking = lacking.filter(|&root| !self.is_connected(ledger, root));
+    /// Checks a status. `lacking` has the [lacking roots](Self::lacking_roots) when it was asked for.
+    pub fn check_status(&self, ledger: &Ledger, lacking: &[BlockRef], status: &Status) -> Checked {
+        let lacking = self.still_lacking(ledger, lacking);
         let is_true = status.readiness.is_err() || lacking.is_none();
         require!(is_true, "says ready while it is behind", "it lacks {}", lacking.unwrap());
         let is_final = status.root.is_none_or(|root| ledger.is_final(root));
