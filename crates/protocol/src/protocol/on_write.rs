@@ -150,9 +150,10 @@ impl Protocol {
         if env.is_usurper(block.slot, info.signer)
             && !self.finality.trail.blocks().any(|it| it == block)
         {
-            // The slot's leader became known while the block was being written.
+            // While the block was being written, the slot's leader became known or the root that covered
+            // the block was given up. Its sets must be forgotten too, or it could never be fetched again.
             self.records.add_voided([Dropped::Voided(block)]);
-            return self.records.write_next(out);
+            return self.void_usurpers(block.slot..=block.slot);
         }
         self.deadlines.settle(block.slot);
         if !self.ingest.assembly.was_repaired(block)
