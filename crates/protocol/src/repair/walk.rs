@@ -293,7 +293,10 @@ impl<'a> Round<'a> {
         self.priority = priority;
         let (now, schedule) = (self.env.now, self.env.schedule());
         let next = schedule.running(now).map_or(Slot(0), Slot::next);
-        self.wake_at = self.wake_at.min((schedule.end(next) + self.delay).max(now + self.delay));
+        // The next slot may never be opened, and a write that ends meanwhile can leave work that no
+        // request is waiting for. So rounds go on at the pace of slots even then.
+        let next_end = schedule.end(next).clamp(now, now + 2 * self.env.cluster.clock().slot_len);
+        self.wake_at = self.wake_at.min(next_end + self.delay);
         schedule.live_slots(now).into_iter().for_each(|slot| self.slot(slot));
         let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use

@@ -129,3 +129,31 @@ fn an_id_is_enough_to_start_from() {
     assert_eq!(net.nodes[LAGGARD].disk.chain(), chain[17..]);
     assert_eq!(net.nodes[LAGGARD].protocol.start_slot(), Slot(slot(18, 0)));
 }
+
+#[test]
+fn a_replay_goes_on_after_a_slow_write_has_failed() {
+    let (mut net, chain) = decided_without_the_laggard(1);
+    net.nodes[LAGGARD].stalled = Some(Vec::new());
+    net.set_root(LAGGARD, chain[0]);
+    net.with(LAGGARD, |it, now| it.await_block(now, chain[0]));
+    net.run(2000);
+    net.nodes[LAGGARD].disk.full = true;
+    net.unstall(LAGGARD);
+    assert!(net.nodes[LAGGARD].protocol.has_disk_fault());
+    net.nodes[LAGGARD].disk.full = false;
+    await_block(&mut net, chain[0].id);
+}
+
+#[test]
+fn every_damaged_block_is_fetched_again_during_a_halt_though_the_disk_is_slow() {
+    let (mut net, chain) = decided_without_the_laggard(20);
+    net.set_root(0, chain[19]);
+    net.nodes[0].disk.sets.retain(|_, set| set.header().slot == chain[19].slot);
+    chain[..19].iter().for_each(|&block| net.with(0, |it, now| it.handle_damage(now, block)));
+    for _ in 0..100 {
+        net.nodes[0].stalled = Some(Vec::new());
+        net.run(200);
+        net.unstall(0);
+    }
+    assert!(chain.iter().all(|&block| net.nodes[0].disk.read(block).is_some()));
+}
