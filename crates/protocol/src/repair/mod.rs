@@ -26,13 +26,10 @@ use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::repair::requests::{RequestKey, Requests};
-use crate::repair::walk::{Cover, Holdings, Round};
+use crate::repair::walk::{Cover, Holdings, Round, steps_per_round};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
 use crate::wire::nonce::Nonce;
-
-/// The most headers that are kept for sets whose shreds have not arrived yet.
-const CATALOGUE_SIZE: usize = 4096;
 
 /// Answers come in bursts, so after one packet the next round waits this long for the rest.
 const ROUND_DELAY: Duration = ms(3);
@@ -46,7 +43,7 @@ pub(crate) struct Repair {
     wants: Wants,
     requests: Requests,
     /// Headers that peers have sent. They are keyed by their hashes, so the sender need not be
-    /// trusted.
+    /// trusted. There are at most as many as one round can visit.
     catalogue: BTreeMap<SetId, Header>,
     /// The keys of `catalogue`, oldest first.
     catalogue_order: VecDeque<SetId>,
@@ -154,7 +151,7 @@ impl Repair {
                 self.catalogue_order.push_back(id);
             }
         }
-        let excess = self.catalogue_order.len().saturating_sub(CATALOGUE_SIZE);
+        let excess = self.catalogue_order.len().saturating_sub(steps_per_round(env));
         for id in self.catalogue_order.drain(..excess) {
             self.catalogue.remove(&id);
         }

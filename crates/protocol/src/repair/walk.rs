@@ -35,9 +35,16 @@ const WINDOW: usize = 192;
 /// The most sets that may be requested at once from behind hopeless sets.
 const LEFTOVER_WINDOW: usize = 64;
 
-/// The most sets that one walk visits, and that all the walks of one round visit together.
-const STEPS_PER_WALK: usize = 512;
-const STEPS_PER_ROUND: usize = 4096;
+/// The most sets that one walk visits. Every walk starts from a block's last set, so it must be able to
+/// reach the first, however small the coding rule makes them.
+fn steps_per_walk(env: &Env) -> usize {
+    env.cluster.settings().coding.sets(env.cluster.max_block_bytes()).max(512)
+}
+
+/// The most sets that all the walks of one round visit together.
+pub(super) fn steps_per_round(env: &Env) -> usize {
+    8 * steps_per_walk(env)
+}
 
 /// The most versions of a slot that are fetched without consensus having asked for them.
 pub(crate) const MAX_VERSIONS: usize = 4;
@@ -169,7 +176,7 @@ impl<'a> Round<'a> {
             requests,
             covered: BTreeMap::new(),
             window: WINDOW,
-            steps: STEPS_PER_ROUND,
+            steps: steps_per_round(env),
             priority: Priority::Tracing,
             held_back: false,
             wake_at: Time::NEVER,
@@ -396,7 +403,7 @@ impl<'a> Round<'a> {
                 deepest = if enters { parent } else { deepest };
                 enters
             });
-            if is_passing && steps - self.steps >= STEPS_PER_WALK {
+            if is_passing && steps - self.steps >= steps_per_walk(env) {
                 self.wants.set_resume_at(block, deepest);
                 self.wake_at = if deepest == start { self.wake_at } else { env.now };
             }
@@ -417,7 +424,7 @@ impl<'a> Round<'a> {
         mut enter: impl FnMut(&mut Self, BlockRef) -> bool,
     ) -> Option<u16> {
         let (mut step, mut reached) = (start, None);
-        for _ in 0..STEPS_PER_WALK {
+        for _ in 0..steps_per_walk(self.env) {
             let Some(header) = self.visit(step, oldest) else { break };
             if self.priority == Priority::Normal
                 && self.requests.is_hopeless(RequestKey::Shreds(step.slot, step.set))
