@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, Shred};
+use kestrel_shred::{BlockRef, Header, Shred, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
@@ -221,18 +221,28 @@ impl Server {
                 let tip =
                     forks.undamaged_tip(env.schedule().latest_possible(env.now), wants.damaged());
                 out.send_message(env, peer, &Message::Tip(nonce, tip, is_ready));
-                // The latest proofs are the urgent ones, but the peer may be unable to check them.
-                // So half of the places go to proofs drawn at random.
-                let mut absent = equivocations.absent_from(from, &proofs);
-                let mut offered = Vec::from_iter(absent.by_ref().take(PROOFS_PER_STATUS / 2));
-                offered.extend(out.rng.choose_multiple(absent, PROOFS_PER_STATUS / 2));
-                return offered
-                    .into_iter()
-                    .try_for_each(|slot| self.serve(env, out, peer, Lookup::Proof(slot), 0));
+                return self.offer_proofs(env, out, peer, equivocations.absent_from(from, &proofs));
             }
         };
         self.serve(env, out, peer, lookup, bytes)
             .inspect_err(|_| out.send_message(env, peer, &Message::Nothing(nonce)))
+    }
+
+    /// Sends a peer a few of the proofs that it lacks, whose slots come latest first. The latest are the
+    /// urgent ones, but the peer may be unable to check them, so half of the places go to a random draw.
+    fn offer_proofs(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        peer: ValidatorIndex,
+        mut absent: impl Iterator<Item = Slot>,
+    ) -> Result<(), DropReason> {
+        let mut serve =
+            |out: &mut Outputs, slot| self.serve(env, out, peer, Lookup::Proof(slot), 0);
+        absent.by_ref().take(PROOFS_PER_STATUS / 2).try_for_each(|slot| serve(out, slot))?;
+        // The draw looks at every proof, so it is made only for a request that the budgets have allowed.
+        let drawn = out.rng.choose_multiple(absent, PROOFS_PER_STATUS / 2);
+        drawn.into_iter().try_for_each(|slot| serve(out, slot))
     }
 
     /// Answers with shreds of a set that this node has not rebuilt either. When the trees leave
@@ -372,4 +382,34 @@ fn peers(env: &Env) -> u64 {
 
 fn peer_rate(env: &Env) -> Rate {
     Rate(CATCH_UP_RATE.0 / peers(env)).max(LEAST_PEER_RATE)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kestrel_shred::{ClusterId, SecretKey};
+
+    use super::*;
+    use crate::peers::Peers;
+    use crate::{Authenticator, Cluster, Uncached, Validator, ValidatorFile};
+
+    #[test]
+    fn a_flood_of_status_requests_does_not_make_a_node_go_through_its_proofs_for_each() {
+        const PROOFS: u64 = 1000;
+        let (key, now) = (SecretKey::from_seed([1; 32]), Time::from_unix_ms(1000));
+        let address = ([127, 0, 0, 1], 1000).into();
+        let validators = vec![Validator { key: key.public(), stake: 1, address, link_mbit: 100 }];
+        let cluster = Cluster::new(ValidatorFile::new(ClusterId([2; 32]), 0, validators)).unwrap();
+        let peers = Peers::new([3; 16], &cluster, now);
+        let mut out = Outputs::new(now, Authenticator::new(&cluster, &key), peers, 0);
+        let env = Env::new(now, Arc::new(cluster), key.public(), Arc::new(Uncached));
+
+        let (mut server, mut looked_at) = (Server::default(), 0);
+        for _ in 0..1000 {
+            let absent = (0..PROOFS).rev().map(Slot).inspect(|_| looked_at += 1);
+            _ = server.offer_proofs(&env, &mut out, ValidatorIndex(0), absent);
+        }
+        assert!((PROOFS..10 * PROOFS).contains(&looked_at), "{looked_at}");
+    }
 }
