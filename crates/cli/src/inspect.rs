@@ -85,7 +85,8 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
     let proofs = reader.proof_slots()?;
     writeln!(out, "\nproofs of equivocation: {}", proofs.len())?;
     for slot in proofs {
-        let conflict = reader.read_proof(slot).map(|proof| proof.conflict().to_string());
+        let conflict =
+            reader.read_proof(slot).ok().flatten().map(|proof| proof.conflict().to_string());
         writeln!(out, "{slot:>10}  {}", conflict.as_deref().unwrap_or("damaged"))?;
     }
     Ok(is_whole)

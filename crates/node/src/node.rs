@@ -337,7 +337,8 @@ impl Node {
             move |&slot: &Slot| slot >= from && !voided.contains(&Dropped::ProofVoided(slot));
         let read = self.reads.start(move |reader| {
             let slots = reader.proof_slots()?.into_iter().filter(counts);
-            Ok(slots.filter_map(|slot| reader.read_proof(slot)).take(limit).collect())
+            let proofs = slots.filter_map(|slot| reader.read_proof(slot).transpose());
+            Ok(proofs.take(limit).collect::<Result<_, _>>()?)
         });
         read.await
     }

@@ -138,10 +138,10 @@ impl Snapshot {
         for slot in judged.into_iter().filter(|slot| !self.undecided.contains(slot)) {
             events.entry(slot).or_insert_with(|| vec![Event::Missing(slot)]);
         }
-        for proof in
-            proofs.into_iter().filter(is_on_page).filter_map(|slot| reader.read_proof(slot))
-        {
-            events.entry(proof.slot()).or_default().push(Event::Equivocation(proof));
+        for slot in proofs.into_iter().filter(is_on_page) {
+            if let Some(proof) = reader.read_proof(slot)? {
+                events.entry(slot).or_default().push(Event::Equivocation(proof));
+            }
         }
         // The slot that was asked for comes first. The few before it come next, so that a
         // subscriber has had them before it sees a later root.

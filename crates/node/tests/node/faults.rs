@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use kestrel_node::protocol::{
     Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex, WIRE_VERSION, Write,
 };
-use kestrel_node::shred::Shredder;
+use kestrel_node::shred::{EquivocationProof, Shredder};
 use kestrel_node::store::{OsDisk, Reader};
 use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
 use kestrel_testkit::FillingDisk;
@@ -157,6 +157,28 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
         assert_eq!(witness.proofs(block.slot.next(), 10).await?, []);
         witness.shutdown().await;
         told(&rig.start(2), Event::Equivocation(proof)).await
+    });
+}
+
+#[test]
+fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
+    let rig = Rig::new(1);
+    let [first, second] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
+    let proof = EquivocationProof::new(first, second).unwrap();
+    store(&rig, 0, &[Write::Proof(proof.clone())]);
+    let (node, folder) = (rig.start(0), rig.config(0).data_dir);
+    let (proofs, aside) = (folder.join("proofs"), folder.join("aside"));
+    run(async {
+        // A file in the place of their directory makes the proofs fail to open.
+        std::fs::rename(&proofs, &aside).unwrap();
+        std::fs::write(&proofs, "").unwrap();
+        assert!(matches!(node.proofs(Slot(0), 10).await, Err(Error::Store(_))));
+        let mut events = node.subscribe(Some(Slot(0))).await?;
+        assert!(matches!(events.next().await, Err(Error::Store(_))));
+
+        std::fs::remove_file(&proofs).unwrap();
+        std::fs::rename(&aside, &proofs).unwrap();
+        until(&mut events, &Event::Equivocation(proof)).await.map(drop)
     });
 }
 

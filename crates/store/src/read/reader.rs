@@ -124,12 +124,17 @@ impl Reader {
         self.index.set(slot, id).ok()?
     }
 
-    /// Reads the proof for a slot. `None` if there is none, or it is damaged.
-    pub fn read_proof(&self, slot: Slot) -> Option<EquivocationProof> {
-        let (folder, signer) = (&self.index.folder, *self.index.lock().proofs.get(&slot)?);
-        let bytes = folder.document(&folder.proof_file(slot, signer)).ok()??;
-        let proof = EquivocationProof::from_bytes(&bytes).ok()?;
-        (proof.slot() == slot && proof.signer() == signer).then_some(proof)
+    /// Reads the proof for a slot. `None` if there is none, or it is damaged. A read that the disk
+    /// refuses is an error, since that may pass.
+    pub fn read_proof(&self, slot: Slot) -> Result<Option<EquivocationProof>> {
+        let folder = &self.index.folder;
+        let Some(signer) = self.index.lock().proofs.get(&slot).copied() else { return Ok(None) };
+        let bytes = match folder.document(&folder.proof_file(slot, signer)) {
+            Err(Error::DamagedFile(_)) => None,
+            bytes => bytes?,
+        };
+        let proof = bytes.and_then(|bytes| EquivocationProof::from_bytes(&bytes).ok());
+        Ok(proof.filter(|proof| proof.slot() == slot && proof.signer() == signer))
     }
 
     /// The slots that have a proof, in order.
@@ -205,7 +210,7 @@ impl StoreReader for Reader {
     }
 
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
-        self.read_proof(slot)
+        self.read_proof(slot).ok()?
     }
 }
 

@@ -115,7 +115,7 @@ impl Reader {
 
     fn verify_proofs(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {
         for slot in self.proof_slots()? {
-            let is_valid = self.read_proof(slot).is_some_and(|proof| {
+            let is_valid = self.read_proof(slot).ok().flatten().is_some_and(|proof| {
                 proof.verify(self.cluster(), &leaders(slot).unwrap_or(proof.signer())).is_ok()
             });
             report.proofs += 1;

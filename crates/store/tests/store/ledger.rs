@@ -159,7 +159,7 @@ impl Ledger {
         assert_between(&kept, &proven, &(&asked.proofs - &acknowledged.voided_proofs));
         for (slot, signer) in &recovered.proofs {
             assert_eq!(*signer, proof(slot.0).signer());
-            assert_eq!(reader.read_proof(*slot), Some(proof(slot.0)));
+            assert_eq!(reader.read_proof(*slot).unwrap(), Some(proof(slot.0)));
         }
         self.check_dropped(recovered, &held, &proven);
         let Instructions { signing_floor, start, fill_from } = recovered.instructions;
