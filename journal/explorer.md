@@ -112,6 +112,17 @@ The explorer does not draw storms of 100 to 400 s. Run by hand, they leave nodes
 Before these changes, 3 of 16 storms of 150 s failed, and after them none of the 16 did. Of 16 storms of 400 s, two still fail, because the calm
 gives a node 40 s to catch up. Both nodes were over 1,000 blocks behind and gaining, at 20 to 30 blocks a second, and both runs pass when given 160 s.
 
+A later run of 16 such storms had three failures, which were traced. No node was stuck, but all three were slow.
+
+| the node | its rate | why |
+| --- | --- | --- |
+| fills in a chain of about 1,000 blocks | 17 a second | Filling in goes one block at a time, and each takes two round trips and two writes. |
+| catches up from an empty disk, with a limit of 320 kB | 16 a second, while the chain grows by 4.5 | The limit leaves room for about six blocks at once. It stalled 82 times in 43 s, for 23 s in all, which fits the timeout of 290 ms for a validator that has never answered. |
+| catches up with a limit of 380 kB | 21 a second, while the chain grows by 3.6 | The same: 81 stalls, for 22 s. |
+
+The last two could be up to twice as fast. While repair knows fewer than 16 peers it draws most of them at random, so in a small cluster
+it never stops asking a silent one. That has not been changed.
+
 ## Memory
 
 A seed's chain cannot show growth, since the bounded tables fill only after 16,384 slots, and the model is too slow to go that far. So
@@ -133,3 +144,16 @@ The first guess, that retries stored their sets twice, was wrong: the store neve
 The store now tries the truncation again before the next write, which goes in the same place. In
 `a_slot_file_does_not_grow_with_each_retry_on_a_failing_disk`, 20 retries used to leave 5,640,192 bytes where 397,312 were needed, and now add nothing.
 Seeds 0 to 999 pass. Before this change, 8,900 fresh seeds had passed without showing the fault.
+
+Failing syncs could do the same in two ways, which were found by reading and by the test for that. A failed sync that could not be undone
+left the next write after the bytes in doubt. And a set was forgotten, and so appended again, if only its file's name could not be synced.
+
+## Two more seeds, and what the model excuses
+
+| seed | what happened | what was wrong |
+| --- | --- | --- |
+| 9010874, at `9520e6a` | The only holder of a root was paused, and the client named the root before it again. So the node gave the later one up (T3), said so, and was ready. It then truly denied a fork. | The model, which held the root against a read that had begun 1 ms before. |
+| 10005287, at `c5da5d3` | An old epoch could not be checked, since the chain's index and a block were both damaged. The call succeeded later. | The model and the storage page, which allowed that only for roots and reads. |
+
+Any damage used to excuse every failed read, and the loss of the root or an epoch, for the rest of the run. Now a block may be called damaged only if its
+slot was, and only until it has been read whole again. The root goes only with a damaged state, and an epoch only with a damaged epoch.

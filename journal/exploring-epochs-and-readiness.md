@@ -63,3 +63,7 @@ Clock steps and later runs found more. Each defect of the node has a test in `cr
 | 200420 | A node with 83% of the stake and no peers was expected to be ready. | checker |
 | 201291 | Consensus relied on leaders when 65% of the nodes had restarted and the rest were down, but such nodes wait for two thirds. | stand-in consensus |
 | 300411 | The equivocator took a former leader's shred, which its own node was relaying, for one of its own, and panicked. | adversary |
+| 94014940 | A node that had just restarted on a fast clock took a slot for one that it had missed, and its repair raced the trees. Allowing 400 ms for the clock made restarted nodes ready after 1.1 s and not 0.6 s. So it now hurries only for a block whose id it knows, and of which no tree has brought anything. | node |
+| 94015338 | A node restarted with its clock set back, and its peers refused its probes for 5 s. It could confirm no address, used up its allowance, and sent its blocks to nobody. Peers now believe a lower nonce after 1 s. | node |
+| 94008597 | Consensus relied on a restarted leader among four nodes of seven. The other three had become isolated while it was down, so none could vouch for it. | stand-in consensus |
+| 95002302 | A jam was expected soon after its slot, but it begins with the next, which a halt had put off until its leader crashed. | checker |

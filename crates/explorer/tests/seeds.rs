@@ -18,14 +18,6 @@ fn whole_nodes_keep_their_promises_under_random_calls_and_faults() {
 }
 
 #[test]
-fn the_seeds_that_once_failed_pass() {
-    for seed in [308, 9_010_874] {
-        let story = run(seed);
-        assert!(story.failures.is_empty(), "{}", story.abridged());
-    }
-}
-
-#[test]
 fn one_seed_gives_one_story() {
     for seed in 0..6 {
         assert!(run(seed) == run(seed), "seed {seed}");

@@ -47,11 +47,11 @@ pub async fn inflict(world: &World, node: usize) {
         }
         4 if !users.contains(&KEEPER) => {
             let count = world.draw(1..=8);
-            let last = (0..count).filter_map(|_| tamper(world, node, home)).max();
-            for &user in &users {
-                let member = &world.nodes[user];
-                member.model.borrow_mut().stored.note_damage(last);
-                member.backup.borrow_mut().iter_mut().for_each(|it| it.1.note_damage(last));
+            for slot in (0..count).map(|_| tamper(world, node, home)) {
+                for member in users.iter().map(|&user| &world.nodes[user]) {
+                    member.model.borrow_mut().note_damage(slot);
+                    member.backup.borrow_mut().iter_mut().for_each(|it| it.1.note_damage(slot));
+                }
             }
         }
         _ => {

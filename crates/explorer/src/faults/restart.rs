@@ -90,7 +90,8 @@ fn lose_late_writes(world: &World, node: usize) {
             image.lose(&path);
         }
     }
-    stored.note_damage(lost.first().copied());
+    stored.note_damage(None);
+    stored.damaged_slots.extend(&lost);
     stored.is_index_damaged = true;
     let what = format!("lacks the chain's index, and the latest {} rooted blocks", lost.len());
     world.note(node, Weight::Fault, what);
@@ -125,14 +126,13 @@ pub fn back_up(world: &World, node: usize) {
 pub fn damage(world: &World, node: usize) {
     let machine = world.nodes[node].machine.borrow();
     let model = &mut *world.nodes[node].model.borrow_mut();
-    let stored = &mut model.stored;
     let image = &mut machine.disk.machine().image;
     // The documents let a node that has lost both state files sign a slot twice.
     let is_state = |path: &PathBuf| path.to_string_lossy().contains("state");
     let is_block = |path: &PathBuf| path.to_string_lossy().contains("blocks");
     let wants_block = world.chance(0.5);
     let files = image.files().into_iter().filter(|(path, size)| {
-        *size > 0 && is_block(path) == wants_block && !(stored.is_damaged && is_state(path))
+        *size > 0 && is_block(path) == wants_block && !(model.stored.is_damaged && is_state(path))
     });
     let Some((path, size)) = world.pick(files).filter(|_| node != KEEPER) else { return };
     let at = world.draw(0..=size as u64 - 1) as usize;
@@ -155,12 +155,14 @@ pub fn damage(world: &World, node: usize) {
         }
     };
     let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
-    stored.note_damage(slot.filter(|_| is_block(&path)));
+    model.note_damage(slot.filter(|_| is_block(&path)));
+    let stored = &mut model.stored;
     if is_state(&path) && machine.process.is_none() {
         // The request to fill in may have been in the save that is lost.
         stored.fill_from = None;
     }
     stored.is_state_damaged |= is_state(&path);
+    stored.is_epoch_damaged |= path.parent().is_some_and(|dir| dir.ends_with("epochs"));
     stored.is_index_damaged |= path.ends_with("chain") || path.ends_with("earlier-chain");
     if let Some(slot) = slot_of_proof(&path)
         && !(stored.scratched_proofs.insert(slot) && is_one_sector)
@@ -244,8 +246,8 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
     world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
     world.counts().starts += 1;
     let joins_late = world.nodes[node].engine.borrow().joins_late;
-    let is_damaged = world.nodes[node].model.borrow().stored.is_damaged;
-    if joins_late && is_damaged && stepped.protocol().root().is_none() {
+    let is_state_damaged = world.nodes[node].model.borrow().stored.is_state_damaged;
+    if joins_late && is_state_damaged && stepped.protocol().root().is_none() {
         // If damage has taken the node's chain, the engine joins again, and its chain begins anew.
         let subscriber = &mut world.nodes[node].engine.borrow_mut().subscriber;
         if subscriber.root.is_some() {

@@ -13,6 +13,12 @@ impl NodeModel {
         matches!(answer, Err(Error::DiskFault)) && now < self.disk_excused_until
     }
 
+    /// Whether the answer says truly that damage hides which block is rooted in `slot`.
+    fn lacks_index<T>(&self, slot: Slot, answer: &Result<T, Error>) -> bool {
+        self.stored.is_index_damaged
+            && matches!(*answer, Err(Error::Damaged(it)) if self.is_damage(Time(0), slot, it))
+    }
+
     /// Checks the answer to `set_root` or `start_from`.
     pub fn check_root(
         &mut self,
@@ -34,12 +40,8 @@ impl NodeModel {
         } else {
             let starts = self.stored.starts_asked.iter().chain(&self.stored.start);
             let is_before_start = starts.chain(&self.stored.first).any(|it| block.slot < it.slot);
-            // Only the index of the chain shows that an old block is rooted, and a damaged index is
-            // made again from the later blocks. So one of those must have been damaged too.
-            let cannot_tell = self.stored.is_index_damaged
-                && Some(block.slot) < self.stored.last_damaged_slot
-                && Some(block) < self.stored.root
-                && matches!(answer, Err(Error::Damaged(_)));
+            let cannot_tell =
+                Some(block) < self.stored.root && self.lacks_index(block.slot, answer);
             let is_excused = is_before_start || cannot_tell || self.is_disk_fault(now, answer);
             require!(is_excused, "refuses a finalized root", "{block}: {answer:?}");
         }
@@ -129,7 +131,9 @@ impl NodeModel {
                 let mut later = epoch + 1..=plan.epoch_of(slot);
                 !later.is_empty() && later.all(|it| !self.stored.epochs.contains(&it))
             });
-        let is_excused = seems_wrong || self.is_disk_fault(now, answer);
+        // An epoch is compared with the first rooted block that it governs.
+        let cannot_tell = self.lacks_index(from, answer);
+        let is_excused = seems_wrong || cannot_tell || self.is_disk_fault(now, answer);
         require!(is_excused, "refuses a right epoch", "epoch {epoch}: {answer:?}");
         Ok(())
     }

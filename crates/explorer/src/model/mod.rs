@@ -12,3 +12,5 @@ pub mod publishing;
 pub mod reads;
 pub mod recovery;
 pub mod subscriber;
+#[cfg(test)]
+mod tests;

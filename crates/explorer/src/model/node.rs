@@ -50,8 +50,12 @@ pub struct Stored {
     pub is_state_damaged: bool,
     /// Whether a file that indexes the rooted chain has been damaged.
     pub is_index_damaged: bool,
-    /// The highest slot whose local file or archived object has been damaged.
-    pub last_damaged_slot: Option<Slot>,
+    /// Whether an epoch's file has been damaged.
+    pub is_epoch_damaged: bool,
+    /// The slots whose local files or archived objects have been damaged.
+    pub damaged_slots: BTreeSet<Slot>,
+    /// Whether the record of the signed slots may have run out of ranges above the root.
+    pub has_run_out_of_ranges: bool,
 }
 
 /// What a restart forgets.
@@ -74,6 +78,8 @@ pub struct Running {
     /// The latest request to fill in.
     pub fill_asked: Option<Slot>,
     pub was_ready: bool,
+    /// The blocks that the node has called damaged, and when each was next read whole, if it has been.
+    pub mended_at: BTreeMap<BlockRef, Time>,
     /// Every event so far, as a subscriber gets it.
     pub events: Vec<Event>,
 }
@@ -97,7 +103,7 @@ impl Stored {
     /// Notes that a file or an archived object has been damaged, with its slot if it held blocks.
     pub fn note_damage(&mut self, slot: Option<Slot>) {
         self.is_damaged = true;
-        self.last_damaged_slot = self.last_damaged_slot.max(slot);
+        self.damaged_slots.extend(slot);
     }
 
     pub fn ask_start(&mut self, start: BlockRef) {
@@ -110,6 +116,25 @@ impl Stored {
 }
 
 impl NodeModel {
+    /// The same as [`Stored::note_damage`], for a node that may have mended the slot before.
+    pub fn note_damage(&mut self, slot: Option<Slot>) {
+        self.stored.note_damage(slot);
+        self.running.mended_at.retain(|block, _| Some(block.slot) != slot);
+    }
+
+    /// Whether damage explains the answer `Damaged(block)` to a call about `slot` (D3). A block that has
+    /// been mended explains nothing, unless a failing disk may have lost the new copy. Only the index of
+    /// the chain shows that an old block is rooted, and a damaged index is made again from the blocks, a
+    /// page at a time. So a call about one rooted slot may also fail for the block of another.
+    pub fn is_damage(&self, asked_at: Time, slot: Slot, block: BlockRef) -> bool {
+        let is_mended = self.running.mended_at.get(&block).is_some_and(|&at| {
+            self.disk_excused_until < at && at < asked_at && self.archive_excused_until < at
+        });
+        let needs_index = self.stored.is_index_damaged && Some(slot) <= self.root_slot();
+        let is_needed = block.slot == slot || needs_index;
+        self.stored.damaged_slots.contains(&block.slot) && is_needed && !is_mended
+    }
+
     pub fn excuse_disk(&mut self, until: Time) {
         self.disk_excused_until = self.disk_excused_until.max(until);
     }

@@ -20,13 +20,13 @@ pub struct Attempt {
     had_parent: bool,
     /// The highest floor that the node may have had, before this attempt raised it.
     floor_asked: Option<Slot>,
-    /// The most that blocks took on the node's disk, when it was asked or when it answered.
-    block_bytes: u64,
+    /// The most that unconnected blocks took on the node's disk, when it was asked or when it answered.
+    loose_bytes: u64,
 }
 
 impl Attempt {
-    pub fn note_block_bytes(&mut self, bytes: u64) {
-        self.block_bytes = self.block_bytes.max(bytes);
+    pub fn note_loose_bytes(&mut self, bytes: u64) {
+        self.loose_bytes = self.loose_bytes.max(bytes);
     }
 }
 
@@ -34,6 +34,7 @@ impl NodeModel {
     pub fn begin_attempt(&mut self, ledger: &Ledger, now: Time, version: &Version) -> Attempt {
         let slot = version.block.slot;
         *self.attempts.entry(slot).or_default() += 1;
+        self.stored.has_run_out_of_ranges |= self.ranges_above_root() >= LedSlots::MAX_RANGES;
         let attempt = Attempt {
             asked_at: now,
             told_leader: self.told_leader(&ledger.plan, slot),
@@ -43,7 +44,7 @@ impl NodeModel {
             had_epoch: self.has_epoch_of(&ledger.plan, slot),
             had_parent: self.has_parent(ledger, version),
             floor_asked: self.stored.floor_asked,
-            block_bytes: 0,
+            loose_bytes: 0,
         };
         self.stored.floor_asked = self.stored.floor_asked.map(|floor| floor.max(slot.next()));
         attempt
@@ -97,7 +98,9 @@ impl NodeModel {
                 slot < *lowest && Some(*lowest) <= attempt.floor_asked.max(self.stored.floor_asked)
             }
             // A node that has lost an epoch's file knows that the epoch before it has ended.
-            PublishError::NoEpoch(_) => self.stored.is_damaged && !self.has_epoch_of(plan, slot),
+            PublishError::NoEpoch(_) => {
+                self.stored.is_epoch_damaged && !self.has_epoch_of(plan, slot)
+            }
             // One late epoch can take the slot away, although the next gives it back.
             PublishError::Deposed(_) => !attempt.had_epoch,
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1 || self.may_bar_gap(slot),
@@ -110,7 +113,7 @@ impl NodeModel {
                 let had_parent = attempt.had_parent && self.has_parent(ledger, version);
                 let limit = plan.archiving[self.me].map(|it| it.limit_bytes);
                 !had_parent
-                    && limit.is_some_and(|it| attempt.block_bytes > it / 3 || is_disk_troubled)
+                    && limit.is_some_and(|it| attempt.loose_bytes > it / 3 || is_disk_troubled)
             }
             PublishError::TooEarly(_) if plan.is_clock() => {
                 attempt.asked_at + ms(1500) <= plan.slot_start(slot)
@@ -128,18 +131,22 @@ impl NodeModel {
         }
     }
 
-    /// Whether the record of the signed slots may have run out of ranges, and have joined two that lie
-    /// on either side of `slot` (L1). A failed attempt may or may not be in the record, so only a
-    /// confirmed one shows that the next slot begins no range.
-    fn may_bar_gap(&self, slot: Slot) -> bool {
-        let others = || self.attempts.keys().copied().filter(|&it| it != slot);
+    /// The most ranges of signed slots that can begin above the root. A full record gives up the gaps
+    /// below the root first. A failed attempt may or may not be in the record, so only a confirmed one
+    /// shows that the next slot begins no range.
+    fn ranges_above_root(&self) -> usize {
         let follows_published = |it: Slot| {
             it.0.checked_sub(1).is_some_and(|before| self.stored.published.contains(&Slot(before)))
         };
-        let ranges = others().filter(|&it| !follows_published(it)).count();
-        ranges > LedSlots::MAX_RANGES
-            && others().any(|it| it < slot)
-            && others().any(|it| it > slot)
+        let above_root = self.attempts.keys().filter(|&&it| Some(it) > self.root_slot());
+        above_root.filter(|&&it| !follows_published(it)).count()
+    }
+
+    /// Whether the record of the signed slots may have joined two ranges on either side of `slot` (L1).
+    fn may_bar_gap(&self, slot: Slot) -> bool {
+        self.stored.has_run_out_of_ranges
+            && self.attempts.keys().any(|&it| it < slot)
+            && self.attempts.keys().any(|&it| it > slot)
     }
 
     /// Whether the version's parent is the root, or is connected to it.

@@ -58,8 +58,9 @@ impl NodeModel {
 
     /// Checks the answer to `block`, `block_by_id` or `await_block`.
     pub fn check_read(
-        &self,
+        &mut self,
         ledger: &Ledger,
+        now: Time,
         (slot, id): (Slot, Option<BlockId>),
         (asked_at, before): (Time, &Binding),
         answer: &Read,
@@ -72,6 +73,7 @@ impl NodeModel {
                 let is_intact = ledger.versions[block].bytes == *bytes;
                 require!(is_asked && is_intact, "returns other bytes", "{block}");
                 require!(!is_rooted || ledger.is_final(*block), "calls a fork rooted", "{block}");
+                self.running.mended_at.entry(*block).and_modify(|at| *at = now.min(*at));
                 return Ok(());
             }
         };
@@ -104,9 +106,12 @@ impl NodeModel {
                 let is_down = asked_at < self.archive_excused_until;
                 require!(is_down, "calls a sound archive down", "{error}");
             }
+            &Error::Damaged(block) if self.is_damage(asked_at, slot, block) => {
+                self.running.mended_at.entry(block).or_insert(Time::NEVER);
+            }
             _ => {
-                let is_excused = self.stored.is_damaged || asked_at < self.archive_excused_until;
-                require!(is_excused, "cannot read a block that nobody damaged", "{error}");
+                let is_excused = asked_at < self.archive_excused_until;
+                require!(is_excused, "cannot read a block that is not damaged", "{error}");
             }
         }
         Ok(())

@@ -57,13 +57,14 @@ impl NodeModel {
         let stored = &self.stored;
         let is_final = root.is_none_or(|root| ledger.is_final(root));
         require!(is_final, "roots a block that is not final", "{root:?}");
-        if stored.is_damaged {
+        let keeps_epochs = epochs.is_superset(&stored.epochs) || stored.is_epoch_damaged;
+        require!(keeps_epochs, "loses an epoch in a restart", "{epochs:?}");
+        if stored.is_state_damaged {
             return Ok(());
         }
         require!(root >= stored.root, "loses its root in a restart", "{:?}", stored.root);
         let keeps_first = stored.first.is_none() || first <= stored.first;
         require!(keeps_first, "loses its earliest blocks in a restart", "{:?}", stored.first);
-        require!(epochs.is_superset(&stored.epochs), "loses an epoch in a restart", "{epochs:?}");
         for &block in &stored.forks {
             let is_rooted = ledger.is_final(block) && (first..=root).contains(&Some(block));
             let is_kept = forks.contains(&block) || is_rooted || !self.must_hold(ledger, block);

@@ -1,0 +1,75 @@
+//! The edges of what the model excuses. A seed cannot guard those, since any new draw changes its run.
+
+use std::rc::Rc;
+
+use kestrel_node::Error;
+use kestrel_protocol::{BlockInfo, Event, Time};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::model::ledger::Ledger;
+use crate::model::node::NodeModel;
+use crate::model::reads::{Binding, Read};
+use crate::plan::Plan;
+
+/// A finalized chain in slots 0, 2, 4 and 6, and a node that has rooted its first two blocks.
+fn scene() -> (Ledger, NodeModel, [BlockRef; 4]) {
+    let mut ledger = Ledger::new(Rc::new(Plan::draw(0, &mut fastrand::Rng::with_seed(0))));
+    let chain = [0, 2, 4, 6].map(|slot| {
+        let block = ledger.make(0, Slot(slot), ledger.tip(), "a block".into()).block;
+        ledger.chain.insert(block.slot, block);
+        block
+    });
+    let mut model = NodeModel::default();
+    (model.stored.first, model.stored.root) = (Some(chain[0]), Some(chain[1]));
+    (ledger, model, chain)
+}
+
+/// Whether the model accepts an answer about `slot` that was asked for and given at `at`.
+fn accepts(ledger: &Ledger, model: &mut NodeModel, slot: Slot, at: u64, answer: Read) -> bool {
+    let before = model.binding(ledger, slot, None);
+    model.check_read(ledger, Time(at), (slot, None), (Time(at), &before), &answer).is_ok()
+}
+
+#[test]
+fn a_block_may_be_denied_only_once_every_lacking_root_has_been_given_up() {
+    let (ledger, mut model, chain) = scene();
+    model.running.roots_named.extend(&chain[2..]);
+    let before = model.binding(&ledger, Slot(1), None);
+    let may_deny = |model: &mut NodeModel, before: &Binding| {
+        let denial = Err(Error::NotFound(Slot(1)));
+        model.check_read(&ledger, Time(0), (Slot(1), None), (Time(0), before), &denial).is_ok()
+    };
+    for root in [chain[3], chain[2]] {
+        assert!(!may_deny(&mut model, &before));
+        model.running.roots_asked = vec![root, chain[1]];
+        assert!(model.observe(&ledger, Time(0), &Event::RootRefused(root)).is_ok());
+    }
+    assert!(may_deny(&mut model, &before));
+}
+
+#[test]
+fn damage_excuses_only_its_own_block_and_only_until_that_is_mended() {
+    let (ledger, mut model, [first, second, ..]) = scene();
+    let damaged = |block| Err(Error::Damaged(block));
+    model.note_damage(Some(first.slot));
+    assert!(!accepts(&ledger, &mut model, second.slot, 1, damaged(second)));
+    assert!(!accepts(&ledger, &mut model, second.slot, 1, damaged(first)));
+    assert!(accepts(&ledger, &mut model, first.slot, 1, damaged(first)));
+
+    let info = BlockInfo { block: first, parent: None, len: 7, signer: ledger.plan.public_keys[0] };
+    assert!(accepts(&ledger, &mut model, first.slot, 2, Ok((info, true, b"a block".into()))));
+    assert!(!accepts(&ledger, &mut model, first.slot, 3, damaged(first)));
+    model.note_damage(Some(first.slot));
+    assert!(accepts(&ledger, &mut model, first.slot, 4, damaged(first)));
+}
+
+#[test]
+fn an_old_epoch_may_go_unchecked_only_if_the_index_and_a_block_are_both_damaged() {
+    let (ledger, mut model, [first, ..]) = scene();
+    let refusal = Err(Error::Damaged(first));
+    model.stored.epochs.extend(0..ledger.plan.epochs.len());
+    model.note_damage(Some(first.slot));
+    assert!(model.check_epoch(&ledger, Time(0), 0, &refusal).is_err());
+    model.stored.is_index_damaged = true;
+    assert!(model.check_epoch(&ledger, Time(0), 0, &refusal).is_ok());
+}
