@@ -74,12 +74,18 @@ def missing_is_true(history):
     for life in history.every_life():
         completed, opened, on_the_clock = set(), set(), not history.rules.follows_consensus
         confirmed = {e.slot: e.t for e in reversed(life) if e.op == "open" and e.code == "OK"}
+        undecided = set()
         for e in life:
             if e.kind == "complete" and e.block not in history.usurped:
-                completed.add(e.slot)
-            elif e.kind == "pruned" and not on_the_clock and e.at < confirmed.get(e.slot, inf):
-                # A slot that is opened only after its block has lost is missing at once (S1).
-                completed.discard(e.slot)
+                completed.add(e.slot), undecided.add(e.block)
+            elif e.kind in ("rooted", "pruned") and not on_the_clock:
+                # A slot that is opened only after its block has lost is missing (S1). A block loses
+                # when the root moves, and may be pruned a while later.
+                lost = {e.block}
+                if e.kind == "rooted":
+                    lost = {block for block in undecided if history.loses(block, e.block)}
+                undecided -= lost | {e.block}
+                completed -= {s for s in map(slot_of, lost) if e.at < confirmed.get(s, inf)}
             elif e.op == "ask_open":
                 opened.add(e.slot)
             elif e.kind == "missing" and not on_the_clock and e.slot not in opened:
