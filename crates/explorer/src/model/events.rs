@@ -39,6 +39,7 @@ impl NodeModel {
                 stored.forks.remove(&block);
                 stored.first.get_or_insert(block);
                 stored.root = Some(block);
+                stored.highest_root = stored.highest_root.max(stored.root);
             }
             Event::Pruned(block) | Event::Voided(block) => {
                 stored.forks.remove(&block);
@@ -71,7 +72,9 @@ impl NodeModel {
             Event::Rooted(block) => self.check_rooted(ledger, block)?,
             Event::Pruned(block) => {
                 require!(!ledger.is_final(block), "prunes a finalized block", "{block}");
-                let has_lost = ledger.loses_to(block, self.stored.root);
+                // A prune that a crash has cut short is finished, even if damage has taken the root back.
+                let has_lost =
+                    ledger.loses_to(block, self.stored.root.max(self.stored.highest_root));
                 require!(has_lost, "prunes a block that has not lost", "{block}");
             }
             Event::Voided(block) => {

@@ -15,6 +15,8 @@ use crate::plan::Plan;
 #[derive(Clone, Default)]
 pub struct Stored {
     pub root: Option<BlockRef>,
+    /// The latest root that the node has had. It is later than `root` only if damage has taken it back.
+    pub highest_root: Option<BlockRef>,
     /// The first block of the rooted chain.
     pub first: Option<BlockRef>,
     /// The completed blocks that have not been rooted, pruned or voided.

@@ -73,3 +73,14 @@ fn an_old_epoch_may_go_unchecked_only_if_the_index_and_a_block_are_both_damaged(
     model.stored.is_index_damaged = true;
     assert!(model.check_epoch(&ledger, Time(0), 0, &refusal).is_ok());
 }
+
+#[test]
+fn a_block_may_be_pruned_only_for_a_root_that_the_node_has_had() {
+    let (mut ledger, mut model, chain) = scene();
+    let fork = ledger.make(0, Slot(3), Some(chain[1]), "a fork".into()).block;
+    assert!(model.observe(&ledger, Time(0), &Event::Pruned(fork)).is_err());
+    model.stored.forks.insert(chain[2]);
+    assert!(model.observe(&ledger, Time(0), &Event::Rooted(chain[2])).is_ok());
+    model.stored.root = Some(chain[1]);
+    assert!(model.observe(&ledger, Time(0), &Event::Pruned(fork)).is_ok());
+}
