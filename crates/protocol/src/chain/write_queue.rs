@@ -137,6 +137,10 @@ impl WriteQueue {
             debug_assert!(self.queued_bytes >= set.data().len(), "the set was never queued");
             self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len());
         }
+        if let (Write::Root(_), Some(room)) = (write, &mut self.room) {
+            // Rooted blocks can move to the archive, although the last measurement knew of none.
+            room.is_freeing = true;
+        }
         let took_space = !matches!(write, Write::Drop(_) | Write::Discard(_));
         if result.is_err() {
             self.has_written_since = false;
