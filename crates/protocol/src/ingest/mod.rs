@@ -93,7 +93,7 @@ impl Ingest {
     }
 
     /// Vets an authentic bare shred, and adds it to its set. Returns `None` if the shred has been
-    /// parked, because its header or its relay map is not known yet.
+    /// parked, because its header, or the relay map that it must be vetted by, is not known yet.
     pub(crate) fn insert_authentic(
         &mut self,
         env: &Env,
@@ -113,7 +113,11 @@ impl Ingest {
             return Err(DropReason::ShredLate);
         } else if self.assembly.find(place.slot, Some(place.number), place.set).is_some() {
             match vetting::vet(env, maps, from, bare)? {
-                Verdict::UnknownMap => Awaited::RelayMap(place.slot, bare.map),
+                // Asking for the map may take long, and most sets turn out to need no vetting.
+                Verdict::UnknownMap => match self.assembly.insert_unvetted(env, out, bare, true) {
+                    BareOutcome::Inserted(outcome) => return Ok(Some(outcome)),
+                    BareOutcome::MustBeVetted => Awaited::RelayMap(place.slot, bare.map),
+                },
                 Verdict::FromParent => {
                     return Ok(Some(self.assembly.insert_vetted(env, out, from, bare)));
                 }

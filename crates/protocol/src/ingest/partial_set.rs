@@ -83,29 +83,33 @@ impl HeldBare {
     }
 }
 
-/// A slow search makes one try for this many shreds.
-const SHREDS_PER_SLOW_TRY: usize = 64;
+/// It takes this many spare shreds to locate one garbled shred.
+const SPARE_SHREDS_PER_ERROR: usize = 2;
 
 /// The search for garbled shreds. Each try costs about as much as rebuilding the set, so the tries
 /// are made further and further apart.
 struct Search {
     shreds_since_failure: usize,
     next_try: usize,
-    least_gap: usize,
+    /// After each try, the search waits until the shreds since the failure have grown by this factor.
+    growth: f32,
 }
 
 impl Search {
-    fn new(least_gap: usize) -> Self {
-        Self { shreds_since_failure: 0, next_try: least_gap, least_gap }
-    }
+    const QUICK: Self =
+        Self { shreds_since_failure: 0, next_try: SPARE_SHREDS_PER_ERROR, growth: 4.0 / 3.0 };
+    /// Its first try finds a relay that garbles only a few shreds of a set. Busier garblers are in every set,
+    /// and so the quick searches find them.
+    const SLOW: Self =
+        Self { shreds_since_failure: 0, next_try: 8 * SPARE_SHREDS_PER_ERROR, growth: 8.0 };
 
     /// Counts one more shred, and returns whether it is time for another try.
     fn advance(&mut self) -> bool {
         self.shreds_since_failure += 1;
         let is_due = self.shreds_since_failure >= self.next_try;
         if is_due {
-            self.next_try =
-                self.shreds_since_failure + (self.shreds_since_failure / 3).max(self.least_gap);
+            let grown = (self.shreds_since_failure as f32 * self.growth) as usize;
+            self.next_try = grown.max(self.shreds_since_failure + SPARE_SHREDS_PER_ERROR);
         }
         is_due
     }
@@ -122,6 +126,8 @@ pub(crate) struct PartialSet {
     /// The payloads of unvetted shreds that came straight from the socket, at most one for each index.
     /// Here they need neither an allocation nor a reference count of their own.
     copies: Vec<Payload>,
+    /// Whether the set has ever failed its check. From then on it takes no unvetted shred.
+    has_failed: bool,
     /// It is present once the set has failed its check although every bare shred was vetted.
     search: Option<Search>,
 }
@@ -146,7 +152,7 @@ impl PartialSet {
         if self.bare.len() < held {
             self.recount();
             let search = self.search.take().filter(|_| self.held.count() >= needed);
-            self.search = search.map(|it| Search { next_try: 0, ..Search::new(it.least_gap) });
+            self.search = search.map(|it| Search { shreds_since_failure: 0, next_try: 0, ..it });
         }
     }
 
@@ -157,7 +163,7 @@ impl PartialSet {
 
     /// Has the search that has just begun make only a few tries.
     pub(crate) fn search_slowly(&mut self) {
-        self.search = Some(Search::new(SHREDS_PER_SLOW_TRY));
+        self.search = Some(Search::SLOW);
     }
 
     /// Whether the set has a verified shred at `index`.
@@ -199,7 +205,8 @@ impl PartialSet {
         };
         let contradicts =
             |bare: &HeldBare| bare.index == index && !bare.is_vetted() && !is_copy(bare);
-        self.search.is_none() && !(self.held.contains(index) && self.bare.iter().any(contradicts))
+        let is_disputed = self.held.contains(index) && self.bare.iter().any(contradicts);
+        !self.has_failed && !is_disputed
     }
 
     /// Adds a bare shred. A vetted one takes the place of an unvetted one.
@@ -276,13 +283,14 @@ impl PartialSet {
     }
 
     fn failed(&mut self, out: &mut Outputs, header: &VerifiedHeader) -> InsertOutcome {
+        self.has_failed = true;
         let unvetted = Vec::from_iter(self.bare.extract_if(.., |bare| !bare.is_vetted()));
         if unvetted.is_empty() {
             if self.search.is_some() {
                 return InsertOutcome::New;
             }
             out.count(Counter::GarbledSets);
-            self.search = Some(Search::new(2));
+            self.search = Some(Search::QUICK);
             return InsertOutcome::Garbled;
         }
         out.count(Counter::SetsRechecked);
