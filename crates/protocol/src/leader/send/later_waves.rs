@@ -34,6 +34,8 @@ struct Current {
     recipients: Vec<usize>,
     /// When the next map may be signed.
     lasts_until: Time,
+    /// By set number: how many indices have gone down its trees. A head relays each index once (R2).
+    indices_sent: Vec<usize>,
 }
 
 pub(in crate::leader) struct LaterWaves {
@@ -107,12 +109,12 @@ impl LaterWaves {
                 (slot, RelayMapId::later_wave(self.waves)),
                 &map,
             );
-            self.current =
-                Some(Current { wave, recipients: ranks, lasts_until: env.now + WAVE_SPACING });
+            let (lasts_until, indices_sent) = (env.now + WAVE_SPACING, Vec::new());
+            self.current = Some(Current { wave, recipients: ranks, lasts_until, indices_sent });
             self.waves += 1;
         }
         self.queue(env, sets, &wanted);
-        self.send(env, out, pace).or(Some(env.now))
+        self.send(env, out, pace).or(Some(self.review_at.max(env.now)))
     }
 
     fn send(&mut self, env: &Env, out: &mut Outputs, pace: &mut RateLimiter) -> Option<Time> {
@@ -134,13 +136,23 @@ impl LaterWaves {
         let count =
             ((2 * REVIEW_PERIOD).div_duration_f64(time_per_row).ceil() as usize).min(shreds_for(0));
         self.sent_by = env.now + time_per_row * count as u32;
+        current.indices_sent.resize(sets.len(), 0);
         let mut runs = Vec::new();
         for (number, set) in sets.iter_mut().enumerate().filter(|&(number, _)| wanted[number]) {
+            let count = count.min(set.coded.header().shape.total() - current.indices_sent[number]);
+            if count == 0 {
+                continue;
+            }
             runs.push(Run { set: set.coded.clone(), first: set.indices_sent, count });
             set.indices_sent += count;
+            current.indices_sent[number] += count;
             for &rank in &current.recipients {
                 self.audience.progress[rank].note_served(number, count, self.sent_by);
             }
+        }
+        if runs.is_empty() {
+            // This wave has carried all of those sets, so they must wait for the heads of the next.
+            self.review_at = env.now + REVIEW_PERIOD;
         }
         current.wave.push(runs, false);
     }
