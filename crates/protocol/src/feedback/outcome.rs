@@ -4,14 +4,14 @@
 //! tree's head, and its relay if this node was a leaf. A shred that was refused because its relay garbles
 //! counts as not delivered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_shred::{PAYLOAD_BYTES, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::ingest::assembly::{Assembly, SetState};
 use crate::io::env::Env;
-use crate::policy::JUDGE_AFTER;
+use crate::policy::{JUDGE_AFTER, UNKNOWN_ROUND_TRIP};
 use crate::relay::maps::RelayMaps;
 use crate::time::Time;
 use crate::tree::WaveTrees;
@@ -59,28 +59,39 @@ impl SlotOutcome {
 /// The live slots of which a wave has brought shreds.
 #[derive(Default)]
 pub(crate) struct Judge {
-    waiting: BTreeSet<Slot>,
+    /// With when the first set of each was seen.
+    waiting: BTreeMap<Slot, Time>,
     judged: BTreeSet<Slot>,
 }
 
 impl Judge {
-    /// Notes that a wave has brought a set of `slot`. If that comes too late, the slot is judged at once.
+    /// Notes that a wave has brought a set of `slot`.
     pub(crate) fn set_seen(&mut self, env: &Env, slot: Slot) {
         if env.schedule().live(slot).contains(&env.now)
             && env.schedule().end(slot) < Time::NEVER
             && !self.judged.contains(&slot)
         {
-            self.waiting.insert(slot);
+            self.waiting.entry(slot).or_insert(env.now);
         }
     }
 
     pub(crate) fn wake_at(&self, env: &Env) -> Time {
-        self.waiting.first().map_or(Time::NEVER, |&slot| env.schedule().end(slot) + JUDGE_AFTER)
+        self.next(env).map_or(Time::NEVER, |(due, _)| due)
+    }
+
+    /// When the next slot is due, and which it is. A wave that seems to have begun late, perhaps because this
+    /// node's clock is ahead, is given as long as any other.
+    fn next(&self, env: &Env) -> Option<(Time, Slot)> {
+        let due = |(&slot, &seen): (&Slot, &Time)| {
+            let end_by_wave = seen + env.cluster.clock().slot_len - UNKNOWN_ROUND_TRIP / 2;
+            (env.schedule().end(slot).max(end_by_wave) + JUDGE_AFTER, slot)
+        };
+        self.waiting.iter().map(due).min()
     }
 
     /// Forgets the slots that `doomed` picks.
     pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
-        self.waiting.retain(|&slot| !doomed(slot));
+        self.waiting.retain(|&slot, _| !doomed(slot));
         self.judged.retain(|&slot| !doomed(slot));
     }
 
@@ -91,7 +102,8 @@ impl Judge {
         assembly: &Assembly,
         maps: &mut RelayMaps,
     ) -> Option<SlotOutcome> {
-        let slot = self.waiting.pop_first()?;
+        let (_, slot) = self.next(env)?;
+        self.waiting.remove(&slot);
         self.judged.insert(slot);
         let sets = Vec::from_iter(assembly.sets(slot));
         // Relays send each index for one version only, so a leader that signs two would frame them.
