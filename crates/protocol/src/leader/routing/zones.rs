@@ -11,8 +11,9 @@ use crate::tree::duty::{LARGEST_DIRECT_ZONE, ONE};
 use crate::wire::feedback::Position;
 use crate::wire::relay_map::Assignment;
 
-/// A zone's relays may be given this many times their budgets.
-const MOST_OVERLOAD: f64 = 1.5;
+/// A zone's relays may be given this many times their budgets. A budget is for every shred of the largest block
+/// and leaves most of a link free, so even this much usually delays a leaf less than a distant relay would.
+const MOST_OVERLOAD: f64 = 3.0;
 
 struct Zone<'a> {
     centre: &'a Position,
