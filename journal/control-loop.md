@@ -46,13 +46,14 @@ In commit `acace3a` an environment variable switches each rule off, as in `K_WID
 | zones | `zones = false` | `promise`, 6 | p50 51, wire 1.69 | p50 119, wire 2.65 |
 | second copies | `second_copy = false` | `promise`, 6 | wire 1.69 | wire 2.09 |
 | relaying rebuilt shreds | `relay_rebuilt = false` | `promise`, 6 | worst 225 | worst 327 |
-| the tail's extra shreds | `tail_ms = 0` | `small-ledger`, 6 | p99 221, wire 1.42 | p99 231, wire 1.27 |
+| the tail's extra shreds | `tail_ms = 0` | `rough-links`, 4 | p99 582, wire 2.99 | p99 658, wire 3.52 |
+| | | `small-ledger`, 4 | p99 208, wire 1.41 | p99 221, wire 1.24 |
 | the queueing that probes show | `K_QU=0` | `small-ledger` at 8 MB, 6 | wire 1.57 | wire 1.64 |
-| the median delivery in the lean rate | `K_RD=9` | `a-third-withholds`, 6 | worst 300 | worst 300 |
+| the median delivery in the lean rate | `K_RD=9` | the test `the_rate_follows_a_loss_of_shreds_that_probes_do_not_show` | from the fifth block, the first wave serves all 39 nodes | it serves none, in every block |
 
-The last three rows do not show a gain of a tenth. The tail trades bytes for time, and is a setting. The queueing is meant for nodes that are short
-of CPU, which these runs do not have. The median delivery is meant for faults that probes cannot see and that are too mild for the safe gear, but I
-have no run that shows it, so it is the next rule to delete. Any change moves single seeds
+The tail and the median delivery were both nearly deleted. The tail gains only 2 to 6% in `promise`, `no-centre` and `small-ledger`, and earns its place where loss comes in
+runs. The median delivery changes nothing in `ambush` or `withholding`, since no scenario loses shreds and spares probes, as a queue that overflows in bursts would.
+The queueing allowance shows no gain of a tenth here, and is meant for nodes that are short of CPU. Any change moves single seeds
 either way, so a difference of one or two late seeds in 64 means little.
 
 The ancestor wave and the comparison of maps were not measured again. Each stops a named attack, which a test acts out.
@@ -107,8 +108,23 @@ loss, lets the same formula serve small zones directly there, and through relays
 
 A leader under the clock must plan before it has the block. It tells whole blocks from streamed ones by whether most recent blocks were complete before their slots ended.
 
-With slots of 200 ms and 4 MB blocks the wait is twice that of a direct packet, which is worse than before. The largest allowed block is then 8 MB, the budgets and the spare rate are
-worked out for that, and about 7% of the pairs need a later wave. Weighing the largest block by its chance, one in 17, gained little. I did not find the rest of the cause.
+With slots of 200 ms and 4 MB blocks the wait was twice that of a direct packet. I first blamed the spare rate, which is worked out for the largest allowed block, and that was wrong.
+The report's list of zones showed the cause: the budgets are worked out for that block too, so distant zones counted as overloaded, and were merged with zones across an ocean. At 400
+nodes the same 23 members then needed a later wave in every slot, and a block's p99 was 285 instead of 136. I tried scaling the limit by the likely size of the block, and simply doubling
+it. They gave the same figures in `burst`, `gigabit`, `home-links` and `whales-down`, so the limit is simply doubled.
+
+## The last late seeds of `rough-links`
+
+Ten seeds in 245 had one late block each. I had guessed at the time that it takes to convict a relay, and then at the limit on what a silent member is sent. Raising that limit did mend all
+ten, but it would have sent 70% more to every dead node. Tracing every wave, acknowledgement and shred of the late node showed three mistakes instead, none of them in the policy:
+
+| seeds | what happened | the correction |
+| --- | --- | --- |
+| 30, 2005, 2071, 2158, 2189 | The node had banned a garbler, so it vetted every bare shred, and it had missed the relay map. It parked the whole first wave. A node that sends little is mute for a second when it loses 50 packets in a row, so its requests for the map were lost too. | A shred whose map is unknown is used unvetted, until its set has failed. |
+| 40, 1106, 2133, 2156 | A set had a few garbled shreds, and more than enough spare ones to locate them. But eight other sets had been searched first, so its next try was due only after 64 more shreds, which never came. | A slow search makes its first try after 16. |
+| 11 | A round of 96 shreds went round the 26 indices of a small set nearly four times, to the same heads, in one burst. All 96 counted as sent. | A wave carries each index once. |
+
+The planner had a fitted factor of five sixths for the last resort. That was the same waste, and it has gone.
 
 ## What is still open
 
