@@ -35,7 +35,8 @@ pub(crate) struct SlotOutcome {
     pub(crate) is_whole: bool,
     /// The payload bytes that the first wave brought, counting no more than each set needed.
     pub(crate) useful_bytes: Option<usize>,
-    /// A sample of the first wave's shreds. It is empty if the wave had no announced map.
+    /// A sample of the first wave's shreds. It is empty if the wave had no announced map, or if a later slot
+    /// was judged first.
     pub(crate) owed: Vec<Owed>,
 }
 
@@ -104,6 +105,8 @@ impl Judge {
     ) -> Option<SlotOutcome> {
         let (_, slot) = self.next(env)?;
         self.waiting.remove(&slot);
+        // Hostile leaders could hold scattered slots back, and have them count against a relay as if in a row.
+        let is_in_turn = self.judged.last().is_none_or(|&latest| latest < slot);
         self.judged.insert(slot);
         let sets = Vec::from_iter(assembly.sets(slot));
         // Relays send each index for one version only, so a leader that signs two would frame them.
@@ -113,7 +116,8 @@ impl Judge {
             return None;
         }
         let useful_shreds = |set: &&SetState| set.arrived.count().min(set.header.shape.data());
-        let trees = maps.trees(env, slot, RelayMapId::FIRST_WAVE).zip(env.me);
+        let trees =
+            maps.trees(env, slot, RelayMapId::FIRST_WAVE).zip(env.me).filter(|_| is_in_turn);
         Some(SlotOutcome {
             slot,
             is_whole: sets.iter().all(|set| set.is_whole()),

@@ -85,3 +85,31 @@ fn a_leader_with_two_slots_in_six_seconds_gets_no_honest_head_demoted() {
         "demoted, and safe, 27 s later"
     );
 }
+
+#[test]
+fn a_leader_that_holds_back_scattered_slots_cannot_have_them_judged_in_a_row() {
+    const FRAMER: usize = 1;
+    const HOSTILE: [u64; 3] = [8, 12, 16];
+    let mut file = file([1; 90]);
+    file.protocol.fanout = 10;
+    let leader = |slot| key(if HOSTILE.contains(&slot) { FRAMER } else { 0 }).public();
+    file.leaders = (0..200).map(leader).collect();
+    let mut net = Net::new(file);
+    net.distance = |a, b| if (a < 30) == (b < 30) { 3 } else { 40 };
+    net.meddler = Box::new(|from, _, body| {
+        (from != FRAMER || !matches!(message(&body), Some(Message::RelayMap(_)))).then_some(body)
+    });
+    for slot in 0..22 {
+        match slot {
+            16 => {
+                net.run_to_slot(slot);
+                HOSTILE.into_iter().for_each(|slot| frame_heads(&mut net, slot));
+            }
+            8 | 12 => {}
+            _ => _ = net.publish(slot, None, &bytes(140_000, slot)),
+        }
+    }
+    net.run_to_slot(24);
+    let counts = [Counter::RelaysDemoted, Counter::SafeFirstWaves].map(|it| net.nodes[0].count(it));
+    assert_eq!(counts, [0, 0], "demoted, and safe");
+}
