@@ -32,6 +32,26 @@ The root changes every slot on every node, so it overwrites pages that exist, wh
 a full disk. The latest entries of the list of rooted blocks are saved in the same page, so the list needs a sync of its
 own only once in 32 slots.
 
+## Directories, when slots have gaps
+
+Each directory used to hold 8,192 consecutive slots. With slots numbered `height × 2¹⁶ + round`, that was one block, and opening, each
+measurement and each step of the archiver listed them all. 50,000 local blocks had 49,965 directories, and a step took 242 ms against 27 for dense slots (tmpfs).
+
+| option, judged by arithmetic | what is wrong with it |
+| --- | --- |
+| a directory for each byte of the number | `height × 2³²` gives each block three directories of its own |
+| the same, without the bytes that are zero | every block that is not of round 0 has a directory of its own |
+| a fixed number of directories, chosen by a hash | each grows with the chain, and finding the slots after the root means listing all |
+| a new directory for every few thousand blocks | a path then depends on what a node has stored, and nodes share an archive |
+| **skip the zeros, and the last hexadecimal digit** | rounds from 16 on take a directory, and numbers without zeros are as bad as before |
+
+Skipping more digits would make more rounds free, but a dense slot that ends in zeros looks like a height, so the upper directories would fill
+with thousands of files.
+
+The tally of the files' sizes had costs of its own that grew with the local blocks. It added up all its runs at each measurement, and a write to an
+old slot made it look at every later file again. It now keeps the sum, and looks only at the runs that were written to. Having the writer keep
+one exact sum would be cheaper still, but that sum would stay wrong for good once somebody removed a file.
+
 ## When to write
 
 A write costs more than its bytes. One store, 8 MB (C): 10.6 ms of CPU at 128 KiB a write, 5.5 at 512 KiB, 2.4 at

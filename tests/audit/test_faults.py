@@ -15,6 +15,7 @@ from checker.record import History, slot_of
 from harness import CORES, wait_for
 from harness.api import named
 from harness.cluster import each
+from harness.layout import slot_files
 from harness.ledger import Ledger
 
 BLOCK_BYTES = 1_000_000 if CORES >= 16 else 200_000
@@ -26,7 +27,7 @@ def falling_stakes(count):
 
 def damage(node, chance):
     """Flips bits in some of a stopped node's blocks, cuts some short, and removes some."""
-    files = sorted(node.data.glob("blocks/*/*"))
+    files = sorted(slot_files(node.data))
     for file in chance.sample(files, (len(files) + 1) // 2):
         data = bytearray(file.read_bytes())
         how = chance.choice(["flip", "flip", "flip", "truncate", "remove"])
@@ -172,7 +173,7 @@ def test_twenty_forks_stay_until_the_root_moves_and_then_leave_the_disk(make_clu
     cluster.finalize(forks[10])
     for node in cluster.nodes:
         wait_for(lambda: len(node.blocks("pruned") & set(forks)) == 19, "the losers to be pruned")
-        slots = {int(file.name) for file in node.data.glob("blocks/*/*") if file.name.isdigit()}
+        slots = {int(file.name) for file in slot_files(node.data)}
         assert slots & set(map(slot_of, forks)) == {slot_of(forks[10])}
         assert node.set_root(forks[11]).code != "OK" or wait_for(
             lambda: node.told("root_refused"), "a root off the chain to be refused"

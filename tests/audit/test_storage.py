@@ -4,6 +4,7 @@ import random
 
 from checker.record import slot_of, unname
 from harness import sleep_until, wait_for
+from harness.layout import slot_file
 from harness.ledger import Ledger
 from spec import wire
 
@@ -48,7 +49,7 @@ def test_damage_under_a_running_node_is_neither_returned_nor_served(make_cluster
     cluster.finalize(versions[-1].block)
     node.kill()
     node.start("damaged")
-    files = [node.data / f"blocks/0/{slot_of(version.block)}" for version in versions]
+    files = [slot_file(node.data, slot_of(version.block)) for version in versions]
     for file in files:
         flip(file, chance.randrange(300_000, 600_000))
     # One is asked for by a peer, and one by a client. The scrub alone must find the third.

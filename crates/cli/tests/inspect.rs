@@ -57,7 +57,7 @@ fn it_fails_a_folder_with_a_damaged_block_or_the_wrong_signer() {
     let (dir, [root, _]) = fixture([4, 5]);
     expect(&dir, "data --verify --validators right.toml", 0, "flaws: 0");
     expect(&dir, "data --verify --validators wrong.toml", 1, "not signed by the slot's leader");
-    let file = dir.path().join("data/blocks/0/4");
+    let file = dir.path().join("data/blocks/4");
     let mut bytes = fs::read(&file).unwrap();
     bytes[0] ^= 1;
     fs::write(file, bytes).unwrap();

@@ -1,4 +1,4 @@
 //! The version of the disk format.
 
 /// The version of the disk format that this program reads and writes.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;

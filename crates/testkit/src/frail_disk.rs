@@ -198,6 +198,8 @@ pub struct Machine {
     pub syncs: usize,
     /// How many bytes have been read.
     pub bytes_read: usize,
+    /// How many names have been listed or opened.
+    pub lookups: usize,
     /// The step before which the machine is to crash. Calls go on working, and their effects are
     /// not in `crashed`.
     pub crash_at: Option<usize>,
@@ -252,6 +254,7 @@ impl FrailDisk {
 
 impl Disk for FrailDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+        self.machine().lookups += 1;
         if access == Access::Write && self.machine().image.find(path).is_err() {
             self.has_room(0)?;
             let image = &mut self.step()?.image;
@@ -266,10 +269,11 @@ impl Disk for FrailDisk {
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        let image = &self.machine().image;
+        let Machine { image, lookups, .. } = &mut *self.machine();
         image.find(dir)?;
         let inside =
             image.under(dir).map(|(path, _)| path).filter(|path| path.parent() == Some(dir));
+        let inside = inside.inspect(|_| *lookups += 1);
         Ok(inside.map(|path| path.file_name().unwrap().to_string_lossy().into()).collect())
     }
 

@@ -7,10 +7,7 @@ from contextlib import contextmanager, suppress
 
 from checker.record import slot_of
 from harness import KESTREL, wait_for
-
-
-def _bucket(block):
-    return slot_of(block) // 8192 * 8192
+from harness.layout import bucket, slot_file, slot_files
 
 
 def init_archive(folder):
@@ -73,7 +70,7 @@ class Archive:
 
     def object_of(self, block):
         name = block.replace("/", "-")
-        return self.store / self._cluster.file["cluster"] / str(_bucket(block)) / name
+        return self.store / self._cluster.file["cluster"] / bucket(slot_of(block)) / name
 
     def wait_until_it_grows(self):
         for node in self.nodes:
@@ -97,7 +94,7 @@ class Archive:
 
     def _has_a_copy(self, node, block):
         backup = node.restored
-        if (node.data / f"blocks/{_bucket(block)}/{slot_of(block)}").exists():
+        if slot_file(node.data, slot_of(block)).exists():
             if backup:
                 backup.files.add(str(slot_of(block)))
             return True
@@ -115,7 +112,7 @@ class Archive:
             while not done.wait(0.02):
                 # Files that come and go during the listing must not add up.
                 with suppress(FileNotFoundError):
-                    files = list(node.data.glob("blocks/*/[0-9]*"))
+                    files = slot_files(node.data)
                     sizes.append(sum(file.stat().st_size for file in files))
 
         thread = threading.Thread(target=measure)

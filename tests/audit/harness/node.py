@@ -18,6 +18,7 @@ from blake3 import blake3
 from checker.record import payload, slot_of
 from harness import KESTREL, PATIENCE, wait_for
 from harness.api import attempt, connect, describe, grpc, named, pb, ref
+from harness.layout import slot_files
 
 CONFIG = """\
 key_file = "node.key"
@@ -127,7 +128,7 @@ class Node:
         earlier = self.blocks("complete")
         with suppress(shutil.Error):
             shutil.copytree(self.data, self.folder / "backup")
-        copied = {file.name for file in self.folder.glob("backup/blocks/*/*")}
+        copied = {file.name for file in slot_files(self.folder / "backup")}
         self._backup = Backup(earlier, copied, slot_of(self.cluster.root))
 
     def restart_on(self, disk):

@@ -243,7 +243,7 @@ fn a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit
             grow(&nodes, &mut chain, len).await?;
         }
         let (mut config, limit) = (rig.config(1), 8 * LEN as u64);
-        let blocks = config.data_dir.join("blocks/0");
+        let blocks = config.data_dir.join("blocks");
         let within_limit = || {
             let files = std::fs::read_dir(&blocks).unwrap().flatten();
             let bytes: u64 = files.flat_map(|file| file.metadata()).map(|it| it.len()).sum();

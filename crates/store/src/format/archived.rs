@@ -11,7 +11,7 @@ use bytes::{Buf, BufMut, Bytes};
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, ClusterId, CodedSet, Header, Set, SetId, SignedHeader};
 
-use crate::format::folder::BUCKET_SLOTS;
+use crate::format::buckets::Bucket;
 
 const MAGIC: &[u8; 8] = b"kestrel3";
 
@@ -24,8 +24,7 @@ const MAX_SETS: usize = 1 << u16::BITS;
 pub const MAX_OVERHEAD_BYTES: u64 = header_offset(MAX_SETS + 1) as u64;
 
 pub fn object_name(cluster: ClusterId, block: BlockRef) -> String {
-    let slot = block.slot.0;
-    format!("{cluster}/{}/{slot}-{}", slot - slot % BUCKET_SLOTS, block.id)
+    format!("{cluster}/{}{}-{}", Bucket::of(block.slot).path(), block.slot, block.id)
 }
 
 const fn header_offset(number: usize) -> usize {

@@ -2,7 +2,7 @@
 //! format.
 
 use std::io;
-use std::ops::{Bound, RangeBounds};
+use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use kestrel_shred::{ClusterId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Error, Result, if_found};
+use crate::format::buckets::Bucket;
 use crate::io::disk::{Access, Disk, DiskFile};
 use crate::io::files::Files;
 use crate::io::page::{self, Pages, Salt};
@@ -24,10 +25,6 @@ pub const PROOFS: &str = "proofs";
 pub const DROPPED: &str = "dropped";
 pub const EPOCHS: &str = "epochs";
 pub const EPOCH_LIST: &str = "epoch-list";
-
-/// How many consecutive slots share one directory, or *bucket*. Opening a folder lists only the
-/// root's bucket and later ones.
-pub const BUCKET_SLOTS: u64 = 8192;
 
 /// The secret under which a folder's manifests are authenticated. It never leaves the folder.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -60,6 +57,14 @@ impl Identity {
 #[derive(Deserialize)]
 struct Version {
     format: u32,
+}
+
+/// What a folder has for a range of slots.
+pub struct Listing {
+    /// The slots that have a file, in order.
+    pub slots: Vec<Slot>,
+    /// The buckets that overlap the range, each after the one that holds it.
+    pub buckets: Vec<Bucket>,
 }
 
 /// A folder whose identity has been read.
@@ -110,14 +115,14 @@ impl Folder {
         Ok(folder)
     }
 
-    /// The directory of a slot's file.
-    pub fn bucket(&self, slot: Slot) -> PathBuf {
-        self.numbered(BLOCKS, Slot(slot.0 - slot.0 % BUCKET_SLOTS))
+    /// The directory of a bucket.
+    pub fn bucket(&self, bucket: Bucket) -> PathBuf {
+        self.path.join(BLOCKS).join(bucket.path()).components().collect()
     }
 
     /// The file that holds every version of a slot.
     pub fn slot_file(&self, slot: Slot) -> PathBuf {
-        self.bucket(slot).join(slot.to_string())
+        self.bucket(Bucket::of(slot)).join(slot.to_string())
     }
 
     /// The entry for `slot` in one of the folder's directories.
@@ -154,16 +159,22 @@ impl Folder {
 
     /// The slots in `range` that have a file, in order.
     pub fn slots_in(&self, range: impl RangeBounds<Slot>) -> Result<Vec<Slot>> {
-        let mut slots = Vec::new();
-        for first in self.numbers(BLOCKS)? {
-            let last = Slot(first.0.saturating_add(BUCKET_SLOTS - 1));
-            let is_reached = (range.start_bound(), Bound::Unbounded).contains(&last);
-            if is_reached && (Bound::Unbounded, range.end_bound()).contains(&first) {
-                let bucket = self.numbers(self.bucket(first))?;
-                slots.extend(bucket.into_iter().filter(|slot| range.contains(slot)));
-            }
+        Ok(self.list(range)?.slots)
+    }
+
+    /// Lists the buckets that may hold a slot of `range`, and no others.
+    pub fn list(&self, range: impl RangeBounds<Slot>) -> Result<Listing> {
+        let (mut slots, mut buckets, mut listed) = (Vec::new(), vec![Bucket::TOP], 0);
+        while let Some(&bucket) = buckets.get(listed) {
+            let names = self.names(self.bucket(bucket))?;
+            let files = names.iter().filter_map(|name| name.parse().ok().map(Slot));
+            slots.extend(files.filter(|slot| range.contains(slot)));
+            let inner = names.iter().filter_map(|name| Bucket::named(name));
+            buckets.extend(inner.filter(|it| it.parent() == Some(bucket) && it.overlaps(&range)));
+            listed += 1;
         }
-        Ok(slots)
+        slots.sort();
+        Ok(Listing { slots, buckets })
     }
 
     /// The size of these slots' files.

@@ -3,6 +3,7 @@
 pub(crate) mod archive_identity;
 pub(crate) mod archive_record;
 pub(crate) mod archived;
+pub(crate) mod buckets;
 pub(crate) mod chain;
 pub(crate) mod dropped;
 pub(crate) mod epochs;

@@ -76,9 +76,9 @@ pub struct Tables {
     pub rebuilt_pages: BTreeMap<i64, Vec<BlockInfo>>,
     /// Which archive has the old blocks, and how far they have moved.
     pub archived: ArchiveRecord,
-    /// The lowest slot from `archived.before` on that has been opened since the archiver last
-    /// measured the files.
-    pub lowest_opened: Option<Slot>,
+    /// The slots that have been closed since the archiver last measured the files, which it does
+    /// several times a second; `None` if it never has.
+    pub closed: Option<BTreeSet<Slot>>,
     /// The manifests of closed slots, the most recently used first.
     cache: VecDeque<(Slot, Arc<Manifest>)>,
 }
@@ -108,6 +108,7 @@ impl Tables {
     pub fn close(&mut self, slot: Slot) {
         if let Some(open) = self.open.remove(&slot) {
             self.cache(slot, open.manifest);
+            self.closed.iter_mut().for_each(|closed| _ = closed.insert(slot));
         }
     }
 

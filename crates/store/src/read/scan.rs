@@ -9,9 +9,10 @@ use kestrel_shred::Slot;
 
 use crate::error::Result;
 use crate::format::archive_record::ArchiveRecord;
+use crate::format::buckets::Bucket;
 use crate::format::dropped::DropLog;
 use crate::format::epochs;
-use crate::format::folder::Folder;
+use crate::format::folder::{Folder, Listing};
 use crate::format::state::State;
 use crate::io::disk::Access;
 use crate::read::index::Index;
@@ -24,13 +25,17 @@ pub struct FolderScan {
     pub commit: u64,
     /// Each slot that was scanned, with the number of the commit that wrote its manifest.
     pub slots: Vec<(Slot, u64)>,
+    /// The buckets that an earlier process may have been changing.
+    pub buckets: Vec<Bucket>,
 }
 
 impl FolderScan {
     pub fn new(folder: Folder, access: Access) -> Result<Self> {
         let state = State::load(&folder)?;
-        let above =
-            folder.slots_in(state.chain.root().map_or(Slot(0), |root| root.slot.next())..)?;
+        let Listing { slots: above, mut buckets } =
+            folder.list(state.chain.root().map_or(Slot(0), |root| root.slot.next())..)?;
+        let way_to = |&slot| std::iter::successors(Some(Bucket::of(slot)), |it| it.parent());
+        buckets.extend(state.unsettled.iter().flat_map(way_to));
         let index = Arc::new(Index::new(folder, access, state.chain.clone()));
         index.lock().archived = ArchiveRecord::load(&index.folder)?;
         index.lock().proofs = index.folder.proofs()?.into_iter().collect();
@@ -44,7 +49,7 @@ impl FolderScan {
             slots.push((slot, manifest.commit));
         }
         let commit = slots.iter().map(|&(_, commit)| commit).fold(state.commit, u64::max);
-        Ok(Self { index, state, commit, slots })
+        Ok(Self { index, state, commit, slots, buckets })
     }
 
     pub fn recovered(&self) -> Result<Recovered> {

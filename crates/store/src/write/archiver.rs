@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use crate::error::{Error, Result};
 use crate::format::archive_record::ArchiveRecord;
 use crate::format::archived::{self, ObjectWriter};
-use crate::format::folder::BLOCKS;
+use crate::format::folder::Listing;
 use crate::io::files::Files;
 use crate::read::archive_link::{ArchiveLink, Visit};
 use crate::read::index::Index;
@@ -99,7 +99,7 @@ impl Archiver {
     }
 
     /// The size of the block files on the local disk. This never waits for a step. The first call
-    /// looks at every local file, and later calls only at the new ones.
+    /// looks at every local file, and later calls only at those near the ones that have changed.
     pub fn local_bytes(&self) -> Result<u64> {
         Ok(self.measure()?.0)
     }
@@ -166,20 +166,16 @@ impl Archiver {
     /// The slots that count as archived, being earlier than `before`, and yet have a local file. This
     /// also removes the directories that have been emptied.
     fn leftover_slots(&self, before: Slot) -> Result<Vec<Slot>> {
-        let (folder, mut leftovers) = (&self.index().folder, Vec::new());
-        for first in folder.numbers(BLOCKS)?.into_iter().filter(|&first| first < before) {
-            let bucket = folder.bucket(first);
-            let slots = folder.numbers(&bucket)?;
-            if slots.is_empty() && bucket != folder.bucket(before) {
-                let (is_open, tables) = (self.index().is_open.lock(), self.index().lock());
-                if *is_open && tables.open.keys().all(|&slot| folder.bucket(slot) != bucket) {
-                    // An empty directory that cannot be removed only wastes space.
-                    let _ = folder.disk.remove_dir(&bucket);
-                }
+        let index = self.index();
+        let Listing { slots, buckets } = index.folder.list(..before)?;
+        for bucket in buckets.into_iter().rev().filter(|bucket| bucket.last() < before) {
+            let (is_open, tables) = (index.is_open.lock(), index.lock());
+            if *is_open && tables.open.range(bucket.first()..=bucket.last()).next().is_none() {
+                // This fails if a leftover is in it. If it fails otherwise, it only wastes space.
+                let _ = index.folder.disk.remove_dir(&index.folder.bucket(bucket));
             }
-            leftovers.extend(slots.into_iter().filter(|&slot| slot < before));
         }
-        Ok(leftovers)
+        Ok(slots)
     }
 
     /// The first rooted blocks of `slots` that are not owed, and whose files can be removed.

@@ -8,7 +8,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::error::{At, Result};
 use crate::format::archive_record::ARCHIVE_RECORD;
-use crate::format::folder::{BLOCKS, DROPPED, EPOCHS, PROOFS};
+use crate::format::folder::{DROPPED, EPOCHS, PROOFS};
 use crate::format::manifest::Entry;
 use crate::format::state::STATE_FILES;
 use crate::io::files::Files;
@@ -54,8 +54,8 @@ impl FolderScan {
             }
         }
         files.adopt(&folder.path);
-        [BLOCKS, PROOFS, EPOCHS].iter().for_each(|dir| files.adopt(&folder.path.join(dir)));
-        self.slots.iter().for_each(|&(slot, _)| files.adopt(&folder.bucket(slot)));
+        [PROOFS, EPOCHS].iter().for_each(|dir| files.adopt(&folder.path.join(dir)));
+        self.buckets.iter().for_each(|&bucket| files.adopt(&folder.bucket(bucket)));
         files.sync_names()
     }
 

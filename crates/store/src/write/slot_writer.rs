@@ -61,9 +61,6 @@ impl SlotWriter {
             let manifest = tables.manifest(folder, slot)?;
             let end = page::padded(folder.slot_bytes(&[slot])? as usize).max(manifest.end);
             tables.open.insert(slot, OpenSlot { manifest, end, ..OpenSlot::default() });
-            if slot >= tables.archived.before {
-                tables.lowest_opened = Some(tables.lowest_opened.map_or(slot, |it| it.min(slot)));
-            }
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
 use crate::format::archive_identity::archive_id;
 use crate::format::archive_record::ArchiveRecord;
+use crate::format::buckets::Bucket;
 use crate::format::epochs;
 use crate::format::folder::{EPOCHS, Folder};
 use crate::format::state::State;
@@ -90,7 +91,7 @@ impl Store {
 
     /// Makes a new folder's files and directories, so that its first blocks need not wait for them.
     fn create_initial_files(&mut self) -> Result<()> {
-        self.slots.files.create_dir(&self.index.folder.bucket(Slot(0)))?;
+        self.slots.files.create_dir(&self.index.folder.bucket(Bucket::TOP))?;
         self.commit += 1;
         self.save(self.state.clone())
     }

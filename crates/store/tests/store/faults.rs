@@ -285,7 +285,7 @@ fn once_the_disk_is_full_no_set_is_acknowledged_until_it_has_room() {
     let [first, second] = [0, 1].map(|slot| Block::new(slot, None, 10));
     disk.machine().failing = 0..usize::MAX;
     let error = store.apply(&first.writes()).pop().unwrap().unwrap_err();
-    assert!(error.to_string().contains("/data/blocks/0/0: no storage space"), "{error}");
+    assert!(error.to_string().contains("/data/blocks/0: no storage space"), "{error}");
     assert!(store.apply(&second.writes()).iter().all(Result::is_err));
     assert_eq!(store.reader().forks(), []);
     disk.machine().failing = 0..0;

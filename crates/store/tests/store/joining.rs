@@ -54,7 +54,7 @@ fn a_chain_starts_at_any_block_and_is_filled_in_back_to_genesis() {
     std::fs::remove_file(folder.path().join("earlier-chain")).unwrap();
     assert_chain(&store, &blocks);
     [0, 20].iter().for_each(|slot| {
-        std::fs::remove_file(folder.path().join(format!("blocks/0/{slot}"))).unwrap();
+        std::fs::remove_file(folder.path().join(format!("blocks/{slot}"))).unwrap();
     });
     let mut scrubber = Scrubber::new(store.reader());
     (0..120).for_each(|_| _ = scrubber.step());

@@ -40,7 +40,7 @@ fn a_block_with_a_set_missing_is_refused_and_discarded_sets_leave_the_disk() {
     assert!(matches!(store.apply(&[block.claim()])[..], [Err(Error::NotHeld(_))]));
     apply(&mut store, &[Write::Discard(Slot(5))]);
     assert_eq!(store.reader().read_set(Slot(5), block.sets[6].header().id()), None);
-    assert!(!folder.path().join("blocks/0/5").exists());
+    assert!(!folder.path().join("blocks/5").exists());
 }
 
 #[test]
@@ -71,10 +71,7 @@ fn a_pruned_version_gives_back_its_space_and_the_other_stays() {
     apply(&mut store, &[loser.writes(), winner.writes(), vec![root([&winner])]].concat());
     let mut stream = store.reader().block_sets(loser.info.block).unwrap();
     apply(&mut store, &[prune([&loser])]);
-    assert_eq!(
-        fs::metadata(folder.path().join("blocks/0/5")).unwrap().len(),
-        3 * SET as u64 + 4096
-    );
+    assert_eq!(fs::metadata(folder.path().join("blocks/5")).unwrap().len(), 3 * SET as u64 + 4096);
     assert_eq!(store.reader().read_block(winner.info.block).unwrap(), winner.bytes);
     assert!(matches!(stream.next(), Some(Err(Error::NotHeld(_)))));
     assert_eq!(store.reader().take_damaged(), []);

@@ -44,7 +44,7 @@ fn a_wrong_signature_is_found_without_knowing_the_leader() {
 fn damage_is_listed_and_left_as_it_is() {
     let folder = folder_with(&chain(0..40, None, 10));
     let index = folder.path().join("chain");
-    flip(&folder.path().join("blocks/0/7"), 0);
+    flip(&folder.path().join("blocks/7"), 0);
     flip(&index, 0);
     let damaged = std::fs::read(&index).unwrap();
     let flaws = Reader::open(folder.path()).unwrap().verify(&|_| None).flaws;
