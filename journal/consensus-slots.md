@@ -56,6 +56,11 @@ opening passes only the slots below it, so one that is mistakenly far ahead does
 One guess was wrong: that a slot which is opened at or below the root needs no verdict. In 3 of 300 random scenarios an engine opened
 a slot after it had rooted past it, and waited. Such a slot is now reported missing at once, if the rooted chain skips it.
 
+Gaps had another cost. A list of leaders covers every slot of every gap, so a listed leader could sign twice in slots that never
+existed. In a test it added 600 proofs in a minute in which one slot was opened, and every node keeps each proof for ever. A node now takes a proof only
+for a slot that is live, was opened, or has a block. The price is that a node which was away never gets the proof of a slot that it neither opens nor
+has a block of. The other choice was to forbid a list of leaders with a numbering that has gaps, which nothing could have enforced.
+
 ## What it costs
 
 If leaders are not known ahead, a leader usually has no fresh probes. Its first wave then sends every shred down trees

@@ -40,7 +40,7 @@ pub enum Counter {
     PacketEvidence,
     /// A message was handled.
     PacketMessage,
-    /// A reply matched no open request, or a relay map was of no use.
+    /// A reply matched no open request, a relay map was of no use, or a proof was for a gap in the slots.
     PacketUnsolicited,
     /// A request had been seen before, or was far from this node's clock.
     PacketReplayed,

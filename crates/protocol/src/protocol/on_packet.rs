@@ -387,6 +387,14 @@ impl Protocol {
         {
             return Ok(());
         }
+        // A listed leader could sign twice in every slot of a gap (E2). If the store has an older block
+        // of the slot than the forks remember, the comparison with that block makes the proof.
+        let slot = shred.signed_header().slot;
+        let is_rooted = self.forks.first_rooted_from(slot).is_some_and(|it| it.block.slot == slot);
+        let has_block = is_rooted || self.forks.versions(slot) > 0;
+        if !has_block && self.env.schedule().may_be_gap(slot, self.env.now) {
+            return Err(DropReason::Unsolicited);
+        }
         self.equivocations.handle_half(&self.env, &mut self.out, &mut self.signatures, from, shred)
     }
 }

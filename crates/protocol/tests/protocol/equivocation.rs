@@ -1,6 +1,7 @@
 use kestrel_protocol::{Body, Event, RelayMapId, Route, ValidatorFile};
 use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
 
+use crate::consensus_slots::{launch, open_at, publish};
 use crate::net::{Disk, Net, Node, bytes, file, id_of, key};
 use crate::traffic::wave_shred;
 
@@ -313,4 +314,38 @@ fn forged_old_proofs_do_not_use_up_the_budget_for_true_ones() {
     }
     deliver_proof(&mut net, 2, 1, 0);
     assert!(reported(&net.nodes[1], 0) && proof_count(&net.nodes[1]) == 1);
+}
+
+#[test]
+fn a_listed_leader_cannot_fill_the_gaps_in_the_numbering_with_proofs() {
+    let schedule = kestrel_protocol::ScheduleKind::Consensus;
+    let mut net = launch(ValidatorFile { schedule, ..file([1; 4]) });
+    (0..4).for_each(|node| open_at(&mut net, node, 1 << 16, 0));
+    let block = publish(&mut net, 0, 1 << 16, None, 1000);
+    (0..4).for_each(|node| net.set_root(node, block));
+    for never_opened in 0..600 {
+        deliver_proof(&mut net, 0, 1, never_opened);
+        net.run(100);
+    }
+    assert_eq!(proof_count(&net.nodes[2]), 0, "one slot has been opened in this minute");
+}
+
+#[test]
+fn a_proof_is_taken_for_a_slot_that_is_live_was_opened_or_has_a_block() {
+    let schedule = kestrel_protocol::ScheduleKind::Consensus;
+    let mut net = launch(ValidatorFile { schedule, ..file([1; 4]) });
+    let [rooted, opened, latest] = [1 << 16, 2 << 16, 3 << 16];
+    (0..4).for_each(|node| open_at(&mut net, node, rooted, 0));
+    let block = publish(&mut net, 0, rooted, None, 1000);
+    net.set_root(1, block);
+    net.run(1000);
+    // A restart forgets which slots were opened.
+    net.restart(1, net.nodes[1].disk.clone());
+    [opened, latest].into_iter().for_each(|slot| open_at(&mut net, 1, slot, 0));
+    net.run(20_000);
+    for slot in [rooted, opened, latest + 1] {
+        deliver_proof(&mut net, 0, 1, slot);
+        net.run(100);
+        assert!(reported(&net.nodes[1], slot), "{slot}");
+    }
 }
