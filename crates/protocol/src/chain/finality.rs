@@ -113,8 +113,9 @@ impl Finality {
             Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
                 if forks.holds(start) { RootStatus::Writing } else { RootStatus::Fetching }
             }
+            // It waits like any other root, so that it is refused if `root` loses to a rival.
             Some(root) if forks.awaited_start().is_none() && descends(root, asked) => {
-                return Ok(RootStatus::Writing);
+                RootStatus::Writing
             }
             Some(root) if root.slot > asked.slot => {
                 return Err(RootError::Backwards { root, asked });

@@ -263,3 +263,27 @@ fn a_root_that_was_signed_early_does_not_make_a_running_slot_missing() {
     net.run(4000);
     assert!((1..3).all(|slot| net.nodes[1].saw(&Event::Missing(Slot(slot)))));
 }
+
+#[test]
+fn an_ancestor_of_the_loser_of_two_pending_roots_is_rooted_or_refused() {
+    let mut net = Net::of(3);
+    let base = net.publish(0, None, b"base");
+    net.run(400);
+    // The winner is not held until the others have been named, and `base` is being written till then.
+    net.nodes[1].stalled = Some(Vec::new());
+    let winner = net.publish(1, Some(base), b"winner");
+    net.run(300);
+    set_root(&mut net, base).unwrap();
+    let held_up = net.nodes[1].stalled.take();
+    let ancestor = net.publish(3, Some(base), b"ancestor");
+    let loser = net.publish(4, Some(ancestor), b"loser");
+    net.run(300);
+    assert_eq!(set_root(&mut net, winner), Ok(RootStatus::Fetching));
+    assert_eq!(set_root(&mut net, loser), Ok(RootStatus::Writing));
+    assert_eq!(set_root(&mut net, ancestor), Ok(RootStatus::Writing));
+    net.nodes[1].stalled = held_up;
+    net.unstall(1);
+    net.run(1000);
+    assert_eq!(net.nodes[1].protocol.root(), Some(winner));
+    assert!([loser, ancestor].iter().all(|&it| net.nodes[1].saw(&Event::RootRefused(it))));
+}
