@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, Protocol, Time};
-use kestrel_shred::{BlockId, BlockRef, Set, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Set, Slot};
 use kestrel_store::{BlockSets, Error as StoreError, Reader};
 
 use crate::disk::reads::Reads;
@@ -16,12 +16,15 @@ pub(crate) struct Standing {
     can_deny: bool,
     /// The blocks that no longer count, although the store may still have them.
     voided: Vec<BlockRef>,
+    /// If this is set, a block that another key signed counts only if it is rooted.
+    signer: Option<PublicKey>,
 }
 
 impl Standing {
     pub(crate) fn of(protocol: &Protocol, now: Time, slot: Slot, id: Option<BlockId>) -> Self {
         let voided = protocol.voided().iter().filter_map(Dropped::block).collect();
-        Self { can_deny: protocol.can_deny(now, slot, id), voided }
+        let signer = protocol.required_signer(slot, id);
+        Self { can_deny: protocol.can_deny(now, slot, id), voided, signer }
     }
 }
 
@@ -53,9 +56,10 @@ impl BlockReader {
         reads: &Reads,
         slot: Slot,
         id: Option<BlockId>,
-        Standing { can_deny, voided }: Standing,
+        standing: Standing,
     ) -> Result<Self, Error> {
-        let found = reads.start(move |reader| find(reader, slot, id, &voided)).await;
+        let can_deny = standing.can_deny;
+        let found = reads.start(move |reader| find(reader, slot, id, &standing)).await;
         let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
         let (run, ahead) = match sets {
             Some(sets) => (Vec::new(), read_next(reads, sets)),
@@ -137,13 +141,14 @@ fn find(
     reader: &Reader,
     slot: Slot,
     id: Option<BlockId>,
-    voided: &[BlockRef],
+    Standing { voided, signer, .. }: &Standing,
 ) -> Result<(BlockInfo, Option<BlockSets>, bool), Error> {
     // This is asked first, since a block that is absent below may be filled in just afterwards.
     let later_start = reader.start().filter(|start| start.parent.is_some_and(|it| slot <= it.slot));
     let rooted = reader.rooted(slot)?.map(|info| info.block);
     let mut held = reader.blocks_at(slot)?;
     held.retain(|info| !voided.contains(&info.block));
+    held.retain(|info| rooted == Some(info.block) || signer.is_none_or(|it| it == info.signer));
     if let Some(id) = id.or(rooted.map(|block| block.id)) {
         held.retain(|info| info.block.id == id);
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::{
-    Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex, WIRE_VERSION, Write,
+    Body, Counter, RelayMapId, Route, ScheduleKind, Transmit, ValidatorIndex, WIRE_VERSION, Write,
 };
 use kestrel_node::shred::{EquivocationProof, Shredder};
 use kestrel_node::store::{OsDisk, Reader};
@@ -321,5 +321,34 @@ fn a_flood_is_filtered_out_and_counted_while_blocks_get_through() {
         }
         let child = publish(&nodes[0], Some(block), b"after the flood").await?;
         told(victim, Event::Connected(child)).await
+    });
+}
+
+#[test]
+fn a_block_that_its_leader_did_not_sign_is_not_returned_as_a_loser_or_from_before_the_start() {
+    let mut rig = Rig::new(2);
+    (rig.file.schedule, rig.file.leaders) = (ScheduleKind::Consensus, Vec::new());
+    let (cluster, rule, leader) = (rig.file.cluster, rig.file.protocol.coding, &rig.keys[1]);
+    let usurped = [3, 5].map(|slot| signed(&rig, Slot(slot), None, b"not the leader's"));
+    let [early, loser] = usurped.each_ref().map(|set| set.header().block().unwrap());
+    let parent = Some(BlockRef::made_up(Slot(4), 1));
+    let first = Shredder::new(cluster, leader.clone(), rule, Slot(5), parent).next_set(b"start");
+    let start = first.header().block().unwrap();
+    let blocks = usurped.iter().chain([&first]).flat_map(block_writes);
+    store(&rig, 0, &Vec::from_iter(blocks.chain([Write::Start(vec![start])])));
+    // Pruning the loser means copying its slot's file, which a full disk does not allow.
+    let mut config = rig.config(0);
+    config.disk = Some(Arc::new(FillingDisk::new(OsDisk, || true)));
+    let node = Node::start(config).unwrap();
+    run(async {
+        let mut answers = Vec::new();
+        for block in [early, loser] {
+            node.open_slot(block.slot, leader.public()).await?;
+            answers.push(node.await_block(block.id).await.err());
+        }
+        let before_start = Error::BeforeStart { slot: early.slot, start };
+        assert_eq!(answers, [Some(before_start), Some(Error::NotFound(loser.slot))]);
+        assert_eq!(read(&node, start).await?, b"start");
+        Ok(())
     });
 }

@@ -17,7 +17,7 @@ mod timers;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockId, BlockRef, SecretKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, SecretKey, Slot};
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
@@ -334,6 +334,14 @@ impl Protocol {
     pub fn undecided_slots(&self, now: Time) -> impl Iterator<Item = Slot> {
         let last = self.reporting_schedule().clock().latest_live(now).unwrap_or_default();
         self.deadlines.pending(now, last).filter(|&slot| !self.forks.is_final(slot))
+    }
+
+    /// The key that must have signed a stored block of `slot`, or the one with this `id`, for it to count
+    /// without being rooted. Only blocks that may yet be rooted are voided, so the store may still have a
+    /// loser, or a block before the start, that another key signed.
+    pub fn required_signer(&self, slot: Slot, id: Option<BlockId>) -> Option<PublicKey> {
+        let has_lost = |id| !self.forks.may_be_rooted(BlockRef { slot, id });
+        self.env.signer(slot).ok().filter(|_| self.forks.is_final(slot) || id.is_some_and(has_lost))
     }
 
     /// What has been voided and no longer counts, although the store still has it.
