@@ -48,9 +48,10 @@ fn publish_code(error: &PublishError) -> Code {
             Code::AlreadyExists
         }
         PublishError::BadParent | PublishError::TooLarge(_) => Code::InvalidArgument,
-        PublishError::NotReady | PublishError::DiskFault | PublishError::DiskCrowded => {
-            Code::Unavailable
-        }
+        PublishError::NotReady
+        | PublishError::DiskFault
+        | PublishError::DiskCrowded
+        | PublishError::NotStored(_) => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,
         _ => Code::Internal,
     }

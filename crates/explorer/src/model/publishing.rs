@@ -105,7 +105,7 @@ impl NodeModel {
             PublishError::Deposed(_) => !attempt.had_epoch,
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1 || self.may_bar_gap(slot),
             PublishError::BadParent => version.parent.map(|it| it.slot) < root_asked,
-            PublishError::DiskFault => is_disk_troubled,
+            PublishError::DiskFault | PublishError::NotStored(_) => is_disk_troubled,
             // Blocks that do not connect must take half of the limit (D8), and those that wait to be
             // written count. The model sees only the disk, so it asks for a third. Any number may be
             // waiting for a troubled disk.

@@ -81,7 +81,8 @@ pub enum Event {
     FirstWave(FirstWaveSummary),
     /// This node, as leader, has sent every shred of its block once.
     Sent(BlockRef),
-    /// A block that this node had accepted for publishing will not be finished.
+    /// A block that this node had accepted for publishing will not be finished, or was sent and could not
+    /// be stored.
     PublishFailed(Slot, PublishError),
     /// The node has caught up with its peers, for the first time or again.
     Ready,

@@ -58,6 +58,8 @@ pub enum PublishError {
     NotOpen(Slot),
     #[error("the slot could not be recorded on disk, so it is not safe to sign")]
     DiskFault,
+    #[error("the block for slot {0} was sent, but could not be stored on this node's disk")]
+    NotStored(Slot),
 }
 
 /// Why a slot is not opened.

@@ -213,7 +213,7 @@ impl Broadcast {
                 return go_on;
             };
             if let Feed::Signed(block) = publication.feed {
-                publication.feed = Feed::Over;
+                (publication.feed, publication.sent) = (Feed::Over, Some(block));
                 self.first_wave.report(env, out);
                 out.emit(Event::Sent(block));
                 (self.stage, self.later_waves.audience.first_wave_ended) =

@@ -58,6 +58,8 @@ pub(crate) struct Led {
     pub(crate) signed: Vec<Arc<CodedSet>>,
     /// The outcomes of its slots whose waves have ended.
     pub(crate) outcomes: Vec<SlotOutcome>,
+    /// The blocks that it sent, and whose slots it has now forgotten.
+    pub(crate) forgotten: Vec<BlockRef>,
 }
 
 pub(crate) struct Leader {
@@ -237,18 +239,22 @@ impl Leader {
         self.send_at = now;
     }
 
+    /// Forgets the slots that `doomed` picks, and returns those of their blocks that were sent.
     fn drop_slots(
         &mut self,
         out: &mut Outputs,
         doomed: impl Fn(Slot) -> bool,
         error: fn(Slot) -> PublishError,
-    ) {
+    ) -> Vec<BlockRef> {
         self.broadcasts.retain(|&slot, _| !doomed(slot));
+        let mut sent = Vec::new();
         for (slot, mut publication) in self.publications.extract_if(.., |&slot, _| doomed(slot)) {
             if publication.give_up() {
                 out.emit(Event::PublishFailed(slot, error(slot)));
             }
+            sent.extend(publication.sent);
         }
+        sent
     }
 
     /// Plans, signs and sends whatever is due. `own_slots` are the coming slots that this node leads.
@@ -261,7 +267,8 @@ impl Leader {
         own_slots: &[Slot],
     ) -> Led {
         let (now, schedule) = (env.now, env.schedule());
-        self.drop_slots(out, |slot| now >= schedule.end(slot) + SEND_BY, PublishError::TooLate);
+        let is_over = |slot| now >= schedule.end(slot) + SEND_BY;
+        let forgotten = self.drop_slots(out, is_over, PublishError::TooLate);
         let open = self.publications.iter().filter(|(_, it)| it.feed != Feed::Over);
         let coming = own_slots.iter().copied().filter(|&slot| now < schedule.start(slot));
         let mut slots = Vec::from_iter(
@@ -281,7 +288,7 @@ impl Leader {
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
         };
-        let mut led = Led::default();
+        let mut led = Led { forgotten, ..Led::default() };
         self.send_at = Time::NEVER;
         for slot in slots {
             let start = schedule.start(slot);

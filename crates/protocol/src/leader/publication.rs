@@ -34,11 +34,20 @@ pub(super) struct Publication {
     pub(super) len: usize,
     /// Whether the store has confirmed that this node leads the slot (L1).
     pub(super) is_recorded: bool,
+    /// The block, once its first wave has been sent.
+    pub(super) sent: Option<BlockRef>,
 }
 
 impl Publication {
     pub(super) fn new(shredder: Shredder) -> Self {
-        Self { shredder, feed: Feed::Open, unsigned: BytesMut::new(), len: 0, is_recorded: false }
+        Self {
+            shredder,
+            feed: Feed::Open,
+            unsigned: BytesMut::new(),
+            len: 0,
+            is_recorded: false,
+            sent: None,
+        }
     }
 
     pub(super) fn append(&mut self, bytes: &[u8]) {

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{BlockRef, Slot};
 use strum::VariantArray;
 
+use crate::io::action::Event;
+use crate::io::errors::PublishError;
 use crate::leader::Led;
 use crate::protocol::Protocol;
 use crate::repair::walk::Holdings;
@@ -99,7 +101,7 @@ impl Protocol {
     /// Lets the leader sign and send, and stores the sets that it signed.
     fn lead(&mut self) {
         let own_slots = self.feedback.probing.own_slots();
-        let Led { signed, outcomes } = self.leader.tick(
+        let Led { signed, outcomes, forgotten } = self.leader.tick(
             &self.env,
             &mut self.out,
             &mut self.relay_maps,
@@ -111,6 +113,18 @@ impl Protocol {
             self.led.insert(coded.header().slot, self.root().map(|root| root.slot));
             self.ingest.assembly.adopt(&coded);
             self.store_set(&coded);
+        }
+        forgotten.into_iter().for_each(|block| self.fail_unless_stored(block));
+    }
+
+    /// Tells the publisher if a block that this node sent is neither on its disk nor on the way there. Only
+    /// repair brings back a set that failed to be written, and there may be no peer to ask.
+    fn fail_unless_stored(&mut self, block: BlockRef) {
+        let is_lacking =
+            self.forks.lacks(block) && !self.env.is_usurper(block.slot, self.env.public_key);
+        let mut writing = self.ingest.assembly.blocks_being_written(|it| it == block);
+        if is_lacking && !self.finality.is_closing(block.slot) && writing.next().is_none() {
+            self.out.emit(Event::PublishFailed(block.slot, PublishError::NotStored(block.slot)));
         }
     }
 
