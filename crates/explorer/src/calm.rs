@@ -113,12 +113,29 @@ async fn watch_limit(client: &Client) {
     // The archiver may still be resting after a failure.
     let rest_ends = client.model().archive_excused_until + ms(3000);
     client.world.tasks.sleep(rest_ends - client.world.now()).await;
-    let allowed = archiving.limit_bytes.max(local_bytes()) + LIMIT_SLACK_BYTES;
-    while local_bytes() <= allowed {
+    let mut allowed = archiving.limit_bytes.max(local_bytes()) + LIMIT_SLACK_BYTES;
+    loop {
+        if local_bytes() > allowed {
+            if !is_filled_by_forks(client, archiving.limit_bytes) {
+                break;
+            }
+            allowed = local_bytes() + LIMIT_SLACK_BYTES;
+        }
         client.world.sleep_ms(50..=50).await;
     }
     let detail = format!("{} bytes, where the limit is {}", local_bytes(), archiving.limit_bytes);
     client.world.judge(client.me, Err(Failure { kind: "goes over its disk limit", detail }));
+}
+
+/// Whether the node has moved every block before its root, and would be within its limit but for connected
+/// blocks that consensus has not finalized. The limit does not refuse those (D8).
+fn is_filled_by_forks(client: &Client, limit_bytes: u64) -> bool {
+    let (model, ledger) = (client.model(), client.ledger());
+    let machine = client.world.nodes[client.me].machine.borrow();
+    let connected = model.running.connected.iter().map(|block| block.slot);
+    let forks = connected.filter(|slot| !ledger.chain.contains_key(slot)).collect();
+    machine.slot_files().into_iter().all(|slot| Some(slot) >= model.root_slot())
+        && machine.block_bytes() - machine.bytes_of(forks) <= limit_bytes
 }
 
 /// Grows a disk that has filled while the root stood still, as the operator must if the node can free
