@@ -124,6 +124,9 @@ ten, but it would have sent 70% more to every dead node. Tracing every wave, ack
 | 40, 1106, 2133, 2156 | A set had a few garbled shreds, and more than enough spare ones to locate them. But eight other sets had been searched first, so its next try was due only after 64 more shreds, which never came. | A slow search makes its first try after 16. |
 | 11 | A round of 96 shreds went round the 26 indices of a small set nearly four times, to the same heads, in one burst. All 96 counted as sent. | A wave carries each index once. |
 
+With those corrections, one of 118 fresh seeds was late: 3093. Its node was mute too, and could use nothing of the first wave, while a third of the keys garbled. The one round
+that a silent member gets brought it 104 shreds a set. So the last resort now counts a member as up for 3 s after its last answer. That costs nothing for nodes that have been dead for longer.
+
 The planner had a fitted factor of five sixths for the last resort. That was the same waste, and it has gone.
 
 ## What is still open

@@ -14,7 +14,9 @@ use siphasher::sip::SipHasher24;
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, ValidatorIndex};
-use crate::policy::{MINORITY, PROBE_RETRY, UNKNOWN_ROUND_TRIP, UNRESPONSIVE_AFTER};
+use crate::policy::{
+    LONGEST_RUN_OF_LOSSES, MINORITY, PROBE_RETRY, UNKNOWN_ROUND_TRIP, UNRESPONSIVE_AFTER,
+};
 use crate::time::{Time, ms};
 use crate::wire::feedback::Report;
 use crate::wire::nonce::Nonce;
@@ -81,6 +83,8 @@ struct Watched {
 pub(crate) struct Observation<'a> {
     /// Whether it answers, or has not been asked yet. Only such a member is given duty.
     pub is_up: bool,
+    /// Whether it has answered so lately that its silence may be a run of losses.
+    pub was_up: bool,
     pub round_trip: Option<Duration>,
     /// How much longer its latest answer took.
     pub queueing: Option<Duration>,
@@ -271,6 +275,7 @@ impl Peers {
                 is_up: watched
                     .and_then(|it| it.unanswered)
                     .is_none_or(|(since, _)| now <= since + patience),
+                was_up: watched.is_some_and(|it| now < it.answered_for + LONGEST_RUN_OF_LOSSES),
                 round_trip,
                 queueing: watched.and_then(|it| Some(*it.round_trips.last()? - round_trip?)),
                 report: watched

@@ -89,6 +89,9 @@ pub(crate) const WAVE_SPACING: Duration = ms(50);
 /// Derived: from this long after a block's last byte, a leader waits for no acknowledgement. That leaves
 /// the time to send a node a whole block, and for it to cross the world.
 pub(crate) const LAST_RESORT_AFTER: Duration = ms(400);
+/// Tuned (`rough-links`): a member that sends few packets may lose them all for this long. The last resort
+/// does not take it for dead any sooner.
+pub(crate) const LONGEST_RUN_OF_LOSSES: Duration = ms(3000);
 /// Derived: a shred that leaves later than this after the first wave may arrive too late.
 pub(crate) const WAVES_END_AFTER: Duration = ms(850);
 

@@ -6,7 +6,7 @@
 //! 2. more than a minority has been overdue at once, since the distant members will then be short too; or
 //! 3. the promise's second is running out, so that as a *last resort* the leader waits for no answer.
 //!
-//! A member that answers neither probes nor the block is most likely dead, but the leader's path to it may
+//! A member that has answered nothing for some seconds is most likely dead, but the leader's path to it may
 //! merely be broken. It is sent one round, as a last resort.
 
 use std::cmp::Reverse;
@@ -160,7 +160,8 @@ impl Audience {
             (env.now, partial_ack_period(env), self.first_wave_ended);
         let (is_last_resort, budget) = (self.is_last_resort(now), budget(env, self.slot));
         move |rank| {
-            let Observation { is_up, round_trip, .. } = observations[rank];
+            let Observation { is_up, was_up, round_trip, .. } = observations[rank];
+            let is_up = is_up || (is_last_resort && was_up);
             let direct = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
             // The way through a head and back takes between the longer of the two round trips and their sum.
             let delay = direct.max(detour) + direct.min(detour) / 2 + allowance;

@@ -19,7 +19,7 @@ pub(super) struct Moment {
     pub is_last_resort: bool,
     /// See [`budget`](super::audience::budget).
     pub budget: usize,
-    /// Whether the member answers probes.
+    /// Whether the member answers probes or, in the last resort, has lately done so.
     pub is_up: bool,
     /// How long after a shred has left the member's acknowledgement of it can arrive.
     pub delay: Duration,
