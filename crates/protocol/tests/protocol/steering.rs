@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use kestrel_protocol::{
-    Assignment, Body, Counter, Message, RelayMapId, Route, WaveTrees, default_map,
+    Assignment, Body, Counter, Event, Message, RelayMapId, Report, Route, WaveTrees, default_map,
 };
-use kestrel_shred::Slot;
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::net::{Net, bytes, file, key, with_links};
-use crate::traffic::{announcement, message, wave_shred};
+use crate::traffic::{announcement, first_wave_shred, message, wave_shred};
 
 #[test]
 fn attackers_that_capture_a_small_citys_zone_make_no_full_block_late_there() {
@@ -112,4 +112,49 @@ fn a_leader_that_holds_back_scattered_slots_cannot_have_them_judged_in_a_row() {
     net.run_to_slot(24);
     let counts = [Counter::RelaysDemoted, Counter::SafeFirstWaves].map(|it| net.nodes[0].count(it));
     assert_eq!(counts, [0, 0], "demoted, and safe");
+}
+
+/// How long after the end of its first wave the last of `nodes` had `block`, in ms.
+fn longest_wait(net: &Net, block: BlockRef, nodes: Range<usize>) -> Option<u128> {
+    let sent = net.nodes[0].when(|event| *event == Event::Sent(block)).unwrap();
+    let is_it =
+        |event: &Event| matches!(event, Event::Complete { info, .. } if info.block == block);
+    let waits = nodes.map(|node| Some((net.nodes[node].when(is_it)? - sent).as_millis()));
+    waits.collect::<Option<Vec<_>>>()?.into_iter().max()
+}
+
+#[test]
+fn heads_that_answer_probes_late_do_not_hold_up_everyones_later_waves() {
+    const STARVED: usize = 89;
+    const HOSTILE: Range<usize> = 90..100;
+    let wait = |distance: fn(usize, usize) -> u64| {
+        // A tenth of the keys has a tenth of the stake. Most of the rest is with ten validators.
+        let stake = |node| {
+            if HOSTILE.contains(&node) {
+                100
+            } else if node < 10 {
+                740
+            } else {
+                20
+            }
+        };
+        let mut file = file((0..100).map(stake));
+        file.protocol.repair = false;
+        let mut net = Net::new(file);
+        net.distance = distance;
+        net.meddler = Box::new(|from, to, body| match message(&body) {
+            // The threat model grants the attackers the safe gear.
+            Some(Message::Alive(nonce, challenge, Some(report))) if from >= 70 => {
+                let report = Report { delivery_percent: Some(0), ..report };
+                Some(Message::Alive(nonce, challenge, Some(report)).encode())
+            }
+            _ => (to != STARVED || first_wave_shred(&body).is_none()).then_some(body),
+        });
+        let block = net.publish(8, None, &bytes(300_000, 1));
+        net.run(1500);
+        longest_wait(&net, block, 1..HOSTILE.start).unwrap()
+    };
+    let calm = wait(|_, _| 10);
+    let attacked = wait(|from, to| if HOSTILE.contains(&from) && to == 0 { 1000 } else { 10 });
+    assert!(attacked < calm + 100, "{attacked} ms against {calm}");
 }

@@ -60,11 +60,18 @@ impl Audience {
         first_wave: &WaveTrees,
         demoted: Vec<bool>,
     ) -> Self {
-        let members = env.cluster.epoch(first_wave.slot()).members();
+        let epoch = env.cluster.epoch(first_wave.slot());
+        let members = epoch.members();
         let heads = members.iter().zip(&first_wave.duty().head_chance);
         let farthest_first = heads
             .filter_map(|(head, &chance)| Some((Reverse(peers.round_trip(head.index)?), chance)));
         let detour = weighted_quantile(farthest_first, FAR_HEADS_ONE_IN);
+        // The caps on duty can give attackers over an eighth of the heads, and they can answer as late as they like.
+        let by_voice = members.iter().enumerate().filter_map(|(rank, member)| {
+            let voice = (epoch.voice(rank) * f64::from(u32::MAX)) as u64;
+            Some((Reverse(peers.round_trip(member.index)?), voice))
+        });
+        let detour = detour.max(weighted_quantile(by_voice, MINORITY.recip() as u128));
         Self {
             slot: first_wave.slot(),
             progress: vec![Progress::default(); members.len()],
