@@ -64,7 +64,7 @@ impl LaterWaves {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        signer: (&SecretKey, &mut RelayMaps),
+        (key, maps): (&SecretKey, &mut RelayMaps),
         pace: &mut RateLimiter,
         sets: &mut [SentSet],
     ) -> Option<Time> {
@@ -105,7 +105,7 @@ impl LaterWaves {
             let wave = Wave::through_heads(
                 env,
                 out,
-                signer,
+                (key, maps),
                 (slot, RelayMapId::later_wave(self.waves)),
                 &map,
             );
@@ -114,7 +114,8 @@ impl LaterWaves {
             self.waves += 1;
         }
         self.queue(env, sets, &wanted);
-        self.send(env, out, pace).or(Some(self.review_at.max(env.now)))
+        // What was queued may all be sent at once, and the next review is then due in this same tick.
+        self.tick(env, out, (key, maps), pace, sets)
     }
 
     fn send(&mut self, env: &Env, out: &mut Outputs, pace: &mut RateLimiter) -> Option<Time> {
