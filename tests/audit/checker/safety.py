@@ -74,12 +74,18 @@ def missing_is_true(history):
     for life in history.every_life():
         completed, opened, on_the_clock = set(), set(), not history.rules.follows_consensus
         confirmed = {e.slot: e.t for e in reversed(life) if e.op == "open" and e.code == "OK"}
+        undecided = set()
         for e in life:
             if e.kind == "complete" and e.block not in history.usurped:
-                completed.add(e.slot)
-            elif e.kind == "pruned" and not on_the_clock and e.at < confirmed.get(e.slot, inf):
-                # A slot that is opened only after its block has lost is missing at once (S1).
-                completed.discard(e.slot)
+                completed.add(e.slot), undecided.add(e.block)
+            elif e.kind in ("rooted", "pruned") and not on_the_clock:
+                # A slot that is opened only after its block has lost is missing (S1). A block loses
+                # when the root moves, and may be pruned a while later.
+                lost = {e.block}
+                if e.kind == "rooted":
+                    lost = {block for block in undecided if history.loses(block, e.block)}
+                undecided -= lost | {e.block}
+                completed -= {s for s in map(slot_of, lost) if e.at < confirmed.get(s, inf)}
             elif e.op == "ask_open":
                 opened.add(e.slot)
             elif e.kind == "missing" and not on_the_clock and e.slot not in opened:
@@ -242,14 +248,19 @@ def the_root_moves_only_forward_and_as_told(history):
 
 @rule
 def only_losers_are_pruned_and_only_after_the_root(history):
-    """A replay tells of losers before the root, so those go by the status that follows its start."""
+    """A replay tells of losers before the root, so those go by the status that follows its start.
+
+    A backup's list of losers may have been copied after its root, and so may go by a later one.
+    """
     for disk in history.every_disk():
         root, at_replay = None, {e.life: e.root for e in reversed(disk) if e.op == "status"}
+        before_restore = _root_named(history, disk[0]) if disk[0].disk == "backup" else None
         for e in disk:
             if e.kind == "rooted":
                 root = max(root, e.block, key=slot_of)
             elif e.kind == "pruned":
-                winner = max(root, at_replay.get(e.life) if e.replayed else None, key=slot_of)
+                earlier = (at_replay.get(e.life), before_restore if e.at == 0 else None)
+                winner = max(root, *earlier, key=slot_of) if e.replayed else root
                 if not history.loses(e.block, winner):
                     yield f"node {e.node} pruned {e.block}, which has not lost to its root {winner}"
 

@@ -51,7 +51,8 @@ fn publish_code(error: &PublishError) -> Code {
         PublishError::NotReady
         | PublishError::Signer(..)
         | PublishError::DiskFault
-        | PublishError::DiskCrowded => Code::Unavailable,
+        | PublishError::DiskCrowded
+        | PublishError::NotStored(_) => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,
         _ => Code::Internal,
     }

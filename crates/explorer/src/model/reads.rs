@@ -25,7 +25,7 @@ pub type Read = Result<(BlockInfo, bool, Vec<u8>), Error>;
 #[derive(PartialEq)]
 pub struct Binding {
     held: Option<BlockRef>,
-    lacking_root: Option<BlockRef>,
+    lacking_roots: Vec<BlockRef>,
     start_slot: Slot,
 }
 
@@ -51,15 +51,16 @@ impl NodeModel {
         Binding {
             held: versions
                 .find(|&it| id.is_none_or(|id| id == it.id) && self.must_hold(ledger, it)),
-            lacking_root: self.lacking_root(ledger),
+            lacking_roots: self.lacking_roots(ledger),
             start_slot: self.start_slot(ledger),
         }
     }
 
     /// Checks the answer to `block`, `block_by_id` or `await_block`.
     pub fn check_read(
-        &self,
+        &mut self,
         ledger: &Ledger,
+        now: Time,
         (slot, id): (Slot, Option<BlockId>),
         (asked_at, before): (Time, &Binding),
         answer: &Read,
@@ -72,6 +73,7 @@ impl NodeModel {
                 let is_intact = ledger.versions[block].bytes == *bytes;
                 require!(is_asked && is_intact, "returns other bytes", "{block}");
                 require!(!is_rooted || ledger.is_final(*block), "calls a fork rooted", "{block}");
+                self.running.mended_at.entry(*block).and_modify(|at| *at = now.min(*at));
                 return Ok(());
             }
         };
@@ -84,7 +86,7 @@ impl NodeModel {
                     None => ledger.chain.range(slot..).next().is_some_and(|(&it, _)| it > slot),
                 };
                 require!(is_ruled_out, "denies a block that is or may become final", "slot {slot}");
-                let lacking = before.lacking_root.filter(|&it| !self.is_connected(ledger, it));
+                let lacking = self.still_lacking(ledger, &before.lacking_roots);
                 require!(lacking.is_none(), "denies a block while it catches up", "slot {slot}");
             }
             Error::NotYetKnown(_) => {
@@ -104,22 +106,20 @@ impl NodeModel {
                 let is_down = asked_at < self.archive_excused_until;
                 require!(is_down, "calls a sound archive down", "{error}");
             }
+            &Error::Damaged(block) if self.is_damage(asked_at, slot, block) => {
+                self.running.mended_at.entry(block).or_insert(Time::NEVER);
+            }
             _ => {
-                let is_excused = self.stored.is_damaged || asked_at < self.archive_excused_until;
-                require!(is_excused, "cannot read a block that nobody damaged", "{error}");
+                let is_excused = asked_at < self.archive_excused_until;
+                require!(is_excused, "cannot read a block that is not damaged", "{error}");
             }
         }
         Ok(())
     }
 
-    /// Checks a status. `lacking` is the [lacking root](Self::lacking_root) when it was asked for.
-    pub fn check_status(
-        &self,
-        ledger: &Ledger,
-        lacking: Option<BlockRef>,
-        status: &Status,
-    ) -> Checked {
-        let lacking = lacking.filter(|&root| !self.is_connected(ledger, root));
+    /// Checks a status. `lacking` has the [lacking roots](Self::lacking_roots) when it was asked for.
+    pub fn check_status(&self, ledger: &Ledger, lacking: &[BlockRef], status: &Status) -> Checked {
+        let lacking = self.still_lacking(ledger, lacking);
         let is_true = status.readiness.is_err() || lacking.is_none();
         require!(is_true, "says ready while it is behind", "it lacks {}", lacking.unwrap());
         let is_final = status.root.is_none_or(|root| ledger.is_final(root));

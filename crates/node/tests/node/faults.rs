@@ -8,14 +8,16 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::{
-    Body, Counter, RelayMapId, Route, Transmit, ValidatorIndex, WIRE_VERSION,
+    Body, Counter, RelayMapId, Route, ScheduleKind, Transmit, ValidatorIndex, WIRE_VERSION, Write,
 };
-use kestrel_node::shred::Shredder;
+use kestrel_node::shred::{EquivocationProof, Shredder};
 use kestrel_node::store::{OsDisk, Reader};
 use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
 use kestrel_testkit::FillingDisk;
 
-use crate::rig::{Rig, contents, pause, publish, read, run, told, until};
+use crate::rig::{
+    Rig, block_writes, contents, pause, publish, read, run, signed, store, told, until,
+};
 
 /// Loses every fifth packet, delays the rest, and sends junk in place of the lost ones.
 #[derive(Default)]
@@ -158,6 +160,28 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
     });
 }
 
+#[test]
+fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
+    let rig = Rig::new(1);
+    let [first, second] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
+    let proof = EquivocationProof::new(first, second).unwrap();
+    store(&rig, 0, &[Write::Proof(proof.clone())]);
+    let (node, folder) = (rig.start(0), rig.config(0).data_dir);
+    let (proofs, aside) = (folder.join("proofs"), folder.join("aside"));
+    run(async {
+        // A file in the place of their directory makes the proofs fail to open.
+        std::fs::rename(&proofs, &aside).unwrap();
+        std::fs::write(&proofs, "").unwrap();
+        assert!(matches!(node.proofs(Slot(0), 10).await, Err(Error::Store(_))));
+        let mut events = node.subscribe(Some(Slot(0))).await?;
+        assert!(matches!(events.next().await, Err(Error::Store(_))));
+
+        std::fs::remove_file(&proofs).unwrap();
+        std::fs::rename(&aside, &proofs).unwrap();
+        until(&mut events, &Event::Equivocation(proof)).await.map(drop)
+    });
+}
+
 fn flip_a_bit(folder: &Path, block: BlockRef) {
     let (path, ranges) = Reader::open(folder).unwrap().locate(block).unwrap();
     let file = OpenOptions::new().read(true).write(true).open(path).unwrap();
@@ -197,6 +221,40 @@ fn damaged_bytes_are_never_returned_and_are_fetched_again() {
         let (nodes, block, bytes) = damaged(&rig, 0).await?;
         assert_eq!(read(&nodes[1], block).await.err(), Some(Error::Damaged(block)));
         assert!(mended(&nodes[1], block).await? == bytes);
+        Ok(())
+    });
+}
+
+/// Stores a rooted chain that is long enough for its index to have a page in a file.
+fn store_chain(rig: &Rig, node: usize) -> Vec<BlockRef> {
+    let (mut chain, mut writes) = (Vec::new(), Vec::new());
+    for slot in 0..34 {
+        let set = signed(rig, Slot(slot), chain.last().copied(), b"a block");
+        writes.extend(block_writes(&set));
+        chain.extend(set.header().block());
+    }
+    writes.push(Write::Root(chain.clone()));
+    store(rig, node, &writes);
+    chain
+}
+
+#[test]
+fn a_replay_waits_for_the_blocks_that_a_backup_of_a_running_node_lacks() {
+    let mut rig = Rig::new(2);
+    rig.file.genesis_unix_ms -= 60_000;
+    let [_, chain] = [0, 1].map(|node| store_chain(&rig, node));
+    // The state files were copied last, when the root had moved on and filled a page of the index.
+    let folder = rig.config(1).data_dir;
+    let reader = Reader::open(&folder).unwrap();
+    let late = chain[29..].iter().map(|&block| reader.locate(block).unwrap().0);
+    late.chain([folder.join("chain")]).for_each(|file| std::fs::remove_file(file).unwrap());
+
+    let nodes = rig.start_all();
+    run(async {
+        let mut events = nodes[1].subscribe(Some(Slot(0))).await?;
+        let mut seen = until(&mut events, &Event::Rooted(chain[33])).await?;
+        seen.retain(|event| matches!(event, Event::Rooted(_)));
+        assert_eq!(seen, Vec::from_iter(chain.into_iter().map(Event::Rooted)));
         Ok(())
     });
 }
@@ -263,5 +321,34 @@ fn a_flood_is_filtered_out_and_counted_while_blocks_get_through() {
         }
         let child = publish(&nodes[0], Some(block), b"after the flood").await?;
         told(victim, Event::Connected(child)).await
+    });
+}
+
+#[test]
+fn a_block_that_its_leader_did_not_sign_is_not_returned_as_a_loser_or_from_before_the_start() {
+    let mut rig = Rig::new(2);
+    (rig.file.schedule, rig.file.leaders) = (ScheduleKind::Consensus, Vec::new());
+    let (cluster, rule, leader) = (rig.file.cluster, rig.file.protocol.coding, &rig.keys[1]);
+    let usurped = [3, 5].map(|slot| signed(&rig, Slot(slot), None, b"not the leader's"));
+    let [early, loser] = usurped.each_ref().map(|set| set.header().block().unwrap());
+    let parent = Some(BlockRef::made_up(Slot(4), 1));
+    let first = Shredder::new(cluster, leader.clone(), rule, Slot(5), parent).next_set(b"start");
+    let start = first.header().block().unwrap();
+    let blocks = usurped.iter().chain([&first]).flat_map(block_writes);
+    store(&rig, 0, &Vec::from_iter(blocks.chain([Write::Start(vec![start])])));
+    // Pruning the loser means copying its slot's file, which a full disk does not allow.
+    let mut config = rig.config(0);
+    config.disk = Some(Arc::new(FillingDisk::new(OsDisk, || true)));
+    let node = Node::start(config).unwrap();
+    run(async {
+        let mut answers = Vec::new();
+        for block in [early, loser] {
+            node.open_slot(block.slot, leader.public()).await?;
+            answers.push(node.await_block(block.id).await.err());
+        }
+        let before_start = Error::BeforeStart { slot: early.slot, start };
+        assert_eq!(answers, [Some(before_start), Some(Error::NotFound(loser.slot))]);
+        assert_eq!(read(&node, start).await?, b"start");
+        Ok(())
     });
 }

@@ -212,7 +212,7 @@ impl Broadcast {
             let go_on = self.first_wave.send(env, out, shared.first_wave_pace);
             let Some(publication) = publication.as_mut() else { return go_on };
             if let (None, Feed::Signed(block)) = (go_on, publication.feed) {
-                publication.feed = Feed::Over;
+                (publication.feed, publication.sent) = (Feed::Over, Some(block));
                 self.first_wave.report(env, out);
                 out.emit(Event::Sent(block));
                 (self.stage, self.later_waves.audience.first_wave_ended) =

@@ -112,7 +112,13 @@ impl Forecast {
         let observations = Vec::from_iter(situation.round_trips.iter().zip(&reports).map(
             |(&round_trip, report)| {
                 let is_up = round_trip.is_some();
-                Observation { is_up, round_trip, queueing: None, report: is_up.then_some(report) }
+                Observation {
+                    is_up,
+                    was_up: is_up,
+                    round_trip,
+                    queueing: None,
+                    report: is_up.then_some(report),
+                }
             },
         ));
 
@@ -163,8 +169,7 @@ fn later_waves(
     sets: [Sets; 2],
 ) -> Vec<Wave> {
     let affordable = budget(env, slot) / (sets[0].count + sets[1].count);
-    // The end of the last resort may come too late, and a member whose answers are all lost never gets it.
-    let in_all = |data| affordable.min(most_shreds(data) * 5 / 6).max(shreds_for(data));
+    let in_all = |data| affordable.min(most_shreds(data)).max(shreds_for(data));
     // A head that loses both copies of a wave's map may not get it in time.
     let share = (1.0 - loss * loss) / LATER_WAVES as f64;
     let shreds = sets.map(|sets| (in_all(sets.shape.data()) as f64 * share) as usize);

@@ -63,6 +63,8 @@ pub(crate) struct Led {
     pub(crate) signed: Vec<Arc<CodedSet>>,
     /// The outcomes of its slots whose waves have ended.
     pub(crate) outcomes: Vec<SlotOutcome>,
+    /// The blocks that it sent, and whose slots it has now forgotten.
+    pub(crate) forgotten: Vec<BlockRef>,
 }
 
 pub(crate) struct Leader {
@@ -294,29 +296,34 @@ impl Leader {
         self.send_at = now;
     }
 
+    /// Forgets the slots that `doomed` picks, and returns those of their blocks that were sent.
     fn drop_slots(
         &mut self,
         out: &mut Outputs,
         doomed: impl Fn(Slot) -> bool,
         error: fn(Slot) -> PublishError,
-    ) {
+    ) -> Vec<BlockRef> {
         self.broadcasts.retain(|&slot, _| !doomed(slot));
+        let mut sent = Vec::new();
         for (slot, mut publication) in self.publications.extract_if(.., |&slot, _| doomed(slot)) {
             if publication.give_up() {
                 out.emit(Event::PublishFailed(slot, error(slot)));
             }
+            sent.extend(publication.sent);
         }
+        sent
     }
 
     /// Drops the slots that it is too late to send, and blames the signer where that has yet to answer.
-    fn drop_late_slots(&mut self, env: &Env, out: &mut Outputs) {
+    /// Returns the blocks that were sent in them.
+    fn drop_late_slots(&mut self, env: &Env, out: &mut Outputs) -> Vec<BlockRef> {
         let is_late = |slot| env.now >= env.schedule().end(slot) + SEND_BY;
         let unanswered =
             self.publications.extract_if(.., |&slot, it| is_late(slot) && it.awaits_signer());
         for slot in Vec::from_iter(unanswered.map(|(slot, _)| slot)) {
             self.fail_for_signer(out, slot, SignerFault::TooSlow);
         }
-        self.drop_slots(out, is_late, PublishError::TooLate);
+        self.drop_slots(out, is_late, PublishError::TooLate)
     }
 
     /// Plans, codes and sends whatever is due. `own_slots` are the coming slots that this node leads.
@@ -330,7 +337,7 @@ impl Leader {
     ) -> Led {
         let (now, schedule) = (env.now, env.schedule());
         self.latest_tick = (now, now - env.lateness);
-        self.drop_late_slots(env, out);
+        let forgotten = self.drop_late_slots(env, out);
         let open = self.publications.iter().filter(|(_, it)| it.feed != Feed::Over);
         let coming = own_slots.iter().copied().filter(|&slot| now < schedule.start(slot));
         let mut slots = Vec::from_iter(
@@ -349,7 +356,7 @@ impl Leader {
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
         };
-        let mut led = Led::default();
+        let mut led = Led { forgotten, ..Led::default() };
         self.send_at = Time::NEVER;
         for slot in slots {
             let (start, usual) = (schedule.start(slot), self.recent_blocks.outlook(env, slot));

@@ -61,6 +61,8 @@ pub(super) struct Publication {
     pub(super) len: usize,
     /// Whether the store has confirmed that this node leads the slot (L1).
     pub(super) is_recorded: bool,
+    /// The block, once its first wave has been sent.
+    pub(super) sent: Option<BlockRef>,
 }
 
 impl Publication {
@@ -73,6 +75,7 @@ impl Publication {
             is_signer_slow: false,
             len: 0,
             is_recorded: false,
+            sent: None,
         }
     }
 

@@ -37,9 +37,16 @@ const WINDOW: usize = 192;
 /// The most sets that may be requested at once from behind hopeless sets.
 const LEFTOVER_WINDOW: usize = 64;
 
-/// The most sets that one walk visits, and that all the walks of one round visit together.
-const STEPS_PER_WALK: usize = 512;
-const STEPS_PER_ROUND: usize = 4096;
+/// The most sets that one walk visits. Every walk starts from a block's last set, so it must be able to
+/// reach the first, however small the coding rule makes them.
+fn steps_per_walk(env: &Env) -> usize {
+    env.cluster.settings().coding.sets(MAX_BLOCK_BYTES).max(512)
+}
+
+/// The most sets that all the walks of one round visit together.
+pub(super) fn steps_per_round(env: &Env) -> usize {
+    8 * steps_per_walk(env)
+}
 
 /// The most versions of a slot that are fetched without consensus having asked for them.
 pub(crate) const MAX_VERSIONS: usize = 4;
@@ -180,7 +187,7 @@ impl<'a> Round<'a> {
             requests,
             covered: BTreeMap::new(),
             window: WINDOW,
-            steps: STEPS_PER_ROUND,
+            steps: steps_per_round(env),
             priority: Priority::Tracing,
             held_back: false,
             wake_at: Time::NEVER,
@@ -252,7 +259,7 @@ impl<'a> Round<'a> {
                 break;
             }
             room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
-            if self.trees_are_done(block.slot, since) {
+            if self.is_due(block.slot, since) {
                 self.walk(Step::last_set_of(block), block.slot, |_, _| false);
             }
         }
@@ -266,7 +273,7 @@ impl<'a> Round<'a> {
         since: Time,
         untraceable: &mut Vec<BlockRef>,
     ) -> Option<Traced> {
-        if !self.env.awaits_opening(block.slot) && !self.trees_are_done(block.slot, since) {
+        if !self.env.awaits_opening(block.slot) && !self.is_due(block.slot, since) {
             return None;
         }
         let (mut step, mut bytes) = (Step::last_set_of(block), 0);
@@ -305,7 +312,10 @@ impl<'a> Round<'a> {
         self.priority = priority;
         let (now, schedule) = (self.env.now, self.env.schedule());
         let next = schedule.running(now).map_or(Slot(0), Slot::next);
-        self.wake_at = self.wake_at.min((schedule.end(next) + self.delay).max(now + self.delay));
+        // The next slot may never be opened, and a write that ends meanwhile can leave work that no
+        // request is waiting for. So rounds go on at the pace of slots even then.
+        let next_end = schedule.end(next).clamp(now, now + 2 * self.env.cluster.clock().slot_len);
+        self.wake_at = self.wake_at.min(next_end + self.delay);
         schedule.live_slots(now).into_iter().for_each(|slot| self.slot(slot));
         let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use
@@ -314,6 +324,15 @@ impl<'a> Round<'a> {
         for (block, reason) in wants {
             self.block(block, Some(reason));
         }
+    }
+
+    /// Whether a block that is known by its id is to be fetched now (T2). The clock alone cannot show
+    /// that a broadcast passed before this process started, since the clock may be fast.
+    fn is_due(&mut self, slot: Slot, final_since: Time) -> bool {
+        let started = self.env.started;
+        let was_missed = self.env.schedule().start(slot) < started
+            && self.held.assembly.fed_by_tree(slot) < started;
+        was_missed || self.trees_are_done(slot, final_since)
     }
 
     /// Whether the trees of `slot` are unlikely to bring more shreds (T2). If they still may, this
@@ -328,7 +347,6 @@ impl<'a> Round<'a> {
             .clamp(due, due + LONGEST_TREE_EXTENSION);
         let is_named = !matches!(self.priority, Priority::Normal | Priority::Leftover);
         let done = self.env.now >= quiet
-            || schedule.start(slot) < self.env.started
             || self.held.equivocations.has(slot)
             || (is_named && Some(slot) <= self.held.long_over);
         if !done {
@@ -391,7 +409,7 @@ impl<'a> Round<'a> {
         if !is_worth_fetching(block.slot) {
             return;
         }
-        if self.trees_are_done(block.slot, Time::NEVER) {
+        if self.is_due(block.slot, Time::NEVER) {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
             let is_passing = !self.has_room_for(block.slot);
             if is_passing && self.held.is_at_limit {
@@ -405,11 +423,11 @@ impl<'a> Round<'a> {
                 let enters = forks.lacks(parent)
                     && round.wants.reason(parent) < reason
                     && is_worth_fetching(parent.slot)
-                    && round.trees_are_done(parent.slot, Time::NEVER);
+                    && round.is_due(parent.slot, Time::NEVER);
                 deepest = if enters { parent } else { deepest };
                 enters
             });
-            if is_passing && steps - self.steps >= STEPS_PER_WALK {
+            if is_passing && steps - self.steps >= steps_per_walk(env) {
                 self.wants.set_resume_at(block, deepest);
                 self.wake_at = if deepest == start { self.wake_at } else { env.now };
             }
@@ -430,7 +448,7 @@ impl<'a> Round<'a> {
         mut enter: impl FnMut(&mut Self, BlockRef) -> bool,
     ) -> Option<u16> {
         let (mut step, mut reached) = (start, None);
-        for _ in 0..STEPS_PER_WALK {
+        for _ in 0..steps_per_walk(self.env) {
             let Some(header) = self.visit(step, oldest) else { break };
             if self.priority == Priority::Normal
                 && self.requests.is_hopeless(RequestKey::Shreds(step.slot, step.set))

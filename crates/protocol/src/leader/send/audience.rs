@@ -6,7 +6,7 @@
 //! 2. more than a minority has been overdue at once, since the distant members will then be short too; or
 //! 3. the promise's second is running out, so that as a *last resort* the leader waits for no answer.
 //!
-//! A member that answers neither probes nor the block is most likely dead, but the leader's path to it may
+//! A member that has answered nothing for some seconds is most likely dead, but the leader's path to it may
 //! merely be broken. It is sent one round, as a last resort.
 
 use std::cmp::Reverse;
@@ -60,11 +60,18 @@ impl Audience {
         first_wave: &WaveTrees,
         demoted: Vec<bool>,
     ) -> Self {
-        let members = env.cluster.epoch(first_wave.slot()).members();
+        let epoch = env.cluster.epoch(first_wave.slot());
+        let members = epoch.members();
         let heads = members.iter().zip(&first_wave.duty().head_chance);
         let farthest_first = heads
             .filter_map(|(head, &chance)| Some((Reverse(peers.round_trip(head.index)?), chance)));
         let detour = weighted_quantile(farthest_first, FAR_HEADS_ONE_IN);
+        // The caps on duty can give attackers over an eighth of the heads, and they can answer as late as they like.
+        let by_voice = members.iter().enumerate().filter_map(|(rank, member)| {
+            let voice = (epoch.voice(rank) * f64::from(u32::MAX)) as u64;
+            Some((Reverse(peers.round_trip(member.index)?), voice))
+        });
+        let detour = detour.max(weighted_quantile(by_voice, MINORITY.recip() as u128));
         Self {
             slot: first_wave.slot(),
             progress: vec![Progress::default(); members.len()],
@@ -160,7 +167,8 @@ impl Audience {
             (env.now, partial_ack_period(env), self.first_wave_ended);
         let (is_last_resort, budget) = (self.is_last_resort(now), budget(env, self.slot));
         move |rank| {
-            let Observation { is_up, round_trip, .. } = observations[rank];
+            let Observation { is_up, was_up, round_trip, .. } = observations[rank];
+            let is_up = is_up || (is_last_resort && was_up);
             let direct = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
             // The way through a head and back takes between the longer of the two round trips and their sum.
             let delay = direct.max(detour) + direct.min(detour) / 2 + allowance;
