@@ -95,6 +95,13 @@ impl Repair {
         }
     }
 
+    /// The wall clock has stepped. A slot that was overdue by the old clock may be only just beginning, so the
+    /// requests for whatever blocks such slots have are dropped, and made again if they are still due.
+    pub(crate) fn follow_clock(&mut self, now: Time) {
+        self.requests.forget_tails();
+        self.schedule_round(now);
+    }
+
     /// Schedules a round for the near future, because something has changed.
     pub(crate) fn schedule_round(&mut self, now: Time) {
         self.wake_at = self.wake_at.min(now + ROUND_DELAY);

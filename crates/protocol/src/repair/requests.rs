@@ -354,6 +354,10 @@ impl Requests {
         }
     }
 
+    pub(super) fn forget_tails(&mut self) {
+        self.attempts.retain(|key, _| !matches!(key, RequestKey::Tail(_)));
+    }
+
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
         for attempt in self.attempts.values_mut() {
             attempt.awaited.retain(|&awaited| awaited != peer);
