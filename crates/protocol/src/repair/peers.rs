@@ -58,7 +58,8 @@ impl Peers {
         explore: u32,
     ) -> Option<ValidatorIndex> {
         // While few peers are known, explore more often, or those few would get all the requests.
-        let short = out.rng.usize(..REMEMBERED / 2) >= self.known.len();
+        let members = env.cluster.epoch_at(env.now).members().len();
+        let short = out.rng.usize(..REMEMBERED.min(members).div_ceil(2)) >= self.known.len();
         if short || out.rng.u32(..explore) == 0 {
             return if out.rng.bool() { out.any_peer(env) } else { out.peer_by_stake(env) };
         }
