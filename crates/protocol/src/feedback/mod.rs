@@ -38,17 +38,20 @@ pub(crate) struct Feedback {
 }
 
 impl Feedback {
-    /// Judges the slot that is due, and learns from the verdict.
-    pub(crate) fn judge_next(
+    /// Judges the slots that are due, and learns from the verdicts. Slots whose waves arrived together
+    /// are due together.
+    pub(crate) fn judge_due(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         assembly: &Assembly,
         maps: &mut RelayMaps,
     ) {
-        if let Some(outcome) = self.judge.judge_next(env, assembly, maps) {
-            self.service.note(env, &outcome);
-            self.suspects.note(env, out, &outcome);
+        while self.judge.wake_at(env) <= env.now {
+            if let Some(outcome) = self.judge.judge_next(env, assembly, maps) {
+                self.service.note(env, &outcome);
+                self.suspects.note(env, out, &outcome);
+            }
         }
     }
 

@@ -84,7 +84,7 @@ impl Protocol {
                 }
             }
             Timer::Judge => {
-                self.feedback.judge_next(env, out, &self.ingest.assembly, &mut self.relay_maps)
+                self.feedback.judge_due(env, out, &self.ingest.assembly, &mut self.relay_maps)
             }
             Timer::Deadlines => self.deadlines.tick(env, out, &self.forks),
             Timer::StatusPoll => {
