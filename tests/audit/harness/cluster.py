@@ -180,8 +180,11 @@ class Cluster:
         for node in self.running():
             node.note("counters", counters=dict(node.status().counters))
         each([node for node in self.nodes if not node.process], Node.start)
-        self.record.note("settle", slot=self.slot(), root=self.root)
-        chain, deadline = History(self.record).chain(self.root), time.monotonic() + PATIENCE
+        slot = self.record.note("settle", slot=self.slot(), root=self.root).slot
+        # The running slot is owed a verdict only once it has ended, and it may be a long one.
+        slot_left = max(0, self.rules.start_of(slot + 1) - time.time())
+        chain = History(self.record).chain(self.root)
+        deadline = time.monotonic() + slot_left + PATIENCE
         unread = {node: set(chain) for node in self.nodes}
 
         def question(node):
