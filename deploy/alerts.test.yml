@@ -20,10 +20,13 @@ tests:
       - { series: 'kestrel_disk_sync_seconds_bucket{instance="disk",le="0.128"}', values: 0+100x15 }
       - { series: 'kestrel_disk_sync_seconds_bucket{instance="disk",le="+Inf"}', values: 0+150x15 }
       - { series: 'kestrel_clock_steps_total{instance="clock"}', values: 0 1x14 }
+      - { series: 'kestrel_overloaded{instance="well"}', values: 0x11 1 0x2 }
+      - { series: 'kestrel_overloaded{instance="overload"}', values: 0x5 1 0 1 0 1 0 1 0 1 0 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples:
+          - { labels: '{alertname="KestrelOverloaded",instance="overload"}', value: 1 }
           - { labels: '{alertname="KestrelLossForcesRepair",instance="loss"}', value: 1 }
           - { labels: '{alertname="KestrelRelaysDown",instance="relays"}', value: 1 }
           - { labels: '{alertname="KestrelSocketOverflow",instance="socket"}', value: 1 }

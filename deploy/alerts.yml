@@ -91,6 +91,12 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Packets do not leave: the link is full, or a route or firewall refuses them." }
+      - alert: KestrelOverloaded
+        # The gauge goes by the latest eight slots, so it comes and goes on a node that is at its limit.
+        expr: avg_over_time(kestrel_overloaded[5m]) > 0.25
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "The node cannot take the stream of blocks. If all nodes say so, leaders must make smaller blocks." }
       - alert: KestrelSlowLink
         expr: kestrel_slow_link == 1
         for: 5m
