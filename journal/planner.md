@@ -27,6 +27,9 @@ Since leaders form zones at every size, the tests of cliffs turn zones off. With
 called safe. Blocks may begin to fail 3 points of withholding stake, or two keys, later than the planner says. After a wide failure a member is
 also sent what others are due, which the model leaves out: one traced block had 672 shreds of a set sent where it counts 456.
 
+The model once counted on only five sixths of the last resort. Removing that factor left the threat model's table as it was, since with 8 MB blocks the
+spare rate runs out first. With 1 MB blocks among 100 validators, the safe number of keys with a fifth of the stake rose from 19 to 29.
+
 The figures below are those of the earlier design, with four later waves at fixed times.
 
 ## Withholding, against the simulator
