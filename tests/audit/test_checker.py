@@ -178,6 +178,13 @@ def miss_a_slot_that_was_open_when_its_block_lost(story):
     story.event(0, "missing", slot=1)
 
 
+def miss_a_rooted_slot_whose_rival_lost(story):
+    follow_consensus(story).hold(0, OTHER)
+    story.add("ask_root", 0, block=ONE)
+    story.event(0, "rooted", ONE), story.event(0, "pruned", OTHER)
+    story.event(0, "missing", slot=3, at=9)
+
+
 def join_late(story):
     story.life[1] = 3
     story.add("start", 1, disk="empty")
@@ -247,6 +254,7 @@ BREAKS = {
         lambda s: s.event(0, "missing", slot=100),
         lambda s: follow_consensus(s).event(0, "missing", slot=5, replayed=True),
         miss_a_slot_that_was_open_when_its_block_lost,
+        miss_a_rooted_slot_whose_rival_lost,
     ],
     "an_opened_slot_is_given_its_time": [
         lambda s: follow_consensus(s).first(kind="missing", slot=4).update(at=3),
@@ -394,6 +402,14 @@ def test_a_good_record_passes_where_slots_follow_consensus_and_a_subscriber_resu
     story = follow_consensus(Story())
     resume(story)
     assert liveness.verdict(story) == []
+
+
+def test_a_slot_that_is_opened_between_its_blocks_loss_and_its_pruning_may_be_missing():
+    story = follow_consensus(Story())
+    story.insert_before(story.first(kind="pruned"), "open", slot=1, code="OK")
+    story.event(0, "missing", slot=1, at=9)
+    story.move_last_before(story.first(kind="pruned"))
+    assert "missing_is_true" not in dict(liveness.verdict(story))
 
 
 def test_every_rule_is_shown_to_fail():

@@ -77,7 +77,7 @@ def missing_is_true(history):
         undecided = set()
         for e in life:
             if e.kind == "complete" and e.block not in history.usurped:
-                completed.add(e.slot), undecided.add(e.block)
+                completed.add(e.block), undecided.add(e.block)
             elif e.kind in ("rooted", "pruned") and not on_the_clock:
                 # A slot that is opened only after its block has lost is missing (S1). A block loses
                 # when the root moves, and may be pruned a while later.
@@ -85,14 +85,14 @@ def missing_is_true(history):
                 if e.kind == "rooted":
                     lost = {block for block in undecided if history.loses(block, e.block)}
                 undecided -= lost | {e.block}
-                completed -= {s for s in map(slot_of, lost) if e.at < confirmed.get(s, inf)}
+                completed -= {it for it in lost if e.at < confirmed.get(slot_of(it), inf)}
             elif e.op == "ask_open":
                 opened.add(e.slot)
             elif e.kind == "missing" and not on_the_clock and e.slot not in opened:
                 yield f"node {e.node} called slot {e.slot} missing, which it had not opened"
             elif e.kind == "missing" and not e.replayed:
                 if (
-                    e.slot in completed
+                    e.slot in map(slot_of, completed)
                     or on_the_clock
                     and e.at < history.rules.start_of(e.slot + 1)
                 ):
