@@ -113,9 +113,13 @@ async fn watch_limit(client: &Client) {
     // The archiver may still be resting after a failure.
     let rest_ends = client.model().archive_excused_until + ms(3000);
     client.world.tasks.sleep(rest_ends - client.world.now()).await;
-    let mut allowed = archiving.limit_bytes.max(local_bytes()) + LIMIT_SLACK_BYTES;
+    let usual = archiving.limit_bytes.max(local_bytes()) + LIMIT_SLACK_BYTES;
+    let mut allowed = usual;
     loop {
-        if local_bytes() > allowed {
+        if local_bytes() <= archiving.limit_bytes {
+            // Forks that have gone excuse nothing more.
+            allowed = usual;
+        } else if local_bytes() > allowed {
             if !is_filled_by_forks(client, archiving.limit_bytes) {
                 break;
             }

@@ -1,8 +1,6 @@
 //! A node's consensus engine. It keeps to the documents, but it is late, skips slots and roots,
 //! gives epochs in any order, and loses its subscription. Once the faults end it is prompt.
 
-use std::time::Duration;
-
 use kestrel_node::Error;
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockRef, Slot};
@@ -11,10 +9,6 @@ use crate::clients::client::{Client, Naming};
 use crate::clients::{consensus, stray_calls};
 use crate::model::subscriber::Cursor;
 use crate::plan::{KEEPER, ms};
-use crate::story::require;
-
-/// How long a replay is promised to wait for a damaged block.
-const MENDING_PATIENCE: Duration = ms(10_000);
 
 /// Starts the engine of a process that has just started.
 pub fn start(client: &Client) {
@@ -166,11 +160,10 @@ async fn subscribe(client: &Client) {
             let mut is_sound = false;
             client.check(|model, ledger, now| {
                 is_sound = timed.is_err();
-                let is_hasty =
-                    matches!(timed, Err(Error::Damaged(_))) && now < asked_at + MENDING_PATIENCE;
-                let is_excused = timed.is_ok() || (model.stored.is_damaged && !is_hasty);
-                require!(is_excused, "ends a subscription", "{timed:?}");
-                let Ok(timed) = &timed else { return Ok(()) };
+                let timed = match &timed {
+                    Ok(timed) => timed,
+                    Err(error) => return model.check_subscription_end(asked_at, now, error),
+                };
                 cursor.check(model, ledger, now, timed)?;
                 is_sound = true;
                 client.engine().subscriber.learn(ledger, &timed.event)

@@ -18,6 +18,9 @@ use crate::story::{Checked, require};
 /// How long a sound disk may take to void a block once its slot's leader is known.
 const VOIDING_TIME: Duration = ms(2000);
 
+/// How long a replay is promised to wait for a damaged block.
+const MENDING_PATIENCE: Duration = ms(10_000);
+
 /// A block that has been read to its end, and whether it was said to be rooted.
 pub type Read = Result<(BlockInfo, bool, Vec<u8>), Error>;
 
@@ -114,6 +117,22 @@ impl NodeModel {
                 require!(is_excused, "cannot read a block that is not damaged", "{error}");
             }
         }
+        Ok(())
+    }
+
+    /// Checks the error that a subscriber got at `now`, for the event that it asked for at `asked_at`. A
+    /// replay reads blocks only to make a damaged index again, and waits for one that is damaged too.
+    pub fn check_subscription_end(&self, asked_at: Time, now: Time, error: &Error) -> Checked {
+        let is_archive_troubled = asked_at < self.archive_excused_until;
+        let is_true = match error {
+            Error::Damaged(block) => {
+                (self.stored.damaged_slots.contains(&block.slot) || is_archive_troubled)
+                    && now >= asked_at + MENDING_PATIENCE
+            }
+            Error::ArchiveDown(_) => is_archive_troubled,
+            _ => false,
+        };
+        require!(self.stored.is_index_damaged && is_true, "ends a subscription", "{error:?}");
         Ok(())
     }
 

@@ -84,3 +84,18 @@ fn a_block_may_be_pruned_only_for_a_root_that_the_node_has_had() {
     model.stored.root = Some(chain[1]);
     assert!(model.observe(&ledger, Time(0), &Event::Pruned(fork)).is_ok());
 }
+
+#[test]
+fn a_subscription_may_end_only_after_waiting_for_a_damaged_block_that_the_index_needs() {
+    let (_, mut model, [first, second, ..]) = scene();
+    let may_end = |model: &NodeModel, after_ms, error| {
+        model.check_subscription_end(Time(0), Time::from_unix_ms(after_ms), &error).is_ok()
+    };
+    model.note_damage(Some(first.slot));
+    assert!(!may_end(&model, 10_000, Error::Damaged(first)));
+    model.stored.is_index_damaged = true;
+    assert!(may_end(&model, 10_000, Error::Damaged(first)));
+    assert!(!may_end(&model, 9_999, Error::Damaged(first)));
+    assert!(!may_end(&model, 10_000, Error::Damaged(second)));
+    assert!(!may_end(&model, 10_000, Error::Stopped));
+}
