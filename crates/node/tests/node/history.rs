@@ -76,6 +76,15 @@ async fn grow(nodes: &[Node], chain: &mut Vec<BlockRef>, len: usize) -> Result<(
     Ok(())
 }
 
+/// The size of the files in `dir` and in its buckets. Any of them may be removed meanwhile.
+fn bytes_under(dir: &std::path::Path) -> u64 {
+    let size = |entry: std::fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => bytes_under(&entry.path()),
+        metadata => metadata.map_or(0, |it| it.len()),
+    };
+    std::fs::read_dir(dir).into_iter().flatten().flatten().map(size).sum()
+}
+
 async fn wait_for(node: &Node, holds: impl Fn(HistoryStats) -> bool) -> Result<(), Error> {
     while !holds(node.stats().await?.history) {
         pause().await;
@@ -245,9 +254,8 @@ fn a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit
         let (mut config, limit) = (rig.config(1), 8 * LEN as u64);
         let blocks = config.data_dir.join("blocks");
         let within_limit = || {
-            let files = std::fs::read_dir(&blocks).unwrap().flatten();
-            let bytes: u64 = files.flat_map(|file| file.metadata()).map(|it| it.len()).sum();
-            assert!(bytes <= limit, "{bytes} bytes are on the disk");
+            let bytes = bytes_under(&blocks);
+            assert!(blocks.is_dir() && bytes <= limit, "{bytes} bytes are on the disk");
         };
         config.history = Some(History { archive: archive.clone(), local_limit_bytes: limit });
         archive.set(Health::Down);
