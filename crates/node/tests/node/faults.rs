@@ -352,3 +352,26 @@ fn a_block_that_its_leader_did_not_sign_is_not_returned_as_a_loser_or_from_befor
         Ok(())
     });
 }
+
+#[test]
+fn a_loser_that_its_leader_did_not_sign_is_no_version_of_a_slot_above_the_root() {
+    let mut rig = Rig::new(2);
+    (rig.file.schedule, rig.file.leaders) = (ScheduleKind::Consensus, Vec::new());
+    let (cluster, rule, leader) = (rig.file.cluster, rig.file.protocol.coding, &rig.keys[1]);
+    let led = |slot, parent| Shredder::new(cluster, leader.clone(), rule, Slot(slot), parent);
+    let first = led(5, None).next_set(b"root");
+    let root = first.header().block().unwrap();
+    let child = led(7, Some(root)).next_set(b"child");
+    let usurped = signed(&rig, Slot(7), None, b"not the leader's");
+    let blocks = [&first, &child, &usurped].into_iter().flat_map(block_writes);
+    store(&rig, 0, &Vec::from_iter(blocks.chain([Write::Root(vec![root])])));
+    // Pruning the loser means copying its slot's file, which a full disk does not allow.
+    let mut config = rig.config(0);
+    config.disk = Some(Arc::new(FillingDisk::new(OsDisk, || true)));
+    let node = Node::start(config).unwrap();
+    run(async {
+        node.open_slot(Slot(7), leader.public()).await?;
+        assert_eq!(node.block(Slot(7), None).await?.read_to_end().await?, b"child");
+        Ok(())
+    });
+}

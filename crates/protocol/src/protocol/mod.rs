@@ -338,10 +338,13 @@ impl Protocol {
 
     /// The key that must have signed a stored block of `slot`, or the one with this `id`, for it to count
     /// without being rooted. Only blocks that may yet be rooted are voided, so the store may still have a
-    /// loser, or a block before the start, that another key signed.
+    /// loser, or a block before the start, that another key signed. One that is still held as a fork is
+    /// covered by a named root, and counts (I8).
     pub fn required_signer(&self, slot: Slot, id: Option<BlockId>) -> Option<PublicKey> {
-        let has_lost = |id| !self.forks.may_be_rooted(BlockRef { slot, id });
-        self.env.signer(slot).ok().filter(|_| self.forks.is_final(slot) || id.is_some_and(has_lost))
+        let leader = self.env.signer(slot).ok()?;
+        let mut held =
+            self.forks.in_slots(slot..=slot).filter(|it| id.is_none_or(|id| id == it.block.id));
+        held.all(|it| it.signer == leader).then_some(leader)
     }
 
     /// What has been voided and no longer counts, although the store still has it.
