@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{Cluster, EpochSpec, FeedPolicy};
-use kestrel_shred::{BlockRef, PublicKey, SecretKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, SecretKey, Slot};
 use kestrel_store::{Archive, Disk};
 
 use crate::clock::ClockOffset;
@@ -43,6 +43,13 @@ pub struct Start {
     /// If this is set, the earlier blocks from this slot on are filled in. A stored request for an
     /// earlier slot stands.
     pub fill_from: Option<Slot>,
+}
+
+/// A start with nothing filled in. Its epoch may be [added](crate::Node::add_epoch) later.
+impl From<BlockId> for Start {
+    fn from(id: BlockId) -> Self {
+        Self { block: id.into(), epoch: None, fill_from: None }
+    }
 }
 
 /// How to run a node. Make one with [`Config::new`], then change the fields that you need to.
@@ -90,6 +97,9 @@ pub struct Config {
     /// The size of the cache of sets that were stored in the last second. It lets a client read a
     /// new block without a disk read. Make it about one and a half times the usual block size.
     pub cache_bytes: usize,
+    /// The call [`allow_signing_from`](crate::Node::allow_signing_from), made as the node starts. It is a
+    /// promise about the past, so never give a constant: 0 is true only until the key has first signed.
+    pub signing_floor: Option<Slot>,
     /// Where a new node begins. By default it fetches the whole chain, from genesis.
     pub start: Option<Start>,
     /// Where old rooted blocks move. By default the node keeps every one on its local disk.
@@ -122,6 +132,7 @@ impl Config {
             flood_filter_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,
+            signing_floor: None,
             start: None,
             history: None,
             hook: None,

@@ -86,6 +86,7 @@ pub use bytes::Bytes;
 pub use client::block::BlockReader;
 pub use client::byte_stream::{ByteStream, Piece};
 pub use client::publisher::Publisher;
+pub use client::rooted_chain::RootedChain;
 pub use client::subscribers::TimedEvent;
 pub use client::subscription::Subscription;
 pub use clock::ClockOffset;

@@ -17,7 +17,7 @@ use crate::client::byte_stream::ByteStream;
 use crate::client::command::Command;
 use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
 use crate::client::publisher::Publisher;
-
+use crate::client::rooted_chain::RootedChain;
 use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::Config;
@@ -233,6 +233,14 @@ impl Node {
         self.mailer().call(|reply| Command::Subscribe(from, reply)).await
     }
 
+    /// Follows the rooted chain from the slot `from` on, or from the node's [start](Self::start_from) if
+    /// that is later: first the blocks that are rooted already, and then each as it is.
+    ///
+    /// Unlike a subscription, this repeats nothing, and may be read as slowly as the caller likes.
+    pub fn rooted_chain(&self, from: Slot) -> RootedChain {
+        RootedChain::new(self.mailer().clone(), from)
+    }
+
     /// Follows the bytes of every block that starts to arrive from now on, so that executing it
     /// can start before it is complete.
     ///
@@ -276,6 +284,27 @@ impl Node {
     pub async fn await_block(&self, id: BlockId) -> Result<BlockReader, Error> {
         self.mailer().call(|reply| Command::AwaitBlock(id.into(), reply)).await?;
         self.block_by_id(id).await
+    }
+
+    /// Opens `slot` under `leader`, and waits for the block that the leader has proposed by its `id`. It
+    /// is `None` unless the leader signed the block for that slot and on `parent`, which is all that must
+    /// be checked of it before executing it and voting.
+    ///
+    /// It waits and fails as [`Self::open_slot`] and [`Self::await_block`] do.
+    pub async fn await_proposal(
+        &self,
+        slot: Slot,
+        leader: PublicKey,
+        parent: Option<BlockRef>,
+        id: BlockId,
+    ) -> Result<Option<BlockReader>, Error> {
+        self.open_slot(slot, leader).await?;
+        if id.slot() != slot {
+            return Ok(None);
+        }
+        let block = self.await_block(id).await?;
+        let info = block.info();
+        Ok((info.parent == parent && info.signer == leader).then_some(block))
     }
 
     /// Like [`Self::set_root`], for a caller that has only the block's id.

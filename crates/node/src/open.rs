@@ -17,8 +17,8 @@ pub(crate) struct Opened {
     pub(crate) protocol: Protocol,
 }
 
-/// Opens the node that `config` describes, as the validator `key`. `read_clock` gives the monotonic time and the wall
-/// clock's offset, and is called after the slow work.
+/// Opens the node that `config` describes, as the validator `key`. `read_clock` gives the monotonic
+/// time and the wall clock's offset, and is called after the slow work.
 pub(crate) fn open(
     config: &Config,
     key: PublicKey,
@@ -58,6 +58,9 @@ pub(crate) fn open(
         // No old block is fetched until the room has been measured.
         let limit_bytes = history.local_limit_bytes;
         protocol.set_disk_room(now, DiskRoom { limit_bytes, free_bytes: 0, is_freeing: true });
+    }
+    if let Some(lowest) = config.signing_floor {
+        protocol.allow_signing_from(lowest);
     }
     if let Some(mut start) = config.start.clone() {
         // The configuration is applied at every start, and must not undo a call that asked for more.

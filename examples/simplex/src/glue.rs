@@ -7,11 +7,11 @@ use commonware_consensus::types::View;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
 use commonware_cryptography::{ed25519, sha256::Digest};
 use commonware_utils::channel::oneshot;
-use kestrel_node::{BlockId, BlockRef, EpochSpec, Error, Node, Slot};
+use kestrel_node::{BlockId, BlockRef, EpochSpec, Error, Node, PublicKey, Slot};
 
+use crate::Settings;
 use crate::epoch::{Epoch, GENESIS};
 use crate::validator::{Scheme, kestrel_key, kestrel_validators};
-use crate::{Briefing, Settings};
 
 type Proposal = Context<Digest, ed25519::PublicKey>;
 
@@ -22,24 +22,9 @@ pub struct Glue {
     block_bytes: usize,
 }
 
-fn block(digest: Digest) -> BlockRef {
-    BlockId(digest.0).into()
-}
-
 /// The block that a proposal must build on.
 fn parent(Context { parent: (_, digest), .. }: &Proposal) -> Option<BlockRef> {
-    (*digest != GENESIS).then(|| block(*digest))
-}
-
-/// Tells a node on an empty folder what only its operator knows.
-pub async fn brief(node: &Node, briefing: &Briefing) -> Result<(), Error> {
-    if let Some(floor) = briefing.floor {
-        node.allow_signing_from(Slot(floor)).await?;
-    }
-    if let Some(start) = briefing.start {
-        node.start_from(start.into()).await?;
-    }
-    Ok(())
+    (*digest != GENESIS).then(|| BlockId(digest.0).into())
 }
 
 /// Runs `work` until it ends or simplex loses interest. A failure makes the view time out.
@@ -57,20 +42,16 @@ fn answer<T: Send + 'static>(
 }
 
 impl Glue {
-    /// Gives the node the epoch's validator set. The first is in the validator file.
+    /// Gives the node the epoch's validator set. Giving one that it has already changes nothing.
     pub async fn new(node: Node, epoch: Epoch, settings: &Settings) -> Result<Self, Error> {
-        if epoch.number > 0 {
-            let first_slot = Slot(epoch.slot(View::zero()));
-            let validators = kestrel_validators(settings, epoch.number);
-            node.add_epoch(EpochSpec::new(first_slot, validators)).await?;
-        }
+        let validators = kestrel_validators(settings, epoch.number);
+        node.add_epoch(EpochSpec::new(Slot(epoch.slot(View::zero())), validators)).await?;
         Ok(Self { node, epoch, block_bytes: settings.block_bytes })
     }
 
-    async fn open(&self, view: View) -> Result<Slot, Error> {
+    fn slot_and_leader(&self, view: View) -> (Slot, PublicKey) {
         let slot = self.epoch.slot(view);
-        self.node.open_slot(Slot(slot), kestrel_key(self.epoch.leader(slot)).public()).await?;
-        Ok(Slot(slot))
+        (Slot(slot), kestrel_key(self.epoch.leader(slot)).public())
     }
 
     /// The epoch's last block, if the chain has reached it. Nothing else may then be proposed.
@@ -89,7 +70,8 @@ impl Automaton for Glue {
             if let Some(last) = glue.last_block(&proposal) {
                 return Ok(Digest(last.id.0));
             }
-            let slot = glue.open(proposal.round.view()).await?;
+            let (slot, leader) = glue.slot_and_leader(proposal.round.view());
+            glue.node.open_slot(slot, leader).await?;
             let transactions = slot.0.to_le_bytes().repeat(glue.block_bytes / 8);
             Ok(Digest(glue.node.publish(slot, parent(&proposal), transactions).await?.id.0))
         })
@@ -99,14 +81,13 @@ impl Automaton for Glue {
         let glue = self.clone();
         answer(async move {
             if let Some(last) = glue.last_block(&proposal) {
-                return Ok(block(digest) == last);
+                return Ok(digest.0 == last.id.0);
             }
-            if block(digest).slot != glue.open(proposal.round.view()).await? {
-                return Ok(false);
-            }
+            let (slot, leader) = glue.slot_and_leader(proposal.round.view());
             // Once this returns, the leader's block is on disk. A real ledger would now execute it.
-            let info = glue.node.await_block(block(digest).id).await?.info();
-            Ok(info.parent == parent(&proposal))
+            let block =
+                glue.node.await_proposal(slot, leader, parent(&proposal), BlockId(digest.0));
+            Ok(block.await?.is_some())
         })
     }
 }
@@ -134,15 +115,15 @@ impl Reporter for Glue {
             Activity::Finalization(it) => (it.proposal.round, Some(it.proposal.payload)),
             _ => return Feedback::Ok,
         };
-        let glue = self.clone();
+        let (node, (slot, leader)) = (self.node.clone(), self.slot_and_leader(ended.view().next()));
         tokio::spawn(async move {
             // Opening the next slot now lets this node relay its shreds before the proposal comes.
-            let _ = glue.open(ended.view().next()).await;
-            if let Some(digest) = finalized {
-                // The node fetches whatever it lacks up to this block, which is all that catching up takes.
-                if let Err(error) = glue.node.set_root(block(digest)).await {
-                    eprintln!("cannot root a finalized block: {error}");
-                }
+            let _ = node.open_slot(slot, leader).await;
+            // The node fetches whatever it lacks up to this block, which is all that catching up takes.
+            if let Some(digest) = finalized
+                && let Err(error) = node.set_root_by_id(BlockId(digest.0)).await
+            {
+                eprintln!("cannot root a finalized block: {error}");
             }
         });
         Feedback::Ok

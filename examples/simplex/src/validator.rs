@@ -21,13 +21,13 @@ use commonware_utils::ordered::Map;
 use commonware_utils::{NZDuration, NZU16, NZU32, NZUsize};
 use kestrel_node::protocol::Transmit;
 use kestrel_node::{
-    BlockRef, Cluster, ClusterId, Config, Error, Event, Hook, Node, ScheduleKind, SecretKey, Slot,
+    BlockRef, Cluster, ClusterId, Config, Hook, Node, RootedChain, SecretKey, Slot, Start,
     Validator, ValidatorFile, Wire,
 };
 
 use crate::bare::BareDigests;
 use crate::epoch::{self, Epoch};
-use crate::glue::{self, Glue};
+use crate::glue::Glue;
 use crate::{Settings, VALIDATORS};
 
 pub type Scheme = simplex::scheme::ed25519::Scheme;
@@ -52,10 +52,7 @@ fn address(settings: &Settings, index: u16) -> SocketAddr {
 }
 
 pub fn kestrel_validators(settings: &Settings, epoch: u64) -> Vec<Validator> {
-    let validator = |index| {
-        let (key, address) = (kestrel_key(index).public(), address(settings, index));
-        Validator::new(key, 1, address)
-    };
+    let validator = |n| Validator::new(kestrel_key(n).public(), 1, address(settings, n));
     epoch::members(epoch).map(validator).collect()
 }
 
@@ -71,9 +68,12 @@ impl Hook for Loss {
 }
 
 fn start_kestrel(settings: &Settings, index: u16, folder: &Path) -> Result<Node> {
-    let mut file = ValidatorFile::new(ClusterId([1; 32]), 0, kestrel_validators(settings, 0));
-    file.schedule = ScheduleKind::Consensus;
+    let file =
+        ValidatorFile::following_consensus(ClusterId([1; 32]), kestrel_validators(settings, 0));
     let mut config = Config::new(Cluster::new(file)?, kestrel_key(index), folder.join("blocks"));
+    // On an empty folder, only the operator knows these two.
+    config.signing_floor = settings.briefing.floor.map(Slot);
+    config.start = settings.briefing.start.map(Start::from);
     // A newcomer has no address in the validator file.
     config.bind = Some(address(settings, index));
     // Each view waits for its block, so here a short delay matters more than few wake-ups.
@@ -97,34 +97,24 @@ pub fn run(settings: &Settings, index: u16, folder: &Path) -> Result<()> {
             return std::future::pending().await;
         }
         let node = start_kestrel(settings, index, folder)?;
-        glue::brief(&node, &settings.briefing).await?;
+        let mut chain = node.rooted_chain(Slot(0));
         loop {
             let glue = Glue::new(node.clone(), epoch.clone(), settings).await?;
             let engine = voter.start_engine(&epoch, glue);
-            let last = print_rooted_chain(&node, &epoch).await?;
+            let last = print_epoch(&mut chain, &epoch).await?;
             engine.inspect(Handle::abort);
             epoch = Epoch::second(Digest(last.id.0));
         }
     })
 }
 
-/// Prints the whole rooted chain, and then each block that joins it, up to the epoch's last block,
-/// which it returns. A block may be printed twice.
-async fn print_rooted_chain(node: &Node, epoch: &Epoch) -> Result<BlockRef> {
-    let mut last_root = Slot(0);
-    let mut events = node.subscribe(Some(last_root)).await?;
+/// Prints each rooted block up to the epoch's last, which it returns.
+async fn print_epoch(chain: &mut RootedChain, epoch: &Epoch) -> Result<BlockRef> {
     loop {
-        match events.next().await.map(|timed| timed.event) {
-            Ok(Event::Rooted(block)) => {
-                println!("{} {}", block.slot.0, block.id);
-                if epoch.ends_with(block.slot.0) {
-                    return Ok(block);
-                }
-                last_root = block.slot;
-            }
-            Ok(_) => {}
-            Err(Error::Lagged) => events = node.subscribe(Some(last_root)).await?,
-            Err(error) => return Err(error.into()),
+        let block = chain.next().await?;
+        println!("{} {}", block.slot.0, block.id);
+        if epoch.ends_with(block.slot.0) {
+            return Ok(block);
         }
     }
 }

@@ -11,7 +11,7 @@ pub(crate) mod command;
 pub(crate) mod mailbox;
 pub(crate) mod publisher;
 pub(crate) mod replay;
-
+pub(crate) mod rooted_chain;
 pub(crate) mod subscribers;
 pub(crate) mod subscription;
 pub(crate) mod waiters;

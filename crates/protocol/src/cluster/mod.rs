@@ -91,6 +91,11 @@ impl ValidatorFile {
         }
     }
 
+    /// The same for a cluster whose slots follow consensus, and which therefore has no genesis time.
+    pub fn following_consensus(cluster: ClusterId, validators: Vec<Validator>) -> Self {
+        Self { schedule: ScheduleKind::Consensus, ..Self::new(cluster, 0, validators) }
+    }
+
     fn default_slot_ms() -> u32 {
         400
     }

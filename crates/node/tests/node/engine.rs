@@ -1,0 +1,73 @@
+//! The calls that spare a consensus engine its own checks and bookkeeping.
+
+use kestrel_node::protocol::PublishError;
+use kestrel_node::{BlockRef, Error, Node, Slot, ValidatorFile};
+
+use crate::rig::{Rig, pause, run};
+
+/// One validator whose slots follow consensus, and are so long that no test outlasts one.
+fn start(signing_floor: u64) -> (Rig, Node) {
+    let mut rig = Rig::new(1);
+    let file = ValidatorFile::following_consensus(rig.file.cluster, rig.file.validators);
+    rig.file = ValidatorFile { slot_ms: 120_000, ..file };
+    let mut config = rig.config(0);
+    config.signing_floor = Some(Slot(signing_floor));
+    (rig, Node::start(config).unwrap())
+}
+
+async fn lead(node: &Node, slot: u64, parent: Option<BlockRef>) -> Result<BlockRef, Error> {
+    node.open_slot(Slot(slot), node.key()).await?;
+    node.publish(Slot(slot), parent, "block").await
+}
+
+#[test]
+fn a_configured_signing_floor_binds_from_the_start() {
+    let (_rig, node) = start(5);
+    run(async {
+        let refusal = PublishError::BelowSigningFloor { slot: Slot(4), lowest: Slot(5) };
+        assert_eq!(lead(&node, 4, None).await, Err(refusal.into()));
+        lead(&node, 5, None).await.map(drop)
+    });
+}
+
+#[test]
+fn a_proposal_counts_only_in_its_own_slot_and_on_its_own_parent() {
+    let (_rig, node) = start(0);
+    run(async {
+        let first = lead(&node, 1, None).await?;
+        let second = lead(&node, 2, Some(first)).await?;
+        for (slot, parent, counts) in
+            [(2, Some(first), true), (2, None, false), (3, Some(first), false)]
+        {
+            let block = node.await_proposal(Slot(slot), node.key(), parent, second.id).await?;
+            assert_eq!(block.is_some(), counts);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_rooted_chain_gives_each_block_once_however_far_its_reader_falls_behind() {
+    let (_rig, node) = start(0);
+    run(async {
+        let mut blocks = vec![lead(&node, 1, None).await?];
+        blocks.push(lead(&node, 2, Some(blocks[0])).await?);
+        node.set_root(blocks[1]).await?;
+        let mut chain = node.rooted_chain(Slot(2));
+        assert_eq!(chain.next().await?, blocks[1]);
+
+        // The root passes these slots, and so each is an event that the reader leaves unread.
+        for slot in 3..4500 {
+            node.open_slot(Slot(slot), node.key()).await?;
+        }
+        for slot in [4500, 4501] {
+            blocks.push(lead(&node, slot, blocks.last().copied()).await?);
+            node.set_root(blocks[blocks.len() - 1]).await?;
+        }
+        while node.stats().await?.subscribers_cut_off == 0 {
+            pause().await;
+        }
+        assert_eq!([chain.next().await?, chain.next().await?], blocks[2..]);
+        Ok(())
+    });
+}
