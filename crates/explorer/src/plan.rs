@@ -70,14 +70,17 @@ impl Plan {
         let first_height = if is_clock { 0 } else { [0, 0, 3, 10_000, 1 << 40][rng.usize(..5)] };
         let pace = ms(if is_clock { [200, 400] } else { [120, 300] }[rng.usize(..2)]);
 
-        let mut epochs = vec![draw_epoch(rng, &public_keys, Slot(0))];
+        let mut epochs = vec![draw_epoch(rng, seed, &public_keys, Slot(0))];
         let mut height = first_height;
         for _ in 0..rng.usize(..4) {
             height += rng.u64(2..30);
             let first_slot = Slot(height << shift);
             epochs.last_mut().unwrap().last_slot = rng.bool().then(|| Slot(first_slot.0 - 1));
             let max_block_bytes = height.is_multiple_of(2).then_some(12_000);
-            epochs.push(EpochSpec { max_block_bytes, ..draw_epoch(rng, &public_keys, first_slot) });
+            epochs.push(EpochSpec {
+                max_block_bytes,
+                ..draw_epoch(rng, seed, &public_keys, first_slot)
+            });
         }
         let EpochSpec { last_slot, validators, leaders, .. } = epochs[0].clone();
         let mut file = ValidatorFile::new(ClusterId([9; 32]), GENESIS_MS, validators);
@@ -157,12 +160,18 @@ impl Plan {
 }
 
 /// Draws a validator set. One node may have no stake, and the rogue has little stake or has left.
-fn draw_epoch(rng: &mut Rng, keys: &[PublicKey], first_slot: Slot) -> EpochSpec {
+/// In every other run, nodes 0 and 2 hold only a transport key, and have a signer. The rogue, which is
+/// member 3 or later, never does.
+pub fn transport_key(seed: u64, node: usize) -> Option<SecretKey> {
+    (seed % 2 == 1 && matches!(node, 0 | 2)).then(|| SecretKey::from_seed([node as u8 + 101; 32]))
+}
+
+fn draw_epoch(rng: &mut Rng, seed: u64, keys: &[PublicKey], first_slot: Slot) -> EpochSpec {
     let (rogue, unstaked) = (keys.len() - 1, rng.usize(1..2 * keys.len()));
     let members = if first_slot > Slot(0) && rng.u8(..4) == 0 { &keys[..rogue] } else { keys };
     let validators = Vec::from_iter(members.iter().enumerate().map(|(member, &key)| Validator {
         key,
-        transport_key: None,
+        transport_key: transport_key(seed, member).map(|key| key.public()),
         stake: match member {
             _ if member == rogue => 15,
             _ if member == unstaked => 0,

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use kestrel_node::rig::SteppedNode;
-use kestrel_node::{Config, History, Start, StartError};
+use kestrel_node::{Config, History, PendingSignature, Signer, Start, StartError};
 use kestrel_protocol::{Time, Uncached, WallOffset};
-use kestrel_shred::Slot;
+use kestrel_shred::{PublicKey, SecretKey, Slot};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
-use crate::plan::{Plan, SLOT_FILE_BYTES};
+use crate::plan::{Plan, SLOT_FILE_BYTES, transport_key};
 use crate::rig::mount::Mount;
 use crate::rig::process::{Latency, Process};
 
@@ -21,6 +21,19 @@ pub const PROOFS: &str = "/data/proofs";
 
 /// What a small disk holds, besides one and a half times the limit on its blocks.
 const SMALL_DISK_EXTRA_BYTES: u64 = 450_000;
+
+/// A signer that does not sign at once, so that its requests wait for their turn among the threads.
+struct OutsideSigner(SecretKey);
+
+impl Signer for OutsideSigner {
+    fn public_key(&self) -> PublicKey {
+        self.0.public()
+    }
+
+    fn sign(&self, pending: PendingSignature) {
+        Signer::sign(&self.0, pending);
+    }
+}
 
 pub struct Machine {
     pub disk: FrailDisk,
@@ -62,6 +75,10 @@ impl Machine {
         now: Time,
     ) -> Result<(), StartError> {
         let mut config = Config::new(plan.cluster().clone(), plan.keys[node].clone(), FOLDER);
+        if let Some(transport_key) = transport_key(plan.seed, node) {
+            let signing_key = std::mem::replace(&mut config.key, transport_key);
+            config.signer = Some(Arc::new(OutsideSigner(signing_key)));
+        }
         config.disk = Some(Arc::new(self.disk.clone()));
         config.start = start;
         config.cache_bytes = [0, 30_000][rng.usize(..2)];

@@ -18,16 +18,20 @@ pub enum Thread {
     Archiver,
 }
 
-const THREADS: [Thread; 8] = [
+const THREADS: [Thread; 9] = [
     Thread::Packets,
     Thread::Worker(Worker::Write),
     Thread::Worker(Worker::Serve),
     Thread::Worker(Worker::ServeArchived),
     Thread::Worker(Worker::Read),
     Thread::Worker(Worker::ReadArchived),
+    Thread::Worker(Worker::Sign),
     Thread::Scrub,
     Thread::Archiver,
 ];
+
+/// The longest that a signer takes for one signature.
+const SIGNER_MS: u64 = 10;
 
 /// The longest that one job takes, on the disk and in the archive.
 #[derive(Clone, Copy)]
@@ -68,8 +72,11 @@ impl Process {
                     *due = wanted.max(self.last_turn + ms(1));
                 }
                 Thread::Worker(worker) if *due == Time::NEVER && self.node.has_work(worker) => {
-                    let is_archive = matches!(worker, Worker::ServeArchived | Worker::ReadArchived);
-                    let longest = if is_archive { latency.archive_ms } else { latency.disk_ms };
+                    let longest = match worker {
+                        Worker::ServeArchived | Worker::ReadArchived => latency.archive_ms,
+                        Worker::Write | Worker::Serve | Worker::Read => latency.disk_ms,
+                        Worker::Sign => SIGNER_MS,
+                    };
                     *due = now + ms(rng.u64(..=longest));
                 }
                 _ => {}
