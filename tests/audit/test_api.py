@@ -1,5 +1,6 @@
 """What the .proto and the guides promise a client."""
 
+import queue
 import signal
 import subprocess
 import threading
@@ -11,6 +12,7 @@ from checker.record import made_up, payload, slot_of, unname
 from harness import KESTREL, PATIENCE, sleep_until, wait_for
 from harness.api import attempt, connect, describe, pb, ref
 from harness.ledger import Ledger
+from spec.shreds import Header
 
 
 def test_bad_publishes_are_refused_and_lose_nothing(make_cluster):
@@ -49,12 +51,40 @@ def test_changes_over_tcp_need_the_token(make_cluster):
         (api.AwaitBlock, pb.AwaitBlockRequest(id=block.id)),
         (api.OpenSlot, pb.OpenSlotRequest(slot=1)),
         (api.AllowSigningFrom, pb.AllowSigningFromRequest(slot=1)),
+        (lambda *call: next(api.Sign(*call)), iter([pb.SignerMessage(key=cluster.key(0))])),
     ]
     for metadata in [], [("authorization", "Bearer " + node.token[:-1])]:
         for call, request in changes:
             assert attempt(lambda: call(request, PATIENCE, metadata))[0] == "UNAUTHENTICATED"
     api.Fetch(pb.FetchRequest(block=block), PATIENCE, [("authorization", "Bearer " + node.token)])
     assert not api.GetStatus(pb.GetStatusRequest(), PATIENCE).HasField("root")
+
+
+def test_a_signer_needs_only_the_proto_and_the_specification(make_cluster):
+    cluster = make_cluster([1000] * 3, leaders=[0])
+    node, messages = cluster.nodes[0], queue.SimpleQueue()
+    node.configure(before=f'remote_signer = "{cluster.key(0).hex()}"\n')
+    cluster.start()
+    assert node.api.GetStatus(pb.GetStatusRequest(), PATIENCE).signer_down
+    messages.put(pb.SignerMessage(key=cluster.key(0)))
+    requests = node.api.Sign(iter(messages.get, None))
+    requests.initial_metadata()
+
+    def sign_what_agrees():
+        for request in requests:
+            header, answer = Header.parse(request.header), dict(refusal="its fields disagree")
+            derived = header.slot, header.number, header.id, header.message(cluster.rules.id)
+            if derived == (request.slot, request.number, request.set_id, request.message):
+                answer = dict(signature=cluster.keys[0].sign(request.message).signature)
+            messages.put(pb.SignerMessage(answer=dict(set_id=request.set_id, **answer)))
+
+    signer = threading.Thread(target=attempt, args=[sign_what_agrees])
+    signer.start()
+    try:
+        cluster.root = cluster.publish(node, None, [[0, 400_000]])
+    finally:
+        messages.put(None)
+        signer.join()
 
 
 def test_one_folder_has_one_node_and_sigterm_is_clean(make_cluster):
