@@ -7,6 +7,7 @@
 mod cast;
 mod files;
 mod folder;
+mod following;
 mod node;
 mod recovery;
 mod trees;
@@ -17,6 +18,7 @@ use std::fmt::Debug;
 use arbitrary::{Arbitrary, Unstructured};
 
 pub use files::{config, scenario};
+pub use following::{following, following_counters};
 pub use node::{protocol, protocol_counters};
 pub use recovery::store;
 pub use wire::{datagram, message, proof};

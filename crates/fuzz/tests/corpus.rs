@@ -16,7 +16,7 @@ macro_rules! replay {
 mod no_kept_input_breaks {
     use super::replay;
 
-    replay!(datagram, message, proof, config, scenario, store, protocol);
+    replay!(datagram, message, proof, config, scenario, store, protocol, following);
 }
 
 fn replay(name: &str, target: fn(&[u8])) {
@@ -57,6 +57,12 @@ mod the_corpus_still_reaches {
             Message::RelayMap(part) => RelayMap::from_parts([part], 7).is_some(),
             _ => false,
         }));
+    }
+
+    #[test]
+    fn a_feed_that_is_taken_and_passed_on() {
+        let mut runs = inputs("following").map(|it| kestrel_fuzz::following_counters(&it));
+        assert!(runs.any(|run| run[Counter::FeedsTaken] > 0 && run[Counter::FedShreds] > 0));
     }
 
     #[test]

@@ -19,7 +19,7 @@ const LOOKUP_PERIOD: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize)]
 #[serde(try_from = "String")]
 pub struct Upstream {
-    /// If this is given, only a node with this key is accepted. Otherwise whoever answers at the address is.
+    /// If this is given, only a node with this transport key is accepted. Otherwise whoever answers at the address is.
     pub key: Option<PublicKey>,
     /// A host name or an IP address, with a port.
     pub address: String,

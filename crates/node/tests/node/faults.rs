@@ -12,7 +12,7 @@ use kestrel_node::protocol::{
 };
 use kestrel_node::shred::Shredder;
 use kestrel_node::store::{OsDisk, Reader};
-use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire};
+use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire, generate_key};
 use kestrel_testkit::FillingDisk;
 
 use crate::rig::{Rig, contents, pause, publish, read, run, told, until};
@@ -263,5 +263,29 @@ fn a_flood_is_filtered_out_and_counted_while_blocks_get_through() {
         }
         let child = publish(&nodes[0], Some(block), b"after the flood").await?;
         told(victim, Event::Connected(child)).await
+    });
+}
+
+#[test]
+fn a_follower_greets_its_upstream_and_is_fed_while_that_filters_a_flood() {
+    let rig = Rig::new(1);
+    let mut config = rig.config(0);
+    (config.flood_filter_threads, config.feed.anyone_up_to) = (2, 1);
+    let upstream = Node::start(config).unwrap();
+    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let flood = || (0..2000).for_each(|_| drop(stranger.send_to(&[9; 20], upstream.address())));
+    run(async {
+        while !upstream.stats().await?.network.flooded {
+            flood();
+        }
+        let mut config = rig.config(0);
+        (config.key, config.data_dir) = (generate_key(), rig.folder.path().join("follower"));
+        config.upstreams = vec![upstream.address().into()];
+        let follower = Node::start(config).unwrap();
+        while follower.status().await?.feed.depth != Some(1) {
+            flood();
+        }
+        let block = publish(&upstream, None, b"during a flood").await?;
+        told(&follower, Event::Connected(block)).await
     });
 }

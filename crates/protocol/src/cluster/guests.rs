@@ -29,7 +29,8 @@ impl ValidatorIndex {
     }
 }
 
-/// The key that a follower shares with an upstream, by their transport keys. If `peer` is not a usable key, nobody else knows it.
+/// The key that a follower shares with an upstream, by their transport keys. If `peer` is not a usable key,
+/// nobody else knows it.
 pub fn guest_pair_key(cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> PairKey {
     let secret = own.agree(peer).unwrap_or_else(|| Secret::from(*own.seed()));
     let (low, high) = (own.public().min(*peer), own.public().max(*peer));

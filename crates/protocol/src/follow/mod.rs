@@ -48,7 +48,7 @@ use crate::wire::nonce::Nonce;
 
 /// Whom a node feeds. The default is nobody.
 ///
-/// Keys are those with which nodes authenticate their packets.
+/// Followers are named by their transport keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FeedPolicy {

@@ -1,8 +1,8 @@
 //! A transport key apart from the signing key: using one, replacing one, and listing somebody else's.
 
 use kestrel_protocol::{
-    Authenticator, BadEntry, Cluster, Counter, EpochSpec, Event, Message, NodeKeys, NotReady,
-    RelayMapId, Validator, ValidatorFile, ValidatorIndex, default_map,
+    Authenticator, BadEntry, Cluster, Counter, EpochSpec, Event, FeedPolicy, Message, NodeKeys,
+    NotReady, RelayMapId, Validator, ValidatorFile, ValidatorIndex, default_map,
 };
 use kestrel_shred::{PublicKey, SecretKey, Slot};
 
@@ -59,6 +59,22 @@ fn blocks_flow_under_transport_keys_and_a_signing_key_opens_nothing() {
     }
     assert!(net.nodes[0].count(Counter::RelayMaps) > 0);
     assert!(is_heard(&net, 1, transport_key(1, 0)) && !is_heard(&net, 1, key(1)));
+}
+
+#[test]
+fn a_follower_and_its_upstream_name_each_other_by_their_transport_keys() {
+    let mut net = net(2);
+    net.transport_keys.insert(2, transport_key(2, 0));
+    net.add_node();
+    let keys = vec![transport_key(2, 0).public()];
+    net.nodes[1].protocol.set_feed_policy(FeedPolicy { keys, anyone_up_to: 0 });
+    net.with(2, |protocol, now| {
+        let number = protocol.add_upstream(now, Some(transport_key(1, 0).public()));
+        protocol.locate_upstream(now, number, vec![crate::net::address(1)]);
+    });
+    let block = net.publish(0, None, b"block");
+    net.run(500);
+    assert_eq!(net.nodes[2].completed(block), Some(false));
 }
 
 #[test]
