@@ -25,7 +25,7 @@ fn followers(faults: &str) -> Followers {
 }
 
 #[test]
-fn followers_three_feeds_deep_have_every_block_within_a_second_and_prove_equivocations() {
+fn followers_four_feeds_deep_have_every_block_within_a_second_and_prove_equivocations() {
     let followers = followers("{ kind = 'equivocate', from_slot = 10, until_slot = 11 }");
     assert_eq!(followers.worst_block_within_1s, 1.0, "{followers:?}");
 }

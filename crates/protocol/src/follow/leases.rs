@@ -28,6 +28,9 @@ const GUEST_LEASE: Duration = ms(5000);
 /// several upstreams, and is fed by only one of them.
 const GUESTS_PER_FEED: usize = 8;
 
+/// A leader sends about as much as this many feeds, when loss makes it send its shreds twice.
+const LEADING_IN_FEEDS: f64 = 2.5;
+
 struct Lease {
     key: PublicKey,
     challenge: u64,
@@ -72,7 +75,8 @@ impl Leases {
     /// What this node would send of full blocks with every feed in use; `None` if it feeds nobody.
     pub(crate) fn most_traffic(&self, env: &Env) -> Option<Rate> {
         let feeds = self.policy.keys.len().max(self.policy.anyone_up_to);
-        (feeds > 0).then(|| feed::full_rate(env).times(feeds as f64 + f64::from(env.is_member())))
+        let own = if env.is_member() { LEADING_IN_FEEDS } else { 0.0 };
+        (feeds > 0).then(|| feed::full_rate(env).times(feeds as f64 + own))
     }
 
     /// Whether `key` may become a guest, or is one.

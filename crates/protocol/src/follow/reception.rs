@@ -19,8 +19,12 @@ const DELIVERY_SAMPLES: f64 = 4000.0;
 const FIRST_DELIVERY: f64 = 0.85;
 const FIRST_SAMPLES: f64 = 100.0;
 
-/// On a path with no delay to speak of, a set is still given this long to follow a later one.
-const LEAST_OVERTAKING_TIME: Duration = ms(30);
+/// A validator's sets come by paths of different lengths, and so are rebuilt, and fed, out of order. However
+/// near the feeder is, a set is therefore given this long to follow a later one.
+const LEAST_OVERTAKING_TIME: Duration = ms(150);
+
+/// Sets are looked at in batches this far apart, so that repair does not run a round for each.
+const BATCH_PERIOD: Duration = ms(20);
 
 /// An upstream withholds if most of the latest eight blocks had to be repaired from others. A block counts
 /// as that if they sent one of its shreds in this many. Less is ordinary: sets reach a validator out of
@@ -139,9 +143,8 @@ impl Reception {
         self.overtaking_time.unwrap_or_default().max(LEAST_OVERTAKING_TIME)
     }
 
-    /// Sets are looked at in batches, so that repair does not run a round for each.
     pub(crate) fn wake_at(&self) -> Time {
-        let delay = self.overtaking_time() + LEAST_OVERTAKING_TIME / 2;
+        let delay = self.overtaking_time() + BATCH_PERIOD;
         self.leading.front().map_or(Time::NEVER, |&(at, ..)| at + delay)
     }
 

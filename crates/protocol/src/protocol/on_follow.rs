@@ -51,7 +51,7 @@ impl Protocol {
     }
 
     /// The Mbit/s that full blocks would take with every feed in use, and those that the link has, if
-    /// that is less. A member also sends about as much as one feed in leading and relaying.
+    /// that is less. A member's own blocks are included, as if it led every slot.
     pub fn feeds_exceed_link(&self) -> Option<(u64, u64)> {
         let needed = self.following.leases.most_traffic(&self.env)?;
         let mbit = |rate: Rate| rate.0 / Rate::mbit(1).0;

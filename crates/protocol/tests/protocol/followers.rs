@@ -356,7 +356,7 @@ fn a_set_that_the_feed_has_passed_over_is_repaired_within_a_few_round_trips() {
     });
     let block = net.publish(0, None, &bytes(400_000, 0));
     net.run(1000);
-    assert!(wait_ms(&net, node, block) < 300, "{}", wait_ms(&net, node, block));
+    assert!(wait_ms(&net, node, block) < 400, "{}", wait_ms(&net, node, block));
 }
 
 #[test]
@@ -559,7 +559,7 @@ fn a_node_knows_when_its_feeds_of_full_blocks_would_not_fit_its_link() {
     let mut net = Net::new(with_links(1, 1000));
     let node = follower(&mut net, &[0]);
     net.nodes[node].protocol.declare_link(1000);
-    for (node, most) in [(0, 3), (node, 4)] {
+    for (node, most) in [(0, 1), (node, 4)] {
         allow(&mut net, node, &[], most);
         assert_eq!(net.nodes[node].protocol.feeds_exceed_link(), None);
         allow(&mut net, node, &[], most + 1);

@@ -20,7 +20,7 @@ pub struct Followers {
 
 impl Default for Followers {
     fn default() -> Self {
-        Self { count: 20, upstreams: 6, validator_feeds: 2, feeds: 3 }
+        Self { count: 20, upstreams: 6, validator_feeds: 1, feeds: 3 }
     }
 }
 

@@ -212,7 +212,8 @@ impl Script {
             return nodes;
         }
         let share = self.epoch_at(NEVER).stake_share(|node| nodes.binary_search(&node).is_ok());
-        let is_in_touch = nodes.len() > 1 && share > 2.0 / 3.0;
+        let validators = nodes.iter().filter(|&&node| !self.world.is_follower(node)).count();
+        let is_in_touch = validators > 1 && share > 2.0 / 3.0;
         nodes.retain(|&node| is_in_touch && !self.is_outweighed(node));
         nodes
     }
