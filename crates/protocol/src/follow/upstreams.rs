@@ -212,14 +212,14 @@ impl Upstreams {
         Ok(())
     }
 
-    /// Takes the answer to a `Follow`, and returns the round trip to its sender.
+    /// Takes the answer to a `Follow`.
     pub(crate) fn handle_offer(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         from: ValidatorIndex,
         (nonce, offer): (Nonce, Offer),
-    ) -> Result<Duration, DropReason> {
+    ) -> Result<(), DropReason> {
         let now = env.now;
         let is_news = |it: &Upstream| it.answered < nonce && nonce.time() <= now + PERIOD;
         let number = self.named.iter().position(|it| it.peer() == Some(from) && is_news(it));
@@ -236,7 +236,7 @@ impl Upstreams {
             out.count(Counter::FeedsTaken);
         }
         self.wake_at = Some(now);
-        Ok(round_trip)
+        Ok(())
     }
 
     /// Notes that a block of `slot` is complete, and avoids a feeder that has been withholding.

@@ -60,8 +60,7 @@ impl Protocol {
                 self.following.handle_follow(env, out, from, (nonce, follow))?;
             }
             Message::Offer(nonce, offer) => {
-                let upstreams = &mut self.following.upstreams;
-                self.repair.timed(from, upstreams.handle_offer(env, out, from, (nonce, offer))?);
+                self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?
             }
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {

@@ -58,7 +58,9 @@ impl Peers {
         explore: u32,
     ) -> Option<ValidatorIndex> {
         // While few peers are known, explore more often, or those few would get all the requests.
-        let short = out.rng.usize(..REMEMBERED / 2) >= self.known.len();
+        // A follower has only its upstreams to know.
+        let enough = out.upstreams.as_ref().map_or(REMEMBERED / 2, |all| all.len().max(1));
+        let short = out.rng.usize(..enough) >= self.known.len();
         if short || out.rng.u32(..explore) == 0 {
             return if out.rng.bool() { out.any_peer(env) } else { out.peer_by_stake(env) };
         }
