@@ -212,7 +212,7 @@ pub enum Pick {
     Sybils,
     /// Followers, in random order.
     Followers,
-    /// The followers that other followers name as upstreams, in random order.
+    /// The followers that those of a lower tier name as upstreams, in random order.
     Feeders,
     /// The nodes in one region.
     Region(Region),

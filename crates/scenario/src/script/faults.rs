@@ -178,7 +178,10 @@ fn candidates(
             return Err("`pick` needs `[followers]`".into());
         }
         Pick::Followers | Pick::Feeders => {
-            let is_named = |node: &usize| world.nodes.iter().any(|it| it.upstreams.contains(node));
+            let is_named = |node: &usize| {
+                let mut below = world.nodes.iter().filter(|it| it.tier > world.nodes[*node].tier);
+                below.any(|it| it.upstreams.contains(node))
+            };
             nodes = followers.filter(|node| *pick == Pick::Followers || is_named(node)).collect();
             rng.shuffle(&mut nodes);
         }

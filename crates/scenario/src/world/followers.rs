@@ -2,7 +2,8 @@
 //!
 //! They follow the rule that `docs/operations.md` gives operators. Followers form tiers below the
 //! validators, and each tier has two thirds as many nodes as the tier above has feeds. A follower names
-//! upstreams in the tier above: half of them the nearest, and the others at random.
+//! upstreams in the tier above: half of them the nearest, and the others at random. It also names a few of
+//! its own tier, which have room when too much of the tier above has failed.
 
 use std::ops::Range;
 
@@ -50,9 +51,15 @@ pub(super) fn add(
                 link_mbit: network.link_mbit,
                 declared_link_mbit: network.link_mbit,
                 clock_skew: rng.i64(-most_skew..=most_skew),
+                tier: nodes[above.start].tier + 1,
                 upstreams,
                 feeds: followers.feeds,
             });
+        }
+        for index in tier.clone() {
+            let mut rng = rng::stream(scenario.seed, "siblings", index as u64);
+            let others = tier.clone().filter(|&other| other != index);
+            nodes[index].upstreams.extend(rng.choose_multiple(others, followers.siblings));
         }
         above = tier;
     }

@@ -50,6 +50,9 @@ pub struct Node {
     pub declared_link_mbit: u32,
     /// How far the node's clock is ahead of true time.
     pub clock_skew: Micros,
+    /// How many tiers of followers lie above the node, counting its own; 0 for a validator.
+    #[serde(default)]
+    pub tier: usize,
     /// The nodes that a follower names as its upstreams. A validator names none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub upstreams: Vec<usize>,
@@ -87,6 +90,7 @@ impl World {
                 link_mbit,
                 declared_link_mbit: link_mbit,
                 clock_skew: rng.i64(-most_skew..=most_skew),
+                tier: 0,
                 upstreams: Vec::new(),
                 feeds: 0,
             });
@@ -106,12 +110,12 @@ impl World {
 
     /// How many of the nodes, the first ones, are validators in some epoch.
     pub fn validators(&self) -> usize {
-        self.nodes.partition_point(|node| node.upstreams.is_empty())
+        self.nodes.partition_point(|node| node.tier == 0)
     }
 
     /// Whether `node` is a follower.
     pub fn is_follower(&self, node: usize) -> bool {
-        !self.nodes[node].upstreams.is_empty()
+        self.nodes[node].tier > 0
     }
 
     /// Whether every packet between two nodes is lost, both ways.

@@ -22,6 +22,7 @@ pub(super) fn add(validators: &Validators, nodes: &mut Vec<Node>) -> Result<(), 
         link_mbit: links.max_by_key(|mbit| mbit.wrapping_sub(1)).unwrap_or(0),
         declared_link_mbit: u32::MAX,
         clock_skew: 0,
+        tier: 0,
         upstreams: Vec::new(),
         feeds: 0,
     };
