@@ -58,8 +58,11 @@ impl Peers {
         explore: u32,
     ) -> Option<ValidatorIndex> {
         // While few peers are known, explore more often, or those few would get all the requests.
+        // A follower has only its upstreams to know.
         let members = env.cluster.epoch_at(env.now).members().len();
-        let short = out.rng.usize(..REMEMBERED.min(members).div_ceil(2)) >= self.known.len();
+        let among_members = REMEMBERED.min(members).div_ceil(2);
+        let enough = out.upstreams.as_ref().map_or(among_members, |all| all.len().max(1));
+        let short = out.rng.usize(..enough) >= self.known.len();
         if short || out.rng.u32(..explore) == 0 {
             return if out.rng.bool() { out.any_peer(env) } else { out.peer_by_stake(env) };
         }
