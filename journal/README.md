@@ -25,6 +25,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [repair](repair.md) | How does one mechanism fetch gaps, missing parents and hours of history? |
 | [catching-up](catching-up.md) | How does a node fetch a chain that is longer than its disk, when ids prove only their ancestors? |
 | [epochs](epochs.md) | When may a node accept a validator set whose first slot has passed? |
+| [changing-validators](changing-validators.md) | How does a node stay small, and the chain go on, when the validators change at every height or by half? |
 | [followers](followers.md) | How do hundreds of nodes that no epoch lists get every block, without slowing the validators? |
 | [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |
 | [keys](keys.md) | How can the signing key be slow, remote or down, and what does a second key have to be bound to? |

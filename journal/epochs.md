@@ -84,4 +84,4 @@ list is not part of the state, which is rewritten in every slot and must not gro
 was. Unless `bind` is set, a node now opens its listed port 2 s before the epoch that lists it, or as soon as it is given
 a late one, and reads the old port too for 4 s, since peers switch by their own clocks.
 
-**Epochs stay in memory**, because an old block that is mended and an old proof both need their slot's leader.
+**Epochs stayed in memory** at first, because an old proof needs its slot's leader. [Old ones are now forgotten](changing-validators.md).

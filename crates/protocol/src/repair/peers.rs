@@ -11,7 +11,7 @@ use crate::time::ms;
 /// The most peers whose round trips are remembered.
 const REMEMBERED: usize = 32;
 
-/// The round trip assumed of a peer that has never answered.
+/// The longest round trip that is assumed of a peer that has never answered.
 const UNKNOWN_ROUND_TRIP: Duration = ms(200);
 
 /// A longer round trip counts as this long.
@@ -58,7 +58,9 @@ impl Peers {
         explore: u32,
     ) -> Option<ValidatorIndex> {
         // While few peers are known, explore more often, or those few would get all the requests.
-        let short = out.rng.usize(..REMEMBERED / 2) >= self.known.len();
+        // A small cluster has few to know, and half of those may have left.
+        let enough = env.cluster.epoch_at(env.now).staked().len().min(REMEMBERED).div_ceil(2);
+        let short = out.rng.usize(..enough) >= self.known.len();
         if short || out.rng.u32(..explore) == 0 {
             return if out.rng.bool() { out.any_peer(env) } else { out.peer_by_stake(env) };
         }
@@ -69,9 +71,16 @@ impl Peers {
     /// How long to wait for `peer` to answer.
     pub(super) fn timeout(&self, peer: ValidatorIndex) -> Duration {
         let known = self.known.iter().find(|known| known.peer == peer);
-        known.map_or(UNKNOWN_ROUND_TRIP, |known| known.round_trip) * (100 + TIMEOUT_MARGIN_PERCENT)
-            / 100
-            + SERVING_TIME
+        let round_trip = known.map_or_else(|| self.unknown_round_trip(), |known| known.round_trip);
+        round_trip * (100 + TIMEOUT_MARGIN_PERCENT) / 100 + SERVING_TIME
+    }
+
+    /// A peer that has never answered is taken to be at most twice as far as the farthest that has.
+    /// A full list says nothing of that, since it keeps only the nearest.
+    fn unknown_round_trip(&self) -> Duration {
+        let farthest = self.known.iter().map(|known| known.round_trip).max();
+        let farthest = farthest.filter(|_| self.known.len() < REMEMBERED);
+        farthest.map_or(UNKNOWN_ROUND_TRIP, |it| (2 * it).min(UNKNOWN_ROUND_TRIP))
     }
 
     /// Notes an answer from `peer`, which may replace the worst of the known peers.

@@ -330,11 +330,18 @@ impl<'a> Round<'a> {
         let done = self.env.now >= quiet
             || schedule.start(slot) < self.env.started
             || self.held.equivocations.has(slot)
-            || (is_named && Some(slot) <= self.held.long_over);
+            || (is_named && (Some(slot) <= self.held.long_over || !self.is_recipient(slot)));
         if !done {
             self.wake_at = self.wake_at.min(quiet);
         }
         done
+    }
+
+    /// Whether the broadcast of `slot` is meant for this node. It is not if the node is a newcomer
+    /// that syncs the blocks from before its first epoch.
+    fn is_recipient(&self, slot: Slot) -> bool {
+        let epoch = self.env.cluster.epoch(slot);
+        self.out.is_following() || self.env.me.is_some_and(|me| epoch.member(me).is_some())
     }
 
     /// Repairs a recent slot, starting from the sets that are known of it. An equivocated slot is
