@@ -127,8 +127,6 @@ ten, but it would have sent 70% more to every dead node. Tracing every wave, ack
 With those corrections, one of 118 fresh seeds was late: 3093. Its node was mute too, and could use nothing of the first wave, while a third of the keys garbled. The one round
 that a silent member gets brought it 104 shreds a set. So the last resort now counts a member as up for 3 s after its last answer. That costs nothing for nodes that have been dead for longer.
 
-The planner had a fitted factor of five sixths for the last resort. That was the same waste, and it has gone.
-
 ## What is still open
 
 [The benchmarks](../docs/benchmarks.md#simulated) have the final table. `rough-links` is late on 4 seeds in 100, although an earlier state of this design was late on none of 100.

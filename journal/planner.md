@@ -27,8 +27,9 @@ Since leaders form zones at every size, the tests of cliffs turn zones off. With
 called safe. Blocks may begin to fail 3 points of withholding stake, or two keys, later than the planner says. After a wide failure a member is
 also sent what others are due, which the model leaves out: one traced block had 672 shreds of a set sent where it counts 456.
 
-The model once counted on only five sixths of the last resort. Removing that factor left the threat model's table as it was, since with 8 MB blocks the
-spare rate runs out first. With 1 MB blocks among 100 validators, the safe number of keys with a fifth of the stake rose from 19 to 29.
+The model counts on only five sixths of the last resort. We took that factor for a fitted one and removed it. With 1 MB blocks among 100 validators, the safe number
+of keys with a fifth of the stake then rose from 19 to 29. But among 150 validators, 2 of 4 simulated blocks were late at the 82 keys that the model now called safe,
+so the factor is back. With 8 MB blocks it makes no difference, since the spare rate runs out first.
 
 The figures below are those of the earlier design, with four later waves at fixed times.
 

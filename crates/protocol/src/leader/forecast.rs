@@ -169,7 +169,8 @@ fn later_waves(
     sets: [Sets; 2],
 ) -> Vec<Wave> {
     let affordable = budget(env, slot) / (sets[0].count + sets[1].count);
-    let in_all = |data| affordable.min(most_shreds(data)).max(shreds_for(data));
+    // The end of the last resort may come too late, and a member whose answers are all lost never gets it.
+    let in_all = |data| affordable.min(most_shreds(data) * 5 / 6).max(shreds_for(data));
     // A head that loses both copies of a wave's map may not get it in time.
     let share = (1.0 - loss * loss) / LATER_WAVES as f64;
     let shreds = sets.map(|sets| (in_all(sets.shape.data()) as f64 * share) as usize);
