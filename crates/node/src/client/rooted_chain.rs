@@ -26,7 +26,8 @@ impl RootedChain {
     pub async fn next(&mut self) -> Result<BlockRef, Error> {
         loop {
             let Some(events) = &mut self.events else {
-                let subscribe = |reply| Command::Subscribe(Some(self.from), reply);
+                let subscribe =
+                    |reply| Command::Subscribe(Some(self.from), self.mailer.clone(), reply);
                 self.events = Some(self.mailer.call(subscribe).await?);
                 continue;
             };
