@@ -126,7 +126,7 @@ impl NodeFile {
         let Api { listen, token_file, tls_certificate_file, tls_key_file } = &mut file.api;
         let sockets = listen.iter_mut().filter_map(|address| match address {
             Address::Unix(path) => Some(path),
-            Address::Tcp(_) => None,
+            _ => None,
         });
         let required = [&mut file.key_file, &mut file.validator_file, &mut file.data_dir];
         let optional = [&mut file.signing_key_file, token_file, tls_certificate_file, tls_key_file];

@@ -41,6 +41,7 @@ use crate::status::{Forks, Status};
 
 /// The result of [`Node::set_root`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum RootOutcome {
     /// The block is durably on the rooted chain.
     Rooted,

@@ -41,6 +41,7 @@ pub struct Header {
 
 /// Why two headers of one slot cannot both be part of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum Conflict {
     /// The headers differ, and have the same set number.
     #[error("two different sets in one place")]

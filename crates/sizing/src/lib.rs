@@ -38,6 +38,7 @@ pub use crate::withholding::{Attacker, Threshold, Withholding};
 
 /// Why there is no plan.
 #[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum BadInput {
     /// A condition is out of range. The text names it.
     #[error("{0}")]

@@ -21,6 +21,7 @@ use crate::time::{SlotClock, Time};
 /// What opens the slots of a cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[non_exhaustive]
 pub enum ScheduleKind {
     /// The wall clock opens a slot every `slot_ms`, and the epoch says who leads it.
     #[default]

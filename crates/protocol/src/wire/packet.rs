@@ -163,6 +163,7 @@ impl Body {
 
 /// Why a datagram is not a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum BadPacket {
     /// It is of another version of the protocol, or not of this protocol at all.
     #[error("wire version {0} is unknown; this node speaks version {WIRE_VERSION}")]
