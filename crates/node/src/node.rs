@@ -282,15 +282,16 @@ impl Node {
     /// Nothing shows that an id was made up, so this waits until it is dropped, or until the root has
     /// reached the id's slot. It then fails as [`Self::block`] does. A block that the slot's leader did
     /// not sign never completes; but if the slot has not been opened, the id stands in for the leader. So
-    /// check the slot, the parent and the signer in [`BlockReader::info`] before voting.
+    /// check the slot, the parent and the signer in [`BlockReader::info`] before voting. Check the length
+    /// too, since an awaited block is taken even if it is larger than its epoch allows.
     pub async fn await_block(&self, id: BlockId) -> Result<BlockReader, Error> {
         self.mailer().call(|reply| Command::AwaitBlock(id.into(), reply)).await?;
         self.block_by_id(id).await
     }
 
     /// Opens `slot` under `leader`, and waits for the block that the leader has proposed by its `id`. It
-    /// is `None` unless the leader signed the block for that slot and on `parent`, which is all that must
-    /// be checked of it before executing it and voting.
+    /// is `None` unless the leader signed the block for that slot and on `parent`, and it is no larger than
+    /// its epoch allows. That is all that must be checked of it before executing it and voting.
     ///
     /// It waits and fails as [`Self::open_slot`] and [`Self::await_block`] do.
     pub async fn await_proposal(
@@ -305,8 +306,10 @@ impl Node {
             return Ok(None);
         }
         let block = self.await_block(id).await?;
-        let info = block.info();
-        Ok((info.parent == parent && info.signer == leader).then_some(block))
+        let (info, cluster) = (block.info(), self.cluster().await?);
+        // The limit of a forgotten epoch is not known, but its slots are long final.
+        let fits = slot < cluster.kept_from() || info.len as usize <= cluster.max_block_bytes(slot);
+        Ok((info.parent == parent && info.signer == leader && fits).then_some(block))
     }
 
     /// Like [`Self::set_root`], for a caller that has only the block's id.

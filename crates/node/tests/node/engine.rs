@@ -1,9 +1,10 @@
 //! The calls that spare a consensus engine its own checks and bookkeeping.
 
 use kestrel_node::protocol::PublishError;
+use kestrel_node::shred::Shredder;
 use kestrel_node::{BlockRef, Error, Node, Slot, ValidatorFile};
 
-use crate::rig::{Rig, pause, run};
+use crate::rig::{Rig, block_writes, pause, run, store};
 
 /// One validator whose slots follow consensus, and are so long that no test outlasts one.
 fn start(signing_floor: u64) -> (Rig, Node) {
@@ -40,6 +41,27 @@ fn a_proposal_counts_only_in_its_own_slot_and_on_its_own_parent() {
             [(2, Some(first), true), (2, None, false), (3, Some(first), false)]
         {
             let block = node.await_proposal(Slot(slot), node.key(), parent, second.id).await?;
+            assert_eq!(block.is_some(), counts);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_proposal_does_not_count_if_it_is_larger_than_its_epoch_allows() {
+    let mut rig = Rig::new(2);
+    let file = ValidatorFile::following_consensus(rig.file.cluster, rig.file.validators);
+    rig.file = ValidatorFile { max_block_bytes: 100, ..file };
+    let (cluster, rule, leader) = (rig.file.cluster, rig.file.protocol.coding, &rig.keys[1]);
+    let sets = [(1, 100), (2, 101)].map(|(slot, len)| {
+        Shredder::new(cluster, leader.clone(), rule, Slot(slot), None).next_set(&vec![7; len])
+    });
+    store(&rig, 1, &Vec::from_iter(sets.iter().flat_map(block_writes)));
+    let [voter, _leader] = [0, 1].map(|index| rig.start(index));
+    run(async {
+        for (set, counts) in sets.iter().zip([true, false]) {
+            let BlockRef { slot, id } = set.header().block().unwrap();
+            let block = voter.await_proposal(slot, leader.public(), None, id).await?;
             assert_eq!(block.is_some(), counts);
         }
         Ok(())
