@@ -34,6 +34,9 @@ pub(crate) const PROBE_RETRY: Duration = ms(40);
 pub(crate) const UNRESPONSIVE_AFTER: Duration = ms(5 * PROBE_RETRY.as_millis() as u64 / 2);
 /// Bound: the round trip to the far side of the world, which is assumed until one is measured.
 pub(crate) const UNKNOWN_ROUND_TRIP: Duration = ms(250);
+/// Bound: a peer can make its round trip seem as long as it likes, so whoever waits for a peer counts no
+/// more than this.
+pub(crate) const LONGEST_ROUND_TRIP: Duration = ms(2000);
 
 // The first wave.
 

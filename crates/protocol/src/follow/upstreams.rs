@@ -18,7 +18,7 @@ use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
-use crate::policy::UNKNOWN_ROUND_TRIP;
+use crate::policy::{LONGEST_ROUND_TRIP, UNKNOWN_ROUND_TRIP};
 use crate::time::{Time, ms};
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::lease::{FeedPlace, Follow, Offer};
@@ -224,7 +224,8 @@ impl Upstreams {
         let is_news = |it: &Upstream| it.answered < nonce && nonce.time() <= now + PERIOD;
         let number = self.named.iter().position(|it| it.peer() == Some(from) && is_news(it));
         let number = number.ok_or(DropReason::Unsolicited)?;
-        let (upstream, sample) = (&mut self.named[number], now - nonce.time());
+        let (upstream, sample) =
+            (&mut self.named[number], (now - nonce.time()).min(LONGEST_ROUND_TRIP));
         (upstream.offer, upstream.answered, upstream.awaited_since) = (Some(offer), nonce, None);
         let round_trip = upstream.round_trip.map_or(sample, |it| sample.min((it * 7 + sample) / 8));
         upstream.round_trip = Some(round_trip);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::policy::LONGEST_ROUND_TRIP;
 use crate::time::ms;
 
 /// The most peers whose round trips are remembered.
@@ -13,9 +14,6 @@ const REMEMBERED: usize = 32;
 
 /// The longest round trip that is assumed of a peer that has never answered.
 const UNKNOWN_ROUND_TRIP: Duration = ms(200);
-
-/// A longer round trip counts as this long.
-const LONGEST_ROUND_TRIP: Duration = ms(2000);
 
 /// A request times out after the peer's round trip, this margin on it, and `SERVING_TIME` for the
 /// peer to read its disk.

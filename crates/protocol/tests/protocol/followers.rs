@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use kestrel_protocol::{
     Ack, Body, Cluster, Counter, EpochSpec, Event, FeedPolicy, FeedStatus, Follow, Greeting,
-    GreetingStep, Message, Nonce, NotReady, Probe, RelayMapId, Request, Route, ScheduleKind,
+    GreetingStep, Message, Nonce, NotReady, Offer, Probe, RelayMapId, Request, Route, ScheduleKind,
     ShredBitmap, ValidatorFile, ValidatorIndex, guest_pair_key, join_tag,
 };
 use kestrel_shred::{BlockRef, Shredder, Slot};
@@ -565,4 +565,30 @@ fn a_node_knows_when_its_feeds_of_full_blocks_would_not_fit_its_link() {
         allow(&mut net, node, &[], most + 1);
         assert!(matches!(net.nodes[node].protocol.feeds_exceed_link(), Some((1001.., 1000))));
     }
+}
+
+/// Lets `alter` change the offers that `upstream` sends `node`, and drops all else that it sends there.
+fn only_offers(
+    net: &mut Net,
+    (upstream, node): (usize, usize),
+    mut alter: impl FnMut(Nonce, Offer) -> Message + 'static,
+) {
+    net.meddler = Box::new(move |from, to, body| match &body {
+        _ if (from, to) != (upstream, node) => Some(body),
+        Body::Message(bytes) => match Message::parse(bytes) {
+            Ok(Message::Offer(nonce, offer)) => Some(alter(nonce, offer).encode()),
+            _ => None,
+        },
+        _ => None,
+    });
+}
+
+#[test]
+fn an_upstream_that_backdates_an_offer_does_not_keep_its_follower_waiting_for_ever() {
+    let mut net = open_net();
+    let deeper = follower(&mut net, &[2]);
+    let node = follower(&mut net, &[1, deeper]);
+    only_offers(&mut net, (1, node), |_, offer| Message::Offer(Nonce(1), offer));
+    net.run(4000);
+    assert_eq!(feeder(&net, node), Some(deeper));
 }
