@@ -127,8 +127,8 @@ impl Authenticator {
             namesakes => self.find_sealer(namesakes, packet),
         };
         from.filter(|&from| cluster.hears(from, now)).or_else(|| {
-            let guest = self.guests.with_prefix(packet.sender)?;
-            (packet.tag == tag(&guest.pair_key, packet.sender, &packet.body)).then_some(guest.index)
+            self.guests
+                .find(packet.sender, |key| packet.tag == tag(key, packet.sender, &packet.body))
         })
     }
 

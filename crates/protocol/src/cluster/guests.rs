@@ -8,6 +8,7 @@
 //! A member may be a guest as well, as an upstream usually is. It is then two peers, with two pair keys and
 //! two addresses, so a greeting changes nothing about the member.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, RwLock};
 
@@ -54,7 +55,7 @@ pub(crate) struct Guests(Arc<RwLock<Table>>);
 #[derive(Default)]
 struct Table {
     guests: FxHashMap<ValidatorIndex, Guest>,
-    by_prefix: FxHashMap<KeyPrefix, ValidatorIndex>,
+    by_key: BTreeMap<PublicKey, ValidatorIndex>,
     admissions: u32,
 }
 
@@ -63,25 +64,33 @@ impl Guests {
         self.0.read().expect(UNPOISONED).guests.get(&index).cloned()
     }
 
-    pub(crate) fn with_prefix(&self, prefix: KeyPrefix) -> Option<Guest> {
-        let table = self.0.read().expect(UNPOISONED);
-        table.by_prefix.get(&prefix).map(|index| table.guests[index].clone())
-    }
-
     pub(crate) fn with_key(&self, key: &PublicKey) -> Option<Guest> {
-        self.with_prefix(key.into()).filter(|guest| guest.key == *key)
+        let table = self.0.read().expect(UNPOISONED);
+        table.by_key.get(key).map(|index| table.guests[index].clone())
     }
 
-    /// Adds a guest, or moves a known one to `address`. A key that starts like another guest's is refused,
-    /// since a packet names its sender by that prefix.
+    /// The guest whose key starts with `prefix`, and whose pair key `fits`. Several may have one prefix,
+    /// since an upstream that is not pinned can claim any key.
+    pub(crate) fn find(
+        &self,
+        prefix: KeyPrefix,
+        fits: impl Fn(&PairKey) -> bool,
+    ) -> Option<ValidatorIndex> {
+        let (table, mut least) = (self.0.read().expect(UNPOISONED), PublicKey([0; 32]));
+        least.0[..8].copy_from_slice(&prefix.0.to_le_bytes());
+        let namesakes = table.by_key.range(least..).take_while(|&(key, _)| prefix == key.into());
+        namesakes.map(|(_, &index)| index).find(|index| fits(&table.guests[index].pair_key))
+    }
+
+    /// Adds a guest, or moves a known one to `address`.
     pub(crate) fn admit(
         &self,
         key: PublicKey,
         pair_key: PairKey,
         address: SocketAddr,
-    ) -> Option<ValidatorIndex> {
-        let Table { guests, by_prefix, admissions } = &mut *self.0.write().expect(UNPOISONED);
-        let index = *by_prefix.entry((&key).into()).or_insert_with(|| {
+    ) -> ValidatorIndex {
+        let Table { guests, by_key, admissions } = &mut *self.0.write().expect(UNPOISONED);
+        let index = *by_key.entry(key).or_insert_with(|| {
             loop {
                 *admissions = admissions.wrapping_add(1);
                 let index = ValidatorIndex(FIRST_GUEST | *admissions);
@@ -90,14 +99,14 @@ impl Guests {
                 }
             }
         });
-        let guest = guests.entry(index).or_insert(Guest { index, key, pair_key, address });
-        (guest.key == key).then(|| guest.address = address).map(|()| index)
+        guests.insert(index, Guest { index, key, pair_key, address });
+        index
     }
 
     /// Removes the guests that are no longer `needed`, and returns them.
     pub(crate) fn dismiss(&self, needed: impl Fn(ValidatorIndex) -> bool) -> Vec<ValidatorIndex> {
-        let Table { guests, by_prefix, .. } = &mut *self.0.write().expect(UNPOISONED);
-        by_prefix.retain(|_, index| needed(*index));
+        let Table { guests, by_key, .. } = &mut *self.0.write().expect(UNPOISONED);
+        by_key.retain(|_, index| needed(*index));
         guests.extract_if(|&index, _| !needed(index)).map(|(index, _)| index).collect()
     }
 }

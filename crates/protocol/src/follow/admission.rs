@@ -98,7 +98,7 @@ impl Admission {
         if join.tag != auth::join_tag(&pair_key, &join.key, join.cookie) {
             return Err(DropReason::Unauthenticated);
         }
-        let guest = out.guests().admit(join.key, pair_key, from).ok_or(DropReason::GuestRefused)?;
+        let guest = out.guests().admit(join.key, pair_key, from);
         leases.open(env.now, secrets, guest, join.key);
         Ok(())
     }

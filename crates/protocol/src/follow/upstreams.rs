@@ -197,10 +197,7 @@ impl Upstreams {
         let pair_key = known.clone().map_or_else(|| secrets.pair_key(env, key), |it| it.pair_key);
         // Nor may it move one of this node's followers, which has proved where it is.
         let proven = known.filter(|guest| leases.has(guest.index)).map(|guest| guest.address);
-        let peer = out
-            .guests()
-            .admit(key, pair_key.clone(), proven.unwrap_or(address))
-            .ok_or(DropReason::GuestRefused)?;
+        let peer = out.guests().admit(key, pair_key.clone(), proven.unwrap_or(address));
         for upstream in self.named.iter_mut().filter(|it| it.peer() == Some(peer)) {
             upstream.guest = None;
         }

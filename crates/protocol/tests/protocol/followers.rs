@@ -592,3 +592,24 @@ fn an_upstream_that_backdates_an_offer_does_not_keep_its_follower_waiting_for_ev
     net.run(4000);
     assert_eq!(feeder(&net, node), Some(deeper));
 }
+
+#[test]
+fn an_upstream_that_claims_a_key_like_anothers_does_not_shut_that_one_out() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[]);
+    net.with(node, |protocol, now| {
+        let number = protocol.add_upstream(now, None);
+        protocol.locate_upstream(now, number, vec![STRANGER]);
+        protocol.tick(now);
+        let (_, hello) = protocol.poll_greeting().unwrap();
+        let mut alike = key(1).public();
+        alike.0[31] ^= 1;
+        let cookie = Greeting { step: GreetingStep::Cookie, key: alike, ..hello };
+        protocol.receive_greeting(now, STRANGER, cookie);
+
+        let number = protocol.add_upstream(now, Some(key(1).public()));
+        protocol.locate_upstream(now, number, vec![address(1)]);
+    });
+    net.run(2000);
+    assert_eq!(feeder(&net, node), Some(1));
+}
