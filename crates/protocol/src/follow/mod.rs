@@ -43,7 +43,6 @@ use crate::io::outputs::Outputs;
 use crate::time::Time;
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::lease::{Follow, MAX_DEPTH};
-use crate::wire::message::Message;
 use crate::wire::nonce::Nonce;
 
 /// Whom a node feeds. The default is nobody.
@@ -138,7 +137,7 @@ impl Following {
     ) -> Result<(), DropReason> {
         let depth = self.depth(env).filter(|&depth| depth < MAX_DEPTH);
         let offer = self.leases.renew(env, &self.secrets, from, follow, depth);
-        out.send_message(env, from, &Message::Offer(nonce, offer.ok_or(DropReason::Unsolicited)?));
+        out.offer(env, from, nonce, offer.ok_or(DropReason::Unsolicited)?);
         out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
         Ok(())
     }

@@ -25,9 +25,10 @@ use crate::tree::summary::FirstWaveSummary;
 use crate::wire::feedback::Report;
 use crate::wire::freshness;
 use crate::wire::greeting::Greeting;
+use crate::wire::lease::Offer;
 use crate::wire::message::{Message, Probe};
 use crate::wire::nonce::Nonce;
-use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES};
+use crate::wire::packet::{Body, Flow, MAX_DATAGRAM_BYTES};
 
 /// What IPv4 and UDP add to each datagram.
 pub(crate) const IP_UDP_BYTES: usize = 28;
@@ -64,9 +65,8 @@ const DRAIN_STEP: Duration = Duration::from_micros(1000);
 /// [`Priority`] may. It therefore never makes other traffic find the link busy (F7).
 const FOLLOWERS_BURST: Duration = Duration::from_micros(1050);
 
-/// A packet for a guest waits for a spare link if it is longer than this. At most `MAX_WAITING_FOR_GUESTS`
-/// wait, which is several times what the budget for their repair lets through in a burst.
-const LONGEST_URGENT_FOR_GUEST: usize = 128;
+/// The most packets for guests that wait for a spare link. It is several times what the budget for their
+/// repair lets through in a burst.
 const MAX_WAITING_FOR_GUESTS: usize = 8192;
 
 pub(crate) struct Outputs {
@@ -112,13 +112,19 @@ impl Outputs {
         }
     }
 
-    /// Sends a packet. A long one for a guest waits until the link has nothing better to do.
+    /// Sends a packet. One for a guest waits until the link has nothing better to do, unless it is this
+    /// node's own request. Even short answers must wait, since the guest decides how many there are (F7).
     pub(crate) fn send(&mut self, env: &Env, to: ValidatorIndex, body: Body) {
-        if !to.is_guest() || body.wire_len() <= LONGEST_URGENT_FOR_GUEST {
+        if !to.is_guest() || body.flow() == Flow::Request {
             self.transmit(env, to, body, false);
         } else if self.waiting_for_guests.len() < MAX_WAITING_FOR_GUESTS {
             self.waiting_for_guests.push_back((to, body));
         }
+    }
+
+    /// Answers a `Follow` at once, or a busy node would seem silent. The budget for probes bounds these.
+    pub(crate) fn offer(&mut self, env: &Env, to: ValidatorIndex, nonce: Nonce, offer: Offer) {
+        self.transmit(env, to, Message::Offer(nonce, offer).encode(), false);
     }
 
     /// When [`Self::send_to_guests`] is next needed.

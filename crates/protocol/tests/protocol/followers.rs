@@ -613,3 +613,27 @@ fn an_upstream_that_claims_a_key_like_anothers_does_not_shut_that_one_out() {
     net.run(2000);
     assert_eq!(feeder(&net, node), Some(1));
 }
+
+#[test]
+fn a_follower_whose_polls_draw_more_answers_than_the_link_carries_does_not_delay_the_validators() {
+    let slowest_validator_ms = |polls_per_ms| {
+        let mut net = Net::new(with_links(VALIDATORS, 10));
+        allow(&mut net, 0, &[], 1);
+        let node = follower(&mut net, &[0]);
+        let first = net.publish(0, None, b"a tip makes the answers longer");
+        for _ in 0..800 {
+            for number in 0..polls_per_ms {
+                let poll = Request::Status { from: Slot(0), proofs: Vec::new() };
+                let poll = Message::Request(Nonce(net.now.0 + number), poll);
+                send_upstream(&mut net, node, 0, poll.encode());
+            }
+            net.run(1);
+        }
+        let block = net.publish(2, Some(first), &bytes(10_000, 1));
+        net.run(2000);
+        (1..VALIDATORS).map(|node| wait_ms(&net, node, block)).max().unwrap()
+    };
+    // The polls themselves take 9 Mbit/s.
+    let (alone, polled) = (slowest_validator_ms(0), slowest_validator_ms(18));
+    assert!(polled <= alone + 10, "{polled} ms with the polls, and {alone} ms without");
+}
