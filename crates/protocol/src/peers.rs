@@ -138,7 +138,9 @@ impl Peers {
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.addresses[peer.get()] = Address::default();
+        if !peer.is_guest() {
+            self.addresses[peer.get()] = Address::default();
+        }
         self.watched.remove(&peer);
     }
 

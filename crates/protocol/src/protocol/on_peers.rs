@@ -57,7 +57,7 @@ impl Protocol {
 
     /// Wipes everything that the node keeps by the index `peer`. The pair key is replaced when the
     /// index gets another holder, or its holder another transport key.
-    fn forget_peer(&mut self, peer: ValidatorIndex) {
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.out.forget_peer(peer);
         self.signatures.forget_peer(peer);
         self.relay.forget_peer(peer);

@@ -208,9 +208,8 @@ impl Protocol {
         );
         self.equivocations.sweep(&self.env, &mut self.out);
         self.server.sweep(&self.env);
-        // No guest inherits an index, and whatever else is kept for one expires by itself.
         for guest in self.following.sweep(now, &mut self.out) {
-            self.signatures.forget_peer(guest);
+            self.forget_peer(guest);
         }
         self.fill_next();
         if self.write_queue.needs_trial(now) {

@@ -637,3 +637,32 @@ fn a_follower_whose_polls_draw_more_answers_than_the_link_carries_does_not_delay
     let (alone, polled) = (slowest_validator_ms(0), slowest_validator_ms(18));
     assert!(polled <= alone + 10, "{polled} ms with the polls, and {alone} ms without");
 }
+
+#[test]
+fn an_upstream_that_keeps_changing_its_key_cannot_fill_the_room_for_unopened_slots() {
+    let mut net = consensus_slots::launch(ValidatorFile {
+        schedule: ScheduleKind::Consensus,
+        leaders: Vec::new(),
+        max_block_bytes: 1_000_000,
+        ..file([1; VALIDATORS])
+    });
+    allow(&mut net, 1, &[], 1);
+    let hostile = follower(&mut net, &[]);
+    let node = follower(&mut net, &[1, hostile]);
+    let junk = net.shred(1 << 40, None, b"never opened")[0].shred(0);
+    for number in 100..140 {
+        net.transport_keys.insert(hostile, key(number));
+        net.restart(hostile, Disk::default());
+        allow(&mut net, hostile, &[node], 0);
+        net.run(1500);
+        for _ in 0..110 {
+            send_upstream(&mut net, hostile, node, Body::Shred(Route::Feed, junk.clone().into()));
+        }
+    }
+    (0..VALIDATORS).for_each(|node| consensus_slots::open_at(&mut net, node, 5, 0));
+    let block = consensus_slots::publish(&mut net, 0, 5, None, 200_000);
+    net.run(300);
+    net.set_root(node, block);
+    net.run(1000);
+    assert_eq!(net.nodes[node].completed(block), Some(false));
+}
