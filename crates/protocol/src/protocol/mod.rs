@@ -206,7 +206,9 @@ impl Protocol {
         let tip = tip.map(|block| block.slot);
         let lacks_root = self.finality.lacks_root(&self.forks);
         let silences = self.status_poller.silences(self.env.now);
-        let listed = self.env.me.map(|me| *self.env.cluster.transport_key(me));
+        // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
+        let me = self.env.me.filter(|_| !self.out.is_following());
+        let listed = me.map(|me| *self.env.cluster.transport_key(me));
         let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
         let observed = Observed { tip, lacks_root, silences, has_wrong_key };
         self.readiness.update(&self.env, &mut self.out, observed);

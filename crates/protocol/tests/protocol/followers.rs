@@ -666,3 +666,16 @@ fn an_upstream_that_keeps_changing_its_key_cannot_fill_the_room_for_unopened_slo
     net.run(1000);
     assert_eq!(net.nodes[node].completed(block), Some(false));
 }
+
+#[test]
+fn a_former_member_follows_under_any_transport_key() {
+    let mut net = open_net();
+    add_epoch(&mut net, &epoch(1, &[0, 1]));
+    net.run_to_slot(2);
+    net.transport_keys.insert(2, key(100));
+    net.restart(2, net.nodes[2].disk.clone());
+    name_upstreams(&mut net, 2, &[1]);
+    net.run(5000);
+    assert_eq!(feeder(&net, 2), Some(1));
+    assert_eq!(net.nodes[2].protocol.readiness(net.now), Ok(()));
+}
