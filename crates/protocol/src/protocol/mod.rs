@@ -191,6 +191,7 @@ impl Protocol {
             _ = self.start_from(self.env.now, start);
         }
         self.follow_roots();
+        self.follow_running_epoch();
     }
 
     fn want_lacking_parents(&mut self) {

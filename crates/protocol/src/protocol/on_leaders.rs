@@ -122,6 +122,7 @@ impl Protocol {
             return Err(OpenError::OtherSigner { slot, signer: info.signer });
         }
         let is_new = self.env.change_openings(|it| it.open(now, slot, leader)) == Some(true);
+        self.follow_running_epoch();
         if known.is_none() {
             self.void_usurpers(slot..=slot);
         }

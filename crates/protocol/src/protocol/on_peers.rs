@@ -37,6 +37,14 @@ impl Protocol {
         self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
     }
 
+    /// Puts the addresses and transport keys of the running epoch in force, if another has begun to run.
+    pub(super) fn follow_running_epoch(&mut self) {
+        let running = self.env.cluster.epoch_at(self.env.now).spec().first_slot;
+        if std::mem::replace(&mut self.addressed_by, running) != running {
+            self.adopt_cluster(self.env.cluster.clone());
+        }
+    }
+
     /// Stops hearing `peer`, whom no kept epoch may list. Its index is reused a few seconds later.
     pub(super) fn release_peer(&mut self, peer: ValidatorIndex) {
         let rest = self.env.cluster.clock().slot_len + REST_BEFORE_REUSE;

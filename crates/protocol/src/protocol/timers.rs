@@ -188,10 +188,7 @@ impl Protocol {
         let now = self.env.now;
         self.sweep_at = now + SWEEP_PERIOD;
         self.env.update_link_rate();
-        let running = self.env.cluster.epoch_at(now).spec().first_slot;
-        if std::mem::replace(&mut self.addressed_by, running) != running {
-            self.adopt_cluster(self.env.cluster.clone());
-        }
+        self.follow_running_epoch();
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         self.release_unopened();

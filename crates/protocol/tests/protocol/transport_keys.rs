@@ -2,10 +2,11 @@
 
 use kestrel_protocol::{
     Authenticator, BadEntry, Cluster, Counter, EpochSpec, Event, FeedPolicy, Message, NodeKeys,
-    NotReady, RelayMapId, Validator, ValidatorFile, ValidatorIndex, default_map,
+    NotReady, RelayMapId, ScheduleKind, Validator, ValidatorFile, ValidatorIndex, default_map,
 };
 use kestrel_shred::{PublicKey, SecretKey, Slot};
 
+use crate::consensus_slots;
 use crate::net::{Net, bytes, file, key, validator};
 
 /// The transport key that `node` takes as its `nth`.
@@ -172,4 +173,25 @@ fn a_validator_file_with_a_repeated_or_unusable_transport_key_is_refused() {
         file.validators[1].transport_key = Some(listed);
         assert_eq!(Cluster::new(file).err(), Some(why.into()));
     }
+}
+
+#[test]
+fn under_consensus_a_key_is_in_force_as_soon_as_its_epoch_is_opened_or_the_node_has_restarted() {
+    let validators = (0..4).map(|node| entry(node, 0)).collect();
+    let mut net =
+        Net::new(ValidatorFile { validators, schedule: ScheduleKind::Consensus, ..file([1]) });
+    (0..4).for_each(|node| restart_with(&mut net, node, 0));
+    net.nodes[0].protocol.allow_signing_from(Slot(0));
+    add_epoch(&mut net, 4, vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
+    restart_with(&mut net, 1, 1);
+    net.run(100);
+    (0..4).for_each(|node| consensus_slots::open_at(&mut net, node, 4, 0));
+    assert!(!is_heard(&net, 1, transport_key(1, 0)) && is_heard(&net, 1, transport_key(1, 1)));
+
+    let block = consensus_slots::publish(&mut net, 0, 4, None, 1000);
+    net.run(500);
+    net.set_root(1, block);
+    restart_with(&mut net, 1, 1);
+    net.run(1000);
+    assert!(!net.nodes[1].saw(&Event::NotReady(NotReady::WrongTransportKey)));
 }
