@@ -33,6 +33,8 @@ const LEADING_IN_FEEDS: f64 = 2.5;
 
 struct Lease {
     key: PublicKey,
+    /// Whether the policy lists the key. Searching the list for each lease would make a `Hello` costly.
+    is_listed: bool,
     challenge: u64,
     ends: Time,
     feed_ends: Time,
@@ -81,10 +83,9 @@ impl Leases {
 
     /// Whether `key` may become a guest, or is one.
     pub(super) fn would_admit(&self, key: &PublicKey) -> bool {
-        let is_listed = |key| self.policy.keys.contains(key);
-        let others =
-            self.leases.values().filter(|lease| lease.key != *key && !is_listed(&lease.key));
-        is_listed(key) || others.count() < self.policy.anyone_up_to.saturating_mul(GUESTS_PER_FEED)
+        let others = self.leases.values().filter(|lease| !lease.is_listed && lease.key != *key);
+        self.policy.keys.contains(key)
+            || others.count() < self.policy.anyone_up_to.saturating_mul(GUESTS_PER_FEED)
     }
 
     /// Gives `peer` a lease. If it has one, its address may have changed, and only a challenge that
@@ -99,6 +100,7 @@ impl Leases {
         let (challenge, ends) = (secrets.mac(("lease", peer, now)), now + GUEST_LEASE);
         let new = || Lease {
             key,
+            is_listed: self.policy.keys.contains(&key),
             challenge,
             ends,
             feed_ends: now,
@@ -120,7 +122,7 @@ impl Leases {
     ) -> Option<Offer> {
         let now = env.now;
         self.end_lapsed_feeds(now);
-        let is_listed = self.policy.keys.contains(&self.leases.get(&peer)?.key);
+        let is_listed = self.leases.get(&peer)?.is_listed;
         let has_room =
             depth.is_some() && (is_listed || self.fed().count() < self.policy.anyone_up_to);
         let lease = self.leases.get_mut(&peer)?;
@@ -145,8 +147,7 @@ impl Leases {
     /// Ends the newest feed of an unlisted follower, if a listed one has taken the node over its limit.
     fn displace_stranger(&mut self) {
         if self.fed().count() > self.policy.anyone_up_to {
-            let strangers =
-                self.leases.values_mut().filter(|it| !self.policy.keys.contains(&it.key));
+            let strangers = self.leases.values_mut().filter(|it| !it.is_listed);
             if let Some(newest) = strangers.max_by_key(|lease| lease.fed_since) {
                 newest.fed_since = None;
             }
