@@ -265,24 +265,41 @@ fn three_hosts_make_one_run_and_one_of_them_rejoins_it() {
 }
 
 #[test]
-fn a_kept_devnet_carries_a_file_by_the_commands_that_it_prints() {
+fn a_kept_devnet_takes_a_file_within_two_slots_at_a_fixed_address_and_its_root_moves() {
     let bench = Bench::new("");
-    let mut launcher = bench.cluster("--slots 1 --keep").stdout(Stdio::piped()).spawn().unwrap();
+    let mut devnet = bench.cluster("--slots 1 --keep --set validators.stake=equal");
+    let mut launcher = devnet.stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(launcher.stdout.take().unwrap()).lines().map(Result::unwrap);
     let mut printed = |command: &str| {
         let line = lines.find(|line| line.contains(&format!("kestrel {command} "))).unwrap();
         line.rsplit_once("kestrel ").unwrap().1.to_owned()
     };
     let (publish, get) = (printed("publish"), printed("get"));
+    assert!(publish.ends_with("/data/kestrel-run-devnet/api.sock FILE"), "{publish}");
+    let status = || -> Value {
+        let mut status = bench.kestrel("status --json --api unix:data/kestrel-run-devnet/api.sock");
+        serde_json::from_slice(&status.output().unwrap().stdout).unwrap()
+    };
+    let led: Vec<u64> = serde_json::from_value(status()["next_leader_slots"].take()).unwrap();
+    assert!(led.len() > 8 && led.windows(2).all(|pair| pair[1] - pair[0] <= 2), "{led:?}");
+
+    let second = bench.kestrel("cluster --nodes 2 --slots 1 --keep --data data").output().unwrap();
+    assert!(text(&second).contains("another devnet"), "{}", text(&second));
+
     let file = "a block of the user's own\n".repeat(1000);
     fs::write(bench.path("FILE"), &file).unwrap();
     let published = bench.kestrel(&publish).output().unwrap();
     assert!(published.status.success(), "{}", text(&published));
 
     let shown = lines.find(|line| line.contains(&format!(" {} bytes", file.len()))).unwrap();
-    let get = get.replace("SLOT", shown.split_whitespace().nth(1).unwrap());
+    let slot: u64 = shown.split_whitespace().nth(1).unwrap().parse().unwrap();
+    let get = get.replace("SLOT", &slot.to_string());
     eventually("another node has it", || {
         bench.kestrel(&get).output().unwrap().stdout == file.as_bytes()
+    });
+    eventually("the root passes it", || {
+        let root = status()["root"].as_str().and_then(|it| it.split_once('/')?.0.parse().ok());
+        root >= Some(slot)
     });
     signal(&launcher, Signal::INT);
     lines.for_each(drop);

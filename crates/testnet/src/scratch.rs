@@ -53,8 +53,19 @@ impl Layout {
     }
 
     pub fn api(&self, node: usize) -> Address {
-        Address::Unix(self.0.join(format!("{node}.sock")))
+        Address::Unix(self.0.join(socket_name(node)))
     }
+
+    /// Gives a node's API a second address, which is the same whichever node that is.
+    pub fn link_api(&self, node: usize) -> io::Result<Address> {
+        let link = self.0.join("api.sock");
+        std::os::unix::fs::symlink(socket_name(node), &link)?;
+        Ok(Address::Unix(link))
+    }
+}
+
+fn socket_name(node: usize) -> String {
+    format!("{node}.sock")
 }
 
 /// A run's folder. Dropping this value removes the folder.
@@ -69,7 +80,29 @@ impl Scratch {
     /// A new folder in `parent`, which is removed even if this process is killed.
     pub fn temporary(parent: &Path, program: &Path) -> io::Result<Self> {
         let unique = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos();
-        let path = parent.join(format!("{PREFIX}{}-{unique:x}", std::process::id()));
+        Self::with_janitor(
+            parent.join(format!("{PREFIX}{}-{unique:x}", std::process::id())),
+            program,
+        )
+    }
+
+    /// The same, with a name that never changes, so that a devnet's sockets keep their paths.
+    pub fn for_devnet(parent: &Path, program: &Path) -> io::Result<Self> {
+        let name = format!("{PREFIX}devnet");
+        let path = parent.join(&name);
+        // A folder that exists may be another user's, so it is neither used nor given to a janitor.
+        match fs::DirBuilder::new().mode(0o700).create(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                Err(io::Error::other(format!(
+                    "another devnet has the folder {name} here; stop that devnet, or choose another \
+                 place with --data, or remove the folder if no devnet is running"
+                )))
+            }
+            made => made.and_then(|()| Self::with_janitor(path, program)),
+        }
+    }
+
+    fn with_janitor(path: PathBuf, program: &Path) -> io::Result<Self> {
         let janitor = Command::new(program)
             .arg(JANITOR_COMMAND)
             .arg(&path)

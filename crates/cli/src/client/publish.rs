@@ -32,7 +32,8 @@ pub struct Args {
     node: Connection,
 }
 
-/// How many of the node's slots are tried. On a busy machine, this process can sleep through one.
+/// How many of the node's slots are tried. On a busy machine, this process can sleep through one,
+/// and another client of the node can take one first.
 const TRIES: usize = 3;
 
 /// How often a node that is catching up is asked again.
@@ -47,7 +48,9 @@ pub async fn run(args: Args) -> Outcome {
     ensure!(len <= limit, "the block is {len} bytes, and the current epoch allows at most {limit}");
     let mut outcome = args.publish(&client, bytes.clone()).await;
     for _ in 1..TRIES {
-        let missed = |refusal: &Status| refusal.code() == Code::FailedPrecondition;
+        let missed = |refusal: &Status| {
+            matches!(refusal.code(), Code::FailedPrecondition | Code::AlreadyExists)
+        };
         if args.slot.is_none() && outcome.as_ref().is_err_and(missed) {
             outcome = args.publish(&client, bytes.clone()).await;
         }

@@ -119,6 +119,7 @@ impl Args {
             data: self.data.clone().unwrap_or_else(std::env::temp_dir),
             events: events.map(|path| if path.is_dir() { in_folder(path) } else { path }),
             share,
+            devnet: self.keep,
         })
     }
 }

@@ -4,6 +4,9 @@
 //! leader a small block on top of the latest one that was sent. If a user has already begun to
 //! publish in that slot, it waits for the user's block and builds on that instead. The root trails
 //! the tip.
+//!
+//! Only a slot's leader can take a block. So that a user need not wait for a node's turn, the devnet
+//! begins with an epoch in which one node, the *entry*, leads every second slot.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,8 +14,8 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use kestrel_api::client::Event;
-use kestrel_api::{Client, Code, Target};
-use kestrel_protocol::{BlockInfo, Cluster};
+use kestrel_api::{Address, Client, Code, Target};
+use kestrel_protocol::{BlockInfo, Cluster, EpochSpec};
 use kestrel_scenario::time::{self, Micros, SECOND, Span};
 use kestrel_shred::{BlockRef, Slot};
 use tokio::sync::mpsc;
@@ -33,6 +36,9 @@ const ROOT_AFTER: Micros = 6 * SECOND;
 
 /// How long a node has to answer a call, or a user to finish a block.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How many slots the devnet's list of leaders covers before it repeats.
+const LISTED_SLOTS: u64 = 1024;
 
 /// A block that at least one node has completed.
 struct Seen {
@@ -66,7 +72,15 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
             clients.insert(node, client);
         }
     }
-    let footer = pin(commands(run, &pids).unwrap_or_default());
+    // A node without a lasting fault is preferred, and among those the one with the most stake.
+    let fitness =
+        |&node: &usize| (run.script.must_catch_up(node), run.script.world.nodes[node].stake);
+    let entry = clients.keys().copied().rev().max_by_key(fitness);
+    let entry = entry.ok_or_else(|| io::Error::other("no node is left to keep"))?;
+    let epoch = epoch_with_entry(&cluster, next_slot(run).next(), entry);
+    let cluster = cluster.with_epoch(epoch.clone()).map_err(io::Error::other)?;
+    add_everywhere(&clients, &epoch).await;
+    let footer = pin(commands(run, &pids, &run.layout.link_api(entry)?).unwrap_or_default());
     let (tip, next_shown) = (run.script.chain.last().copied(), next_slot(run));
     let mut devnet =
         Devnet { run, cluster, clients, blocks: BTreeMap::new(), tip, next_shown, footer };
@@ -81,15 +95,36 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
                 () = run.clock.sleep_until(start + USERS_FIRST) => break,
             }
         }
+        // This comes before publishing, because the tip's parent is known only from its event.
+        while tasks.try_join_next().is_some() {}
+        devnet.move_root(start - ROOT_AFTER, &mut tasks);
         awaited =
             awaited.filter(|&(slot, until)| !devnet.blocks.contains_key(&slot) && start < until);
         if awaited.is_none() && devnet.publish(slot).await == Err(Code::AlreadyExists) {
             awaited = Some((slot, start + CALL_TIMEOUT.as_micros() as Micros));
         }
         devnet.show(start - SHOW_AFTER);
-        while tasks.try_join_next().is_some() {}
-        devnet.move_root(start - ROOT_AFTER, &mut tasks);
     }
+}
+
+/// An epoch of the same validators, in which `entry` leads every second slot from `first` on. The
+/// other slots keep the leaders that were drawn by stake.
+fn epoch_with_entry(cluster: &Cluster, first: Slot, entry: usize) -> EpochSpec {
+    let leader = |offset: u64| match offset % 2 {
+        0 => entry,
+        _ => cluster.leader(Slot(first.0 + offset)).get(),
+    };
+    let leaders = (0..LISTED_SLOTS).map(|offset| cluster.keys()[leader(offset)]).collect();
+    EpochSpec { first_slot: first, leaders, ..cluster.epoch(first).spec().clone() }
+}
+
+async fn add_everywhere(clients: &BTreeMap<usize, Client>, epoch: &EpochSpec) {
+    let add = |client: &Client| {
+        let (client, epoch) = (client.clone(), epoch.clone());
+        // A node that the scenario has left frozen does not answer, and that is no error.
+        async move { drop(timeout(CALL_TIMEOUT, client.add_epoch(epoch)).await) }
+    };
+    JoinSet::from_iter(clients.values().map(add)).join_all().await;
 }
 
 fn next_slot(run: &Run) -> Slot {
@@ -108,14 +143,14 @@ async fn listen(client: Client, clock: super::clock::Clock, to: mpsc::Sender<(Bl
 }
 
 /// The commands to suggest for another terminal, or `None` if no node is running.
-fn commands(run: &Run, pids: &BTreeMap<usize, u32>) -> Option<String> {
-    let ((&first, _), (last, pid)) = pids.first_key_value().zip(pids.last_key_value())?;
+fn commands(run: &Run, pids: &BTreeMap<usize, u32>, entry: &Address) -> Option<String> {
+    let (last, pid) = pids.last_key_value()?;
     let watched = *pids.keys().nth(pids.len() / 2)?;
     let (kestrel, api) = (run.program.display(), |node| run.layout.api(node));
     let lines = [
         format!("\nThe devnet is running with {} nodes, and keys for tests only.", pids.len()),
         "In another terminal:\n".into(),
-        format!("  {kestrel} publish --api {} FILE", api(first)),
+        format!("  {kestrel} publish --api {entry} FILE"),
         format!("  {kestrel} watch --api {}", api(watched)),
         format!("  {kestrel} get --api {} SLOT", api(watched)),
         format!("  kill {pid}  # node {last}"),

@@ -234,6 +234,7 @@ fn make_folder(
     }
     let scratch = match options.share {
         Some(_) => Scratch::resumable(&data, genesis_unix_ms, host),
+        None if options.devnet => Scratch::for_devnet(&data, &options.program),
         None => Scratch::temporary(&data, &options.program),
     };
     Ok(scratch.map_err(in_data)?)

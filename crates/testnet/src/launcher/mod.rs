@@ -52,6 +52,8 @@ pub struct Options {
     pub events: Option<PathBuf>,
     /// Set if this machine is one of several.
     pub share: Option<Share>,
+    /// Whether the nodes will be [kept](Cluster::keep) as a devnet. Its folder has a fixed name.
+    pub devnet: bool,
 }
 
 /// One host's part in a run across several hosts. Every field except `index` must be the same on
