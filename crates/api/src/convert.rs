@@ -226,27 +226,25 @@ impl From<NotReady> for proto::NotReady {
             NotReady::Isolated => Self::Isolated,
             NotReady::OtherSettings => Self::OtherSettings,
             NotReady::OtherEpoch => Self::OtherEpoch,
-            _ => Self::Unspecified,
+            NotReady::Unknown | _ => Self::Unspecified,
         }
     }
 }
 
-/// Reads a value of the .proto's `NotReady`.
-pub(crate) fn not_ready(number: i32) -> Result<NotReady, Status> {
+/// Reads a value of the .proto's `NotReady`, to which a later release may add.
+pub(crate) fn not_ready(number: i32) -> NotReady {
     match proto::NotReady::try_from(number) {
-        Ok(proto::NotReady::Starting) => Ok(NotReady::Starting),
-        Ok(proto::NotReady::Paused) => Ok(NotReady::Paused),
-        Ok(proto::NotReady::ClockStepped) => Ok(NotReady::ClockStepped),
-        Ok(proto::NotReady::NoEpoch) => Ok(NotReady::NoEpoch),
-        Ok(proto::NotReady::LateEpoch) => Ok(NotReady::LateEpoch),
-        Ok(proto::NotReady::WrongTransportKey) => Ok(NotReady::WrongTransportKey),
-        Ok(proto::NotReady::Behind) => Ok(NotReady::Behind),
-        Ok(proto::NotReady::Isolated) => Ok(NotReady::Isolated),
-        Ok(proto::NotReady::OtherSettings) => Ok(NotReady::OtherSettings),
-        Ok(proto::NotReady::OtherEpoch) => Ok(NotReady::OtherEpoch),
-        Ok(proto::NotReady::Unspecified) | Err(_) => Err(Status::invalid_argument(format!(
-            "{number} is no known reason for not being ready"
-        ))),
+        Ok(proto::NotReady::Starting) => NotReady::Starting,
+        Ok(proto::NotReady::Paused) => NotReady::Paused,
+        Ok(proto::NotReady::ClockStepped) => NotReady::ClockStepped,
+        Ok(proto::NotReady::NoEpoch) => NotReady::NoEpoch,
+        Ok(proto::NotReady::LateEpoch) => NotReady::LateEpoch,
+        Ok(proto::NotReady::WrongTransportKey) => NotReady::WrongTransportKey,
+        Ok(proto::NotReady::Behind) => NotReady::Behind,
+        Ok(proto::NotReady::Isolated) => NotReady::Isolated,
+        Ok(proto::NotReady::OtherSettings) => NotReady::OtherSettings,
+        Ok(proto::NotReady::OtherEpoch) => NotReady::OtherEpoch,
+        Ok(proto::NotReady::Unspecified) | Err(_) => NotReady::Unknown,
     }
 }
 

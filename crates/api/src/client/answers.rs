@@ -67,7 +67,7 @@ impl TryFrom<Kind> for Event {
             Kind::Sent(block) => Self::Sent(block.try_into()?),
             Kind::PublishFailed(failed) => Self::PublishFailed(Slot(failed.slot), failed.reason),
             Kind::Ready(_) => Self::Ready,
-            Kind::NotReady(why) => Self::NotReady(not_ready(why)?),
+            Kind::NotReady(why) => Self::NotReady(not_ready(why)),
             Kind::Voided(block) => Self::Voided(block.try_into()?),
             Kind::ProofVoided(slot) => Self::ProofVoided(Slot(slot)),
             Kind::EpochAdded(slot) => Self::EpochAdded(Slot(slot)),
@@ -194,7 +194,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             overloaded: status.overloaded,
             slot: status.slot.map(Slot),
             ready: status.ready,
-            not_ready: status.not_ready.map(not_ready).transpose()?,
+            not_ready: status.not_ready.map(not_ready),
             disk_fault: status.disk_fault,
             signer_fault: Some(status.signer_fault).filter(|why| !why.is_empty()),
             signer_down: status.signer_down,
@@ -213,5 +213,20 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             feed: optional(status.feed)?.unwrap_or_default(),
             counters: status.counters,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newer_nodes_reason_for_not_being_ready_fails_neither_its_status_nor_its_events() {
+        let name = Bytes::from_static(&[1; 32]);
+        let (key, cluster, not_ready) = (name.clone(), name, Some(1000));
+        let status = proto::NodeStatus { key, cluster, not_ready, ..Default::default() };
+        assert_eq!(NodeStatus::try_from(status).unwrap().not_ready, Some(NotReady::Unknown));
+        let event = Event::try_from(Kind::NotReady(1000)).unwrap();
+        assert_eq!(event, Event::NotReady(NotReady::Unknown));
     }
 }

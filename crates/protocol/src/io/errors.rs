@@ -158,4 +158,7 @@ pub enum NotReady {
     OtherEpoch,
     #[error("the node's entry lists another transport key than it holds, so no peer hears it")]
     WrongTransportKey,
+    /// No node gives this reason. A client reads it in place of one that a later release added.
+    #[error("the node gives a reason that is newer than this client")]
+    Unknown,
 }
