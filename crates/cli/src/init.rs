@@ -9,6 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use kestrel_node::{generate_key, write_key_file};
 use kestrel_protocol::{Cluster, Validator, ValidatorFile};
+use kestrel_scenario::scenario::Size;
 use kestrel_shred::{ClusterId, SecretKey};
 
 use crate::Outcome;
@@ -41,9 +42,9 @@ pub struct Args {
     /// Give each validator a transport key, and leave its signing key to `kestrel sign`.
     #[arg(long)]
     remote_signers: bool,
-    /// The size of the largest block that the cluster allows, in bytes.
-    #[arg(long, default_value_t = 8_000_000)]
-    max_block_bytes: usize,
+    /// The size of the largest block that the cluster allows, such as 8MB, 512KiB or 250000.
+    #[arg(long, visible_alias = "block-size", default_value = "8MB", value_name = "SIZE")]
+    max_block_bytes: Size,
 }
 
 const STAKE: u64 = 1000;
@@ -130,7 +131,7 @@ impl Args {
         if self.consensus_slots {
             file.schedule = kestrel_node::ScheduleKind::Consensus;
         }
-        file.max_block_bytes = self.max_block_bytes;
+        file.max_block_bytes = self.max_block_bytes.0.try_into()?;
         Cluster::new(file.clone())?;
         Ok(file)
     }

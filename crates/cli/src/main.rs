@@ -2,11 +2,12 @@
 //!
 //! Every subcommand exits with 0 on success. It exits with 1 if it ran but the outcome is negative:
 //! a promise was broken, a check failed, or the node refused. It exits with 2 if its input or
-//! set-up is at fault.
+//! set-up is at fault, as when no node answers at the address that it was given.
 
 mod allocator;
 mod archive;
 mod client;
+mod completions;
 mod config;
 mod doctor;
 mod init;
@@ -23,7 +24,7 @@ mod verify_proof;
 use std::io;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// Coded block broadcast over relay trees.
 #[derive(Parser)]
@@ -46,6 +47,7 @@ enum Command {
     Client(client::Command),
     VerifyProof(verify_proof::Args),
     Inspect(inspect::Args),
+    Completions(completions::Args),
     #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(lab::Command),
@@ -66,6 +68,7 @@ fn main() -> ExitCode {
         Command::Client(command) => on_runtime(client::run(command)),
         Command::VerifyProof(args) => verify_proof::run(args),
         Command::Inspect(args) => inspect::run(args),
+        Command::Completions(args) => completions::run(args, Cli::command()),
         #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(command),
     };
@@ -74,6 +77,10 @@ fn main() -> ExitCode {
 
 fn complain(error: anyhow::Error) -> ExitCode {
     if let Some(status) = error.downcast_ref::<kestrel_api::Status>() {
+        if error.is::<client::NotConnected>() {
+            eprintln!("error: {}", status.message());
+            return ExitCode::from(2);
+        }
         eprintln!("error: {} ({:?})", status.message(), status.code());
         return ExitCode::FAILURE;
     }

@@ -28,6 +28,7 @@ use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, EpochSpec};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio_stream::StreamExt;
+use tonic::codegen::http::uri::Authority;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
@@ -65,6 +66,14 @@ impl Target {
         Self { address: address.to_string(), token: None, authority: None }
     }
 
+    fn is_well_formed(&self) -> bool {
+        match self.address.strip_prefix("unix:") {
+            Some(path) => !path.is_empty(),
+            None => (self.address.parse::<Authority>())
+                .is_ok_and(|it| !it.host().is_empty() && it.port().is_some()),
+        }
+    }
+
     async fn connect(&self) -> Result<Channel, tonic::transport::Error> {
         let Self { address, authority, .. } = self;
         let endpoint = match authority {
@@ -87,10 +96,11 @@ pub struct Client {
 }
 
 impl Client {
-    /// Connects, on the current tokio runtime.
+    /// Connects, on the current tokio runtime. A malformed address gives `INVALID_ARGUMENT`.
     pub async fn connect(target: &Target) -> Result<Self, Status> {
-        if target.address.starts_with("http://") || target.address.starts_with("https://") {
-            let why = format!("give {} as HOST:PORT, with no scheme", target.address);
+        if !target.is_well_formed() {
+            let why =
+                format!("{:?} is neither HOST:PORT, with no scheme, nor unix:PATH", target.address);
             return Err(Status::invalid_argument(why));
         }
         let channel = target.connect().await.map_err(|error| {

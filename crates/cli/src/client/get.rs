@@ -15,8 +15,9 @@ use crate::Outcome;
 /// Write a block's bytes to standard output, or to a file.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The block. A slot alone means the slot's rooted block, or else its only block.
-    #[arg(value_name = "SLOT[/ID]|ID")]
+    /// The block. A slot alone means the slot's rooted block, or else its only block, and `latest`
+    /// means the node's tip.
+    #[arg(value_name = "SLOT[/ID]|ID|latest")]
     block: BlockName,
     /// Write to this file.
     #[arg(short, long, value_name = "FILE")]

@@ -13,6 +13,7 @@ mod sign;
 mod status;
 mod watch;
 
+use std::fmt;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -84,7 +85,17 @@ impl Connection {
         if let Some(file) = &self.ca_file {
             target.authority = Some(read(file)?);
         }
-        Ok(Client::connect(&target).await?)
+        Client::connect(&target).await.context(NotConnected)
+    }
+}
+
+/// Marks a [`Status`] that is no node's answer, because the address is malformed or leads to none.
+#[derive(Debug)]
+pub struct NotConnected;
+
+impl fmt::Display for NotConnected {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("cannot connect")
     }
 }
 
@@ -106,28 +117,33 @@ pub fn target(file: &NodeFile) -> Result<Target> {
     })
 }
 
-/// A block as the user names it: `SLOT`, a whole `ID`, or `SLOT/ID` with enough of the id to tell
-/// the slot's versions apart.
+/// A block as the user names it.
 #[derive(Clone)]
-struct BlockName {
-    slot: Slot,
-    id: String,
+enum BlockName {
+    /// `latest`, which is the node's tip.
+    Latest,
+    /// `SLOT`, a whole `ID`, or `SLOT/ID` with enough of the id to tell the slot's versions apart.
+    InSlot { slot: Slot, id: String },
 }
 
 impl FromStr for BlockName {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "latest" {
+            return Ok(Self::Latest);
+        }
         if let Ok(id) = text.parse::<BlockId>() {
-            return Ok(Self { slot: id.slot(), id: id.to_string() });
+            return Ok(Self::InSlot { slot: id.slot(), id: id.to_string() });
         }
         let (slot, id) = text.split_once('/').unwrap_or((text, ""));
         let is_id = id.len() <= 64 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let slot = slot.parse().ok().filter(|_| is_id).ok_or("expected SLOT, ID or SLOT/ID")?;
+        let slot =
+            slot.parse().ok().filter(|_| is_id).ok_or("expected SLOT, ID, SLOT/ID or latest")?;
         if let Some(id) = id.parse::<BlockId>().ok().filter(|id| id.slot() != Slot(slot)) {
             return Err(format!("the id is of another slot, {}", id.slot()));
         }
-        Ok(Self { slot: Slot(slot), id: id.to_ascii_lowercase() })
+        Ok(Self::InSlot { slot: Slot(slot), id: id.to_ascii_lowercase() })
     }
 }
 
@@ -135,7 +151,10 @@ impl BlockName {
     /// Finds the block that this name refers to. Unless the whole id was given, the node must hold
     /// the block.
     async fn find(&self, client: &Client) -> Result<BlockRef, Status> {
-        let Self { slot, id } = self;
+        let Self::InSlot { slot, id } = self else {
+            let tip = client.status().await?.tip;
+            return tip.ok_or_else(|| Status::not_found("the node holds no block yet"));
+        };
         if let Ok(id) = id.parse() {
             return Ok(BlockRef { slot: *slot, id });
         }

@@ -1,6 +1,12 @@
 //! `kestrel set-root`.
 
 use std::process::ExitCode;
+use std::time::Duration;
+
+use kestrel_api::Status;
+use kestrel_api::client::{Event, Subscription};
+use kestrel_shred::BlockRef;
+use tokio::time::timeout;
 
 use super::{BlockName, Connection};
 use crate::Outcome;
@@ -9,11 +15,17 @@ use crate::Outcome;
 #[derive(clap::Args)]
 pub struct Args {
     /// The block. If you give its whole id, a node that lacks the block fetches it.
-    #[arg(value_name = "SLOT[/ID]|ID")]
+    #[arg(value_name = "SLOT[/ID]|ID|latest")]
     block: BlockName,
     /// Join late: if the node has no root yet, begin its chain here, without the earlier blocks.
     #[arg(long)]
     start: bool,
+    /// Wait this long for a block that has to be fetched, and exit with 1 if it is not rooted by then.
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    wait: u32,
+    /// Exit with 0 once the node has taken the request, although the block may never be rooted.
+    #[arg(long, conflicts_with = "wait")]
+    no_wait: bool,
     #[command(flatten)]
     node: Connection,
 }
@@ -21,14 +33,39 @@ pub struct Args {
 pub async fn run(args: Args) -> Outcome {
     let client = args.node.open().await?;
     let block = args.block.find(&client).await?;
+    // The subscription comes first, so that it cannot miss the outcome.
+    let events = client.subscribe(None).await?;
     let is_rooted =
         if args.start { client.start_from(block).await? } else { client.set_root(block).await? };
-    if is_rooted {
-        println!("rooted {block}");
-    } else {
-        println!(
-            "fetching {block} and any ancestors that it needs; `kestrel watch` will show it rooted"
-        );
+    if !is_rooted {
+        eprintln!("the node lacks {block} or an ancestor, and is asking its peers");
+        if args.no_wait {
+            return Ok(ExitCode::SUCCESS);
+        }
+        let outcome = timeout(Duration::from_secs(args.wait.into()), rooted(events, block)).await;
+        outcome.map_err(|_| still_asking(block, args.wait))??;
     }
+    println!("rooted {block}");
     Ok(ExitCode::SUCCESS)
+}
+
+async fn rooted(mut events: Subscription, block: BlockRef) -> Result<(), Status> {
+    loop {
+        match events.next().await?.event {
+            Event::Rooted(root) if root == block => return Ok(()),
+            Event::RootRefused(root) if root == block => {
+                let why =
+                    format!("{block} does not descend from the root, or another root replaced it");
+                return Err(Status::failed_precondition(why));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn still_asking(block: BlockRef, seconds: u32) -> Status {
+    Status::deadline_exceeded(format!(
+        "{block} is not rooted after {seconds} s. The node goes on asking for it, and is not ready \
+         meanwhile. If the id is wrong, give this command the right one"
+    ))
 }

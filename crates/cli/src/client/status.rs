@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use kestrel_api::client::NodeStatus;
-use kestrel_api::{Client, Status};
+use kestrel_api::{Client, Code, Status};
 use kestrel_node::FeedStatus;
 use kestrel_shred::Slot;
 use serde_json::json;
@@ -33,15 +33,24 @@ pub async fn run(args: Args) -> Outcome {
     let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0).into());
     let status = loop {
         let status = ask(args.node.open().await).await;
-        let starting = status.as_ref().map_or_else(|why| why.is::<Status>(), |it| !is_fit(it));
-        if !starting || Instant::now() >= deadline {
+        let starting = status.as_ref().map_or_else(may_pass, |it| !is_fit(it));
+        if !starting || args.wait.is_none() {
             break status?;
+        } else if Instant::now() >= deadline {
+            // A node that has not started in time fails the check, so this exits with 1 and not 2.
+            break status
+                .map_err(|why| why.downcast::<Status>().map_or_else(|why| why, Into::into))?;
         }
         sleep(POLL).await;
     };
     let text = if args.json { format!("{}\n", as_json(&status)) } else { as_text(&status) };
     io::stdout().write_all(text.as_bytes())?;
     Ok(if is_fit(&status) || args.wait.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Whether waiting may help, which it cannot if the address is malformed or a file is missing.
+fn may_pass(why: &anyhow::Error) -> bool {
+    why.downcast_ref::<Status>().is_some_and(|status| status.code() != Code::InvalidArgument)
 }
 
 fn is_fit(status: &NodeStatus) -> bool {

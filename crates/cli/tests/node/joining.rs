@@ -16,7 +16,7 @@ async fn a_running_node_is_given_its_start_and_then_fills_in_what_came_before() 
     net.signal(0, Signal::TERM);
     net.start(1);
     let joiner = net.up(1).await;
-    net.at(1, &format!("set-root --start {}/{}", second.slot, second.id)).says(0, "fetching");
+    net.at(1, &format!("set-root --start --no-wait {}", second.id)).says(0, "asking its peers");
     net.start(0);
     net.ready(1).await;
     assert_eq!(joiner.status().await.unwrap().start, Some(second));

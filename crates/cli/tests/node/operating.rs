@@ -47,7 +47,7 @@ fn a_bad_config_is_refused_with_the_file_and_the_cause() {
         net.at(0, "node").says(2, complaint);
         net.edit(file, bad, good);
     }
-    net.at(0, "status").says(1, "cannot reach a node at 127.0.0.1");
+    net.at(0, "status").says(2, "cannot reach a node at 127.0.0.1");
 }
 
 #[test]
