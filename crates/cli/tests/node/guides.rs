@@ -59,6 +59,11 @@ async fn the_integration_guide_works() {
 }
 
 #[tokio::test]
+async fn the_guide_to_changing_the_wire_format_works() {
+    follow(include_str!("../../../../docs/stability.md")).await;
+}
+
+#[tokio::test]
 async fn the_operations_guide_works() {
     follow(include_str!("../../../../docs/operations.md")).await;
 }
