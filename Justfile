@@ -39,6 +39,10 @@ weight:
 operator-build:
     .ci/operator-build
 
+# Check that each published crate can be packaged, with its README and licence. `--verify` also builds each.
+package *args:
+    .ci/package "$@"
+
 # Run the twelve-node demonstration from the README.
 demo:
     cargo run --release --locked -- cluster --scenario scenarios/demo.toml

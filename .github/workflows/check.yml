@@ -15,7 +15,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: ./.github/actions/setup
-      - run: just lint weight operator-build
+      - run: just lint weight operator-build package
 
   dependencies:
     runs-on: ubuntu-24.04

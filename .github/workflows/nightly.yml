@@ -44,6 +44,13 @@ jobs:
       - run: just install-tools audit
       - run: just breakages
 
+  package:
+    runs-on: ubuntu-24.04
+    steps:
+      - uses: actions/checkout@v4
+      - uses: ./.github/actions/setup
+      - run: just package --verify
+
   advisories:
     runs-on: ubuntu-24.04
     steps:
