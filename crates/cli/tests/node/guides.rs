@@ -14,7 +14,7 @@ async fn follow(guide: &str) {
     let port = free_ports();
     let script = String::from_iter(blocks)
         .replace("kestrel init ", &format!("kestrel init --port {port} "))
-        .replace("127.0.0.1:750", &format!("127.0.0.1:{}", port / 10));
+        .replace(":750", &format!(":{}", port / 10));
     assert!(script.contains("kestrel node"));
     run(&script).await;
 }
