@@ -23,7 +23,18 @@ rests for a slot and 3 s, and until the store has answered its queries. Only the
 **Measured** by [`many_epochs.rs`](../crates/explorer/tests/many_epochs.rs): one whole node on a disk in memory, 150 members, and at each
 height of 200 ms a block, new stakes for all, and three new keys.
 
-@@TABLE@@
+    EPOCHS=100000 cargo test -p kestrel-explorer --test many_epochs -- --nocapture
+
+| at `ed08196` | after 25,000 epochs | after 100,000 |
+| --- | --- | --- |
+| the node's heap | 12.10 MB | 12.29 MB |
+| the epochs' files | 2.76 MB | 2.76 MB |
+| allocated to add an epoch | 1.05 MB | 1.05 MB |
+| read from the disk to start | 3.34 MB | 3.33 MB |
+| time to add an epoch, and to start | 2.4 ms, 77 ms | 3.9 ms, 169 ms |
+
+At 26 kB each, 100,000 epochs would have kept 2.6 GB. The heap grew by 2.5 bytes for each epoch between the two. The times are single
+samples on a busy machine, which is why the test asserts the bytes instead.
 
 Epochs that are given ahead of the root are all kept, and each makes the next dearer to add. A newcomer to such a ledger should
 therefore start from a recent block, or give each epoch as its replay reaches it.
