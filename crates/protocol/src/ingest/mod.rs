@@ -178,7 +178,10 @@ impl Ingest {
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.assembly.purge(&[peer]);
+        // Strangers decide how many guests are dropped, and no guest's bare shred is ever kept as vetted.
+        if !peer.is_guest() {
+            self.assembly.purge(&[peer]);
+        }
         self.unopened.forget_peer(peer);
         self.parked.forget_peer(peer);
         self.vetting.forget_peer(peer);
