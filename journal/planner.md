@@ -27,9 +27,13 @@ Since leaders form zones at every size, the tests of cliffs turn zones off. With
 called safe. Blocks may begin to fail 3 points of withholding stake, or two keys, later than the planner says. After a wide failure a member is
 also sent what others are due, which the model leaves out: one traced block had 672 shreds of a set sent where it counts 456.
 
-The model counts on only five sixths of the last resort. We took that factor for a fitted one and removed it. With 1 MB blocks among 100 validators, the safe number
-of keys with a fifth of the stake then rose from 19 to 29. But among 150 validators, 2 of 4 simulated blocks were late at the 82 keys that the model now called safe,
-so the factor is back. With 8 MB blocks it makes no difference, since the spare rate runs out first.
+Where relays withhold, the model counts on only five sixths of the last resort for its chance of a late block and for what it calls safe. We took that factor for a
+fitted one and removed it. But among 150 validators, 3 of 10 simulated blocks were then late at the 82 keys that the model called safe. The likely reason is that
+real later waves differ in size, so that a small block can depend on the one in which the attacker has the most heads.
+
+The factor is a margin, so it has no place in a figure from which blocks are sure to be late, nor where nobody withholds. With it, the model was sure of a late block at 56% loss, where
+8 of 24 simulated blocks are late. Without it the model says 79% there, and is sure from 58%, where 22 of 24 are late. The second figure for an attacker's keys is still too sure: it is 103 among
+150 validators, and 4 of 5 blocks were late at 106. With 8 MB blocks the factor makes no difference, since the spare rate runs out first.
 
 The figures below are those of the earlier design, with four later waves at fixed times.
 

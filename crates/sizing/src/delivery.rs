@@ -26,16 +26,36 @@ const NODES_FOR_ONE_LATE: usize = 100;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Waves {
     First,
-    All,
-    LaterOnly,
+    All(Count),
+    LaterOnly(Count),
+}
+
+/// How many of the later waves' shreds are counted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Count {
+    Sent,
+    /// See [`Wave::sure_shreds`].
+    Sure,
 }
 
 impl Waves {
     /// The waves that every node can rely on. Withholders can claim a place in one zone and become
     /// nearly all of its relays, and then the first wave brings that zone nothing.
     pub(crate) fn reliable(cluster: &Cluster, has_withholders: bool) -> Self {
-        let has_zones = cluster.settings().uses_zones();
-        if has_zones && has_withholders { Self::LaterOnly } else { Self::All }
+        match (has_withholders, cluster.settings().uses_zones()) {
+            (false, _) => Self::All(Count::Sent),
+            (true, false) => Self::All(Count::Sure),
+            (true, true) => Self::LaterOnly(Count::Sure),
+        }
+    }
+
+    /// The same waves, with every shred that they send. Only if these fail is a block sure to be late.
+    pub(crate) fn at_best(self) -> Self {
+        match self {
+            Self::First => Self::First,
+            Self::All(_) => Self::All(Count::Sent),
+            Self::LaterOnly(_) => Self::LaterOnly(Count::Sent),
+        }
     }
 }
 
@@ -204,16 +224,20 @@ fn sets<'a>(
     [0, 1].map(|kind| {
         let (shape, planned) = (forecast.sets[kind].shape, forecast.first_wave.shreds[kind]);
         let mut next_index = ((planned as f64 * make_up) as usize).min(shape.total());
-        let first_wave_shreds = if waves == Waves::LaterOnly { 0 } else { next_index };
+        let first_wave_shreds = if matches!(waves, Waves::LaterOnly(_)) { 0 } else { next_index };
         let mut later_waves = vec![Lack { one: 1.0, two: 1.0 }; shape.total()];
         for wave in forecast.later_waves.iter().filter(|_| waves != Waves::First) {
             let sending =
                 Path::new(sample, wave, loss, wave.twice_to_head).sending(Receiver::Leaf, 0.0);
-            for index in next_index..next_index + wave.shreds[kind] {
+            let shreds = match waves {
+                Waves::All(Count::Sure) | Waves::LaterOnly(Count::Sure) => wave.sure_shreds[kind],
+                _ => wave.shreds[kind],
+            };
+            for index in next_index..next_index + shreds {
                 let lack = &mut later_waves[index % shape.total()];
                 *lack = lack.after(sending);
             }
-            next_index += wave.shreds[kind];
+            next_index += shreds;
         }
         let rebuild_rounds = if cluster.settings().relay_rebuilt { REBUILD_ROUNDS } else { 0 };
         let set = Set {

@@ -13,6 +13,7 @@
 //! one's later waves slowly, and then less withholding than this makes that block late.
 
 use std::cmp::Reverse;
+use std::convert::identity;
 use std::sync::Arc;
 
 use kestrel_protocol::{Cluster, ValidatorFile};
@@ -20,7 +21,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::conditions::Conditions;
-use crate::delivery::{Waves, outcome};
+use crate::delivery::{Count, Waves, outcome};
 use crate::sample::{Sample, Trouble, epoch, mean};
 
 /// The shares of all stake, in percent, for which an attacker's keys are counted.
@@ -80,7 +81,7 @@ impl Withholding {
             MOST_STAKE_PERCENT,
             conditions.target,
             |percent| late_chance(percent, Waves::reliable(cluster, percent > 0)),
-            |percent| late_chance(percent, Waves::All),
+            |percent| late_chance(percent, Waves::All(Count::Sent)),
         );
         let attackers = ATTACKER_STAKE_PERCENTS
             .par_iter()
@@ -95,14 +96,18 @@ impl Attacker {
         let count = file.validators.len();
         let most = count.saturating_sub(2 + (conditions.down * count as f64).round() as usize);
         let step = count.div_ceil(KEY_STEPS);
-        let late_chance = |steps: usize| {
+        let late_chance = |steps: usize, adjust: fn(Waves) -> Waves| {
             let (cluster, is_attacker) = infiltrate(file, steps * step, stake_percent);
-            let waves = Waves::reliable(&cluster, steps > 0);
+            let waves = adjust(Waves::reliable(&cluster, steps > 0));
             let samples = Sample::draw_all(&cluster, conditions, Trouble::Attack(&is_attacker));
             mean(&samples, |sample| outcome(&cluster, sample, conditions.loss, waves).late)
         };
-        let Threshold { safe, fatal } =
-            Threshold::find(most / step, conditions.target, late_chance, late_chance);
+        let Threshold { safe, fatal } = Threshold::find(
+            most / step,
+            conditions.target,
+            |steps| late_chance(steps, identity),
+            |steps| late_chance(steps, Waves::at_best),
+        );
         Self {
             stake_percent,
             keys: Threshold { safe: safe * step, fatal: fatal.map(|it| it * step) },

@@ -64,6 +64,9 @@ pub struct Wave {
     pub is_behind_relays: Vec<bool>,
     /// How many shreds it sends of each set, for each entry of [`Forecast::sets`].
     pub shreds: [usize; 2],
+    /// How many of those to count on when relays withhold. Real later waves differ in size, and the largest may
+    /// be the one in which the withholders have the most heads.
+    pub sure_shreds: [usize; 2],
     /// Whether the leader wants to send each shred twice to its head.
     pub twice_to_head: bool,
     /// Whether a head sends each shred twice to its relays.
@@ -77,7 +80,7 @@ impl Wave {
         let is_behind_relays =
             map.members.iter().map(|it| it.zone().is_some_and(has_leaves)).collect();
         let twice_to_relays = map.shape.twice_to_relays;
-        Self { duty, is_behind_relays, shreds, twice_to_head, twice_to_relays }
+        Self { duty, is_behind_relays, shreds, sure_shreds: shreds, twice_to_head, twice_to_relays }
     }
 }
 
@@ -169,16 +172,17 @@ fn later_waves(
     sets: [Sets; 2],
 ) -> Vec<Wave> {
     let affordable = budget(env, slot) / (sets[0].count + sets[1].count);
-    // The end of the last resort may come too late, and a member whose answers are all lost never gets it.
-    let in_all = |data| affordable.min(most_shreds(data) * 5 / 6).max(shreds_for(data));
+    let in_all =
+        |data, sixths| affordable.min(most_shreds(data) * sixths / 6).max(shreds_for(data));
     // A head that loses both copies of a wave's map may not get it in time.
     let share = (1.0 - loss * loss) / LATER_WAVES as f64;
-    let shreds = sets.map(|sets| (in_all(sets.shape.data()) as f64 * share) as usize);
+    let [shreds, sure_shreds] = [6, 5]
+        .map(|sixths| sets.map(|sets| (in_all(sets.shape.data(), sixths) as f64 * share) as usize));
     let count = if env.cluster.settings().later_waves { LATER_WAVES } else { 0 };
     let waves = (0..count).map(|earlier| {
         let avoided = goes_by_stake(earlier).then_some(&[][..]);
         let map = routing::later_wave_map(observations, avoided, |_| true);
-        Wave::new(env, slot, &map, shreds, false)
+        Wave { sure_shreds, ..Wave::new(env, slot, &map, shreds, false) }
     });
     waves.collect()
 }
