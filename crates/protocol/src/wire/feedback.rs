@@ -42,15 +42,18 @@ impl Position {
     /// city are a few ms apart by this measure. It is `None` if too little has been measured.
     ///
     /// A hostile landmark can answer each node as late as it likes. So no difference counts for more than 40 ms.
+    /// And the two must share most of the landmarks that either has, or one that left out all but the hostile
+    /// landmarks could be near to everyone.
     pub fn distance_ms(&self, other: &Self) -> Option<u32> {
-        let (mut squares, mut common) = (0, 0);
+        let (mut squares, mut common, mut in_either) = (0, 0, 0);
         for (&own, &others) in self.0.iter().zip(&other.0) {
             let is_common = u32::from(own.max(others) != Self::NOT_MEASURED);
             squares +=
                 is_common * u32::from(own.abs_diff(others).min(Self::LARGEST_DIFFERENCE)).pow(2);
             common += is_common;
+            in_either += u32::from(own.min(others) != Self::NOT_MEASURED);
         }
-        (common >= Self::ENOUGH_IN_COMMON)
+        (common >= Self::ENOUGH_IN_COMMON && 2 * common > in_either)
             .then(|| (squares * Self::UNIT_MS.pow(2) / common).isqrt())
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use kestrel_protocol::{Event, RelayMap};
+use kestrel_protocol::{Event, Message, Position, RelayMap, Report};
 use kestrel_shred::Slot;
 
-use crate::net::{Net, Sent, bytes, file, with_links};
-use crate::traffic::{assignment, first_wave_map, wave_shred};
+use crate::net::{Net, Sent, bytes, file, ms, with_links};
+use crate::traffic::{assignment, first_wave_map, message, wave_shred};
 
 /// Three cities of 30 nodes each. The leader, node 0, is in the first.
 fn three_cities(zones: bool) -> Net {
@@ -62,6 +62,33 @@ fn landmarks_that_answer_each_node_with_another_delay_do_not_split_the_cities() 
     let map = first_wave_map(&mut net, 5);
     let placed = (1..HOSTILE.start).map(|node| (city(node), assignment(&net, &map, node).zone()));
     let placed = BTreeSet::from_iter(placed);
+    let zones = BTreeSet::from_iter(placed.iter().map(|&(_, zone)| zone));
+    assert_eq!((placed.len(), zones.len()), (3, 3), "{placed:?}");
+}
+
+#[test]
+fn a_position_that_has_only_hostile_landmarks_does_not_draw_all_cities_into_one_zone() {
+    const HOSTILE: [usize; 4] = [71, 60, 36, 6];
+    let mut net = three_cities(true);
+    let landmarks = net.cluster.epoch(Slot(0)).landmarks();
+    assert!(HOSTILE.iter().all(|&node| landmarks.iter().any(|landmark| landmark.get() == node)));
+    // They seem equally far from everyone, and so a position that has only them is near to every other.
+    net.distance = |a, b| match HOSTILE.contains(&a) || HOSTILE.contains(&b) {
+        true => 100,
+        false => [[3, 40, 90], [40, 3, 70], [90, 70, 3]][city(a)][city(b)],
+    };
+    let position =
+        Position::new(landmarks.iter().map(|it| HOSTILE.contains(&it.get()).then_some(ms(203))));
+    net.meddler = Box::new(move |from, _, body| match message(&body) {
+        Some(Message::Alive(nonce, challenge, Some(report))) if HOSTILE.contains(&from) => {
+            Some(Message::Alive(nonce, challenge, Some(Report { position, ..report })).encode())
+        }
+        _ => Some(body),
+    });
+    let map = first_wave_map(&mut net, 5);
+    let honest = (1..90).filter(|node| !HOSTILE.contains(node));
+    let placed =
+        BTreeSet::from_iter(honest.map(|node| (city(node), assignment(&net, &map, node).zone())));
     let zones = BTreeSet::from_iter(placed.iter().map(|&(_, zone)| zone));
     assert_eq!((placed.len(), zones.len()), (3, 3), "{placed:?}");
 }
