@@ -99,9 +99,9 @@ impl Broadcast {
         Self { slot, stage: Stage::FirstWave, first_wave, later_waves }
     }
 
-    /// Whether the first wave is over.
-    pub(super) fn has_sent_block(&self) -> bool {
-        !matches!(self.stage, Stage::FirstWave)
+    /// Whether the later waves of the slot's own block are over.
+    pub(super) fn is_past_own_block(&self) -> bool {
+        !matches!(self.stage, Stage::FirstWave | Stage::LaterWaves(_))
     }
 
     pub(super) fn note_ack(&mut self, env: &Env, from: ValidatorIndex, ack: Ack) {
@@ -122,9 +122,9 @@ impl Broadcast {
         }
     }
 
-    /// Sends what is due, and adds what that produces to `led`. `publication` is the
+    /// Sends what is due of the first wave, and adds what that produces to `led`. `publication` is the
     /// block, if it may be signed by now. Returns when to go on.
-    pub(super) fn tick(
+    pub(super) fn tick_first_wave(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -136,18 +136,23 @@ impl Broadcast {
             let audience = &mut self.later_waves.audience;
             audience.last_byte_at = audience.last_byte_at.min(env.now);
         }
-        if !self.has_sent_block() {
-            let go_on = self.send_first_wave(env, out, shared, publication, led);
-            if !self.has_sent_block() {
-                // Whatever the first wave leaves of the link goes to the later waves.
-                let has_begun = !self.first_wave.sets.is_empty();
-                let later = has_begun.then(|| self.send_later_waves(env, out, shared)).flatten();
-                return go_on.into_iter().chain(later).min();
-            }
-        }
+        let Stage::FirstWave = self.stage else { return None };
+        self.send_first_wave(env, out, shared, publication, led)
+    }
+
+    /// Sends what is due of the other waves, and adds what that produces to `led`. Returns when to go on.
+    pub(super) fn tick_other_waves(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        shared: &mut Shared,
+        led: &mut Led,
+    ) -> Option<Time> {
         loop {
             self.stage = match &mut self.stage {
-                Stage::FirstWave | Stage::Finished => return None,
+                Stage::FirstWave if self.first_wave.sets.is_empty() => return None,
+                Stage::FirstWave => return self.send_later_waves(env, out, shared),
+                Stage::Finished => return None,
                 &mut Stage::LaterWaves(block) => match self.send_later_waves(env, out, shared) {
                     Some(go_on) => return Some(go_on),
                     None => {

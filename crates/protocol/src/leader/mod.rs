@@ -343,10 +343,7 @@ impl Leader {
         let mut slots = Vec::from_iter(
             open.map(|(&slot, _)| slot).chain(coming).chain(self.broadcasts.keys().copied()),
         );
-        // First waves go before later waves, and old slots before new.
-        slots.sort_by_key(|slot| {
-            (self.broadcasts.get(slot).is_some_and(Broadcast::has_sent_block), *slot)
-        });
+        slots.sort_unstable();
         slots.dedup();
 
         let mut shared = Shared {
@@ -377,10 +374,18 @@ impl Leader {
                 });
                 let publication =
                     self.publications.get_mut(&slot).filter(|it| it.is_recorded && now >= start);
-                broadcast.tick(env, out, &mut shared, publication, &mut led)
+                broadcast.tick_first_wave(env, out, &mut shared, publication, &mut led)
             };
             let otherwise = if now < start { start } else { schedule.end(slot) + SEND_BY };
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
+        }
+        // The other waves get what the first waves leave of the link, and share the spare rate. The oldest slot's
+        // second runs out first, so its later waves go first. Ancestors go last.
+        let mut in_turn = Vec::from_iter(self.broadcasts.values_mut());
+        in_turn.sort_by_key(|broadcast| broadcast.is_past_own_block());
+        for broadcast in in_turn {
+            let go_on = broadcast.tick_other_waves(env, out, &mut shared, &mut led);
+            self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));
         }
         led
     }

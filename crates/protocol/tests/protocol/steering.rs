@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use kestrel_protocol::{
-    Assignment, Body, Counter, Event, Message, RelayMapId, Report, Route, WaveTrees, default_map,
+    Ack, Assignment, Body, Counter, Event, Message, RelayMapId, Report, Route, WaveTrees,
+    default_map,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -157,4 +158,27 @@ fn heads_that_answer_probes_late_do_not_hold_up_everyones_later_waves() {
     let calm = wait(|_, _| 10);
     let attacked = wait(|from, to| if HOSTILE.contains(&from) && to == 0 { 1000 } else { 10 });
     assert!(attacked < calm + 100, "{attacked} ms against {calm}");
+}
+
+#[test]
+fn a_running_slots_later_waves_do_not_starve_those_of_the_leaders_earlier_slots() {
+    const STARVED: usize = 17;
+    const HOSTILE: Range<usize> = 18..20;
+    // An eighth of the usual block, on an eighth of 700 Mbit/s. One slot's later waves can then fill the spare rate.
+    let mut file = with_links(20, 88);
+    (file.max_block_bytes, file.protocol.repair) = (1_000_000, false);
+    let mut net = Net::new(file);
+    net.distance = |_, _| 3;
+    net.meddler = Box::new(|from, to, body| match message(&body) {
+        Some(Message::Ack(slot, _)) if HOSTILE.contains(&from) => {
+            let mut ack = Ack::new([]);
+            ack.shortfall = u8::MAX;
+            Some(Message::Ack(slot, ack).encode())
+        }
+        _ => (to != STARVED || first_wave_shred(&body).is_none()).then_some(body),
+    });
+    let blocks = [2, 3, 4, 5].map(|slot| net.stream(slot, &bytes(1_000_000, slot), 15_400));
+    net.run(1000);
+    let waits = blocks.map(|block| longest_wait(&net, block, 1..HOSTILE.start));
+    assert!(waits.iter().all(|wait| wait.is_some_and(|wait| wait < 1000)), "{waits:?}");
 }
