@@ -160,9 +160,11 @@ impl Following {
 
     pub(crate) fn status(&self, env: &Env, out: &Outputs) -> FeedStatus {
         let feeder = self.upstreams.feeder().and_then(|peer| out.guests().get(peer));
+        let depth = self.depth(env);
         FeedStatus {
-            depth: self.depth(env),
-            fed_by: feeder.map(|guest| (guest.key, guest.address)),
+            depth,
+            // A follower with nowhere to move goes on asking its last feeder, which does not feed it.
+            fed_by: depth.and(feeder).map(|guest| (guest.key, guest.address)),
             upstreams_answering: self.upstreams.answering(env.now).count(),
             feeding: self.leases.fed().map(|(_, &key)| key).collect(),
             followers: self.leases.len(),

@@ -329,6 +329,17 @@ fn a_follower_takes_the_least_depth_and_then_the_least_round_trip() {
 }
 
 #[test]
+fn a_follower_whose_only_upstream_has_gone_silent_names_no_feeder() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[1]);
+    net.run(2000);
+    assert_eq!(feeder(&net, node), Some(1));
+    net.nodes[1].linked = false;
+    net.run(2000);
+    assert_eq!((status(&net, node).depth, feeder(&net, node)), (None, None));
+}
+
+#[test]
 fn a_subtree_recovers_as_soon_as_its_top_has_failed_over() {
     let mut net = open_net();
     net.distance = |a, b| if a.min(b) == 2 { 30 } else { 20 };
