@@ -518,6 +518,43 @@ fn a_newcomer_with_only_the_genesis_file_finds_the_chain_after_all_its_validator
     assert_eq!(net.nodes[newcomer].protocol.readiness(net.now), Ok(()));
 }
 
+const RETURNER: usize = 2;
+
+/// Under consensus, one validator is cut off after the first block, and an epoch that it never gets
+/// removes it. Returns a block that it has missed, of a slot in which it was still a member.
+fn a_validator_comes_back_after_its_removal() -> (Net, BlockRef, EpochSpec) {
+    let file =
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 3]) };
+    let mut net = consensus_slots::launch(file);
+    allow(&mut net, 1, &[RETURNER], 0);
+    name_upstreams(&mut net, RETURNER, &[1]);
+    net.nodes[RETURNER].linked = false;
+    (0..RETURNER).for_each(|node| consensus_slots::open_at(&mut net, node, 1, 0));
+    let missed = consensus_slots::publish(&mut net, 0, 1, None, 10_000);
+    net.run(500);
+    let removal = epoch(2, &[0, 1]);
+    for node in 0..RETURNER {
+        net.with(node, |protocol, now| protocol.add_epoch(now, removal.clone())).unwrap();
+        consensus_slots::open_at(&mut net, node, 2, 0);
+    }
+    let later = consensus_slots::publish(&mut net, 0, 2, Some(missed), 10_000);
+    net.run(500);
+    (0..RETURNER).for_each(|node| net.set_root(node, later));
+    net.run(90_000);
+    net.nodes[RETURNER].linked = true;
+    (net, missed, removal)
+}
+
+#[test]
+fn a_removed_validator_replays_through_its_upstreams_once_it_has_opened_a_present_slot() {
+    let (mut net, missed, removal) = a_validator_comes_back_after_its_removal();
+    net.with(RETURNER, |protocol, now| protocol.add_epoch(now, removal)).unwrap();
+    consensus_slots::open_at(&mut net, RETURNER, 2, 0);
+    net.set_root(RETURNER, missed);
+    net.run(5000);
+    assert_eq!(net.nodes[RETURNER].protocol.root(), Some(missed));
+}
+
 #[test]
 fn under_consensus_followers_that_are_only_told_decided_ids_use_and_pass_on_their_feeds() {
     let file =
