@@ -6,7 +6,8 @@ use std::thread;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BadCluster, Cluster, Dropped, EpochSpec, RootError, RootStatus, SignerFault, Uncached,
+    BadCluster, Cluster, Dropped, EpochSpec, PeerTable, RootError, RootStatus, SignerFault,
+    Uncached,
 };
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio::sync::watch;
@@ -423,6 +424,12 @@ impl Node {
             status.signer_fault = Some(SignerFault::Down);
         }
         Ok(status.with_leader_slots(&cluster))
+    }
+
+    /// What the node knows of its peers, and of its own standing as a relay. The call sends no packet. The
+    /// packet thread makes the table, with a row for each member, so ask no more than a few times a second.
+    pub async fn peers(&self) -> Result<PeerTable, Error> {
+        self.mailer().call(Command::GetPeers).await
     }
 
     /// A snapshot of the node's counters and histograms, for metrics.

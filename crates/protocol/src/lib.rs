@@ -12,8 +12,10 @@
 //! | `schedule` | when each slot is: by the wall clock, or as consensus opens it |
 //! | `wire` | the formats of packets, messages and relay maps |
 //! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
+//! | `peer_table` | what a node tells its operator about its peers |
 //! | `peers` | what probes have shown: confirmed addresses, round trips, liveness and loss |
 //! | `tree` | who relays which shred to whom |
+//! | `relay_record` | what the node has lately seen of the relays, kept only for its operator |
 //! | `led_slots` | the record of the slots that this node may have signed |
 //! | `io` | what the parts read (`Env`) and produce (`Outputs`), and the store's contract |
 //! | `signature_budget` | checking leaders' signatures, within a budget of failures for each peer |
@@ -40,12 +42,14 @@ mod ingest;
 mod io;
 mod leader;
 mod led_slots;
+mod peer_table;
 mod peers;
 mod policy;
 mod protocol;
 mod rate_limiter;
 mod readiness;
 mod relay;
+mod relay_record;
 mod repair;
 mod schedule;
 mod signature_budget;
@@ -76,6 +80,7 @@ pub use io::storage::{
 };
 pub use leader::forecast;
 pub use led_slots::LedSlots;
+pub use peer_table::{Contact, GuestRow, MemberRow, PeerTable, RelayStanding};
 pub use policy::WATCH_BEFORE_SLOT;
 pub use protocol::{Identity, Protocol};
 pub use relay::forward::packets_owed;

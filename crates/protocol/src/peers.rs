@@ -14,6 +14,7 @@ use siphasher::sip::SipHasher24;
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, ValidatorIndex};
+use crate::peer_table::Contact;
 use crate::policy::{
     LONGEST_RUN_OF_LOSSES, MINORITY, PROBE_RETRY, UNKNOWN_ROUND_TRIP, UNRESPONSIVE_AFTER,
 };
@@ -269,6 +270,22 @@ impl Peers {
             it.round_trips.is_full()
                 || it.unanswered.is_some_and(|(_, probes)| probes > TRIES_FOR_A_SAMPLE)
         })
+    }
+
+    /// What the probes have shown of `peer`, for the operator. Probing may stop with a lost probe, so a peer
+    /// counts as down only if it was still being probed when its time to answer ran out.
+    pub(crate) fn contact(&self, now: Time, peer: ValidatorIndex) -> Contact {
+        let Some(watched) = self.watched.get(&peer) else { return Contact::default() };
+        let round_trip = watched.round_trips.iter().min().copied();
+        let patience = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER;
+        let is_down =
+            watched.unanswered.is_some_and(|(since, _)| watched.probed_at > since + patience);
+        Contact {
+            is_up: (is_down || round_trip.is_some()).then_some(!is_down),
+            round_trip,
+            last_heard: watched.round_trips.last().map(|&it| now - (watched.answered_for + it)),
+            last_asked: Some(now - watched.probed_at),
+        }
     }
 
     /// What is known of each member of `epoch`, by rank. If hardly anyone answers, it is this node

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, Cluster, Dropped, EpochSpec, RootStatus};
+use kestrel_protocol::{BlockInfo, Cluster, Dropped, EpochSpec, PeerTable, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::client::block::Standing;
@@ -63,6 +63,7 @@ pub(crate) enum Command {
     GetForks(Replier<Forks>),
     /// The status comes without its leader slots, which the caller works out from the cluster.
     GetStatus(PublicKey, Replier<(Status, Arc<Cluster>)>),
+    GetPeers(Replier<PeerTable>),
     GetStats(Replier<Stats>),
     Stop,
 }

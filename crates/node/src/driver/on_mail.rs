@@ -115,6 +115,7 @@ impl<H: Host> Core<H> {
                 let status = Status::of(&self.protocol, key, address, now, self.wall_time());
                 answer(reply, Ok((status, self.protocol.cluster().clone())));
             }
+            Command::GetPeers(reply) => answer(reply, Ok(self.protocol.peer_table(now))),
             Command::GetStats(reply) => answer(reply, Ok(self.snapshot_stats())),
             Command::Stop => self.running = false,
         }

@@ -17,17 +17,19 @@ mod suspects;
 use kestrel_shred::Slot;
 
 use self::acks::Acknowledger;
-use self::outcome::Judge;
+use self::outcome::{Judge, SlotOutcome};
 use self::probing::Probing;
 use self::service::Service;
 use self::suspects::Suspects;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::ingest::assembly::Assembly;
+use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::peers::Peers;
 use crate::relay::maps::RelayMaps;
 use crate::wire::feedback::Report;
+use crate::wire::relay_map::RelayMapId;
 
 #[derive(Default)]
 pub(crate) struct Feedback {
@@ -35,7 +37,7 @@ pub(crate) struct Feedback {
     pub(crate) acks: Acknowledger,
     pub(crate) judge: Judge,
     pub(crate) service: Service,
-    suspects: Suspects,
+    pub(crate) suspects: Suspects,
 }
 
 impl Feedback {
@@ -52,6 +54,7 @@ impl Feedback {
             if let Some(outcome) = self.judge.judge_next(env, assembly, maps) {
                 self.service.note(env, &outcome);
                 self.suspects.note(env, out, &outcome);
+                record(env, out, maps, &outcome);
             }
         }
     }
@@ -75,4 +78,30 @@ impl Feedback {
         self.acks.forget(&doomed);
         self.judge.forget(&doomed);
     }
+}
+
+/// Adds a slot to the operator's record: who delivered what they owed, and what duty this node was given.
+fn record(env: &Env, out: &mut Outputs, maps: &mut RelayMaps, outcome: &SlotOutcome) {
+    let (slot, tally) = (outcome.slot, out.relay_record.tally(env.now));
+    for shred in &outcome.owed {
+        for debtor in [shred.head, shred.relay].into_iter().flatten() {
+            let (owed, delivered) = tally.shreds.entry(debtor).or_default();
+            *owed += 1;
+            *delivered += u32::from(shred.has_arrived);
+        }
+    }
+
+    let is_own = |slot| env.signer(slot) == Ok(env.public_key);
+    let trees = maps.trees(env, slot, RelayMapId::FIRST_WAVE).filter(|_| !is_own(slot));
+    let me = env.me.and_then(|me| env.cluster.epoch(slot).member(me)).filter(|me| me.stake > 0);
+    let Some((trees, me)) = trees.zip(me) else { return };
+    let has_duty = trees.gives_duty(&env.cluster, me.index);
+    // A leader gives no duty to the leaders of the slots next to its own, whatever it thinks of them.
+    let is_busy = is_own(slot.next()) || is_own(Slot(slot.0.saturating_sub(1)));
+    let is_passed_over = !has_duty && !is_busy && trees.has_relays_near(me.index);
+    tally.waves += 1;
+    tally.with_duty += u32::from(has_duty);
+    tally.passed_over += u32::from(is_passed_over);
+    out.count_many(Counter::WavesWithDuty, has_duty.into());
+    out.count_many(Counter::WavesPassedOver, is_passed_over.into());
 }

@@ -110,6 +110,10 @@ impl Suspects {
         self.until.remove(&peer);
     }
 
+    pub(crate) fn contains(&self, now: Time, peer: ValidatorIndex) -> bool {
+        self.until.get(&peer).is_some_and(|&until| now < until)
+    }
+
     /// The ranks in `epoch` of the relays that have lately failed this node.
     pub(crate) fn ranks(&self, now: Time, epoch: &Epoch) -> Bitmap {
         let current = self.until.iter().filter(|(_, until)| now < **until);

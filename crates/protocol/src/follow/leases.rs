@@ -10,10 +10,12 @@ use std::time::Duration;
 use kestrel_shred::{CodedSet, PublicKey};
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::Guests;
 use crate::follow::feed::{self, Feed};
 use crate::follow::{FeedPolicy, Secrets};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::peer_table::{Contact, GuestRow};
 use crate::rate_limiter::Rate;
 use crate::time::{Time, ms};
 use crate::wire::lease::{FeedPlace, Follow, Offer};
@@ -72,6 +74,20 @@ impl Leases {
     pub(super) fn fed(&self) -> impl Iterator<Item = (ValidatorIndex, &PublicKey)> {
         let fed = self.leases.iter().filter(|(_, lease)| lease.fed_since.is_some());
         fed.map(|(&peer, lease)| (peer, &lease.key))
+    }
+
+    /// The followers, for the operator.
+    pub(crate) fn rows(&self, now: Time, guests: &Guests) -> Vec<GuestRow> {
+        let rows = self.leases.iter().map(|(&peer, lease)| GuestRow {
+            key: Some(lease.key),
+            address: guests.get(peer).map(|guest| guest.address),
+            contact: Contact {
+                last_heard: Some(now - (lease.ends - GUEST_LEASE)),
+                ..Contact::default()
+            },
+            has_feed: lease.fed_since.is_some() && now < lease.feed_ends,
+        });
+        rows.collect()
     }
 
     /// What this node would send of full blocks with every feed in use; `None` if it feeds nobody.

@@ -86,6 +86,11 @@ impl Reception {
         (100.0 * self.arrived / self.sent).round() as u8
     }
 
+    /// Whether enough shreds have been counted that the first guess hardly shows in the delivery.
+    pub(super) fn is_measured(&self) -> bool {
+        self.sent >= DELIVERY_SAMPLES
+    }
+
     pub(super) fn note_move(&mut self, now: Time) {
         (self.moved_at, self.repaired_blocks) = (Some(now), 0);
         self.counting.clear();

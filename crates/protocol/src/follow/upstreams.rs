@@ -11,6 +11,7 @@ use kestrel_shred::{PublicKey, Slot};
 
 use crate::cluster::auth;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::Guests;
 use crate::follow::Secrets;
 use crate::follow::leases::Leases;
 use crate::follow::reception::Reception;
@@ -18,6 +19,7 @@ use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
+use crate::peer_table::{Contact, GuestRow};
 use crate::policy::{LONGEST_ROUND_TRIP, UNKNOWN_ROUND_TRIP};
 use crate::time::{Time, ms};
 use crate::wire::greeting::{Greeting, GreetingStep};
@@ -55,6 +57,8 @@ struct Upstream {
     /// Its latest offer, and the nonce of the `Follow` that this answered.
     offer: Option<Offer>,
     answered: Nonce,
+    /// When that offer came.
+    heard_at: Option<Time>,
     /// When it was last asked, and when first since its latest answer.
     asked_at: Time,
     awaited_since: Option<Time>,
@@ -84,6 +88,18 @@ impl Upstream {
     fn live_offer(&self, now: Time) -> Option<Offer> {
         let is_in_time = |since| now <= since + self.round_trip() + PATIENCE;
         self.offer.filter(|_| self.awaited_since.is_none_or(is_in_time))
+    }
+
+    /// A node asks its upstreams nothing while it is a member, and then does not know whether they are up.
+    fn contact(&self, now: Time) -> Contact {
+        let is_up = self.live_offer(now).is_some();
+        let is_down = self.awaited_since.is_some_and(|at| now > at + self.round_trip() + PATIENCE);
+        Contact {
+            is_up: (is_up || is_down).then_some(is_up),
+            round_trip: self.round_trip,
+            last_heard: self.heard_at.map(|at| now - at),
+            last_asked: (self.asked_at > Time(0)).then(|| now - self.asked_at),
+        }
     }
 
     fn rank(&self, now: Time) -> Rank {
@@ -162,6 +178,26 @@ impl Upstreams {
         Some(self.named[self.feeder?].live_offer(now)?.depth? + 1)
     }
 
+    /// The share of its feed that reaches this node, if it has a feed and has measured that.
+    pub(crate) fn measured_delivery_percent(&self, now: Time) -> Option<u8> {
+        let is_known = self.depth(now).is_some() && self.reception.is_measured();
+        is_known.then(|| self.reception.delivery_percent())
+    }
+
+    /// The upstreams, for the operator.
+    pub(crate) fn rows(&self, now: Time, guests: &Guests) -> Vec<GuestRow> {
+        let rows = self.named.iter().enumerate().map(|(number, upstream)| {
+            let guest = upstream.peer().and_then(|peer| guests.get(peer));
+            GuestRow {
+                key: upstream.guest.map(|(_, key)| key).or(upstream.pinned),
+                address: guest.map(|guest| guest.address).or(upstream.addresses.first().copied()),
+                contact: upstream.contact(now),
+                has_feed: self.feeder == Some(number) && self.depth(now).is_some(),
+            }
+        });
+        rows.collect()
+    }
+
     pub(crate) fn wake_at(&self) -> Time {
         self.wake_at.unwrap_or(Time::NEVER)
     }
@@ -225,7 +261,7 @@ impl Upstreams {
             (&mut self.named[number], (now - nonce.time()).min(LONGEST_ROUND_TRIP));
         (upstream.offer, upstream.answered, upstream.awaited_since) = (Some(offer), nonce, None);
         let round_trip = upstream.round_trip.map_or(sample, |it| sample.min((it * 7 + sample) / 8));
-        upstream.round_trip = Some(round_trip);
+        (upstream.round_trip, upstream.heard_at) = (Some(round_trip), Some(now));
         if offer.place != FeedPlace::Held {
             self.feeder.take_if(|feeder| *feeder == number);
         } else if self.successor.take_if(|(successor, _)| *successor == number).is_some() {

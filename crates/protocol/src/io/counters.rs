@@ -76,6 +76,10 @@ pub enum Counter {
     AcksSent,
     /// Times that a relay delivered so little that this node began to report it to leaders.
     RelaysSuspected,
+    /// First waves in which the leader's relay map made this node a head or a relay.
+    WavesWithDuty,
+    /// First waves in which it gave this node no duty, although this node has stake and its zone had relays.
+    WavesPassedOver,
     /// Packets that were not sent, because their address has never answered a probe of this node's.
     WithheldFromSilentAddresses,
     /// Slots whose first waves this node stopped relaying, because their leaders signed two relay maps.

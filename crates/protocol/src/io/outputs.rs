@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_shred::{SignRequest, Slot};
@@ -19,6 +20,7 @@ use crate::io::query::Query;
 use crate::io::storage::Write;
 use crate::peers::Peers;
 use crate::rate_limiter::RateLimiter;
+use crate::relay_record::{Demotions, RelayRecord};
 use crate::time::Time;
 use crate::tree::WaveTrees;
 use crate::tree::summary::FirstWaveSummary;
@@ -80,6 +82,7 @@ pub(crate) struct Outputs {
     pub(crate) fed: Vec<ValidatorIndex>,
     counters: Counters,
     latest_first_wave: Option<FirstWaveSummary>,
+    pub(crate) relay_record: RelayRecord,
     /// The driver drains these three queues after each batch of inputs, which bounds them.
     transmits: VecDeque<Transmit>,
     greetings: VecDeque<(SocketAddr, Greeting)>,
@@ -102,6 +105,7 @@ impl Outputs {
             fed: Vec::new(),
             counters: Counters::default(),
             latest_first_wave: None,
+            relay_record: RelayRecord::default(),
             transmits: VecDeque::new(),
             greetings: VecDeque::new(),
             actions: VecDeque::new(),
@@ -319,6 +323,7 @@ impl Outputs {
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.auth.forget_peer(peer);
         self.peers.forget_peer(peer);
+        self.relay_record.forget_peer(peer);
         self.transmits.retain(|transmit| transmit.to != peer);
     }
 
@@ -327,14 +332,22 @@ impl Outputs {
     }
 
     /// Notes a first wave that this node has sent, or has had shreds of.
-    pub(crate) fn note_first_wave(&mut self, env: &Env, trees: &WaveTrees) {
+    pub(crate) fn note_first_wave(&mut self, env: &Env, trees: &Arc<WaveTrees>) {
         // A slot that is not live may be from the future of a wrong clock.
         let stays = |latest: &FirstWaveSummary| {
             latest.slot >= trees.slot() && env.schedule().live(latest.slot).contains(&env.now)
         };
         if !self.latest_first_wave.as_ref().is_some_and(stays) {
             self.latest_first_wave = Some(FirstWaveSummary::new(&env.cluster, trees, env.me));
+            self.relay_record.trees = Some(trees.clone());
         }
+    }
+
+    /// Notes, by rank, whom this node has demoted for the first wave of `slot`.
+    pub(crate) fn note_demotions(&mut self, env: &Env, slot: Slot, demoted: &[bool]) {
+        let members = env.cluster.epoch(slot).members().iter().zip(demoted);
+        let keys = members.filter(|(_, it)| **it).map(|(it, _)| *env.cluster.key(it.index));
+        self.relay_record.demotions = Some(Demotions { slot, at: env.now, keys: keys.collect() });
     }
 
     pub(crate) fn latest_first_wave(&self) -> Option<&FirstWaveSummary> {

@@ -86,6 +86,7 @@ impl Broadcast {
                 let observations = out.peers.observations(env.now, env.cluster.epoch(slot));
                 let plan = FirstWavePlan::new(env, slot, loss, &observations, outlook);
                 plan.count(out);
+                out.note_demotions(env, slot, &plan.demoted);
                 out.count(Counter::RelayMaps);
                 let parts =
                     plan.map.sign(env.cluster.id(), shared.key, slot, RelayMapId::FIRST_WAVE);

@@ -4,7 +4,8 @@
 //! This file has the calls for publishing and for reading the node's state. [`on_packet`] follows a
 //! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
 //! those that say who leads a slot, [`on_follow`] those for followers, [`on_peers`] the reuse of a peer's
-//! index, and [`on_clock`] a step of the wall clock. [`timers`] lists what happens as time passes.
+//! index, and [`on_clock`] a step of the wall clock. [`timers`] lists what happens as time passes, and
+//! [`view`] gathers what an operator is told of the peers.
 
 mod on_clock;
 mod on_follow;
@@ -15,6 +16,7 @@ mod on_peers;
 mod on_root;
 mod on_write;
 mod timers;
+mod view;
 
 use std::sync::Arc;
 

@@ -23,18 +23,34 @@ pub struct FirstWaveSummary {
     pub has_duty: bool,
 }
 
+impl WaveTrees {
+    /// The entry of [`FirstWaveSummary::zone_sizes`] for the zone of `validator`, if it is a recipient.
+    pub(crate) fn zone_of(&self, validator: ValidatorIndex) -> Option<usize> {
+        (*self.seats.get(validator.get())?)?.zone.map(usize::from)
+    }
+
+    /// Whether the zone of `validator` is served through relays, and not by the heads alone.
+    pub(crate) fn has_relays_near(&self, validator: ValidatorIndex) -> bool {
+        self.zone_of(validator).is_some_and(|zone| self.zones[zone].size.leaves() > 0)
+    }
+
+    /// Whether `validator` is the head or a relay of any of the trees.
+    pub(crate) fn gives_duty(&self, cluster: &Cluster, validator: ValidatorIndex) -> bool {
+        let rank = cluster.epoch(self.slot()).rank(validator);
+        rank.and_then(|rank| self.duty.load.get(rank)).is_some_and(|&load| load > 0)
+    }
+}
+
 impl FirstWaveSummary {
     pub(crate) fn new(cluster: &Cluster, trees: &WaveTrees, me: Option<ValidatorIndex>) -> Self {
         let (slot, full) = (trees.slot(), cluster.settings().coding.full());
-        let seat = me.and_then(|me| *trees.seats.get(me.get())?);
-        let load = me.and_then(|me| trees.duty.load.get(cluster.epoch(slot).rank(me)?));
         Self {
             slot,
             shreds_per_set: usize::from(trees.shape.shreds_per_set).min(full.total()),
             data_shreds_per_set: full.data(),
             zone_sizes: trees.zones.iter().map(|zone| zone.size.members).collect(),
-            own_zone: seat.and_then(|seat| seat.zone).map(usize::from),
-            has_duty: load.is_some_and(|&load| load > 0),
+            own_zone: me.and_then(|me| trees.zone_of(me)),
+            has_duty: me.is_some_and(|me| trees.gives_duty(cluster, me)),
         }
     }
 

@@ -22,7 +22,7 @@ fn allow(net: &mut Net, node: usize, listed: &[usize], anyone_up_to: usize) {
 }
 
 /// Validators that each feed anyone, up to two.
-fn open_net() -> Net {
+pub fn open_net() -> Net {
     let mut net = Net::of(VALIDATORS);
     (0..VALIDATORS).for_each(|node| allow(&mut net, node, &[], 2));
     net
@@ -38,7 +38,7 @@ fn name_upstreams(net: &mut Net, node: usize, upstreams: &[usize]) {
 }
 
 /// Starts a follower that itself feeds anyone, up to two.
-fn follower(net: &mut Net, upstreams: &[usize]) -> usize {
+pub fn follower(net: &mut Net, upstreams: &[usize]) -> usize {
     let node = net.nodes.len();
     net.add_node();
     allow(net, node, &[], 2);

@@ -11,13 +11,13 @@ use crate::traffic::{assignment, first_wave_map, message, rank, wave_shred};
 const NODES: usize = 40;
 
 /// Three layers, and no repair to hide behind.
-fn unaided(stakes: impl IntoIterator<Item = u64>) -> Net {
+pub fn unaided(stakes: impl IntoIterator<Item = u64>) -> Net {
     let mut file = file(stakes);
     (file.protocol.fanout, file.protocol.repair) = (8, false);
     Net::new(file)
 }
 
-fn withhold(net: &mut Net, withholders: Range<usize>) {
+pub fn withhold(net: &mut Net, withholders: Range<usize>) {
     net.meddler = Box::new(move |from, _, body| {
         (!withholders.contains(&from) || wave_shred(&body).is_none()).then_some(body)
     });
