@@ -6,6 +6,7 @@
 mod address;
 pub mod client;
 mod convert;
+mod peer_table;
 pub mod server;
 mod token;
 

@@ -25,7 +25,7 @@ mod streams;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, EpochSpec};
+use kestrel_protocol::{BlockInfo, EpochSpec, PeerTable};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio_stream::StreamExt;
 use tonic::codegen::http::uri::Authority;
@@ -232,6 +232,12 @@ impl Client {
     pub async fn status(&self) -> Result<NodeStatus, Status> {
         let request = self.request(proto::GetStatusRequest {});
         self.stub().get_status(request).await?.into_inner().try_into()
+    }
+
+    /// What the node knows of its peers, and of its own standing as a relay.
+    pub async fn peers(&self) -> Result<PeerTable, Status> {
+        let request = self.request(proto::ListPeersRequest {});
+        self.stub().list_peers(request).await?.into_inner().try_into()
     }
 
     /// The leaders of `count` slots from `first` on, or of as many as the node has epochs for.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kestrel_node::{FeedStatus, Histogram, HistoryStats, Stats, Status};
-use kestrel_protocol::{Event, FirstWaveSummary};
+use kestrel_protocol::{Event, FirstWaveSummary, MemberRow, PeerTable};
 use kestrel_shred::BlockRef;
 use prometheus::TextEncoder;
 use prometheus::proto::{self as model, Metric, MetricFamily, MetricType};
@@ -82,7 +82,12 @@ impl EventCounts {
 }
 
 /// The text of `/metrics`.
-pub(super) fn page(status: &Status, stats: &Stats, event_counts: &EventCounts) -> String {
+pub(super) fn page(
+    status: &Status,
+    stats: &Stats,
+    peers: &PeerTable,
+    event_counts: &EventCounts,
+) -> String {
     let mut families = Vec::new();
     let mut outcomes = Vec::new();
     for (name, help, count) in counts(stats).chain(event_counts.counts()) {
@@ -101,7 +106,9 @@ pub(super) fn page(status: &Status, stats: &Stats, event_counts: &EventCounts) -
     ));
     let first_wave = stats.first_wave.iter().flat_map(first_wave_gauges);
     let others = first_wave.chain(feed_gauges(&status.feed)).chain(archive_gauges(&stats.history));
-    for (name, help, value) in gauges(status, stats).into_iter().chain(others) {
+    for (name, help, value) in
+        gauges(status, stats).into_iter().chain(others).chain(peer_gauges(peers))
+    {
         families.push(family(name, help, [gauge(value)]));
     }
     for (name, help, times) in [
@@ -186,6 +193,58 @@ fn feed_gauges(feed: &FeedStatus) -> [(&'static str, &'static str, f64); 4] {
         ("feeds", "The followers that this node feeds.", feed.feeding.len() as f64),
         ("followers", "The followers that it serves, fed or not.", feed.followers as f64),
     ]
+}
+
+/// Sums over the table of peers, so that the number of series does not grow with the cluster. A gauge is
+/// NaN while the node does not know its value.
+fn peer_gauges(peers: &PeerTable) -> impl Iterator<Item = (&'static str, &'static str, f64)> {
+    let count = |is_counted: fn(&MemberRow) -> bool| {
+        Some(peers.members.iter().filter(|member| is_counted(member)).count() as f64)
+    };
+    let gauges = [
+        (
+            "members_up",
+            "The other members that answered when they were last probed.",
+            count(|member| member.contact.is_up == Some(true)),
+        ),
+        (
+            "members_down",
+            "The members that did not answer when they were last probed.",
+            count(|member| member.contact.is_up == Some(false)),
+        ),
+        (
+            "members_suspected",
+            "The members that this node reports for failing to deliver.",
+            count(|member| member.is_suspect),
+        ),
+        (
+            "members_demoted",
+            "The other members that were demoted when this node last led.",
+            peers.demotions_as_of.and(count(|member| member.is_demoted == Some(true))),
+        ),
+        (
+            "demoted",
+            "1 if this node was itself demoted when it last led.",
+            peers.standing.and_then(|standing| standing.is_demoted).map(f64::from),
+        ),
+        (
+            "demotions_age_seconds",
+            "The time since this node last led, and so saw who is demoted.",
+            peers.demotions_as_of.map(|(_, age)| age.as_secs_f64()),
+        ),
+        ("loss_ratio", "The share of packets that one hop loses, by the probes.", peers.loss),
+        (
+            "delivery_ratio",
+            "The share of recent first waves, or of its feed, that reached this node.",
+            peers.delivery_percent.map(|percent| f64::from(percent) / 100.0),
+        ),
+        (
+            "unanswered_polls",
+            "How many of the latest eight polls of random peers went unanswered.",
+            Some(peers.unanswered_polls as f64),
+        ),
+    ];
+    gauges.into_iter().map(|(name, help, value)| (name, help, value.unwrap_or(f64::NAN)))
 }
 
 /// These gauges are all 0 unless the node has an archive.

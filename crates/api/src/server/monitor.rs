@@ -106,8 +106,10 @@ impl Monitor {
     }
 
     async fn scrape(&self) -> Result<impl IntoResponse + use<>, ProbeFailure> {
-        let (status, stats) = tokio::try_join!(ask(self.node.status()), ask(self.node.stats()))?;
-        let page = metrics::page(&status, &stats, &*self.event_counts.lock().await);
+        let node = &self.node;
+        let (status, stats, peers) =
+            tokio::try_join!(ask(node.status()), ask(node.stats()), ask(node.peers()))?;
+        let page = metrics::page(&status, &stats, &peers, &*self.event_counts.lock().await);
         Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], page))
     }
 }

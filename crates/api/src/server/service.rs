@@ -256,6 +256,10 @@ impl Turbine for Service {
         }))
     }
 
+    async fn list_peers(&self, _: Request<proto::ListPeersRequest>) -> Answer<proto::PeerTable> {
+        Ok(Response::new(self.node.peers().await.map_err(refusal)?.into()))
+    }
+
     async fn get_leaders(
         &self,
         request: Request<proto::GetLeadersRequest>,
