@@ -6,11 +6,13 @@ mod fill;
 mod first_wave;
 mod forks;
 mod get;
+mod peers;
 mod proofs;
 mod publish;
 mod set_root;
 mod sign;
 mod status;
+mod top;
 mod watch;
 
 use std::fmt;
@@ -28,6 +30,8 @@ use crate::config::{NodeFile, read, read_token};
 #[derive(clap::Subcommand)]
 pub enum Command {
     Status(status::Args),
+    Peers(peers::Args),
+    Top(top::Args),
     Publish(publish::Args),
     Watch(watch::Args),
     Get(get::Args),
@@ -42,6 +46,8 @@ pub enum Command {
 pub async fn run(command: Command) -> Outcome {
     match command {
         Command::Status(args) => status::run(args).await,
+        Command::Peers(args) => peers::run(args).await,
+        Command::Top(args) => top::run(args).await,
         Command::Publish(args) => publish::run(args).await,
         Command::Watch(args) => watch::run(args).await,
         Command::Get(args) => get::run(args).await,

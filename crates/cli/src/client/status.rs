@@ -61,12 +61,9 @@ async fn ask(client: anyhow::Result<Client>) -> anyhow::Result<NodeStatus> {
     Ok(client?.status().await?)
 }
 
-fn as_text(status: &NodeStatus) -> String {
-    let list = |slots: &[Slot]| match slots {
-        [] => "none".into(),
-        _ => Vec::from_iter(slots.iter().map(Slot::to_string)).join(" "),
-    };
-    let state = match status {
+/// Whether the node is ready, and what is wrong with it.
+pub(super) fn state(status: &NodeStatus) -> String {
+    match status {
         NodeStatus { disk_fault: true, .. } => "writes to the disk are failing".into(),
         NodeStatus { signer_fault: Some(why), ready: true, .. } => format!("ready, but {why}"),
         NodeStatus { overloaded: true, ready: true, .. } => "ready, but overloaded".into(),
@@ -75,6 +72,13 @@ fn as_text(status: &NodeStatus) -> String {
         }
         NodeStatus { not_ready: Some(why), .. } => format!("not ready: {why}"),
         _ => "ready".into(),
+    }
+}
+
+fn as_text(status: &NodeStatus) -> String {
+    let list = |slots: &[Slot]| match slots {
+        [] => "none".into(),
+        _ => Vec::from_iter(slots.iter().map(Slot::to_string)).join(" "),
     };
     let epochs = match &status.lost_epochs[..] {
         [] => list(&status.epochs),
@@ -86,7 +90,7 @@ fn as_text(status: &NodeStatus) -> String {
     });
     let no_slot = if status.slots_follow_consensus { "none opened" } else { "before genesis" };
     let rows = [
-        ("state", state),
+        ("state", state(status)),
         ("key", status.key.to_string()),
         ("address", status.address.clone()),
         ("cluster", status.cluster.to_string()),
