@@ -53,3 +53,39 @@ tests:
           - { labels: '{alertname="KestrelArchiveBehind",instance="down"}', value: 1 }
           - { labels: '{alertname="KestrelArchiveDamaged",instance="damaged"}', value: 1 }
           - { labels: '{alertname="KestrelDiskFilling",instance="filling"}', value: 1 }
+  - name: a node that is cut off raises an alert, and one whose peers are partly down does not
+    interval: 30s
+    input_series:
+      - { series: 'kestrel_unanswered_polls{instance="outage"}', values: 3x6 8 3x3 }
+      - { series: 'kestrel_feed_depth{instance="outage"}', values: 0x10 }
+      - { series: 'kestrel_upstreams_answering{instance="outage"}', values: 0x10 }
+      - { series: 'kestrel_unanswered_polls{instance="validator"}', values: 0x4 8x5 }
+      - { series: 'kestrel_feed_depth{instance="follower"}', values: -1x10 }
+      - { series: 'kestrel_upstreams_answering{instance="follower"}', values: 0x10 }
+      - { series: 'kestrel_feed_depth{instance="unfed"}', values: -1x10 }
+      - { series: 'kestrel_upstreams_answering{instance="unfed"}', values: 2x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="KestrelCutOff",instance="validator"}', value: 1 }
+          - { labels: '{alertname="KestrelCutOff",instance="follower"}', value: 1 }
+  - name: a node that stays demoted raises an alert whether or not it leads, and one short demotion does not
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_demoted{instance="leads"}', values: 1x10 }
+      - { series: 'kestrel_demotions_age_seconds{instance="leads"}', values: 5x10 }
+      - { series: 'kestrel_demoted{instance="new"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN }
+      - { series: 'kestrel_demotions_age_seconds{instance="new"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN }
+      - { series: 'kestrel_waves_with_duty_total{instance="never leads"}', values: 0+6x10 }
+      - { series: 'kestrel_waves_passed_over_total{instance="never leads"}', values: 0+140x10 }
+      - { series: 'kestrel_demoted{instance="once"}', values: 0x5 1x4 }
+      - { series: 'kestrel_demotions_age_seconds{instance="once"}', values: 100+60x5 10+60x4 }
+      - { series: 'kestrel_waves_with_duty_total{instance="once"}', values: 0+150x5 775+150x4 }
+      - { series: 'kestrel_waves_passed_over_total{instance="once"}', values: 0x5 125x4 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="KestrelDemoted",instance="leads"}', value: 1 }
+          - { labels: '{alertname="KestrelDemoted",instance="never leads"}', value: 1 }

@@ -13,6 +13,20 @@ groups:
         for: 10m
         labels: { severity: critical }
         annotations: { summary: "The node is behind, or hears too few peers. /readyz and the log say which." }
+      - alert: KestrelCutOff
+        # If slots follow consensus, such a node stays ready. A follower polls no upstream that it has never reached.
+        expr: avg_over_time(kestrel_unanswered_polls[1m]) >= 7 or (kestrel_feed_depth == -1 and kestrel_upstreams_answering == 0)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Hardly any peer answers this node. Look at its link, firewall and clock, and see `kestrel peers`." }
+      - alert: KestrelDemoted
+        # A node sees the reports only when it leads. Between its slots, it can only see that leaders pass it over.
+        expr: >
+          (kestrel_demoted == 1 and kestrel_demotions_age_seconds < 60)
+          or rate(kestrel_waves_passed_over_total[2m]) > rate(kestrel_waves_with_duty_total[2m])
+        for: 3m
+        labels: { severity: warning }
+        annotations: { summary: "Leaders keep giving this node no relay duty: its shreds or its answers to probes do not arrive. Look at its uplink." }
       - alert: KestrelDiskFault
         expr: kestrel_disk_fault == 1
         labels: { severity: critical }
