@@ -102,7 +102,12 @@ meanwhile, and no difference shows through that.
 | after | 32 | 43 | 52 | 126 | 96 | 139 |
 
 A new validator set, a late joiner and a wiped disk needed no change to the API. The glue grew from 93 lines of code to 122, which misses
-the aim of about 100. Some 40 more start the node and read its events.
+the aim of about 100. Some 40 more start the node and read its events. With `await_proposal` and `rooted_chain` in the library, the glue came down to
+105 lines, and about 45 outside it.
+
+After signers, followers and the forgetting of epochs were added, 26 more pairs compared `93b7f08` with `ed08196`, at loads of 30 to 100. The medians were 69
+blocks a second before and 71 after, but the newer code was the slower in 19 pairs, and the median of the pairs' ratios was 0.94. Single runs ranged from 19 to 171, so a loss of a few
+percent is possible, and needs a quiet machine to settle.
 
 ## Replaying heights
 
@@ -114,6 +119,9 @@ aim is 50 a second. The machine has 32 cores, and was shared.
 | load about 35, data in memory | 3 | 54 to 56 | 72 to 79 |
 | load about 25, data on ext4 | 1 | 54 | 77 |
 | load over 115, data in memory | 4 | 33 to 40 | 41 to 64 |
+| later, in the dev profile: load about 32, data on ext4 | 3 | 52 to 54 | 46 to 68 |
+| the same, load 48 to 60 | 5 | 35 to 51 | 40 to 58 |
+| the same, load 60 to 95, data in memory | 3 | 50 to 52 | 62 to 68 |
 
 Timed one by one, nearly every block took 7 to 10 ms either way. The library's figure is lower because its first two blocks took 1.3 s each,
 and only the first of gRPC's did. Two things could be gained, and have not been tried. Each of a block's two requests waits 3 ms for

@@ -24,6 +24,54 @@ Only the last was built. F1 to F7 of [the protocol](../docs/protocol.md#follower
   member needs the upstream's policy to allow it like anyone else.
 - **Guests' indices are never reused.** They come from the upper half of the range, so nothing has to be wiped before the next guest comes.
 - **The first choice waits for 400 ms.** A feed does not move for distance, and one reordered greeting was enough to hand a follower to a farther upstream for good.
-- **A block counts as withheld only if others sent a quarter of it.** With no fault at all, a fifth of the followers' blocks use some repair: sets reach a validator out of
-  order, so a follower asks for one that is about to come. Those shreds are 0.3% of what it uses.
-- **Whole shreds are enough.** A feed takes 260 Mbit/s, so a gigabit link carries three, and five tiers hold 300 followers.
+- **A block counts as withheld only if others sent a quarter of it.** With no fault at all, 2 to 46% of the followers' blocks use some repair, depending on the seed: sets reach a validator out of
+  order, so a follower asks for one that is about to come. In the run that we looked into, those shreds were 0.3% of what it used.
+- **Whole shreds are enough.** A feed takes 260 Mbit/s, so a gigabit link carries three, and six tiers hold 300 followers.
+
+## Measured
+
+The scenarios have 7 validators and 300 followers around the world, links of 1 Gbit/s, 5% loss, and 25 blocks of 8 MB. The aim was that 99% of
+the followers complete each block within 1 s, and within 3 s when a tenth of those that feed others are killed. **Both were met on all ten seeds,** none
+of which had been run before. Seeds 731001 to 731005 ran at `ed08196`, and 732001 to 732005 at `a16ee61`.
+
+    kestrel sim --scenario scenarios/NAME.toml --seed SEED
+
+Waits are in ms from the leader's last byte, and the shares are those of each run's worst block. `followers-killed` kills 19 of the 155
+followers that feed others, and one validator, in the middle of a block.
+
+| seed | `followers`: p50, p99, longest | within 1 s | `followers-killed`: p50, p99, longest | within 1 s | within 3 s |
+| --- | --- | --- | --- | --- | --- |
+| 731001 | 204 / 396 / 586 | 100% | 342 / 1,551 / 2,202 | 45.2% | 100% |
+| 731002 | 310 / 498 / 640 | 100% | 320 / 1,037 / 2,081 | 84.0% | 100% |
+| 731003 | 205 / 368 / 702 | 100% | 222 / 1,088 / 1,949 | 79.4% | 100% |
+| 731004 | 163 / 350 / 494 | 100% | 182 / 1,065 / 1,797 | 71.9% | 100% |
+| 731005 | 223 / 445 / 623 | 100% | 255 / 1,477 / 2,711 | 0.4% | 100% |
+| 732001 | 238 / 405 / 912 | 100% | 307 / 1,359 / 2,311 | 39.9% | 100% |
+| 732002 | 153 / 355 / 565 | 100% | 203 / 1,166 / 2,077 | 51.2% | 100% |
+| 732003 | 233 / 400 / 611 | 100% | 269 / 1,381 / 2,046 | 75.4% | 100% |
+| 732004 | 240 / 466 / 778 | 100% | 264 / 1,275 / 2,020 | 74.4% | 100% |
+| 732005 | 271 / 430 / 1,008 | 99.7% | 292 / 1,088 / 2,085 | 75.4% | 100% |
+
+In `followers-hostile` the five followers of the top tier take all that they can from the validators. The validators' p99 moved by at most 7 ms. The
+followers below those five do suffer, since all their blocks come through them.
+
+| seed | the validators' p99, in `followers` | in `followers-hostile` | the honest followers: p50, p99, longest | within 1 s |
+| --- | --- | --- | --- | --- |
+| 732001 | 198 | 198 | 280 / 650 / 896 | 100% |
+| 732002 | 176 | 178 | 813 / 1,574 / 1,777 | 30.8% |
+| 732003 | 191 | 198 | 256 / 880 / 1,047 | 99.0% |
+| 732004 | 246 | 245 | 289 / 1,413 / 1,820 | 74.6% |
+| 732005 | 202 | 207 | 281 / 438 / 969 | 100% |
+
+[The command's tests](../crates/cli/tests/node/followers.rs) show small networks of real processes: a chain of three followers with host names, which
+fails over and passes on a proof, and a newcomer after the only genesis validator has left. They measure no waits.
+
+## Not solved
+
+**Feeders that withhold are worse than dead ones.** [The simulator's test](../crates/sim/tests/followers.rs) has 50 followers, with links and blocks an
+eighth of the size. At `993c902`, on seeds 0 to 11, every follower had every block within 2.1 s when a tenth of the feeders died. When they withheld instead, two
+of the twelve runs had a block that 4% of the followers lacked after 3 s, and the longest wait was 4.2 s. The test's own seed has 0.25 s to spare, and failed at `ed08196`.
+
+In that failing run three of a tier's ten nodes withheld, and the followers below them were still waiting 2 s for each block when the run ended. The likely cause is in F5.
+A withholder looks alive, and has room once its followers leave it, while the honest nodes of its tier are full. Least depth comes first, so a follower tries the
+next withholder before a node of its own tier, and each takes five blocks to find out.
