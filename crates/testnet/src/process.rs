@@ -7,6 +7,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 
@@ -115,6 +116,16 @@ pub(crate) fn die_with_launcher() -> io::Result<()> {
     } else {
         Err(io::Error::other("this command is for `kestrel cluster` to run, and it is not running"))
     }
+}
+
+/// Makes the wake-ups of this thread, and of those that it starts, cheaper for a crowded machine.
+/// A thread that wakes then lets the running one finish, and its timer may be a millisecond late,
+/// so that one interrupt serves many. Nothing changes if the system refuses.
+#[allow(unsafe_code, reason = "no safe wrapper sets the scheduling policy")]
+pub(crate) fn wake_lazily() {
+    let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1_000_000));
+    // SAFETY: the structure is made of integers, and the kernel only reads it. It asks for priority 0.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }
 
 /// The number of cores that this process may use.

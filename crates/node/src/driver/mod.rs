@@ -28,6 +28,9 @@ use crate::signer::Signing;
 /// Timers wake the thread no more often than this.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
 
+/// A hook gets no wake-up of its own in turns that are shorter than four times this.
+const HOOK_DELAY_WORTH_A_WAKE_UP: Duration = Duration::from_millis(3);
+
 /// A turn reads at most about this many datagrams for each millisecond of the turn's period. Then
 /// it sends, so that a full socket cannot hold back the shreds that are to be relayed.
 const DATAGRAMS_PER_MS: usize = 256;
@@ -63,11 +66,11 @@ impl Driver {
                 continue;
             }
             // Wake early for a protocol timer, because the leader's pacing depends on it. While the
-            // node is busy, a hook's timer waits for the next turn.
+            // node is busy, a hook's timer waits.
             let timer = (protocol.next_deadline() - *now).max(TIMER_GRAIN);
             let is_busy = datagrams > 1 || (datagrams == 1 && began - previous < 2 * period);
             if is_busy || host.flood_filter.is_on() || host.listener.former().is_some() {
-                thread::sleep(period.min(timer).saturating_sub(took));
+                self.core.nap(began, period.min(timer), period / 4);
             } else {
                 let hook_timer = (host.hook_deadline() - *now).max(period);
                 mailbox.wait(&host.listener.socket, hook_timer.min(timer).saturating_sub(took));
@@ -173,5 +176,24 @@ impl Driver {
             Some((hook, mut wire)) => hook.incoming(&mut wire, &datagrams),
         }
         count
+    }
+}
+
+impl Core<Machine> {
+    /// Sleeps until `length` after the turn `began`. If turns are long, the hook is run once in
+    /// between, after `hook_delay`. Otherwise a packet that it holds back for a millisecond would
+    /// wait for a whole turn here, and then again at its receiver.
+    fn nap(&mut self, began: Instant, length: Duration, hook_delay: Duration) {
+        if (HOOK_DELAY_WORTH_A_WAKE_UP..length * 2 / 3).contains(&hook_delay)
+            && self.host.hook_deadline() <= self.now + hook_delay
+        {
+            thread::sleep(hook_delay.saturating_sub(began.elapsed()));
+            let now = self.host.clock.now();
+            if let Some((hook, mut wire)) = self.host.hook_and_wire(now, &mut self.protocol) {
+                hook.tick(&mut wire);
+            }
+            self.host.outbox.flush();
+        }
+        thread::sleep(length.saturating_sub(began.elapsed()));
     }
 }

@@ -14,7 +14,7 @@ use kestrel_node::{Hook, Wire};
 use kestrel_protocol::{Cluster, Time, Transmit, Uncached, ValidatorIndex};
 use kestrel_scenario::link::{Link, Network};
 use kestrel_scenario::script::Script;
-use kestrel_scenario::time::{self, Micros, NEVER};
+use kestrel_scenario::time::{self, Micros, NEVER, Span};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::throttle::Throttle;
@@ -31,6 +31,9 @@ pub(super) struct LinkHook {
     link: Link,
     adversary: Option<Adversary>,
     throttle: Throttle,
+    /// By node: when it is a crashed process of this host. Its packets are counted but not sent,
+    /// because this same kernel would have to answer each one with an error.
+    crashed: Vec<Box<[Span]>>,
     /// The delayed packets, by the time of their release. This is bounded by what the node sends
     /// during the longest delay.
     held: BTreeMap<Micros, Held>,
@@ -64,6 +67,7 @@ impl LinkHook {
             grain,
             adversary: Adversary::new(script, &Arc::new(cluster.clone()), node, &Uncached, now),
             throttle: Throttle::new(script.clone(), node),
+            crashed: (0..script.world.nodes.len()).map(|to| crashes(script, node, to)).collect(),
             held: BTreeMap::new(),
             emptied: Vec::new(),
             genesis: (cluster.clock().genesis.0 / 1_000) as Micros,
@@ -82,6 +86,9 @@ impl LinkHook {
         let arrivals = self.link.send(now, to, len);
         let copies = std::iter::repeat_n(datagram, arrivals.len());
         for (arrival, mut copy) in arrivals.zip(copies) {
+            if self.crashed[to].iter().any(|span| span.contains(arrival.at)) {
+                continue;
+            }
             if let Some(damage) = arrival.damage {
                 let mut bytes = copy.to_bytes();
                 damage.apply(&mut bytes);
@@ -119,6 +126,14 @@ impl LinkHook {
             let _ = self.notes.send(ChildMessage::Cheated(slot));
         }
     }
+}
+
+/// The times at which the launcher of `node` has `peer` crashed.
+fn crashes(script: &Script, node: usize, peer: usize) -> Box<[Span]> {
+    let is_neighbour = script.world.host_of(peer) == script.world.host_of(node);
+    let faults = script.faults_of(peer).map(|(_, fault)| fault);
+    let injected = faults.filter(|fault| is_neighbour && fault.external_margin.is_none());
+    injected.filter(|fault| fault.kind.is_crash()).map(|fault| fault.span).collect()
 }
 
 fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Datagram) {
@@ -168,7 +183,7 @@ impl Hook for LinkHook {
     }
 
     fn next_deadline(&self) -> Time {
-        if !self.untallied.is_empty() {
+        if self.held.is_empty() && !self.untallied.is_empty() {
             return Time(0);
         }
         let held = self.held.keys().next().copied().unwrap_or(NEVER);

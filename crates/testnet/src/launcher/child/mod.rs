@@ -32,7 +32,7 @@ use crate::scratch::Layout;
 /// With fewer cores than this for each node, a node's turns are made longer, up to
 /// `LONGEST_TURN_MS`.
 const CORES_PER_NODE: usize = 4;
-const LONGEST_TURN_MS: usize = 16;
+const LONGEST_TURN_MS: usize = 24;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
@@ -73,6 +73,9 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     let steps = script.clone();
     config.clock_offset = Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
     config.turn = config.turn.max(crowded_turn(&script, node));
+    if config.turn.as_millis() >= LONGEST_TURN_MS as u128 {
+        process::wake_lazily();
+    }
     if script.world.nodes[node].link_mbit > 0 {
         // Junk must use up its share of the link's capacity, so it may not be filtered out before
         // the link hook sees it.
