@@ -16,7 +16,8 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, ValidatorIndex};
 use crate::peer_table::Contact;
 use crate::policy::{
-    LONGEST_RUN_OF_LOSSES, MINORITY, PROBE_RETRY, UNKNOWN_ROUND_TRIP, UNRESPONSIVE_AFTER,
+    FASTEST_ANSWER_LIFETIME, LONGEST_RUN_OF_LOSSES, MINORITY, PROBE_RETRY, UNKNOWN_ROUND_TRIP,
+    UNRESPONSIVE_AFTER,
 };
 use crate::time::{Time, ms};
 use crate::wire::feedback::Report;
@@ -74,9 +75,26 @@ struct Watched {
     unanswered: Option<(Time, u32)>,
     /// The latest last.
     round_trips: ArrayVec<Duration, ROUND_TRIP_SAMPLES>,
+    /// The least round trip of a longer time than those cover, and when it expires. Queues that last, such as
+    /// those of a machine that is short of CPU, are in all the latest samples and show only against this.
+    fastest: (Duration, Time),
     /// The first slot of the epoch for which a report was last asked, and the latest such report.
     report_for: Slot,
     report: Option<Box<Report>>,
+}
+
+impl Watched {
+    fn note_round_trip(&mut self, now: Time, sample: Duration) {
+        if self.round_trips.is_full() {
+            self.round_trips.remove(0);
+        }
+        self.round_trips.push(sample);
+        let least = self.round_trips.iter().copied().fold(sample, Duration::min);
+        let (fastest, expires) = self.fastest;
+        if sample <= fastest || now >= expires {
+            self.fastest = (least, now + FASTEST_ANSWER_LIFETIME);
+        }
+    }
 }
 
 /// What the probes have shown of one member.
@@ -87,7 +105,7 @@ pub(crate) struct Observation<'a> {
     /// Whether it has answered so lately that its silence may be a run of losses.
     pub was_up: bool,
     pub round_trip: Option<Duration>,
-    /// How much longer its latest answer took.
+    /// How much longer its latest answer took than its fastest.
     pub queueing: Option<Duration>,
     pub report: Option<&'a Report>,
 }
@@ -229,10 +247,7 @@ impl Peers {
             return true;
         };
         watched.answered_for = nonce.time();
-        if watched.round_trips.is_full() {
-            watched.round_trips.remove(0);
-        }
-        watched.round_trips.push(now - nonce.time());
+        watched.note_round_trip(now, now - nonce.time());
         watched.report = report.map(Box::new).or(watched.report.take());
         // Each exchange counts once, however many probes it took, so that a member who holds its answers
         // back sways the estimate by no more than its share of the exchanges.
@@ -301,7 +316,7 @@ impl Peers {
                     .is_none_or(|(since, _)| now <= since + patience),
                 was_up: watched.is_some_and(|it| now < it.answered_for + LONGEST_RUN_OF_LOSSES),
                 round_trip,
-                queueing: watched.and_then(|it| Some(*it.round_trips.last()? - round_trip?)),
+                queueing: watched.and_then(|it| Some(*it.round_trips.last()? - it.fastest.0)),
                 report: watched
                     .filter(|it| it.report_for == epoch.spec().first_slot)
                     .and_then(|it| it.report.as_deref()),

@@ -32,6 +32,9 @@ pub(crate) const STANDBY_PROBE_SPACING: Duration = ms(20);
 pub(crate) const PROBE_RETRY: Duration = ms(40);
 /// Derived: a member has missed three probes when its answer is this much later than its round trip.
 pub(crate) const UNRESPONSIVE_AFTER: Duration = ms(5 * PROBE_RETRY.as_millis() as u64 / 2);
+/// Bound: queueing is measured against a member's fastest answer of this long, so a path that has really
+/// become longer is taken for a queue for no longer.
+pub(crate) const FASTEST_ANSWER_LIFETIME: Duration = ms(30_000);
 /// Bound: the round trip to the far side of the world, which is assumed until one is measured.
 pub(crate) const UNKNOWN_ROUND_TRIP: Duration = ms(250);
 /// Bound: a peer can make its round trip seem as long as it likes, so whoever waits for a peer counts no
@@ -128,6 +131,7 @@ const _: () = {
         in_ms(UNKNOWN_ROUND_TRIP) + in_ms(HANDLING_TIME) + in_ms(WHOLE_ACKS_TAKE)
             < in_ms(LAST_RESORT_AFTER)
     );
+    assert!(in_ms(FASTEST_ANSWER_LIFETIME) <= in_ms(RECOVERY_TIME));
     assert!(in_ms(LAST_RESORT_AFTER) + 400 <= in_ms(WAVES_END_AFTER));
     assert!(in_ms(WAVES_END_AFTER) + in_ms(UNKNOWN_ROUND_TRIP) / 2 <= in_ms(PROMISED_WITHIN));
     assert!(
