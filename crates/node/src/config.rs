@@ -70,7 +70,8 @@ pub struct Config {
     /// With the default, the node also moves when an epoch lists another port. A follower that no
     /// epoch lists takes any free port, so one that feeds others must be given an address.
     pub bind: Option<SocketAddr>,
-    /// The nodes through which this one follows whenever the running epoch does not list it. It takes a
+    /// The nodes through which this one follows whenever the running epoch does not list it, or it
+    /// hears from no other member. It takes a
     /// feed from one of them at a time, and fails over to the others.
     pub upstreams: Vec<Upstream>,
     /// The followers that this node feeds. By default there are none.

@@ -143,7 +143,7 @@ impl Following {
     }
 
     fn depth(&self, env: &Env) -> Option<u8> {
-        if env.is_member() { Some(0) } else { self.upstreams.depth(env.now) }
+        self.upstreams.depth(env.now).or(env.is_member().then_some(0))
     }
 
     pub(crate) fn ask_upstreams(&mut self, env: &Env, out: &mut Outputs) {

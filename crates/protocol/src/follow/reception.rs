@@ -26,11 +26,6 @@ const LEAST_OVERTAKING_TIME: Duration = ms(150);
 /// Sets are looked at in batches this far apart, so that repair does not run a round for each.
 const BATCH_PERIOD: Duration = ms(20);
 
-/// An upstream withholds if most of the latest eight blocks had to be repaired from others. A block counts
-/// as that if they sent one of its shreds in this many. Less is ordinary: sets reach a validator out of
-/// order, and so a follower sometimes asks for one that its feed is about to bring.
-const REPAIRED_ONE_IN: u32 = 4;
-
 /// The shreds of one set that the feeder has brought.
 struct Arrivals {
     since: Time,
@@ -60,8 +55,6 @@ pub(crate) struct Reception {
     /// When the feed last began, or moved to another upstream.
     moved_at: Option<Time>,
     sources: BTreeMap<Slot, Sources>,
-    /// One bit for each of the latest blocks, which is set if it was repaired from others.
-    repaired_blocks: u8,
 }
 
 impl Default for Reception {
@@ -76,7 +69,6 @@ impl Default for Reception {
             reached,
             moved_at: None,
             sources,
-            repaired_blocks: 0,
         }
     }
 }
@@ -92,7 +84,7 @@ impl Reception {
     }
 
     pub(super) fn note_move(&mut self, now: Time) {
-        (self.moved_at, self.repaired_blocks) = (Some(now), 0);
+        self.moved_at = Some(now);
         self.counting.clear();
     }
 
@@ -118,16 +110,11 @@ impl Reception {
         }
     }
 
-    /// Judges a block that has just been completed. Returns whether the feeder now counts as withholding.
+    /// Judges a block that has just been completed. The feeder withholds if others sent most of it. Less is
+    /// ordinary: sets reach a validator out of order, so a follower sometimes asks for one that is about to come.
     pub(super) fn shows_withholding(&mut self, env: &Env, slot: Slot) -> bool {
         let is_feeders = self.moved_at.is_some_and(|at| at <= env.schedule().start(slot));
-        let Some(Sources { feeder, others }) = self.sources.remove(&slot).filter(|_| is_feeders)
-        else {
-            return false;
-        };
-        let was_repaired = others * REPAIRED_ONE_IN >= feeder + others;
-        self.repaired_blocks = self.repaired_blocks << 1 | u8::from(was_repaired);
-        was_repaired && self.repaired_blocks.count_ones() > u8::BITS / 2
+        self.sources.remove(&slot).is_some_and(|it| is_feeders && it.others > it.feeder)
     }
 
     /// From when the feed is not expected to bring any more of `slot`: a later slot has overtaken it, or

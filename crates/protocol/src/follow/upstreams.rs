@@ -20,7 +20,7 @@ use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::peer_table::{Contact, GuestRow};
-use crate::policy::{LONGEST_ROUND_TRIP, UNKNOWN_ROUND_TRIP};
+use crate::policy::{LONGEST_ROUND_TRIP, LONGEST_RUN_OF_LOSSES, UNKNOWN_ROUND_TRIP};
 use crate::time::{Time, ms};
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::lease::{FeedPlace, Follow, Offer};
@@ -39,7 +39,7 @@ const PATIENCE: Duration = ms(400);
 const BACKOFF_DIVISOR: u32 = 8;
 const LONGEST_PERIOD: Duration = ms(2000);
 
-/// For this long, an upstream that has withheld its feed is chosen only if no other offers one.
+/// For this long, an upstream that has withheld its feed, or ended it, is chosen only if no other offers one.
 const AVOIDANCE: Duration = ms(30_000);
 
 /// The most addresses of one name that are greeted.
@@ -137,6 +137,8 @@ pub(crate) struct Upstreams {
     /// With the time at which it was chosen.
     successor: Option<(usize, Time)>,
     pub(crate) reception: Reception,
+    /// When a member's packet last came.
+    pub(crate) member_heard_at: Time,
     wake_at: Option<Time>,
 }
 
@@ -263,7 +265,10 @@ impl Upstreams {
         let round_trip = upstream.round_trip.map_or(sample, |it| sample.min((it * 7 + sample) / 8));
         (upstream.round_trip, upstream.heard_at) = (Some(round_trip), Some(now));
         if offer.place != FeedPlace::Held {
-            self.feeder.take_if(|feeder| *feeder == number);
+            // Each new feed is judged afresh, so a withholder could otherwise hide by ending its own.
+            if self.feeder.take_if(|feeder| *feeder == number).is_some() {
+                upstream.avoided_until = now + AVOIDANCE;
+            }
         } else if self.successor.take_if(|(successor, _)| *successor == number).is_some() {
             self.feeder = Some(number);
             self.reception.note_move(now);
@@ -281,8 +286,16 @@ impl Upstreams {
         }
     }
 
-    /// Chooses a feed, and asks the upstreams that are due. A member does neither, and so its leases
-    /// run out, which leaves time for the last blocks of the epoch before to arrive.
+    /// Whether the node follows. A member that hears from no other does so too, since it may have been
+    /// removed by an epoch that its client can learn of only from the blocks that it lacks.
+    fn are_needed(&self, env: &Env) -> bool {
+        let has_peers = env.cluster.epoch_at(env.now).members().len() > 1;
+        let silence = env.now - self.member_heard_at.max(env.started);
+        !env.is_member() || (has_peers && silence > LONGEST_RUN_OF_LOSSES)
+    }
+
+    /// Chooses a feed, and asks the upstreams that are due. A node that does not follow does neither, and so
+    /// its leases run out, which leaves time for the last blocks of the epoch before to arrive.
     pub(super) fn tick(
         &mut self,
         env: &Env,
@@ -292,7 +305,7 @@ impl Upstreams {
     ) {
         let now = env.now;
         let mut wake_at = now + PERIOD;
-        if env.is_member() {
+        if !self.are_needed(env) {
             (self.feeder, self.successor) = (None, None);
             self.named.iter_mut().for_each(|it| (it.offer, it.awaited_since) = (None, None));
         } else {
@@ -321,7 +334,7 @@ impl Upstreams {
         if peers.is_empty() {
             peers.extend(self.named.iter().filter_map(Upstream::peer));
         }
-        out.upstreams = (!env.is_member()).then_some(peers);
+        out.upstreams = self.are_needed(env).then_some(peers);
     }
 
     fn choose(&mut self, env: &Env, out: &mut Outputs, is_fed: impl Fn(&PublicKey) -> bool) {

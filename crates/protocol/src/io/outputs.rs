@@ -278,7 +278,7 @@ impl Outputs {
         Nonce::at(self.last_nonce)
     }
 
-    /// Whether this node has named upstreams, and the running epoch does not list it.
+    /// Whether this node has named upstreams, and gets its blocks through them.
     pub(crate) fn is_following(&self) -> bool {
         self.upstreams.is_some()
     }

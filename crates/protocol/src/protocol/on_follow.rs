@@ -15,8 +15,9 @@ use crate::wire::greeting::Greeting;
 use crate::wire::packet::{Body, Flow, Route};
 
 impl Protocol {
-    /// Names an upstream, through which the node follows whenever no running epoch lists it. If `pinned` is
-    /// given, only that key is accepted. Returns the upstream's number, which counts from 0.
+    /// Names an upstream, through which the node follows whenever no running epoch lists it, or it hears from
+    /// no other member. If `pinned` is given, only that key is accepted. Returns the upstream's number,
+    /// which counts from 0.
     pub fn add_upstream(&mut self, now: Time, pinned: Option<PublicKey>) -> usize {
         self.env.now = now;
         self.following.upstreams.add(&self.env, &mut self.out, pinned)

@@ -184,8 +184,10 @@ impl Server {
         }
         asker.heard_at = env.now;
         // Even refusals cost something to send, so a peer that is far over its budget gets no
-        // answer.
-        if !asker.spent.admit(env.now, peer_rate(env).time_for(REQUEST_COST), 2 * PEER_BURST) {
+        // answer. On a slow link a guest's short answers must also leave room for the feeds.
+        let rate =
+            if peer.is_guest() { peer_rate(env).min(common_rate(env)) } else { peer_rate(env) };
+        if !asker.spent.admit(env.now, rate.time_for(REQUEST_COST), 2 * PEER_BURST) {
             return Err(DropReason::OverBudget);
         }
         let (lookup, bytes) = match request {
@@ -304,7 +306,7 @@ impl Server {
         bytes: usize,
     ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
-        let rate = env.link_rate.times(LINK_SHARE).min(MAX_RATE);
+        let rate = common_rate(env);
         let share = Rate(rate.0 / peers(env));
         // The second half of the common burst is kept for light users, so that heavy users cannot
         // shut them out. The less a peer has used, the further into that half it may go. A heavy
@@ -412,6 +414,10 @@ fn peers(env: &Env) -> u64 {
 
 fn peer_rate(env: &Env) -> Rate {
     Rate(CATCH_UP_RATE.0 / peers(env)).max(LEAST_PEER_RATE)
+}
+
+fn common_rate(env: &Env) -> Rate {
+    env.link_rate.times(LINK_SHARE).min(MAX_RATE)
 }
 
 #[cfg(test)]

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use kestrel_protocol::{
-    Ack, Body, Cluster, Counter, EpochSpec, Event, FeedPolicy, FeedStatus, Follow, Greeting,
-    GreetingStep, Message, Nonce, NotReady, Offer, Probe, RelayMapId, Request, Route, ScheduleKind,
-    ShredBitmap, ValidatorFile, ValidatorIndex, guest_pair_key, join_tag,
+    Ack, Body, Cluster, Counter, EpochSpec, Event, FeedPlace, FeedPolicy, FeedStatus, Follow,
+    Greeting, GreetingStep, Message, Nonce, NotReady, Offer, Probe, RelayMapId, Request, Route,
+    ScheduleKind, ShredBitmap, ValidatorFile, ValidatorIndex, guest_pair_key, join_tag,
 };
 use kestrel_shred::{BlockRef, Shredder, Slot};
 
@@ -556,6 +556,14 @@ fn a_removed_validator_replays_through_its_upstreams_once_it_has_opened_a_presen
 }
 
 #[test]
+fn a_removed_validator_that_knows_only_its_old_epoch_replays_through_its_upstreams() {
+    let (mut net, missed, _) = a_validator_comes_back_after_its_removal();
+    net.set_root(RETURNER, missed);
+    net.run(30_000);
+    assert_eq!(net.nodes[RETURNER].protocol.root(), Some(missed));
+}
+
+#[test]
 fn under_consensus_followers_that_are_only_told_decided_ids_use_and_pass_on_their_feeds() {
     let file =
         ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 3]) };
@@ -726,4 +734,61 @@ fn a_former_member_follows_under_any_transport_key() {
     net.run(5000);
     assert_eq!(feeder(&net, 2), Some(1));
     assert_eq!(net.nodes[2].protocol.readiness(net.now), Ok(()));
+}
+
+#[test]
+fn a_validator_that_was_removed_while_it_was_down_catches_up_through_its_upstreams() {
+    let mut net = open_net();
+    net.nodes[2].linked = false;
+    for node in 0..2 {
+        net.with(node, |protocol, now| protocol.add_epoch(now, epoch(3, &[0, 1]))).unwrap();
+    }
+    let blocks = net.chain(0..6, 1000);
+    net.run(61_000);
+
+    // Its client learns of the new epoch only by executing these blocks.
+    net.restart(2, net.nodes[2].disk.clone());
+    name_upstreams(&mut net, 2, &[1]);
+    net.set_root(2, blocks[5]);
+    net.run(30_000);
+    assert_eq!(net.nodes[2].protocol.root(), Some(blocks[5]));
+}
+
+#[test]
+fn a_follower_leaves_an_upstream_that_withholds_and_keeps_beginning_its_feed_anew() {
+    let mut net = open_net();
+    let deeper = follower(&mut net, &[2]);
+    let node = follower(&mut net, &[1, deeper]);
+    let mut offers = 0;
+    only_offers(&mut net, (1, node), move |nonce, offer| {
+        offers += 1;
+        let place = if offers % 12 == 0 { FeedPlace::Free } else { offer.place };
+        Message::Offer(nonce, Offer { place, ..offer })
+    });
+    let blocks = net.chain(0..40, 10_000);
+    net.run(300);
+    assert_eq!(net.nodes[node].completed(blocks[39]), Some(false));
+}
+
+#[test]
+fn a_stranger_whose_polls_draw_more_answers_than_the_link_carries_does_not_stop_a_listed_feed() {
+    let mut net = Net::new(with_links(VALIDATORS, 10));
+    allow(&mut net, 0, &[VALIDATORS], 1);
+    let listed = follower(&mut net, &[0]);
+    let stranger = follower(&mut net, &[0]);
+    let first = net.publish(0, None, b"a tip makes the answers longer");
+    let flood = |net: &mut Net| {
+        for _ in 0..800 {
+            for number in 0..18 {
+                let poll = Request::Status { from: Slot(0), proofs: Vec::new() };
+                let poll = Message::Request(Nonce(net.now.0 + number), poll);
+                send_upstream(net, stranger, 0, poll.encode());
+            }
+            net.run(1);
+        }
+    };
+    flood(&mut net);
+    let block = net.publish(2, Some(first), &bytes(10_000, 1));
+    flood(&mut net);
+    assert_eq!(net.nodes[listed].completed(block), Some(false));
 }
