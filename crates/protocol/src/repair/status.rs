@@ -99,9 +99,12 @@ impl StatusPoller {
         self.open.retain(|&(polled, _)| polled != peer);
     }
 
-    /// A slot that the peers' chains had all reached by `time`.
+    /// The latest slot that [`AGREEING_TIPS`] of the recent answers had reached by `time`. They need not
+    /// be consecutive, or one peer that is behind too would hold this node back.
     pub(crate) fn reached_by(&self, time: Time) -> Option<Slot> {
         let tips = self.tips.iter().filter(|&&(came, _)| came <= time);
-        tips.take(AGREEING_TIPS).map(|&(_, tip)| tip).min()?
+        let mut tips = Vec::from_iter(tips.map(|&(_, tip)| tip));
+        tips.sort_unstable();
+        tips.into_iter().rev().take(AGREEING_TIPS).min()?
     }
 }

@@ -60,6 +60,16 @@ fn a_node_that_has_just_started_replays_fifty_heights_a_second() {
 }
 
 #[test]
+fn a_peer_that_is_behind_too_does_not_slow_a_replay() {
+    const OTHER_LAGGARD: usize = 2;
+    let (mut net, chain) = decided_without_the_laggard(600);
+    net.restart(OTHER_LAGGARD, Disk::default());
+    let began = net.now;
+    chain.iter().for_each(|block| apply(&mut net, block.id));
+    assert!(net.now - began < ms(600 * 20), "{:?}", net.now - began);
+}
+
+#[test]
 fn opening_each_decided_slot_does_not_slow_a_replay() {
     let (mut net, chain) = decided_without_the_laggard(200);
     let began = net.now;
