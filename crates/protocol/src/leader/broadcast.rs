@@ -43,6 +43,8 @@ pub(super) struct Shared<'a> {
     pub forks: &'a Forks,
     pub first_wave_pace: &'a mut RateLimiter,
     pub spare_capacity_pace: &'a mut RateLimiter,
+    /// Whether a later wave of any slot is behind its pace, for want of the link.
+    pub is_link_short: bool,
 }
 
 enum Stage {
@@ -103,6 +105,10 @@ impl Broadcast {
     /// Whether the later waves of the slot's own block are over.
     pub(super) fn is_past_own_block(&self) -> bool {
         !matches!(self.stage, Stage::FirstWave | Stage::LaterWaves(_))
+    }
+
+    pub(super) fn is_later_wave_behind(&self, now: Time) -> bool {
+        self.later_waves.is_behind(now)
     }
 
     pub(super) fn note_ack(&mut self, env: &Env, from: ValidatorIndex, ack: Ack) {
@@ -231,7 +237,8 @@ impl Broadcast {
                 led.requested.extend(publication.awaits_signer().then_some(self.slot));
                 return go_on.into_iter().chain(code_more).min();
             }
-            self.first_wave.push(env, out, &sets, publication.waiting_sets(env));
+            let waiting = publication.waiting_sets(env);
+            self.first_wave.push(env, out, &sets, waiting, shared.is_link_short);
             led.signed.extend(sets);
         }
     }

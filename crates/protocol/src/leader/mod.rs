@@ -352,6 +352,7 @@ impl Leader {
             forks,
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
+            is_link_short: self.broadcasts.values().any(|it| it.is_later_wave_behind(now)),
         };
         let mut led = Led { forgotten, ..Led::default() };
         self.send_at = Time::NEVER;

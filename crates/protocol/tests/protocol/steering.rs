@@ -182,3 +182,22 @@ fn a_running_slots_later_waves_do_not_starve_those_of_the_leaders_earlier_slots(
     let waits = blocks.map(|block| longest_wait(&net, block, 1..HOSTILE.start));
     assert!(waits.iter().all(|wait| wait.is_some_and(|wait| wait < 1000)), "{waits:?}");
 }
+
+#[test]
+fn attackers_that_capture_a_zone_make_no_block_of_a_leader_with_four_slots_in_a_row_late() {
+    const CITY: Range<usize> = 231..234;
+    const HOSTILE: Range<usize> = 234..260;
+    // An eighth of the usual block, on an eighth of 1 Gbit/s.
+    let mut file = with_links(260, 125);
+    (file.max_block_bytes, file.protocol.repair) = (1_000_000, false);
+    let mut net = Net::new(file);
+    net.loss = 0.15;
+    net.distance = |a, b| if (a < CITY.start) == (b < CITY.start) { 3 } else { 40 };
+    net.meddler = Box::new(|from, _, body| {
+        (!HOSTILE.contains(&from) || wave_shred(&body).is_none()).then_some(body)
+    });
+    let blocks = [2, 3, 4, 5].map(|slot| net.stream(slot, &bytes(1_000_000, slot), 15_384));
+    net.run(1000);
+    let waits = blocks.map(|block| longest_wait(&net, block, 1..HOSTILE.start));
+    assert!(waits.iter().all(|wait| wait.is_some_and(|wait| wait < 1000)), "{waits:?}");
+}

@@ -98,6 +98,10 @@ impl Wave {
         });
     }
 
+    pub(super) fn is_sent(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     /// Sends what the link and the `pace` allow. Returns when to go on, unless it has all been sent.
     pub(in crate::leader) fn send(
         &mut self,

@@ -94,13 +94,15 @@ impl FirstWave {
         out: &mut Outputs,
         sets: &[Arc<CodedSet>],
         waiting: usize,
+        is_link_short: bool,
     ) {
         let planned = usize::from(self.wave.trees.shape().shreds_per_set);
-        // If the leader's own link is what holds the block up, recovery shreds make up for the first
-        // hop's losses in less time than second copies do.
+        // If the leader's own link is what holds up the block or a later wave, recovery shreds make up
+        // for the first hop's losses in less time than second copies do.
         let two_copies = 2 * env.link_rate.time_for(MAX_DATAGRAM_BYTES);
         let delay = two_copies.saturating_sub(self.time_per_shred) * (waiting * planned) as u32;
-        let is_twice = self.twice_to_head && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
+        let is_twice =
+            self.twice_to_head && !is_link_short && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
         let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };
 
         let runs = Vec::from_iter(sets.iter().map(|set| {

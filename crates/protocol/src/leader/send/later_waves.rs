@@ -59,6 +59,11 @@ impl LaterWaves {
         self.current = None;
     }
 
+    /// Whether shreds are still queued that should have left by now.
+    pub(in crate::leader) fn is_behind(&self, now: Time) -> bool {
+        now > self.sent_by && self.current.as_ref().is_some_and(|it| !it.wave.is_sent())
+    }
+
     /// Reviews and sends whatever is due. Returns when to go on, unless the waves are over.
     pub(in crate::leader) fn tick(
         &mut self,
