@@ -271,14 +271,16 @@ impl Consensus {
     /// block, and `None` if the node does not answer.
     async fn read(&self, block: BlockRef) -> Option<Option<Digest>> {
         let client = self.reads.clone();
-        let reading = self.run.readers.spawn(timeout(READ_TIMEOUT, async move {
+        let read = async move {
             let mut reader = client.block(block.slot, Some(block.id)).await?;
             let mut hasher = blake3::Hasher::new();
             while let Some(bytes) = reader.next().await? {
                 hasher.update(&bytes);
             }
             Ok::<Digest, Status>(hasher.finalize().into())
-        }));
+        };
+        // The timer is made on the readers' runtime. The caller's stops first, and its timers then panic.
+        let reading = self.run.readers.spawn(async { timeout(READ_TIMEOUT, read).await });
         match reading.await.ok()?.ok()? {
             Ok(hash) => Some(Some(hash)),
             // A status has a source only if the connection failed, in which case it is not the
