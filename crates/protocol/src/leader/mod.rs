@@ -353,6 +353,7 @@ impl Leader {
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
             is_link_short: self.broadcasts.values().any(|it| it.is_later_wave_behind(now)),
+            is_failing_widely: self.broadcasts.values().any(Broadcast::is_failing_widely),
         };
         let mut led = Led { forgotten, ..Led::default() };
         self.send_at = Time::NEVER;
