@@ -32,8 +32,9 @@ fitted one and removed it. But among 150 validators, 3 of 10 simulated blocks we
 real later waves differ in size, so that a small block can depend on the one in which the attacker has the most heads.
 
 The factor is a margin, so it has no place in a figure from which blocks are sure to be late, nor where nobody withholds. With it, the model was sure of a late block at 56% loss, where
-8 of 24 simulated blocks are late. Without it the model says 79% there, and is sure from 58%, where 22 of 24 are late. The second figure for an attacker's keys is still too sure: it is 103 among
-150 validators, and 4 of 5 blocks were late at 106. With 8 MB blocks the factor makes no difference, since the spare rate runs out first.
+8 of 24 simulated blocks are late. Without it the model says 79% there, and is sure from 58%, where 22 of 24 are late. The second figure for an attacker's keys was still too sure: it was 103 among 150 validators,
+where 5 of 12 simulated blocks are late at 100 keys, 7 at 105, 9 at 110, and all from 112 on. So that figure now counts five quarters of the last resort, which is about what the traced member was sent.
+With 8 MB blocks the factors make no difference, since the spare rate runs out first.
 
 The figures below are those of the earlier design, with four later waves at fixed times.
 

@@ -36,6 +36,8 @@ pub(crate) enum Count {
     Sent,
     /// See [`Wave::sure_shreds`].
     Sure,
+    /// See [`Wave::most_shreds`].
+    Most,
 }
 
 impl Waves {
@@ -49,12 +51,12 @@ impl Waves {
         }
     }
 
-    /// The same waves, with every shred that they send. Only if these fail is a block sure to be late.
+    /// The same waves, at their luckiest. Only if these fail is a block sure to be late.
     pub(crate) fn at_best(self) -> Self {
         match self {
             Self::First => Self::First,
-            Self::All(_) => Self::All(Count::Sent),
-            Self::LaterOnly(_) => Self::LaterOnly(Count::Sent),
+            Self::All(_) => Self::All(Count::Most),
+            Self::LaterOnly(_) => Self::LaterOnly(Count::Most),
         }
     }
 }
@@ -231,6 +233,7 @@ fn sets<'a>(
                 Path::new(sample, wave, loss, wave.twice_to_head).sending(Receiver::Leaf, 0.0);
             let shreds = match waves {
                 Waves::All(Count::Sure) | Waves::LaterOnly(Count::Sure) => wave.sure_shreds[kind],
+                Waves::All(Count::Most) | Waves::LaterOnly(Count::Most) => wave.most_shreds[kind],
                 _ => wave.shreds[kind],
             };
             for index in next_index..next_index + shreds {

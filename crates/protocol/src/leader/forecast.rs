@@ -67,6 +67,9 @@ pub struct Wave {
     /// How many of those to count on when relays withhold. Real later waves differ in size, and the largest may
     /// be the one in which the withholders have the most heads.
     pub sure_shreds: [usize; 2],
+    /// How many it may be worth at best. The largest wave may also be the one in which they have the fewest
+    /// heads, and after a wide failure a member is sent what others are due as well.
+    pub most_shreds: [usize; 2],
     /// Whether the leader wants to send each shred twice to its head.
     pub twice_to_head: bool,
     /// Whether a head sends each shred twice to its relays.
@@ -80,7 +83,15 @@ impl Wave {
         let is_behind_relays =
             map.members.iter().map(|it| it.zone().is_some_and(has_leaves)).collect();
         let twice_to_relays = map.shape.twice_to_relays;
-        Self { duty, is_behind_relays, shreds, sure_shreds: shreds, twice_to_head, twice_to_relays }
+        Self {
+            duty,
+            is_behind_relays,
+            shreds,
+            sure_shreds: shreds,
+            most_shreds: shreds,
+            twice_to_head,
+            twice_to_relays,
+        }
     }
 }
 
@@ -173,16 +184,17 @@ fn later_waves(
 ) -> Vec<Wave> {
     let affordable = budget(env, slot) / (sets[0].count + sets[1].count);
     let in_all =
-        |data, sixths| affordable.min(most_shreds(data) * sixths / 6).max(shreds_for(data));
+        |data, twelfths| affordable.min(most_shreds(data) * twelfths / 12).max(shreds_for(data));
     // A head that loses both copies of a wave's map may not get it in time.
     let share = (1.0 - loss * loss) / LATER_WAVES as f64;
-    let [shreds, sure_shreds] = [6, 5]
-        .map(|sixths| sets.map(|sets| (in_all(sets.shape.data(), sixths) as f64 * share) as usize));
+    let [shreds, sure_shreds, most_shreds] = [12, 10, 15].map(|twelfths| {
+        sets.map(|sets| (in_all(sets.shape.data(), twelfths) as f64 * share) as usize)
+    });
     let count = if env.cluster.settings().later_waves { LATER_WAVES } else { 0 };
     let waves = (0..count).map(|earlier| {
         let avoided = goes_by_stake(earlier).then_some(&[][..]);
         let map = routing::later_wave_map(observations, avoided, |_| true);
-        Wave { sure_shreds, ..Wave::new(env, slot, &map, shreds, false) }
+        Wave { sure_shreds, most_shreds, ..Wave::new(env, slot, &map, shreds, false) }
     });
     waves.collect()
 }
