@@ -16,6 +16,8 @@ pub struct ConsensusSlots {
     pub open_spread_ms: f64,
     /// Whether the epochs list their leaders. Otherwise a node learns each as it opens the slot.
     pub leaders_known: bool,
+    /// How many slots in a row each listed leader has; 0 means one.
+    pub slots_per_leader: u64,
     /// Whether the slots are numbered `height << 16`, as by an engine that leaves room for rounds.
     /// Every key of the scenario that names a slot still counts them one by one.
     pub sparse: bool,
@@ -31,6 +33,9 @@ impl ConsensusSlots {
         within("consensus.halt_s", self.halt_s, 0.0..=86_400.0)?;
         if self.sparse && self.leaders_known {
             return Err("`consensus.sparse` rules out `leaders_known`: a list has no gaps".into());
+        }
+        if self.slots_per_leader > 1 && !self.leaders_known {
+            return Err("`consensus.slots_per_leader` needs `leaders_known`".into());
         }
         if self.halt_s > 0.0 {
             within("consensus.halt_before_slot", self.halt_before_slot, 2..=slots - 1)?;

@@ -87,7 +87,12 @@ impl Script {
     /// addresses nor the genesis time.
     pub(super) fn leaders(&self) -> Result<Vec<usize>, ScenarioError> {
         let cluster = self.offline_cluster(0)?;
-        let slots = (0..=self.scenario.slots).map(|height| self.scenario.slot_of(height));
+        let run = self.scenario.consensus.as_ref().map_or(1, |it| it.slots_per_leader.max(1));
+        // A run of slots ends with its epoch, since the next may not list its leader.
+        let slots = (0..=self.scenario.slots).map(|height| {
+            let epoch = cluster.epoch(self.scenario.slot_of(height));
+            self.scenario.slot_of(height - height % run).max(epoch.spec().first_slot)
+        });
         Ok(slots.map(|slot| cluster.leader(slot).get()).collect())
     }
 }
