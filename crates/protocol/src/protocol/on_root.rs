@@ -20,7 +20,7 @@ impl Protocol {
         }
         let status = self.finality.set_root(&self.env, &mut self.out, &self.forks, block);
         if status == Ok(RootStatus::Fetching) {
-            self.repair.schedule_round(now);
+            self.repair.hasten_round(now);
         }
         self.follow_roots();
         self.update_readiness();

@@ -40,6 +40,7 @@ const SKIPPED_ROUND_DELAY: Duration = ms(100);
 #[derive(Default)]
 pub(crate) struct Repair {
     wake_at: Time,
+    latest_round: Time,
     wants: Wants,
     requests: Requests,
     /// Headers that peers have sent. They are keyed by their hashes, so the sender need not be
@@ -91,7 +92,7 @@ impl Repair {
     /// Notes that the client is still waiting for `block`.
     pub(crate) fn wait_for(&mut self, now: Time, block: BlockRef) {
         if self.wants.wait_for(now, block) {
-            self.schedule_round(now);
+            self.hasten_round(now);
         }
     }
 
@@ -105,6 +106,11 @@ impl Repair {
     /// Schedules a round for the near future, because something has changed.
     pub(crate) fn schedule_round(&mut self, now: Time) {
         self.wake_at = self.wake_at.min(now + ROUND_DELAY);
+    }
+
+    /// Schedules a round for as soon as the last one allows, because the client waits.
+    pub(crate) fn hasten_round(&mut self, now: Time) {
+        self.wake_at = self.wake_at.min(now.max(self.latest_round + ROUND_DELAY));
     }
 
     /// Whether there is an open request for the shreds of this set.
@@ -215,7 +221,7 @@ impl Repair {
         let round =
             Round::new(env, out, held, &mut self.wants, &self.catalogue, &mut self.requests);
         let (wake_at, covered) = round.run(trail);
-        self.wake_at = wake_at.max(env.now + ROUND_DELAY);
+        (self.wake_at, self.latest_round) = (wake_at.max(env.now + ROUND_DELAY), env.now);
         if !held.may_fetch {
             self.wake_at = self.wake_at.min(env.now + SKIPPED_ROUND_DELAY);
             self.newly_covered.clear();
