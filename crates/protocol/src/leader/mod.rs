@@ -382,9 +382,10 @@ impl Leader {
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }
         // The other waves get what the first waves leave of the link, and share the spare rate. The oldest slot's
-        // second runs out first, so its later waves go first. Ancestors go last.
+        // second runs out first, so its later waves go first, unless they are for a minority and another's are not.
+        // Ancestors go last.
         let mut in_turn = Vec::from_iter(self.broadcasts.values_mut());
-        in_turn.sort_by_key(|broadcast| broadcast.is_past_own_block());
+        in_turn.sort_by_key(|it| (it.is_past_own_block(), !it.is_failing_widely()));
         for broadcast in in_turn {
             let go_on = broadcast.tick_other_waves(env, out, &mut shared, &mut led);
             self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));
