@@ -62,15 +62,20 @@ struct SlotRelay {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Account {
     Slot(Slot),
-    /// Consensus may open slots at any rate, so a leader's slots must share a budget (S6).
-    Leader(ValidatorIndex),
+    /// Consensus may open slots at any rate, so a leader's slots must share a budget (S6). Those that
+    /// have ended share another, since their waves take the rate that the running ones leave spare.
+    Leader {
+        leader: ValidatorIndex,
+        is_running: bool,
+    },
 }
 
 impl Account {
     fn of(env: &Env, trees: &WaveTrees) -> Self {
+        let (slot, leader) = (trees.slot(), trees.leader());
         match env.schedule().has_fixed_rate() {
-            true => Self::Slot(trees.slot()),
-            false => Self::Leader(trees.leader()),
+            true => Self::Slot(slot),
+            false => Self::Leader { leader, is_running: env.now < env.schedule().end(slot) },
         }
     }
 }
@@ -88,7 +93,7 @@ impl SlotRelay {
 /// What has been relayed in the live slots, and what is waiting to be.
 pub(crate) struct Relay {
     slots: BTreeMap<Slot, SlotRelay>,
-    /// At most one entry for each live slot, or for each validator.
+    /// At most one entry for each live slot, or two for each validator.
     inflows: BTreeMap<Account, RateLimiter>,
     wake_at: Time,
 }
@@ -241,7 +246,8 @@ impl Relay {
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.inflows.remove(&Account::Leader(peer));
+        self.inflows
+            .retain(|it, _| !matches!(*it, Account::Leader { leader, .. } if leader == peer));
     }
 
     /// Forgets the slots that `doomed` picks.
