@@ -45,8 +45,6 @@ pub(super) struct Shared<'a> {
     pub spare_capacity_pace: &'a mut RateLimiter,
     /// Whether a later wave of any slot is behind its pace, for want of the link.
     pub is_link_short: bool,
-    /// Whether the later waves of an earlier slot are going to everyone.
-    pub is_failing_widely: bool,
 }
 
 enum Stage {
@@ -88,14 +86,7 @@ impl Broadcast {
             None => (FirstWavePlan::without_measurements(env, slot), RelayMapId::DEFAULT, None),
             Some(loss) => {
                 let observations = out.peers.observations(env.now, env.cluster.epoch(slot));
-                let plan = FirstWavePlan::new(
-                    env,
-                    slot,
-                    loss,
-                    &observations,
-                    outlook,
-                    shared.is_failing_widely,
-                );
+                let plan = FirstWavePlan::new(env, slot, loss, &observations, outlook);
                 plan.count(out);
                 out.note_demotions(env, slot, &plan.demoted);
                 out.count(Counter::RelayMaps);
@@ -114,10 +105,6 @@ impl Broadcast {
     /// Whether the later waves of the slot's own block are over.
     pub(super) fn is_past_own_block(&self) -> bool {
         !matches!(self.stage, Stage::FirstWave | Stage::LaterWaves(_))
-    }
-
-    pub(super) fn is_failing_widely(&self) -> bool {
-        self.later_waves.audience.has_failed_widely && !self.is_past_own_block()
     }
 
     pub(super) fn is_later_wave_behind(&self, now: Time) -> bool {

@@ -166,7 +166,7 @@ fn first_wave(
         let Situation { block_bytes, loss, .. } = situation;
         let most_bytes = env.cluster.max_block_bytes(slot);
         let outlook = Outlook { likely_bytes: block_bytes, most_bytes, comes_whole: false };
-        FirstWavePlan::new(env, slot, loss, observations, outlook, false)
+        FirstWavePlan::new(env, slot, loss, observations, outlook)
     } else {
         FirstWavePlan::without_measurements(env, slot)
     };

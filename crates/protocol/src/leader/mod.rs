@@ -353,7 +353,6 @@ impl Leader {
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
             is_link_short: self.broadcasts.values().any(|it| it.is_later_wave_behind(now)),
-            is_failing_widely: self.broadcasts.values().any(Broadcast::is_failing_widely),
         };
         let mut led = Led { forgotten, ..Led::default() };
         self.send_at = Time::NEVER;
@@ -382,10 +381,9 @@ impl Leader {
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }
         // The other waves get what the first waves leave of the link, and share the spare rate. The oldest slot's
-        // second runs out first, so its later waves go first, unless they are for a minority and another's are not.
-        // Ancestors go last.
+        // second runs out first, so its later waves go first. Ancestors go last.
         let mut in_turn = Vec::from_iter(self.broadcasts.values_mut());
-        in_turn.sort_by_key(|it| (it.is_past_own_block(), !it.is_failing_widely()));
+        in_turn.sort_by_key(|broadcast| broadcast.is_past_own_block());
         for broadcast in in_turn {
             let go_on = broadcast.tick_other_waves(env, out, &mut shared, &mut led);
             self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));

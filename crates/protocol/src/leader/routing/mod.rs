@@ -66,15 +66,13 @@ impl FirstWavePlan {
         }
     }
 
-    /// Plans the first wave of `slot`, which this node leads. If an earlier slot of its own
-    /// `is_failing_widely`, the spare rate is taken, and the reports would come several slots too late.
+    /// Plans the first wave of `slot`, which this node leads.
     pub(super) fn new(
         env: &Env,
         slot: Slot,
         loss: f64,
         observations: &[Observation],
         outlook: Outlook,
-        is_failing_widely: bool,
     ) -> Self {
         let (settings, epoch, members) =
             (env.cluster.settings(), env.cluster.epoch(slot), observations.len());
@@ -87,11 +85,7 @@ impl FirstWavePlan {
         let twice_to_relays =
             twice_to_head && members >= fewest_relays(members - 1) * LEAVES_WORTH_A_SECOND_COPY;
         let path = Path { loss, has_relays: true, twice_to_head, twice_to_relays };
-        let gear = if is_failing_widely {
-            Gear::Safe
-        } else {
-            choose_gear(epoch, observations, &demoted, path.delivery())
-        };
+        let gear = choose_gear(epoch, observations, &demoted, path.delivery());
 
         let is_near = gear == Gear::Lean && settings.uses_zones();
         let zones =
