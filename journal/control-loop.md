@@ -49,11 +49,13 @@ In commit `acace3a` an environment variable switches each rule off, as in `K_WID
 | the tail's extra shreds | `tail_ms = 0` | `rough-links`, 4 | p99 582, wire 2.99 | p99 658, wire 3.52 |
 | | | `small-ledger`, 4 | p99 208, wire 1.41 | p99 221, wire 1.24 |
 | the queueing that probes show | `K_QU=0` | `small-ledger` at 8 MB, 6 | wire 1.57 | wire 1.64 |
+| | [see below](#machines-that-are-short-of-cpu) | `thousand` at 500 kB on real processes, 3 | wire 1.8, 1.8, 3.2 | wire 4.0, 4.7, 5.1 |
+| leaving out second copies while a later wave is behind | [see below](#a-leader-with-several-slots-in-a-row) | one leader with most slots, under attack, 8 | none late | 4 seeds late |
 | the median delivery in the lean rate | `K_RD=9` | the test `the_rate_follows_a_loss_of_shreds_that_probes_do_not_show` | from the fifth block, the first wave serves all 39 nodes | it serves none, in every block |
 
 The tail and the median delivery were both nearly deleted. The tail gains only 2 to 6% in `promise`, `no-centre` and `small-ledger`, and earns its place where loss comes in
 runs. The median delivery changes nothing in `ambush` or `withholding`, since no scenario loses shreds and spares probes, as a queue that overflows in bursts would.
-The queueing allowance shows no gain of a tenth here, and is meant for nodes that are short of CPU. Any change moves single seeds
+Any change moves single seeds
 either way, so a difference of one or two late seeds in 64 means little.
 
 The ancestor wave and the comparison of maps were not measured again. Each stops a named attack, which a test acts out.
@@ -126,6 +128,40 @@ ten, but it would have sent 70% more to every dead node. Tracing every wave, ack
 
 With those corrections, one of 118 fresh seeds was late: 3093. Its node was mute too, and could use nothing of the first wave, while a third of the keys garbled. The one round
 that a silent member gets brought it 104 shreds a set. So the last resort now counts a member as up for 3 s after its last answer. That costs nothing for nodes that have been dead for longer.
+
+## A leader with several slots in a row
+
+Every scenario drew its leaders slot by slot, while Solana gives each leader four. A review found that withholders with a tenth of the stake and keys could then make a block late, because
+one block's later waves must share every link with the next block. There were three mistakes:
+
+- The running slot's later waves took the spare rate before those of older slots, whose second was running out.
+- On a gigabit link, a full block's second copies left the later waves almost nothing. They were already left out when they delayed the block itself, and now also when a later wave is behind its pace.
+- Under consensus, relays charged a leader's first wave and its previous slot's later waves to one budget, and dropped over half of the later waves.
+
+Before I had traced the third, I guessed twice at new rules. `f5e8c97` took the safe gear at once while the leader's own earlier slot was failing widely, and `018f696` sent such a slot's later waves
+first. These are 32 seeds of `slots-in-a-row`, with the three corrections:
+
+| | late seeds | p50 | worst | wire |
+| --- | --- | --- | --- | --- |
+| neither rule | 0 | 72 | 438 | 1.96 |
+| the safe gear at once | 1 | 66 | 482 | 1.88 |
+| the failing slot first | 0 | 72 | 438 | 1.96 |
+| both | 1 | 65 | 438 | 1.88 |
+
+Both were removed. One case stays late with or without them, on 6 or 7 seeds of 16: a single validator with three quarters of the stake leads nearly every slot, and the attackers have 10 Gbit/s and two fifths of the other stake.
+With a leader of half or a third of the stake, no seed of 16 is late.
+
+## Machines that are short of CPU
+
+With 1,000 processes on 32 cores, late acknowledgements drew later waves, which made them later still. The allowance for queueing was meant to prevent that, and did nothing. It compared a member's latest round
+trip with the least of its latest three, and a queue that lasts is in all three. Now it compares with the fastest of 30 s. These are alternating runs of `thousand` with 500 kB blocks, on a machine that ran nothing else:
+
+| | promises | p50 | p99 | wire |
+| --- | --- | --- | --- | --- |
+| before, `88e0740` | broken in all three | 4,027, 1,486, 1,792 | never | 5.1, 4.0, 4.7 |
+| after, `01ef2b6` | broken, held, held | 645, 174, 179 | never, 319, 345 | 3.2, 1.8, 1.8 |
+
+In the run that still failed, the host kept the cores waiting for 24 s in all, against 1 or 2 s in the other two. At 250 kB all six held, with a p99 of 238 to 255.
 
 ## What is still open
 
