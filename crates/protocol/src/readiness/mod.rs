@@ -258,7 +258,7 @@ impl Readiness {
             return self.enter(out, Ok(()));
         }
         self.enter(out, self.state);
-        if self.is_survey_due(env, own) {
+        if self.is_survey_due(env, out, own) {
             (self.survey, self.resting_since) = (Some(Survey::draw(env, out)), None);
         }
         let (Some(survey), None) = (&self.survey, self.resting_since) else { return };
@@ -285,8 +285,11 @@ impl Readiness {
         self.uses_surveys && now - self.updated_at >= PAUSE_THRESHOLD
     }
 
-    fn is_survey_due(&self, env: &Env, own: Observed) -> bool {
-        let Some(since) = self.resting_since else { return self.survey.is_none() };
+    fn is_survey_due(&self, env: &Env, out: &Outputs, own: Observed) -> bool {
+        let Some(since) = self.resting_since else {
+            // A sample of upstreams, which may be empty, must not be judged as one of the validators.
+            return self.survey.as_ref().is_none_or(|it| it.is_of_upstreams != out.is_following());
+        };
         let is_lagging = self.unreached.is_some_and(|(_, at)| env.now - at >= LAG_TIMEOUT);
         if is_lagging && env.now < since {
             // The clock says that genesis is still to come, but a peer already has a chain.

@@ -47,6 +47,8 @@ pub(crate) struct Survey {
     pub(crate) started: Time,
     /// When the silent peers are next asked.
     pub(crate) ask_at: Time,
+    /// Whether the node was following when it drew the sample.
+    pub(crate) is_of_upstreams: bool,
     own_stake: f64,
     /// About 128 peers at most.
     peers: BTreeMap<ValidatorIndex, Sampled>,
@@ -95,7 +97,8 @@ impl Survey {
         let total: f64 = staked.iter().map(|member| member.stake as f64).sum();
         let floor = f64::from(DRAWN_BY_HEAD) / staked.len() as f64;
         let (mut own_stake, mut peers) = (0.0, BTreeMap::new());
-        for member in if out.is_following() { &[] } else { staked } {
+        let is_of_upstreams = out.is_following();
+        for member in if is_of_upstreams { &[] } else { staked } {
             let stake = member.stake as f64;
             let chance = (f64::from(DRAWN_BY_STAKE) * stake / total + floor).min(1.0);
             if Some(member.index) == env.me {
@@ -105,8 +108,8 @@ impl Survey {
                 peers.insert(member.index, peer);
             }
         }
-        let first = out.nonce(env);
-        Self { started: env.now, ask_at: env.now, own_stake, peers, nonces: first..=first }
+        let (now, first) = (env.now, out.nonce(env));
+        Self { started: now, ask_at: now, is_of_upstreams, own_stake, peers, nonces: first..=first }
     }
 
     /// Asks the peers that have not answered, if that is due.

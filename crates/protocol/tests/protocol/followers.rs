@@ -792,3 +792,30 @@ fn a_stranger_whose_polls_draw_more_answers_than_the_link_carries_does_not_stop_
     flood(&mut net);
     assert_eq!(net.nodes[listed].completed(block), Some(false));
 }
+
+#[test]
+fn a_validator_with_upstreams_is_not_ready_after_an_outage_until_it_has_caught_up() {
+    for is_paused in [false, true] {
+        let mut net = open_net();
+        name_upstreams(&mut net, 2, &[1]);
+        net.run_to_slot(1);
+        (net.nodes[2].linked, net.nodes[2].paused) = (false, is_paused);
+        let blocks = net.chain(1..25, 1000);
+        net.nodes[2].events.clear();
+        (net.nodes[2].linked, net.nodes[2].paused) = (true, false);
+        net.meddler = Box::new(|_, to, body| {
+            (to != 2 || !matches!(body, Body::Shred(..) | Body::Bare(..))).then_some(body)
+        });
+        // A member's packet comes before the upstream can answer a greeting.
+        net.with(2, |protocol, now| protocol.tick(now));
+        net.inject(0, 2, Message::Nothing(Nonce::default()).encode());
+        net.nodes[1].protocol.set_feed_policy(FeedPolicy::default());
+        net.run(2000);
+        assert!(!net.nodes[2].saw(&Event::Ready), "it has none of the blocks");
+
+        net.meddler = Box::new(|_, _, body| Some(body));
+        net.run(3000);
+        assert!(net.nodes[2].completed(blocks[23]).is_some());
+        assert_eq!(net.nodes[2].protocol.readiness(net.now), Ok(()));
+    }
+}
