@@ -43,13 +43,13 @@ impl Agreement {
 
     /// Drops the old answers, and weighs the others by stake. A follower weighs its upstreams alike, and
     /// differs only if it differs from them all.
-    pub(crate) fn judge(&mut self, env: &Env) -> Option<Difference> {
+    pub(crate) fn judge(&mut self, env: &Env, is_following: bool) -> Option<Difference> {
         self.answers.retain(|_, (at, _)| env.now < *at + ANSWER_LIFETIME);
         let epoch = env.cluster.epoch_at(env.now);
         let (mut agreeing, mut other_settings, mut other_epoch) = (0, 0, 0);
         let mut has_asked_upstreams = false;
         for (&peer, (_, verdict)) in &self.answers {
-            let is_upstream = peer.is_guest() && !env.is_member();
+            let is_upstream = peer.is_guest() && is_following;
             has_asked_upstreams |= is_upstream;
             *match verdict {
                 Ok(()) => &mut agreeing,

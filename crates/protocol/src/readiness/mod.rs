@@ -205,7 +205,7 @@ impl Readiness {
         digests: Digests,
     ) {
         self.agreement.note(env, from, digests);
-        self.difference = self.agreement.judge(env);
+        self.difference = self.agreement.judge(env, out.is_following());
         self.enter(out, self.state);
     }
 
@@ -238,7 +238,7 @@ impl Readiness {
             self.start_over(out, self.state.and(Err(NotReady::Paused)));
         }
         (self.updated_at, self.lacks_root) = (now, own.lacks_root);
-        self.difference = self.agreement.judge(env);
+        self.difference = self.agreement.judge(env, out.is_following());
         let is_early = now < env.schedule().genesis();
         self.awaits_first_poll &= is_early && self.resting_since.is_some() && !own.lacks_root;
         self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);

@@ -819,3 +819,15 @@ fn a_validator_with_upstreams_is_not_ready_after_an_outage_until_it_has_caught_u
         assert_eq!(net.nodes[2].protocol.readiness(net.now), Ok(()));
     }
 }
+
+#[test]
+fn a_validator_that_hears_only_its_upstreams_says_if_its_settings_differ_from_theirs() {
+    let (mut net, ..) = a_validator_comes_back_after_its_removal();
+    let file =
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 3]) };
+    net.cluster = Cluster::new(ValidatorFile { slot_ms: 500, ..file }).unwrap().into();
+    net.restart(RETURNER, Disk::default());
+    name_upstreams(&mut net, RETURNER, &[1]);
+    net.run(20_000);
+    assert_eq!(net.nodes[RETURNER].protocol.readiness(net.now), Err(NotReady::OtherSettings));
+}
