@@ -210,7 +210,8 @@ impl Protocol {
         let lacks_root = self.finality.lacks_root(&self.forks);
         let silences = self.status_poller.silences(self.env.now);
         // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
-        let me = self.env.me.filter(|_| !self.out.is_following());
+        // A member with the wrong key follows too, because it hears no other, but it cannot lead.
+        let me = self.env.me.filter(|_| self.env.is_member() || !self.out.is_following());
         let listed = me.map(|me| *self.env.cluster.transport_key(me));
         let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
         let observed = Observed { tip, lacks_root, silences, has_wrong_key };

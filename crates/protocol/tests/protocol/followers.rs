@@ -831,3 +831,14 @@ fn a_validator_that_hears_only_its_upstreams_says_if_its_settings_differ_from_th
     net.run(20_000);
     assert_eq!(net.nodes[RETURNER].protocol.readiness(net.now), Err(NotReady::OtherSettings));
 }
+
+#[test]
+fn a_validator_with_the_wrong_transport_key_says_so_although_an_upstream_feeds_it() {
+    let mut net = open_net();
+    net.transport_keys.insert(2, key(1002));
+    net.restart(2, Disk::default());
+    name_upstreams(&mut net, 2, &[1]);
+    net.run(10_000);
+    assert_eq!(feeder(&net, 2), Some(1));
+    assert_eq!(net.nodes[2].protocol.readiness(net.now), Err(NotReady::WrongTransportKey));
+}
