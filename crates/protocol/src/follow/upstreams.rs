@@ -137,8 +137,8 @@ pub(crate) struct Upstreams {
     /// With the time at which it was chosen.
     successor: Option<(usize, Time)>,
     pub(crate) reception: Reception,
-    /// When a member's packet last came.
-    pub(crate) member_heard_at: Time,
+    /// When a packet last came from a member of the running epoch.
+    member_heard_at: Time,
     wake_at: Option<Time>,
 }
 
@@ -283,6 +283,13 @@ impl Upstreams {
         if let Some(feeder) = self.feeder.filter(|_| self.reception.shows_withholding(env, slot)) {
             self.named[feeder].avoided_until = env.now + AVOIDANCE;
             out.count(Counter::FeedsWithheld);
+        }
+    }
+
+    /// Notes an authentic packet. Only the running epoch's members count, since repair asks no others.
+    pub(crate) fn note_heard(&mut self, env: &Env, from: ValidatorIndex) {
+        if !self.named.is_empty() && env.cluster.epoch_at(env.now).member(from).is_some() {
+            self.member_heard_at = env.now;
         }
     }
 

@@ -85,9 +85,7 @@ impl Protocol {
         if !self.may_send(from, &packet.body) {
             return Err(DropReason::GuestRefused);
         }
-        if !from.is_guest() {
-            self.following.upstreams.member_heard_at = self.env.now;
-        }
+        self.following.upstreams.note_heard(&self.env, from);
         let is_follower = from.is_guest() && !self.following.upstreams.has(from);
         self.out.count_many(Counter::FollowerPackets, is_follower.into());
         let Some(slot) = broadcast_slot(&packet.body).filter(|&it| self.env.awaits_opening(it))

@@ -842,3 +842,29 @@ fn a_validator_with_the_wrong_transport_key_says_so_although_an_upstream_feeds_i
     assert_eq!(feeder(&net, 2), Some(1));
     assert_eq!(net.nodes[2].protocol.readiness(net.now), Err(NotReady::WrongTransportKey));
 }
+
+#[test]
+fn a_replay_goes_on_through_upstreams_while_only_a_later_epochs_validators_are_heard() {
+    let file = ValidatorFile { schedule: ScheduleKind::Consensus, leaders: vec![], ..file([1; 2]) };
+    let mut net = consensus_slots::launch(file);
+    let successor = follower(&mut net, &[0]);
+    allow(&mut net, 0, &[], 2);
+    net.nodes[1].linked = false;
+    consensus_slots::open_at(&mut net, 0, 1, 0);
+    let missed = consensus_slots::publish(&mut net, 0, 1, None, 1000);
+    net.set_root(successor, missed);
+    net.run(3000);
+    assert_eq!(net.nodes[successor].protocol.root(), Some(missed));
+
+    let next = EpochSpec::new(Slot(3), vec![validator(1, 1), validator(successor, 1)]);
+    net.nodes[0].linked = false;
+    net.restart(1, Disk::default());
+    name_upstreams(&mut net, 1, &[successor]);
+    for node in [1, successor] {
+        net.with(node, |protocol, now| protocol.add_epoch(now, next.clone())).unwrap();
+    }
+    consensus_slots::open_at(&mut net, successor, 3, successor);
+    net.set_root(1, missed);
+    net.run(10_000);
+    assert_eq!(net.nodes[1].protocol.root(), Some(missed));
+}
