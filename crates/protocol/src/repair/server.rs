@@ -101,6 +101,9 @@ struct Asker {
     probe_nonces: SeenNonces<0>,
     probes: RateLimiter,
     relay_maps: RateLimiter,
+    /// Only a guest is held to this. It is apart from `spent`, or refused requests would keep a
+    /// guest that catches up from being served.
+    short_answers: RateLimiter,
     spent: RateLimiter,
     /// What the peer has been served as a light user, which drains at an equal share of the common
     /// rate.
@@ -185,9 +188,12 @@ impl Server {
         asker.heard_at = env.now;
         // Even refusals cost something to send, so a peer that is far over its budget gets no
         // answer. On a slow link a guest's short answers must also leave room for the feeds.
-        let rate =
-            if peer.is_guest() { peer_rate(env).min(common_rate(env)) } else { peer_rate(env) };
-        if !asker.spent.admit(env.now, rate.time_for(REQUEST_COST), 2 * PEER_BURST) {
+        let admit = |budget: &mut RateLimiter, rate: Rate| {
+            budget.admit(env.now, rate.time_for(REQUEST_COST), 2 * PEER_BURST)
+        };
+        if (peer.is_guest() && !admit(&mut asker.short_answers, common_rate(env)))
+            || !admit(&mut asker.spent, peer_rate(env))
+        {
             return Err(DropReason::OverBudget);
         }
         let (lookup, bytes) = match request {

@@ -868,3 +868,17 @@ fn a_replay_goes_on_through_upstreams_while_only_a_later_epochs_validators_are_h
     net.run(10_000);
     assert_eq!(net.nodes[1].protocol.root(), Some(missed));
 }
+
+#[test]
+fn a_followers_refused_requests_do_not_keep_an_upstream_on_a_slow_link_from_serving_it() {
+    let mut net = Net::new(with_links(VALIDATORS, 20));
+    allow(&mut net, 0, &[], 1);
+    let blocks = net.chain(0..600, 1000);
+    net.run(3000);
+    net.distance = |_, _| 1;
+    let node = follower(&mut net, &[0]);
+    net.set_root(node, blocks[599]);
+    // The budget for guests allows 19 reads a second, so these take 32 s at best.
+    net.run(60_000);
+    assert_eq!(net.nodes[node].protocol.root(), Some(blocks[599]));
+}
