@@ -38,11 +38,14 @@ impl Protocol {
     }
 
     /// Puts the addresses and transport keys of the running epoch in force, if another has begun to run.
-    pub(super) fn follow_running_epoch(&mut self) {
+    /// Returns whether one has.
+    pub(super) fn follow_running_epoch(&mut self) -> bool {
         let running = self.env.cluster.epoch_at(self.env.now).spec().first_slot;
-        if std::mem::replace(&mut self.addressed_by, running) != running {
+        let is_another = std::mem::replace(&mut self.addressed_by, running) != running;
+        if is_another {
             self.adopt_cluster(self.env.cluster.clone());
         }
+        is_another
     }
 
     /// Stops hearing `peer`, whom no kept epoch may list. Its index is reused a few seconds later.

@@ -188,7 +188,9 @@ impl Protocol {
         let now = self.env.now;
         self.sweep_at = now + SWEEP_PERIOD;
         self.env.update_link_rate();
-        self.follow_running_epoch();
+        if self.follow_running_epoch() {
+            self.update_readiness();
+        }
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         self.release_unopened();

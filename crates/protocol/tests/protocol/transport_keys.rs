@@ -195,3 +195,15 @@ fn under_consensus_a_key_is_in_force_as_soon_as_its_epoch_is_opened_or_the_node_
     net.run(1000);
     assert!(!net.nodes[1].saw(&Event::NotReady(NotReady::WrongTransportKey)));
 }
+
+#[test]
+fn a_node_stops_being_ready_at_the_moment_when_its_transport_key_is_replaced() {
+    let mut net = net(4);
+    add_epoch(&mut net, 4, vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
+    net.run_to_slot(4);
+    let old_key = transport_key(1, 0).public();
+    while *net.nodes[1].protocol.cluster().transport_key(ValidatorIndex(1)) == old_key {
+        net.run(1);
+    }
+    assert_eq!(net.nodes[1].protocol.readiness(net.now), Err(NotReady::WrongTransportKey));
+}
