@@ -24,8 +24,14 @@ Only the last was built. F1 to F7 of [the protocol](../docs/protocol.md#follower
   member needs the upstream's policy to allow it like anyone else.
 - **Guests' indices are never reused.** They come from the upper half of the range, so nothing has to be wiped before the next guest comes.
 - **The first choice waits for 400 ms.** A feed does not move for distance, and one reordered greeting was enough to hand a follower to a farther upstream for good.
-- **A block counts as withheld only if others sent a quarter of it.** With no fault at all, 2 to 46% of the followers' blocks use some repair, depending on the seed: sets reach a validator out of
+- **A block counts as withheld only if others sent most of it.** With no fault at all, 2 to 46% of the followers' blocks use some repair, depending on the seed: sets reach a validator out of
   order, so a follower asks for one that is about to come. In the run that we looked into, those shreds were 0.3% of what it used.
+- **One withheld block is enough to leave an upstream.** A withholder looks alive, and has room once its followers leave it, while the honest nodes of its tier
+  are full. Least depth comes first, so a follower tries the next withholder before a node of its own tier, and at first each took five blocks to find out.
+  [The figures](#not-solved) compare three rules.
+- **A member that hears from no other follows too,** or one that was removed while it was down would never sync. The first version broke readiness in three ways, because
+  the rest of the code took members and followers for distinct: an empty survey of upstreams made the node ready after any outage, and neither a wrong transport
+  key nor other settings were reported.
 - **Whole shreds are enough.** A feed takes 260 Mbit/s, so a gigabit link carries three, and six tiers hold 300 followers.
 
 ## Measured
@@ -69,9 +75,14 @@ fails over and passes on a proof, and a newcomer after the only genesis validato
 ## Not solved
 
 **Feeders that withhold are worse than dead ones.** [The simulator's test](../crates/sim/tests/followers.rs) has 50 followers, with links and blocks an
-eighth of the size. At `993c902`, on seeds 0 to 11, every follower had every block within 2.1 s when a tenth of the feeders died. When they withheld instead, two
-of the twelve runs had a block that 4% of the followers lacked after 3 s, and the longest wait was 4.2 s. The test's own seed has 0.25 s to spare, and failed at `ed08196`.
+eighth of the size. At `993c902`, on seeds 0 to 11, every follower had every block within 2.1 s when a tenth of the feeders died. When they withheld instead,
+seeds 0 to 7 gave these waits. The present rule, which is the last, still misses 3 s on one seed.
 
-In that failing run three of a tier's ten nodes withheld, and the followers below them were still waiting 2 s for each block when the run ended. The likely cause is in F5.
-A withholder looks alive, and has room once its followers leave it, while the honest nodes of its tier are full. Least depth comes first, so a follower tries the
-next withholder before a node of its own tier, and each takes five blocks to find out.
+| an upstream withholds if others sent | the longest wait | seeds over 3 s |
+| --- | --- | --- |
+| a quarter of each of 5 of the last 8 blocks | 1.8 to 4.2 s | 3 |
+| a quarter of each of 3 of the last 8 blocks | 1.8 to 3.4 s | 5 |
+| **most of one block** | 1.6 to 3.2 s | 1 |
+
+**Two validators that were removed while they were down can keep each other from syncing.** If they start together, each hears the other, and so neither turns to its
+upstreams. Their engines must then [name the present epoch](../docs/consensus-slots.md#syncing).
