@@ -18,6 +18,19 @@ _DIAGNOSES = pytest.StashKey[list]()
 def pytest_addoption(parser):
     parser.addoption("--benchmark", action="store_true", help="full load, and assert the timings")
     parser.addoption("--nodes", type=int, default=30, help="how many nodes a benchmark of loss has")
+    parser.addoption("--long", action="store_true", help="run the tests that are marked long too")
+    parser.addoption("--churn", type=int, default=3, help="seconds of faults in test_churn.py")
+    parser.addoption("--seeds", type=int, default=1, help="how many runs of each of its tests")
+
+
+def pytest_collection_modifyitems(config, items):
+    if not config.getoption("--long"):
+        items[:] = [item for item in items if not item.get_closest_marker("long")]
+
+
+def pytest_generate_tests(metafunc):
+    if "seed" in metafunc.fixturenames:
+        metafunc.parametrize("seed", range(metafunc.config.getoption("--seeds")))
 
 
 @pytest.fixture

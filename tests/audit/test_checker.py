@@ -41,7 +41,7 @@ class Story(list):
     def __init__(self):
         super().__init__()
         self.life = {0: 1, 1: 1}
-        self.add("setup", file=FILE, nodes=[0, 1])
+        self.add("setup", file=FILE, nodes=[0, 1], honest_keys=PUBLIC[:2])
         for node in 0, 1:
             self.add("start", node, disk="empty")
             self.add("up", node)
@@ -234,6 +234,26 @@ def be_ready_below_a_root(story):
     story.add("status", 0, ready=True, root=WINNER, tip=WINNER)
 
 
+def confirm_an_epoch(story, **status):
+    story.add("epoch", slot=9, last=9, stakes=[5, None], leaders=[])
+    story.add("add_epoch", 0, slot=9, settled=True, code="OK")
+    usual = dict(root=WINNER, running=9, stake=5, epochs=[0, 9], lost_epochs=[])
+    story.add("status", 0, **usual | status)
+
+
+def feed_strangers(story, feeding):
+    story.add("policy", 0, listed=["listed"], anyone_up_to=1)
+    story.add("status", 0, root=WINNER, feeding=feeding)
+
+
+def hoard_epochs(op, field):
+    def edit(story):
+        story.first(op="settle").update(root=name(99, bytes(32)))
+        story.add(op, 0, **{field: list(range(66))})
+
+    return edit
+
+
 BREAKS = {
     "only_signed_blocks_complete": [
         lambda s: s.event(0, "complete", name(3, bytes(32)), parent=WINNER, length=100),
@@ -335,11 +355,34 @@ BREAKS = {
         be_ready_below_a_root,
         lambda s: follow_consensus(s).add("status", 0, root=WINNER, why="NOT_READY_BEHIND"),
         lambda s: follow_consensus(s).add("status", 0, root=WINNER, why="NOT_READY_ISOLATED"),
+        lambda s: follow_consensus(s).add("status", 0, why="NOT_READY_WRONG_TRANSPORT_KEY"),
     ],
     "a_joiner_says_nothing_of_what_is_before_its_start": [
         lambda s: join_late(s).event(1, "missing", slot=1),
         lambda s: join_late(s).read(1, LOSER, "NOT_FOUND"),
     ],
+    "settled_epochs_are_accepted": [
+        lambda s: s.add("add_epoch", 1, life=1, slot=9, settled=True, code="FAILED_PRECONDITION"),
+        lambda s: s.add("add_epoch", 1, slot=9, settled=True, code="UNAVAILABLE"),
+    ],
+    "confirmed_epochs_are_kept_and_obeyed": [
+        lambda s: confirm_an_epoch(s, epochs=[0]),
+        lambda s: confirm_an_epoch(s, lost_epochs=[9]),
+        lambda s: confirm_an_epoch(s, stake=1),
+    ],
+    "leaders_are_those_of_the_epochs": [
+        lambda s: s.add("leaders", 0, slot=2, leaders=[PUBLIC[0], PUBLIC[0]]),
+    ],
+    "feeds_keep_to_the_policy": [
+        lambda s: s.last(op="status").update(feeding=["stranger"]),
+        lambda s: s.last(op="status").update(upstream=PUBLIC[0]),
+        lambda s: feed_strangers(s, ["listed", "stranger"]),
+    ],
+    "old_epochs_are_forgotten": [
+        hoard_epochs("status", "epochs"),
+        hoard_epochs("epoch_files", "slots"),
+    ],
+    "followers_are_fed": [lambda s: s.add("upstreams", 1, named=[PUBLIC[0]])],
     "no_only_copy_is_deleted": [lambda s: s.add("copies", 0, lacking=[TRUNK])],
     "catching_up_stays_within_the_limit": [lambda s: s.add("disk_use", 0, most=2, limit=1)],
     "calls_are_answered": [lambda s: s.read(0, TRUNK, "DEADLINE_EXCEEDED")],
@@ -410,6 +453,14 @@ def test_a_slot_that_is_opened_between_its_blocks_loss_and_its_pruning_may_be_mi
     story.event(0, "missing", slot=1, at=9)
     story.move_last_before(story.first(kind="pruned"))
     assert "missing_is_true" not in dict(liveness.verdict(story))
+
+
+def test_a_good_record_passes_with_an_epoch_and_a_feed():
+    story = Story()
+    feed_strangers(story, ["stranger"])
+    confirm_an_epoch(story)
+    story.add("leaders", 0, slot=2, leaders=[PUBLIC[0], PUBLIC[2]])
+    assert liveness.verdict(story) == []
 
 
 def test_every_rule_is_shown_to_fail():

@@ -8,6 +8,8 @@ import pytest
 
 from checker.record import made_up, slot_of
 from harness import PATIENCE, sleep_until, wait_for
+from harness.api import pb
+from harness.ledger import Ledger
 from spec import maps, wire
 from spec.trees import Trees
 
@@ -177,3 +179,27 @@ def test_a_hoarded_parent_comes_down_the_next_leaders_ancestor_wave(make_cluster
         assert shred in parent.sets[shred.header.number]
         assert (kind, shred) == wave.hop(shred, rogue.rank)
         assert sender == cluster.index_of(parents[rogue.rank])
+
+
+@pytest.mark.long
+def test_a_withholder_loses_its_duty_but_not_its_blocks(make_cluster):
+    """The audit answers every probe, and relays nothing."""
+    cluster = make_cluster([1000] * 10, rogue=True, leaders=range(9), coding="32:32").start()
+    rogue = cluster.rogue
+
+    def demoted_by(node):
+        members = node.api.ListPeers(pb.ListPeersRequest(), PATIENCE).members
+        return {member.key for member in members if member.demoted}
+
+    with Ledger(cluster, 9 * SET + 5000, quorum=6, varied=False) as ledger:
+        for node in cluster.nodes:
+            wait_for(lambda: demoted_by(node) == {cluster.key(rogue.index)}, "the demotion")
+        first = cluster.slot() + 2
+        ledger.wait_for_progress(10)
+        slots = [slot for slot in map(slot_of, cluster.chain()) if slot >= first]
+    cluster.record.note("measure", nodes=list(range(9)), slots=slots, within=1, repair=False)
+    for slot in slots:
+        assert sets_heard(rogue, slot) == set(range(10)), f"it was not sent all of slot {slot}"
+        trees = rogue.trees(slot, maps.FIRST_WAVE)
+        for tree in (trees.tree(number, index) for number in range(10) for index in range(32)):
+            assert rogue.rank not in tree.parents, f"it had duty in slot {slot}"

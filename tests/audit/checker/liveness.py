@@ -85,6 +85,23 @@ def _a_resumed_subscriber_misses_nothing(history, settle, life):
         yield f"has left a subscriber that resumed wrong about holding {min(wrong)}"
 
 
+def _old_epochs_are_forgotten(history, settle, life):
+    listed = ([[]] + [e.epochs or [] for e in life if e.op == "status"])[-1]
+    files = ([[]] + [e.slots for e in life if e.op == "epoch_files"])[-1]
+    # Some tests make epochs that are refused, or give a node only some, so it is the count that tells.
+    for where, slots in ("memory", listed), ("its folder", files):
+        if (count := sum(slot <= slot_of(settle.root) for slot in slots) - 1) > 64:
+            yield f"has {count} epochs before that of its root in {where}"
+
+
+def _followers_are_fed(history, settle, life):
+    """A node that names upstreams ends up as a member, at depth 0, or with a feed."""
+    statuses = (e for e in life if e.op == "status" and e.began >= settle.t)
+    if any(e.node == life[0].node for e in history.all("upstreams")):
+        if not any(e.depth == 0 and e.stake or e.depth and e.upstream for e in statuses):
+            yield "is no member, and has no feed"
+
+
 RULES = (
     _all_slots_are_accounted_for,
     _events_that_are_due_come,
@@ -92,6 +109,8 @@ RULES = (
     _losers_are_dropped,
     _nodes_become_ready,
     _a_resumed_subscriber_misses_nothing,
+    _old_epochs_are_forgotten,
+    _followers_are_fed,
 )
 
 

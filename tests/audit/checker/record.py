@@ -4,7 +4,7 @@ A record is a list of entries in the order in which the client made or saw them.
 `t` and an `op`. A block is named "SLOT/ID", and genesis is None. Its bytes are given by a *recipe*:
 a list of [seed, length] pieces. A *life* is one process of a node, counted from 1.
 
-    setup      file, nodes                     the validator file, and the honest nodes
+    setup      file, nodes, honest_keys        the validator file, and the honest nodes
     start      node, life, disk                disk is "kept", "empty", "old", "damaged", or
                                                "backup", which was copied while the node ran
     up, kill, crashed, pause, resume, cut, heal, syncs_stop, syncs_work     node
@@ -20,12 +20,18 @@ a list of [seed, length] pieces. A *life* is one process of a node, counted from
     ask_root   node, block, start              `start` is set if the call is StartFrom
     set_root   node, life, began, block, start, code, rooted
     open, floor, fill, add_epoch     node, life, began, slot, code; each has its ask_ entry before
-    leader     slot, rank                      who leads a slot that follows consensus
-    epoch      slot, ranks                     who leads in turn from this slot on
+    leader     slot, key                       who leads a slot that follows consensus
+    epoch      slot, last, stakes, leaders     an epoch is settled; a stake is None if not listed
+    leaders    node, life, began, slot, code, leaders     the answer to GetLeaders
+    epoch_files    node, slots                 the epochs in its data folder
+    upstreams  node, named                     the transport keys of the nodes that it may follow
+    policy     node, listed, anyone_up_to      whom its operator lets it feed
+    transport_key  node                        an epoch lists another key than the one that it holds
     archive_away, archive_back, archive_damaged     blocks, for the last
     copies     node, lacking                   rooted blocks on neither its disk nor its archive
     disk_use   node, most, limit               its block files at their largest, while catching up
-    status     node, life, began, ready, why, root, tip
+    status     node, life, began, ready, why, root, tip, running, stake, epochs, lost_epochs,
+               depth, upstream, feeding
     proofs     node, life, began, proofs       pairs of slot and proof
     forks      node, life, began, blocks
     due        kind, slot, block, live         every node owes this event; the live ones, soon
@@ -40,6 +46,7 @@ a list of [seed, length] pieces. A *life* is one process of a node, counted from
 import json
 import threading
 import time
+from bisect import bisect_right
 from collections import defaultdict, namedtuple
 
 from blake3 import blake3
@@ -110,18 +117,31 @@ class History:
             self._by_node[entry.node].append(entry)
         self.blocks = self._signed_blocks()
         self.usurped = {e.block for e in self.all("signed") if e.usurped}
-        self.rules.slot_leaders = {e.slot: e.rank for e in self.all("leader")}
-        self.rules.epoch_leaders = {e.slot: e.ranks for e in self.all("epoch")}
-        self._chains = {}
+        self.rules.slot_leaders = {e.slot: bytes.fromhex(e.key) for e in self.all("leader")}
+        self.rules.epoch_leaders = {
+            e.slot: list(map(bytes.fromhex, e.leaders)) for e in self.all("epoch") if e.leaders
+        }
+        self._first_slots = sorted({0} | {e.slot for e in self.all("epoch")})
+        self._chains, self._leader_keys = {}, {}
 
     def all(self, op):
         return self._by_op[op]
+
+    def of_node(self, node):
+        return self._by_node[node]
 
     def events(self, kind):
         return [entry for entry in self.all("event") if entry.kind == kind]
 
     def leader_key(self, slot):
-        return self.rules.members[self.rules.leader(slot)].key.hex()
+        if slot not in self._leader_keys:
+            self._leader_keys[slot] = self.rules.leader_key(slot).hex()
+        return self._leader_keys[slot]
+
+    def epochs_kept(self, root):
+        """The first slots of the root's epoch, of all later ones and of the 64 before (D9)."""
+        firsts = self._first_slots
+        return set(firsts[max(0, bisect_right(firsts, slot_of(root)) - 65) :])
 
     def _signed_blocks(self):
         blocks = {e.block: Block(e.parent, e.recipe) for e in self.all("signed") if e.valid}

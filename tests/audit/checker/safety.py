@@ -10,6 +10,8 @@ from checker.record import History, payload, size, slot_of
 from spec.shreds import Header, Malformed, check_proof, conflict
 
 RULES = []
+# How a call may end if its node is killed meanwhile.
+_CUT_SHORT = "UNAVAILABLE", "CANCELLED", "CHANNEL_CLOSED"
 
 
 def rule(function):
@@ -124,8 +126,7 @@ def proofs_prove(history):
 
 @rule
 def honest_leaders_sign_once(history):
-    validators = history.entries[0].file["validator"]
-    honest = {v["key"] for node, v in enumerate(validators) if node in history.nodes}
+    honest = history.entries[0].honest_keys
     twice = {e.slot for e in history.events("equivocation")}
     twice |= {slot for e in history.all("proofs") for slot, _ in e.proofs}
     headers, blocks = defaultdict(list), defaultdict(set)
@@ -378,6 +379,7 @@ def leaders_keep_to_their_floor(history):
 @rule
 def readiness_follows_the_named_roots(history):
     """It is not ready below a named root. If slots follow consensus, nothing else is `Behind`."""
+    rekeyed = {e.node: e.t for e in reversed(history.all("transport_key"))}
     for life in history.every_life():
         asked, confirmed = history.start_of(life), []
         for e in life:
@@ -392,7 +394,9 @@ def readiness_follows_the_named_roots(history):
                     yield f"node {e.node} was ready at {e.tip}, below a root that it was given"
             elif e.op == "status" and history.rules.follows_consensus:
                 behind = e.why == "NOT_READY_BEHIND" and slot_of(e.root) < slot_of(asked)
-                if not behind and e.why not in ("NOT_READY_NO_EPOCH", "NOT_READY_STARTING"):
+                mute = e.why == "NOT_READY_WRONG_TRANSPORT_KEY" and rekeyed.get(e.node, inf) < e.t
+                usual = e.why in ("NOT_READY_NO_EPOCH", "NOT_READY_STARTING")
+                if not (behind or mute or usual):
                     yield f"node {e.node} said {e.why}, with every named root held"
 
 
@@ -417,6 +421,61 @@ def a_joiner_says_nothing_of_what_is_before_its_start(history):
 
 def _life_began(disk, entry):
     return next(e.t for e in disk if e.op == "start" and e.life == entry.life)
+
+
+@rule
+def settled_epochs_are_accepted(history):
+    """However late, early or often one comes. Only a node that is killed may fail the call."""
+    for e in history.all("add_epoch"):
+        kills = (kill for kill in history.all("kill") if (kill.node, kill.life) == (e.node, e.life))
+        if e.settled and e.code != "OK":
+            if e.code not in _CUT_SHORT or not any(kill.t < e.t for kill in kills):
+                yield f"node {e.node} answered the true epoch of slot {e.slot} with {e.code}"
+
+
+@rule
+def confirmed_epochs_are_kept_and_obeyed(history):
+    """A node lists those that it may not forget, across restarts too, and has its stake by them."""
+    epochs = {e.slot: e for e in history.all("epoch")}
+    for disk in history.every_disk():
+        confirmed = {}
+        for e in disk:
+            if e.op == "add_epoch" and e.settled and e.code == "OK":
+                confirmed.setdefault(e.slot, e.t)
+            elif e.op == "status" and confirmed:
+                known = {slot for slot, t in confirmed.items() if t < e.began}
+                owed = known & history.epochs_kept(e.root)
+                if gone := owed - (set(e.epochs) - set(e.lost_epochs)):
+                    yield f"node {e.node} has lost epoch {min(gone)}, with its root at {e.root}"
+                for epoch in (epochs[slot] for slot in owed if e.running is not None):
+                    governs = epoch.last is not None and epoch.slot <= e.running <= epoch.last
+                    if governs and e.stake != (epoch.stakes[e.node] or 0):
+                        yield f"node {e.node} had a stake of {e.stake} in slot {e.running}"
+
+
+@rule
+def leaders_are_those_of_the_epochs(history):
+    for e in history.all("leaders"):
+        for slot, key in enumerate(e.leaders, e.slot):
+            if key != history.leader_key(slot):
+                yield f"node {e.node} named a wrong leader for slot {slot}"
+
+
+@rule
+def feeds_keep_to_the_policy(history):
+    """A node feeds only whom its operator allows, and is fed only by an upstream that it names."""
+    for node in history.nodes:
+        named, listed, anyone_up_to = (), (), 0
+        for e in history.of_node(node):
+            if e.op == "upstreams":
+                named = e.named
+            elif e.op == "policy":
+                listed, anyone_up_to = e.listed, e.anyone_up_to
+            elif e.op == "status":
+                if set(e.feeding or ()) - set(listed) and len(e.feeding) > anyone_up_to:
+                    yield f"node {node} fed {len(e.feeding)} followers, among them a stranger"
+                if e.upstream and e.upstream not in named:
+                    yield f"node {node} was fed by {e.upstream}, which it does not name"
 
 
 @rule

@@ -47,12 +47,14 @@ def _toml(file):
 class Cluster:
     """Validators are numbered as in `stakes`. With `rogue`, the audit itself plays the last.
 
-    A stake of None makes a node that the validator file does not list.
+    A stake of None makes a node that the validator file does not list. The validators in
+    `guarded` have a transport key, and leave their signing key to a `Signer`. The first epoch
+    ends at `last_slot`.
     """
 
     def __init__(
         self, stakes, rogue=False, leaders=(), slot_ms=400, limit=8_000_000, link_mbit=0,
-        schedule="clock", **protocol,
+        schedule="clock", guarded=(), last_slot=None, **protocol,
     ):  # fmt: skip
         self.folder = Path(tempfile.mkdtemp(prefix="kestrel-audit-"))
         self.base_port = next(_BASE_PORTS)
@@ -60,6 +62,7 @@ class Cluster:
         self.root = None
         self.companions, self.mount_points = [], []
         self.keys = [SigningKey(random.Random(n).randbytes(32)) for n in range(len(stakes))]
+        self.transport_keys = {n: SigningKey.generate() for n in guarded}
         self.file = dict(
             cluster=os.urandom(32).hex(),
             genesis_unix_ms=int(time.time() * 1000) + 500,
@@ -75,21 +78,31 @@ class Cluster:
                 if stake is not None
             ],
         )
+        for n in guarded:
+            self.file["validator"][n]["transport_key"] = self.transport_key(n).hex()
+        if last_slot is not None:
+            self.file["last_slot"] = last_slot
         if leaders:
             self.file["leaders"] = [self.key(n).hex() for n in leaders]
         (self.folder / "validators.toml").write_text(_toml(self.file))
         self.rules = Rules(self.file)
         honest = range(len(stakes) - rogue)
         self.record = Record()
-        self.record.note("setup", file=self.file, nodes=list(honest))
+        honest_keys = [self.key(n).hex() for n in honest]
+        self.record.note("setup", file=self.file, nodes=list(honest), honest_keys=honest_keys)
         self.network = Network(self.base_port, len(stakes))
-        self.nodes = [Node(self, n, self.keys[n]) for n in honest]
+        self.nodes = [Node(self, n, self.transport_keys.get(n, self.keys[n])) for n in honest]
         self.rogue = Rogue(self, len(honest)) if rogue else None
         for node in (node for node in self.nodes if stakes[node.index] is None):
             node.configure(before=f'bind = "{self.address(node.index)}"\n')
+        for n in guarded:
+            self.nodes[n].configure(before=f'remote_signer = "{self.key(n).hex()}"\n')
 
     def key(self, index):
         return bytes(self.keys[index].verify_key)
+
+    def transport_key(self, index):
+        return bytes(self.transport_keys.get(index, self.keys[index]).verify_key)
 
     def address(self, index):
         return f"127.0.0.1:{self.base_port + index}"
@@ -98,23 +111,27 @@ class Cluster:
         return [self.key(n) for n in range(len(self.keys))].index(self.rules.members[rank].key)
 
     def leader(self, slot):
-        return self.index_of(self.rules.leader(slot))
+        return [self.key(n) for n in range(len(self.keys))].index(self.rules.leader_key(slot))
 
     def name_leader(self, slot, index):
         """Settles who leads a slot that follows consensus. It tells no node."""
-        self.rules.slot_leaders[slot] = rank = self.rules.rank_of[self.key(index)]
-        self.record.note("leader", slot=slot, rank=rank)
+        self.rules.slot_leaders[slot] = self.key(index)
+        self.record.note("leader", slot=slot, key=self.key(index).hex())
 
     def epoch(self, first, stakes, leaders, last=None):
         """Settles an epoch, and gives it as the request for AddEpoch. It tells no node."""
         keys = [self.key(n) for n in leaders]
         if keys:
-            self.rules.epoch_leaders[first] = ranks = [self.rules.rank_of[key] for key in keys]
-            self.record.note("epoch", slot=first, ranks=ranks)
+            self.rules.epoch_leaders[first] = keys
+        in_hex = [key.hex() for key in keys]
+        self.record.note("epoch", slot=first, last=last, stakes=stakes, leaders=in_hex)
         validators = [
             pb.Validator(key=self.key(n), stake=stake, address=self.address(n))
             for n, stake in enumerate(stakes)
+            if stake is not None
         ]
+        for n in self.transport_keys:
+            validators[n].transport_key = self.transport_key(n)
         return pb.Epoch(first_slot=first, last_slot=last, validators=validators, leaders=keys)
 
     def mount_tmpfs(self, folder, size):
@@ -193,7 +210,7 @@ class Cluster:
             unread[node] = {block for block in unread[node] if node.read(block).code != "OK"}
             for block in node.blocks("complete") - chain:
                 node.read(block)
-            node.forks(), node.proofs(), node.status()
+            node.forks(), node.proofs(), node.status(), node.epoch_files()
 
         each(self.nodes, question)
         while liveness.outstanding(self.record) and time.monotonic() < deadline:

@@ -88,9 +88,12 @@ class Engine:
         self._open += zip(nodes, calls)
         return calls
 
+    def _proposer(self):
+        return self._proposers[(self.height + self.round) % len(self._proposers)]
+
     def _play_round(self):
         slot, timeout = slot_for(self.height, self.round), min(1 + self.round / 4, 5)
-        leader = self._proposers[(self.height + self.round) % len(self._proposers)]
+        leader = self._proposer()
         self._cluster.name_leader(slot, leader)
         nodes, parent = self.attached.copy(), self._cluster.root
         proposer = [node for node in nodes if node.index == leader and not self._locked]

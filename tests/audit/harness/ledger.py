@@ -14,9 +14,13 @@ class Ledger:
 
     A leader builds on the latest block that `quorum` nodes have connected, or now and then on an
     earlier one, to make a fork. The root follows that block at a distance of `lag` slots.
+    Only the nodes in `voters` count, if it is given.
     """
 
-    def __init__(self, cluster, block_bytes, quorum, lag=5, fork_chance=0.0, varied=True):
+    def __init__(
+        self, cluster, block_bytes, quorum, lag=5, fork_chance=0.0, varied=True, voters=None
+    ):
+        self._voters = voters or range(len(cluster.nodes))
         self._cluster, self._quorum, self._lag = cluster, quorum, lag
         self._block_bytes, self._varied, self._fork_chance = block_bytes, varied, fork_chance
         self._random = random.Random(1)
@@ -57,7 +61,7 @@ class Ledger:
         for entry in fresh:
             if entry.kind == "complete":
                 self._parents[entry.block] = entry.parent
-            elif entry.kind == "connected":
+            elif entry.kind == "connected" and entry.node in self._voters:
                 self._votes.setdefault(entry.block, set()).add(entry.node)
         root = self._cluster.root
         backed = Counter({b: slot_of(b) for b, v in self._votes.items() if len(v) >= self._quorum})

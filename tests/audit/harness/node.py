@@ -1,5 +1,6 @@
 """One honest validator: its process, and a client that records every call and event."""
 
+import json
 import os
 import re
 import shutil
@@ -50,7 +51,7 @@ class Node:
         self.data = self.folder / "disk/data"
         self.token = os.urandom(16).hex()
         self.environment, self.launcher = {}, []
-        self.life, self.disk, self.process = 0, 0, None
+        self.life, self.disk, self.process, self.is_up = 0, 0, None, False
         self.events, self._start_in_config = [], None
         self._backup, self.restored = None, None
         self._reader = ThreadPoolExecutor(1)
@@ -71,6 +72,18 @@ class Node:
     def configure_start(self, block, more=""):
         self._start_in_config = block
         self.configure(after=f'[start]\nblock = "{block}"\n{more}')
+
+    def name_upstreams(self, indexes):
+        """The first is named with its key, and the others by their addresses alone."""
+        keys = [self.cluster.transport_key(n).hex() for n in indexes]
+        first, *others = map(self.cluster.address, indexes)
+        self.configure(before=f"upstreams = {json.dumps([f'{keys[0]}@{first}', *others])}\n")
+        self.note("upstreams", named=keys)
+
+    def allow_followers(self, listed=(), anyone_up_to=0):
+        keys = [self.cluster.transport_key(n).hex() for n in listed]
+        self.configure(after=f"[feed]\nkeys = {json.dumps(keys)}\nanyone_up_to = {anyone_up_to}\n")
+        self.note("policy", listed=keys, anyone_up_to=anyone_up_to)
 
     # The process
 
@@ -96,6 +109,7 @@ class Node:
         stream.initial_metadata()
         self.status()
         self.note("up")
+        self.is_up = True
 
     def _listens(self):
         assert self.process.poll() is None, (self.folder / "log").read_text()[-2000:]
@@ -113,10 +127,10 @@ class Node:
 
     def kill(self, how=signal.SIGKILL):
         """Ends the process, and gives its exit code."""
-        process, self.process = self.process, None
+        process, self.process, self.is_up = self.process, None, False
         if process.poll() is not None:
             self.note("crashed", code=process.returncode)
-        self.note("kill", peak_mb=_peak_mb(process))
+        self.note("kill", life=self.life, peak_mb=_peak_mb(process))
         process.send_signal(how)
         code = process.wait(PATIENCE)
         self._follower.join()
@@ -227,6 +241,10 @@ class Node:
         fields, status = self._call("GetStatus", pb.GetStatusRequest())
         assert status, f"node {self.index} gave no status: {fields['code']}"
         fields |= dict(ready=status.ready, why=pb.NotReady.Name(status.not_ready))
+        fields |= dict(epochs=list(status.epochs), lost_epochs=list(status.lost_epochs))
+        fields |= dict(running=_if_set(status, "slot"), stake=status.stake)
+        fields |= dict(depth=_if_set(status.feed, "depth"), upstream=status.feed.upstream_key.hex())
+        fields["feeding"] = [key.hex() for key in status.feed.feeding]
         self.note("status", root=named(status.root), tip=named(status.tip), **fields)
         return status
 
@@ -293,8 +311,18 @@ class Node:
         key = self.cluster.key(self.cluster.leader(slot) if leader is None else leader)
         return self._call_about(slot, "open", "OpenSlot", pb.OpenSlotRequest(slot=slot, leader=key))
 
-    def add_epoch(self, epoch):
-        return self._call_about(epoch.first_slot, "add_epoch", "AddEpoch", epoch)
+    def add_epoch(self, epoch, settled=False):
+        """If the epoch is `settled`, the checker holds the node to it."""
+        return self._call_about(epoch.first_slot, "add_epoch", "AddEpoch", epoch, settled=settled)
+
+    def leaders(self, slot, count):
+        fields, reply = self._call("GetLeaders", pb.GetLeadersRequest(first_slot=slot, count=count))
+        keys = [key.hex() for key in reply.leaders] if reply else []
+        return self.note("leaders", slot=slot, leaders=keys, **fields).leaders
+
+    def epoch_files(self):
+        files = self.data.glob("epochs/[0-9]*")
+        self.note("epoch_files", slots=[int(file.name) for file in files])
 
     def await_block(self, block, within=PATIENCE):
         request = pb.AwaitBlockRequest(id=ref(block).id)
@@ -316,6 +344,10 @@ class Node:
         fields, proofs = self._call("ListProofs", pb.ListProofsRequest(), list)
         pairs = [(proof.slot, proof.encoded.hex()) for proof in proofs]
         return self.note("proofs", proofs=pairs, **fields).proofs
+
+
+def _if_set(message, field):
+    return getattr(message, field) if message.HasField(field) else None
 
 
 def _where_it_waits(thread):

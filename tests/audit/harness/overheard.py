@@ -10,7 +10,7 @@ def flaws(rules, record, heard, parts):
     """Counts what is wrong with the whole shreds, the bare shreds and the parts of maps."""
 
     def leader(slot):
-        return rules.members[rules.leader(slot)].key
+        return rules.leader_key(slot)
 
     # A node that lacks a slot's leader may take another key's block by its id. It then shows it to
     # a few peers (E4), but sends it down no tree unless consensus has finalized it.

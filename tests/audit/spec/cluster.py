@@ -51,7 +51,7 @@ class Rules:
         self.rank_of = {member.key: rank for rank, member in enumerate(self.members)}
         self.leaders = [self.rank_of[bytes.fromhex(key)] for key in file.get("leaders", [])]
         self.follows_consensus = file.get("schedule") == "consensus"
-        # The ranks that clients have named: lists by an epoch's first slot, and one for each slot.
+        # The keys that clients have named: lists by an epoch's first slot, and one for each slot.
         self.epoch_leaders, self.slot_leaders = {}, {}
         self.total_stake = sum(member.stake for member in self.members)
         self._staked = [member for member in self.members if member.stake]
@@ -94,15 +94,18 @@ class Rules:
                 return rank
 
     def leader(self, slot):
-        """The rank of the slot's leader."""
+        """The rank of the slot's leader, which the validator file must list."""
+        return self.rank_of[self.leader_key(slot)]
+
+    def leader_key(self, slot):
         if slot in self.slot_leaders:
             return self.slot_leaders[slot]
-        if begun := [first for first in self.epoch_leaders if first <= slot]:
+        if begun := [first for first in list(self.epoch_leaders) if first <= slot]:
             leaders = self.epoch_leaders[max(begun)]
             return leaders[(slot - max(begun)) % len(leaders)]
         if self.leaders:
-            return self.leaders[slot % len(self.leaders)]
-        return self._by_stake(self.seed("kestrel turbine v1 leader", slot))
+            return self.members[self.leaders[slot % len(self.leaders)]].key
+        return self.members[self._by_stake(self.seed("kestrel turbine v1 leader", slot))].key
 
     def landmarks(self):
         """The ranks of the landmarks, in order."""

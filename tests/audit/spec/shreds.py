@@ -249,7 +249,7 @@ def check_proof(rules, encoded):
     pair = Shred.parse(encoded[3:split]), Shred.parse(encoded[split:])
     if not conflict(pair[0].header, pair[1].header):
         raise Malformed("the headers do not conflict")
-    leader = rules.members[rules.leader(pair[0].header.slot)].key
+    leader = rules.leader_key(pair[0].header.slot)
     is_signed = all(verifies(leader, s.header.message(rules.id), s.signature) for s in pair)
     if pair[0].header.signer != leader or not is_signed:
         raise Malformed("the slot's leader did not sign both shreds")
