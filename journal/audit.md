@@ -69,4 +69,5 @@ One change to the node followed, `fd8b14a`; with it `flood_of_junk` passed again
 | `grpcio` could not use the Unix socket without an option that no document named. | every test |
 | At `e5bf736`, under 300,000 junk packets a second, the socket overflowed: in two runs, 18 and 1 of 61 blocks needed repair, and took up to 1.61 s. [Other threads now sift a flood](packet-io.md#a-flood-goes-to-other-threads). | `flood_of_junk` |
 | An engine that awaited each proposal filled the disk of a node that was catching up, and the node never recovered. | `awaits_each` |
+| A follower that had heard from nobody became ready as soon as the running epoch listed it, because its survey of no upstreams passed for a complete survey of the validators. | `a_node_that_is_behind_claims_nothing`, in `test_churn.py --churn 60` |
 | The protocol did not specify the Reed-Solomon code, `AskRelayMap`, or the order of headers and of a proof's halves. | `test_vectors.py`, `test_wire.py` |
