@@ -177,8 +177,9 @@ impl Audience {
     }
 }
 
-/// The last resort stops once the later waves of `slot` have sent a member this many shreds, which is what its
-/// link has spare in one slot. Loss may be the work of a full link, and more would then make it worse.
+/// The last resort stops once the later waves of `slot` have sent a member this many shreds of sets that it has
+/// not acknowledged, which is what its link has spare in one slot. Loss may be the work of a full link, and more would
+/// then make it worse.
 pub(in crate::leader) fn budget(env: &Env, slot: Slot) -> usize {
     let time = env.cluster.clock().slot_len.max(LAST_RESORT_AFTER);
     time.div_duration_f64(spare_time_per_shred(env, slot)) as usize

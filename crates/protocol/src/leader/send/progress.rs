@@ -51,7 +51,7 @@ pub(in crate::leader) struct Progress {
     heard_at: Time,
     /// By set number. It is empty until the member is in a later wave.
     served: Vec<Served>,
-    /// The sum of those shreds.
+    /// The sum of those shreds, over the sets that the member has not acknowledged.
     shreds_served: usize,
 }
 
@@ -121,6 +121,7 @@ impl Progress {
                 self.served[number].before_round = shreds;
             }
         }
+        self.shreds_served = self.lacking(self.served.len()).map(|it| self.served[it].shreds).sum();
         self.is_heard(moment) && self.is_overdue(moment, sets)
     }
 
