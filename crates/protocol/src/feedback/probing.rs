@@ -121,7 +121,10 @@ impl Probing {
                 (5 * GRAIN.div_duration_f64(STANDBY_PROBE_SPACING) as usize).max(1),
             );
         }
-        if env.cluster.settings().uses_zones() && env.me.is_some() {
+        // A member that follows asks only its upstreams for anything else. Without these probes, members
+        // that all began to follow in one outage would never hear each other again.
+        let seeks_members = env.is_member() && round.out.is_following();
+        if (env.cluster.settings().uses_zones() && env.me.is_some()) || seeks_members {
             [env.now, env.now + LOOK_AHEAD]
                 .into_iter()
                 .for_each(|at| round.find_position(env.cluster.epoch_at(at)));

@@ -882,3 +882,25 @@ fn a_followers_refused_requests_do_not_keep_an_upstream_on_a_slow_link_from_serv
     net.run(60_000);
     assert_eq!(net.nodes[node].protocol.root(), Some(blocks[599]));
 }
+
+#[test]
+fn validators_that_all_began_to_follow_in_an_outage_find_each_other_again() {
+    for zones in [true, false] {
+        let mut file = file([1; VALIDATORS]);
+        file.protocol.zones = zones;
+        let mut net = Net::new(file);
+        net.chain(0..3, 1000);
+        for node in 0..VALIDATORS {
+            net.restart(node, net.nodes[node].disk.clone());
+            net.nodes[node].linked = false;
+            allow(&mut net, node, &[], 2);
+            name_upstreams(&mut net, node, &[(node + 1) % VALIDATORS]);
+        }
+        net.run(10_000);
+        net.nodes.iter_mut().for_each(|node| node.linked = true);
+        net.run(10_000);
+        for node in &net.nodes {
+            assert_eq!(node.protocol.readiness(net.now), Ok(()), "zones: {zones}");
+        }
+    }
+}
