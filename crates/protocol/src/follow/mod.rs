@@ -134,8 +134,12 @@ impl Following {
         out: &mut Outputs,
         from: ValidatorIndex,
         (nonce, follow): (Nonce, Follow),
+        is_isolated: bool,
     ) -> Result<(), DropReason> {
-        let depth = self.depth(env).filter(|&depth| depth < MAX_DEPTH);
+        // A member is a source of blocks only while it is in touch with the others.
+        let is_cut_off = is_isolated || out.is_following();
+        let depth = if is_cut_off { self.upstreams.depth(env.now) } else { self.depth(env) };
+        let depth = depth.filter(|&depth| depth < MAX_DEPTH);
         let offer = self.leases.renew(env, &self.secrets, from, follow, depth);
         out.offer(env, from, nonce, offer.ok_or(DropReason::Unsolicited)?);
         out.fed = self.leases.fed().map(|(peer, _)| peer).collect();

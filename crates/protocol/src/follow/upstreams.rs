@@ -137,6 +137,8 @@ pub(crate) struct Upstreams {
     /// With the time at which it was chosen.
     successor: Option<(usize, Time)>,
     pub(crate) reception: Reception,
+    /// When an upstream last offered a feed, whether or not it had room, or the node last needed none.
+    offered_at: Time,
     /// When a packet last came from a member of the running epoch.
     member_heard_at: Time,
     wake_at: Option<Time>,
@@ -173,6 +175,11 @@ impl Upstreams {
 
     pub(crate) fn feeder(&self) -> Option<ValidatorIndex> {
         self.named[self.feeder?].peer()
+    }
+
+    /// Whether no upstream has had a feed to offer for longer than any failover takes.
+    pub(crate) fn offer_nothing(&self, env: &Env) -> bool {
+        env.now - self.offered_at.max(env.started) > LONGEST_RUN_OF_LOSSES
     }
 
     /// This node's depth, if it has a live feed.
@@ -264,6 +271,9 @@ impl Upstreams {
         (upstream.offer, upstream.answered, upstream.awaited_since) = (Some(offer), nonce, None);
         let round_trip = upstream.round_trip.map_or(sample, |it| sample.min((it * 7 + sample) / 8));
         (upstream.round_trip, upstream.heard_at) = (Some(round_trip), Some(now));
+        if offer.depth.is_some() {
+            self.offered_at = now;
+        }
         if offer.place != FeedPlace::Held {
             // Each new feed is judged afresh, so a withholder could otherwise hide by ending its own.
             if self.feeder.take_if(|feeder| *feeder == number).is_some() {
@@ -313,7 +323,7 @@ impl Upstreams {
         let now = env.now;
         let mut wake_at = now + PERIOD;
         if !self.are_needed(env) {
-            (self.feeder, self.successor) = (None, None);
+            (self.feeder, self.successor, self.offered_at) = (None, None, now);
             self.named.iter_mut().for_each(|it| (it.offer, it.awaited_since) = (None, None));
         } else {
             self.choose(env, out, is_fed);

@@ -214,7 +214,9 @@ impl Protocol {
         let me = self.env.me.filter(|_| self.env.is_member() || !self.out.is_following());
         let listed = me.map(|me| *self.env.cluster.transport_key(me));
         let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
-        let observed = Observed { tip, lacks_root, silences, has_wrong_key };
+        let lacks_source =
+            self.out.is_following() && self.following.upstreams.offer_nothing(&self.env);
+        let observed = Observed { tip, lacks_root, silences, has_wrong_key, lacks_source };
         self.readiness.update(&self.env, &mut self.out, observed);
     }
 

@@ -6,6 +6,7 @@ use crate::chain::forks::Trace;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::ingest::Ingest;
 use crate::ingest::parked::Awaited;
+use crate::io::errors::NotReady;
 use crate::io::outcome::DropReason;
 use crate::io::query::{Answer, Found};
 use crate::protocol::Protocol;
@@ -57,7 +58,8 @@ impl Protocol {
             }
             Message::Follow(nonce, follow) => {
                 self.server.admit_probe(env, from, nonce)?;
-                self.following.handle_follow(env, out, from, (nonce, follow))?;
+                let is_isolated = self.readiness.state(env.now) == Err(NotReady::Isolated);
+                self.following.handle_follow(env, out, from, (nonce, follow), is_isolated)?;
             }
             Message::Offer(nonce, offer) => {
                 self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?

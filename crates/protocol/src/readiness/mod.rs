@@ -81,6 +81,8 @@ pub(crate) struct Observed {
     pub(crate) silences: usize,
     /// Whether the node's entry lists another transport key than the one that it holds.
     pub(crate) has_wrong_key: bool,
+    /// Whether the node follows, and no upstream has lately offered it a way to the validators.
+    pub(crate) lacks_source: bool,
 }
 
 pub(crate) struct Readiness {
@@ -256,6 +258,11 @@ impl Readiness {
         if !self.uses_surveys {
             self.resting_since = Some(now);
             return self.enter(out, Ok(()));
+        }
+        if own.lacks_source {
+            // Nodes that are cut off together would otherwise vouch for each other for ever.
+            self.resting_since = Some(now);
+            return self.enter(out, Err(NotReady::Isolated));
         }
         self.enter(out, self.state);
         if self.is_survey_due(env, out, own) {

@@ -904,3 +904,36 @@ fn validators_that_all_began_to_follow_in_an_outage_find_each_other_again() {
         }
     }
 }
+
+#[test]
+fn a_follower_does_not_stay_ready_behind_an_upstream_that_is_isolated() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[2]);
+    net.chain(0..5, 1000);
+    net.meddler = Box::new(|from, to, body| ((from < 2) == (to < 2)).then_some(body));
+    net.run(60_000);
+    assert_eq!(net.nodes[2].protocol.readiness(net.now), Err(NotReady::Isolated));
+    assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Isolated));
+}
+
+#[test]
+fn a_validator_that_is_cut_off_is_not_kept_ready_by_its_own_follower() {
+    let mut net = open_net();
+    let rpc = follower(&mut net, &[2]);
+    name_upstreams(&mut net, 2, &[rpc]);
+    net.chain(0..5, 1000);
+    net.meddler = Box::new(|from, to, body| ((from < 2) == (to < 2)).then_some(body));
+    net.run(60_000);
+    assert_eq!(net.nodes[2].protocol.readiness(net.now), Err(NotReady::Isolated));
+}
+
+#[test]
+fn followers_that_are_cut_off_do_not_keep_each_other_ready() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[2, 4]);
+    follower(&mut net, &[2, 3]);
+    net.chain(0..5, 1000);
+    net.meddler = Box::new(|from, to, body| ((from < 3) == (to < 3)).then_some(body));
+    net.run(60_000);
+    assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Isolated));
+}
