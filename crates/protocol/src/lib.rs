@@ -58,7 +58,7 @@ mod tree;
 mod wire;
 
 pub use chain::write_queue::{BLOCK_OVERHEAD_BYTES, DiskRoom};
-pub use cluster::auth::{Authenticator, NodeKeys, PairKey, join_tag};
+pub use cluster::auth::{Authenticator, NodeKeys, join_tag};
 pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
 };
@@ -95,7 +95,8 @@ pub use wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
 pub use wire::message::{Digests, Message, Probe, Request};
 pub use wire::nonce::Nonce;
 pub use wire::packet::{
-    BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, Route, WIRE_VERSION,
+    BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, PairKey, Route,
+    WIRE_VERSION,
 };
 pub use wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
 pub use wire::shred_bitmap::ShredBitmap;

@@ -14,15 +14,12 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Guests;
 use crate::time::Time;
-use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, WIRE_VERSION};
+use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey, WIRE_VERSION};
 
 /// A packet names its sender by a prefix of its transport key. If several members share that, this
 /// many of them are tried for one packet, besides those known to hold their secret keys. The limit is
 /// needed because anyone can list many keys that start like another's, and then send junk.
 const NAMESAKES_TRIED: usize = 16;
-
-/// The key that two validators share.
-pub type PairKey = Secret<16>;
 
 /// The keys by which a node's peers know it.
 #[derive(Clone, Debug)]

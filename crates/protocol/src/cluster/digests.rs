@@ -4,7 +4,6 @@
 use kestrel_shred::PublicKey;
 
 use crate::cluster::ValidatorFile;
-use crate::cluster::epoch::Validator;
 
 /// The digest of the validator file, apart from its first epoch.
 pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
@@ -24,18 +23,19 @@ pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
     digest("kestrel turbine v4 settings digest", values.map(u64::to_le_bytes).as_flattened())
 }
 
-/// The digest of an epoch whose members are `ranked`. It leaves out the addresses and transport keys,
-/// which shape no tree, and the last slot, which some nodes may not have been told.
+/// The digest of an epoch whose members have these keys, stakes and links, by rank. It leaves out the
+/// addresses and transport keys, which shape no tree, and the last slot, which some nodes may not have
+/// been told.
 pub(super) fn of_epoch(
     max_block_bytes: usize,
-    ranked: &[&Validator],
+    ranked: impl ExactSizeIterator<Item = (PublicKey, u64, u32)>,
     leaders: &[PublicKey],
 ) -> u64 {
     let mut bytes = [max_block_bytes, ranked.len()].map(|it| (it as u64).to_le_bytes()).concat();
-    for member in ranked {
-        bytes.extend(member.key.0);
-        bytes.extend(member.stake.to_le_bytes());
-        bytes.extend(member.link_mbit.to_le_bytes());
+    for (key, stake, link_mbit) in ranked {
+        bytes.extend(key.0);
+        bytes.extend(stake.to_le_bytes());
+        bytes.extend(link_mbit.to_le_bytes());
     }
     bytes.extend(leaders.iter().flat_map(|key| key.0));
     digest("kestrel turbine v4 epoch digest", &bytes)

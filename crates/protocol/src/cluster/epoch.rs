@@ -219,7 +219,8 @@ impl Epoch {
         let mut ranked = Vec::from_iter(spec.entries());
         ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
         let max_block_bytes = spec.max_block_bytes.unwrap_or(usual_block_bytes);
-        let short_digest = digests::of_epoch(max_block_bytes, &ranked, &spec.leaders);
+        let entries = ranked.iter().map(|it| (it.key, it.stake, it.link_mbit));
+        let short_digest = digests::of_epoch(max_block_bytes, entries, &spec.leaders);
         let listed = ranked.iter().enumerate();
         let transport_keys =
             listed.filter_map(|(rank, it)| Some((rank, it.transport_key?))).collect();

@@ -15,9 +15,8 @@ use std::sync::{Arc, RwLock};
 use kestrel_shred::{ClusterId, PublicKey, Secret, SecretKey};
 use rustc_hash::FxHashMap;
 
-use crate::cluster::auth::PairKey;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::wire::packet::KeyPrefix;
+use crate::wire::packet::{KeyPrefix, PairKey};
 
 const FIRST_GUEST: u32 = 1 << 31;
 const UNPOISONED: &str = "no holder panics";

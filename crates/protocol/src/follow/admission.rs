@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kestrel_shred::PublicKey;
 
-use crate::cluster::auth::{self, PairKey};
+use crate::cluster::auth;
 use crate::follow::Secrets;
 use crate::follow::leases::Leases;
 use crate::io::env::Env;
@@ -18,6 +18,7 @@ use crate::io::outputs::{IP_UDP_BYTES, Outputs};
 use crate::rate_limiter::RateLimiter;
 use crate::time::{Time, ms};
 use crate::wire::greeting::{Greeting, GreetingStep};
+use crate::wire::packet::PairKey;
 
 /// A cookie is good in the period in which it was made, and in the next.
 const COOKIE_PERIOD: Duration = ms(2000);

@@ -35,7 +35,6 @@ use siphasher::sip::SipHasher24;
 use self::admission::Admission;
 use self::leases::Leases;
 use self::upstreams::Upstreams;
-use crate::cluster::auth::PairKey;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
@@ -44,6 +43,7 @@ use crate::time::Time;
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::lease::{Follow, MAX_DEPTH};
 use crate::wire::nonce::Nonce;
+use crate::wire::packet::PairKey;
 
 /// Whom a node feeds. The default is nobody.
 ///

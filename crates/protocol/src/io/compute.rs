@@ -9,10 +9,11 @@ use kestrel_shred::{
 };
 
 use crate::cluster::Cluster;
-use crate::cluster::auth::{NodeKeys, PairKey};
+use crate::cluster::auth::NodeKeys;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests;
 use crate::tree::WaveTrees;
+use crate::wire::packet::PairKey;
 use crate::wire::relay_map::{RelayMap, RelayMapId};
 
 /// Work whose result depends on its arguments alone. Every method does the real work by default. An

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kestrel_shred::{SignRequest, Slot};
 
-use crate::cluster::auth::{Authenticator, PairKey};
+use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Guests;
 use crate::io::action::{Action, Event, Transmit};
@@ -28,9 +28,9 @@ use crate::wire::feedback::Report;
 use crate::wire::freshness;
 use crate::wire::greeting::Greeting;
 use crate::wire::lease::Offer;
-use crate::wire::message::{Message, Probe};
+use crate::wire::message::{Flow, Message, Probe};
 use crate::wire::nonce::Nonce;
-use crate::wire::packet::{Body, Flow, MAX_DATAGRAM_BYTES};
+use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, PairKey};
 
 /// What IPv4 and UDP add to each datagram.
 pub(crate) const IP_UDP_BYTES: usize = 28;

@@ -12,7 +12,8 @@ use crate::protocol::Protocol;
 use crate::rate_limiter::Rate;
 use crate::time::Time;
 use crate::wire::greeting::Greeting;
-use crate::wire::packet::{Body, Flow, Route};
+use crate::wire::message::Flow;
+use crate::wire::packet::{Body, Route};
 
 impl Protocol {
     /// Names an upstream, through which the node follows whenever no running epoch lists it, or it hears from

@@ -8,7 +8,7 @@ use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 use crate::wire::feedback::{Ack, Report};
 use crate::wire::lease::{Follow, Offer};
 use crate::wire::nonce::Nonce;
-use crate::wire::packet::{Body, Flow};
+use crate::wire::packet::{Body, Route};
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shred_bitmap::ShredBitmap;
 
@@ -117,6 +117,35 @@ fn start(kind: u8, word: u64) -> Vec<u8> {
     [[kind].as_slice(), &word.to_le_bytes()].concat()
 }
 
+/// Between whom a packet may travel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Flow {
+    /// Waves, and everything that steers them.
+    AmongMembers,
+    /// From a member, or from a follower to its upstream.
+    Request,
+    /// The other way.
+    Answer,
+    /// Either way.
+    Evidence,
+    /// From an upstream to its follower.
+    Feed,
+}
+
+impl Body {
+    pub(crate) fn flow(&self) -> Flow {
+        match self {
+            Self::Shred(Route::Tree(_) | Route::Ancestor(_), _) | Self::Bare(..) => {
+                Flow::AmongMembers
+            }
+            Self::Shred(Route::Repair, _) => Flow::Answer,
+            Self::Shred(Route::Evidence, _) => Flow::Evidence,
+            Self::Shred(Route::Feed, _) => Flow::Feed,
+            Self::Message(bytes) => Message::flow(bytes),
+        }
+    }
+}
+
 impl Message {
     /// The message as the body of a packet.
     pub fn encode(&self) -> Body {
@@ -181,7 +210,7 @@ impl Message {
     }
 
     /// Between whom an encoded message may travel.
-    pub(crate) fn flow(bytes: &[u8]) -> Flow {
+    fn flow(bytes: &[u8]) -> Flow {
         match bytes.first().copied() {
             Some(ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW) => Flow::Request,
             Some(NOTHING | HEADERS | TIP | OFFER) => Flow::Answer,

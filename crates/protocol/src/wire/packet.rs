@@ -2,9 +2,8 @@
 
 use arrayvec::ArrayVec;
 use bytes::{BufMut, Bytes};
-use kestrel_shred::{BareShred, PublicKey, Shred, Slot, Unhashed, UnhashedBare};
+use kestrel_shred::{BareShred, PublicKey, Secret, Shred, Slot, Unhashed, UnhashedBare};
 
-use crate::wire::message::Message;
 use crate::wire::relay_map::RelayMapId;
 
 /// No datagram is longer, so none is fragmented by an MTU of 1,460 over IPv4, or 1,480 over IPv6.
@@ -29,6 +28,9 @@ pub(crate) const GREETING: u8 = 0x24;
 const BARE_IN_TREE: u8 = 0x30;
 /// The age of the ancestor is added to this.
 const ANCESTOR: u8 = 0x40;
+
+/// The key that two peers share, under which the packets between them are tagged.
+pub type PairKey = Secret<16>;
 
 /// The first 8 bytes of a key, by which a packet names its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -91,38 +93,11 @@ pub enum Body {
     Shred(Route, Shred),
     /// A bare shred, on the last hop of its tree under this relay map of a first wave.
     Bare(RelayMapId, BareShred),
-    /// An encoded [`Message`]. It is parsed only once it has been authenticated.
+    /// An encoded [`Message`](crate::Message). It is parsed only once it has been authenticated.
     Message(Bytes),
 }
 
-/// Between whom a packet may travel.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Flow {
-    /// Waves, and everything that steers them.
-    AmongMembers,
-    /// From a member, or from a follower to its upstream.
-    Request,
-    /// The other way.
-    Answer,
-    /// Either way.
-    Evidence,
-    /// From an upstream to its follower.
-    Feed,
-}
-
 impl Body {
-    pub(crate) fn flow(&self) -> Flow {
-        match self {
-            Self::Shred(Route::Tree(_) | Route::Ancestor(_), _) | Self::Bare(..) => {
-                Flow::AmongMembers
-            }
-            Self::Shred(Route::Repair, _) => Flow::Answer,
-            Self::Shred(Route::Evidence, _) => Flow::Evidence,
-            Self::Shred(Route::Feed, _) => Flow::Feed,
-            Self::Message(bytes) => Message::flow(bytes),
-        }
-    }
-
     /// The length of the datagram that carries it.
     pub fn wire_len(&self) -> usize {
         let len = match self {
