@@ -124,6 +124,6 @@ aim is 50 a second. The machine has 32 cores, and was shared.
 | the same, load 60 to 95, data in memory | 3 | 50 to 52 | 62 to 68 |
 
 Timed one by one, nearly every block took 7 to 10 ms either way. The library's figure is lower because its first two blocks took 1.3 s each,
-and only the first of gRPC's did. Two things could be gained, and have not been tried. Each of a block's two requests waits 3 ms for
-a round of repair. And no round is scheduled for the moment at which a peer's tip becomes old enough to show that a broadcast is over, so a
+and only the first of gRPC's did. A round of repair now begins at once when the client names a block, and not 3 ms later. On a machine that ran nothing else, five runs at `a08209c` then gave 54 to 61 blocks a
+second through the library, and 64 to 80 through gRPC. No round is scheduled for the moment at which a peer's tip becomes old enough to show that a broadcast is over, so a
 block that is named just before then waits its whole 1.3 s.

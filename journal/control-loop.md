@@ -163,8 +163,26 @@ trip with the least of its latest three, and a queue that lasts is in all three.
 
 In the run that still failed, the host kept the cores waiting for 24 s in all, against 1 or 2 s in the other two. At 250 kB all six held, with a p99 of 238 to 255.
 
+## A budget that was spent too soon
+
+On a fresh seed of `ambush`, 5002, a block was late at 555 of 899 nodes. Its leader had sent each member about 400 shreds of the early sets, most of them while the acknowledgements were on their way, and that
+used up the member's budget. The last resort then sent nothing for 450 ms, and one set stayed a few shreds short. The budget is there for links that are full, and an acknowledged set shows that the link works. So it now
+counts only the sets that are unacknowledged, and that block's p99 fell from 1,404 to 853. With `acknowledge = false`, for which the budget was made, nothing changes.
+
 ## What is still open
 
-[The benchmarks](../docs/benchmarks.md#simulated) have the final table. `rough-links` is late on 4 seeds in 100, although an earlier state of this design was late on none of 100.
-Convicting a relay in two slots instead of three does not mend that (8 of 176). On real processes that are short of CPU, late acknowledgements still draw later waves. Timing
-acknowledgements themselves, and not probes, is the next thing to try there.
+[The benchmarks](../docs/benchmarks.md#simulated) have the latest table. Two attacks by a minority still make blocks late, and commit `fb95d42` has a failing test for each.
+
+**The budgets of several hostile slots add up** at their victims' links, as `jams-together` shows. These cures were thought through, and none has been built:
+
+| cure | the difficulty |
+| --- | --- |
+| One budget for all of a relay's spare traffic, shared among the slots | A member that never acknowledges keeps the waves of two or three honest slots running, so the slot that needs its waves would get a third of the rate. |
+| One budget for all slots that are too old for honest later waves | One old slot and one fresh slot still overfill the link. |
+| A budget for each recipient at each relay | This is the right quantity, and the one to try. But a head sees only a few of a recipient's shreds in 100 ms, so it must allow for chance, and in `ambush` three honest slots need later waves at once. |
+
+**Attackers that ask for a block in turn** keep its later waves going for all 850 ms, ahead of the same leader's newer slots. With slots of 150 ms or less that makes a block late by up to 44 ms. A slot that has had one slot's
+worth of the spare rate could go behind the newer ones.
+
+Three smaller things were seen and left. One seed of `rough-links` in 200, 6097, has a block that is late at one node, and has not been traced. The loss estimate ages by samples and not by time, so among five validators a
+leader that seldom leads still sent 12 to 15% more shreds a minute after a storm. And where the largest allowed block exceeds what the links carry, one large block lowers the rate of the next 16 first waves.

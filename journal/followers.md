@@ -72,6 +72,12 @@ followers below those five do suffer, since all their blocks come through them.
 [The command's tests](../crates/cli/tests/node/followers.rs) show small networks of real processes: a chain of three followers with host names, which
 fails over and passes on a proof, and a newcomer after the only genesis validator has left. They measure no waits.
 
+## A member that follows
+
+A validator that is removed while it is down learns of that only from blocks that nobody will give it. So a member that hears no other for 3 s follows its upstreams. That one rule looked harmless, and two reviews
+found six faults in how it met readiness and repair. Three let a node say that it was ready when it was not. The last was older than the rule: followers that were cut off together vouched for each other for ever. One
+fact now settles that. A node offers a feed only while it has a way to the validators, and a follower that is offered none for 3 s is isolated.
+
 ## Not solved
 
 **Feeders that withhold are worse than dead ones.** [The simulator's test](../crates/sim/tests/followers.rs) has 50 followers, with links and blocks an

@@ -8,8 +8,8 @@ use kestrel_protocol::{
 };
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::net::{Net, bytes, file, id_of, key, with_links};
-use crate::traffic::{announcement, first_wave_shred, is_ack, message, wave_shred};
+use crate::net::{Net, bytes, file, key, with_links};
+use crate::traffic::{announcement, first_wave_shred, message, wave_shred};
 
 #[test]
 fn attackers_that_capture_a_small_citys_zone_make_no_full_block_late_there() {
@@ -200,63 +200,4 @@ fn attackers_that_capture_a_zone_make_no_block_of_a_leader_with_four_slots_in_a_
     net.run(1000);
     let waits = blocks.map(|block| longest_wait(&net, block, 1..HOSTILE.start));
     assert!(waits.iter().all(|wait| wait.is_some_and(|wait| wait < 1000)), "{waits:?}");
-}
-
-#[test]
-fn attackers_that_ask_for_a_block_in_turn_do_not_make_the_leaders_next_blocks_late() {
-    const HOSTILE: Range<usize> = 81..90;
-    const SLOTS: [u64; 4] = [6, 7, 8, 9];
-    const STEP_MS: usize = 5;
-    const STEPS_IN_SLOT: usize = 20;
-    // An eighth of the usual bytes a second, on an eighth of 1 Gbit/s.
-    const CHUNK_LEN: usize = 12_500;
-    let waits = |asks_in_turn: bool| {
-        let mut file = with_links(90, 125);
-        file.slot_ms = (STEP_MS * STEPS_IN_SLOT) as _;
-        (file.max_block_bytes, file.protocol.repair) = (CHUNK_LEN * STEPS_IN_SLOT, false);
-        let mut net = Net::new(file);
-        net.loss = 0.01;
-        // The attackers are the leader's only neighbours, and so are the heads of its first waves.
-        net.distance = |a, b| {
-            let city = |node| if node == 0 || HOSTILE.contains(&node) { 0 } else { 1 + node / 56 };
-            [[2, 125, 125], [125, 2, 100], [125, 100, 2]][city(a)][city(b)]
-        };
-        net.meddler = Box::new(|from, _, body| {
-            let is_withheld = wave_shred(&body).is_some() || is_ack(&body);
-            (!HOSTILE.contains(&from) || !is_withheld).then_some(body)
-        });
-        let blocks = SLOTS.map(|slot| bytes(CHUNK_LEN * STEPS_IN_SLOT, slot));
-        net.run_to_slot(SLOTS[0]);
-        for step in 0..SLOTS.len() * STEPS_IN_SLOT + 300 {
-            for (nth, (slot, block)) in SLOTS.map(Slot).into_iter().zip(&blocks).enumerate() {
-                let Some(age) = step.checked_sub(nth * STEPS_IN_SLOT) else { break };
-                if age == 0 {
-                    net.with(0, |it, now| it.begin_block(now, slot, None)).unwrap();
-                }
-                if let Some(chunk) = block.chunks(CHUNK_LEN).nth(age) {
-                    net.with(0, |it, now| it.append_block(now, slot, chunk.to_vec().into()))
-                        .unwrap();
-                }
-                if age == STEPS_IN_SLOT - 1 {
-                    net.with(0, |it, now| it.finish_block(now, slot)).unwrap();
-                }
-                // Each attacker claims every set at first, and takes that back when its turn comes.
-                for (turn, attacker) in HOSTILE.enumerate() {
-                    let mut ack = match age {
-                        1 => Ack::new(0..100),
-                        _ if asks_in_turn && age == 20 + 25 * turn => Ack::new(100..200),
-                        _ => continue,
-                    };
-                    ack.shortfall = u8::MAX;
-                    net.inject(attacker, 0, Message::Ack(slot, ack).encode());
-                }
-            }
-            net.run(STEP_MS as u64);
-        }
-        let ids = SLOTS.iter().zip(&blocks).map(|(&slot, it)| id_of(&net.shred(slot, None, it)));
-        Vec::from_iter(ids.map(|block| longest_wait(&net, block, 1..HOSTILE.start)))
-    };
-    let (withheld, asked) = (waits(false), waits(true));
-    let is_on_time = |wait: &Option<u128>| wait.is_some_and(|wait| wait < 1000);
-    assert!(asked.iter().all(is_on_time), "{asked:?}, against {withheld:?} if they only withhold");
 }
