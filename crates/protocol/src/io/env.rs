@@ -46,6 +46,8 @@ pub(crate) struct Env {
     pub(crate) unlisted_link_mbit: u32,
     /// How late the timers that are running now have been started; zero for any other input.
     pub(crate) lateness: Duration,
+    /// When the timers last ran, before any that are running now.
+    pub(crate) ticked_at: Time,
     /// When the cluster becomes idle, unless a block is seen first.
     idle_at: Time,
 }
@@ -67,6 +69,7 @@ impl Env {
             public_key,
             compute,
             lateness: Duration::ZERO,
+            ticked_at: now,
             link_rate: UNLIMITED_LINK_RATE,
             unlisted_link_mbit: 0,
         };

@@ -45,6 +45,7 @@ use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::policy::WAVES_END_AFTER;
 use crate::rate_limiter::RateLimiter;
+use crate::readiness::PAUSE_THRESHOLD;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
 use crate::wire::feedback::Ack;
@@ -315,11 +316,14 @@ impl Leader {
     }
 
     /// Drops the slots that it is too late to send, and blames the signer where that has yet to answer.
-    /// Returns the blocks that were sent in them.
+    /// A node that has just been paused could not have heard the answer, so it blames nobody.
+    /// Returns the blocks that were sent in those slots.
     fn drop_late_slots(&mut self, env: &Env, out: &mut Outputs) -> Vec<BlockRef> {
         let is_late = |slot| env.now >= env.schedule().end(slot) + SEND_BY;
-        let unanswered =
-            self.publications.extract_if(.., |&slot, it| is_late(slot) && it.awaits_signer());
+        let was_paused = env.now - env.ticked_at >= PAUSE_THRESHOLD;
+        let unanswered = self
+            .publications
+            .extract_if(.., |&slot, it| is_late(slot) && it.awaits_signer() && !was_paused);
         for slot in Vec::from_iter(unanswered.map(|(slot, _)| slot)) {
             self.fail_for_signer(out, slot, SignerFault::TooSlow);
         }

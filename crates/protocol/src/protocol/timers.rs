@@ -50,6 +50,7 @@ impl Protocol {
             }
         }
         self.env.lateness = Duration::ZERO;
+        self.env.ticked_at = now;
     }
 
     /// When [`tick`](Self::tick) is next needed.

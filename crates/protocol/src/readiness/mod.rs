@@ -39,7 +39,7 @@ use crate::wire::message::Digests;
 use crate::wire::nonce::Nonce;
 
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
-const PAUSE_THRESHOLD: Duration = ms(2000);
+pub(crate) const PAUSE_THRESHOLD: Duration = ms(2000);
 
 /// A node that starts with no blocks this shortly before genesis is taken to be part of the launch,
 /// and is ready at once. A time that is earlier still more likely comes from a clock that was reset.

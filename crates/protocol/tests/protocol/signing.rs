@@ -168,3 +168,17 @@ fn a_silent_signer_is_blamed_until_it_signs_again() {
     assert_eq!(net.nodes[1].completed(block), Some(false));
     assert_eq!(net.nodes[0].protocol.signer_fault(), None);
 }
+
+#[test]
+fn a_node_that_was_paused_does_not_blame_its_signer() {
+    let mut net = with_remote_signer(3);
+    request_one_set(&mut net);
+    net.nodes[0].paused = true;
+    net.run(5000);
+    net.nodes[0].paused = false;
+    net.run(100);
+    assert!(net.nodes[0].saw(&Event::PublishFailed(Slot(0), PublishError::TooLate(Slot(0)))));
+    assert_eq!(net.nodes[0].protocol.signer_fault(), None);
+    assert_eq!(net.nodes[0].count(Counter::SignerFailures), 0);
+    assert!(begin(&mut net, 0).is_err());
+}
