@@ -156,6 +156,8 @@ left the next write after the bytes in doubt. And a set was forgotten, and so ap
 | 10005287, at `c5da5d3` | An old epoch could not be checked, since the chain's index and a block were both damaged. The call succeeded later. | The model and the storage page, which allowed that only for roots and reads. |
 | 10011901, at `898379d` | A node was killed in the middle of a prune, and lost its latest state file. It came back with an earlier root, and finished the prune. | The model, which went by the earlier root. The block had lost to one that had been durable, as D2 asks. |
 | 10027569, at `81da1f2` | Nothing was finalized for over 100 slots, and the root's children took a node to twice its limit. | The model. D8 says that the limit does not refuse blocks that connect. |
+| 30005835, at `7f649e0` | An old epoch could not be checked, since the chain's index was lost while the archive was empty. The call succeeded once the archive was back. | The model, which allowed that only for reads and replays. |
+| 30009193 and 30019983, at `7f649e0` | A leader was paused for over 5 s while its signer had a request. On waking it blamed the signer, which raises an alert until it next leads. | The node. It now says that the slot is over. It still blames the signer if it asked just before the deadline, or woke just before it. |
 
 Any damage used to excuse every failed read, and the loss of the root or an epoch, for the rest of the run. Now a block may be called damaged only if its
 slot was, and only until it has been read whole again. The root goes only with a damaged state, and an epoch only with a damaged epoch.

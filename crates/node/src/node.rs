@@ -398,7 +398,8 @@ impl Node {
     /// voids the blocks and proofs that its leaders did not sign, with an event for each. It is
     /// refused if the first rooted block in its slots contradicts it. Give past epochs newest first, or
     /// with their last slots, since an epoch runs on until the node knows of the next. After
-    /// [`Error::DiskFault`], the node goes on trying to store the epoch.
+    /// [`Error::DiskFault`], the node goes on trying to store the epoch. After [`Error::Damaged`] or
+    /// [`Error::ArchiveDown`], call again later: a damaged index hides that rooted block for now.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
         let first = spec.first_slot;

@@ -19,6 +19,15 @@ impl NodeModel {
             && matches!(*answer, Err(Error::Damaged(it)) if self.is_damage(Time(0), slot, it))
     }
 
+    /// Whether the answer says truly that a damaged index must be made again from blocks that have moved
+    /// to the archive, and that the archive cannot be read.
+    fn lacks_index_and_archive<T>(&self, now: Time, answer: &Result<T, Error>) -> bool {
+        self.stored.is_index_damaged
+            && !self.stored.moved.is_empty()
+            && now < self.archive_excused_until
+            && matches!(answer, Err(Error::ArchiveDown(_)))
+    }
+
     /// Checks the answer to `set_root` or `start_from`.
     pub fn check_root(
         &mut self,
@@ -132,7 +141,8 @@ impl NodeModel {
                 !later.is_empty() && later.all(|it| !self.stored.epochs.contains(&it))
             });
         // An epoch is compared with the first rooted block that it governs.
-        let cannot_tell = self.lacks_index(from, answer);
+        let cannot_tell = self.lacks_index(from, answer)
+            || (Some(from) <= self.root_slot() && self.lacks_index_and_archive(now, answer));
         let is_excused = seems_wrong || cannot_tell || self.is_disk_fault(now, answer);
         require!(is_excused, "refuses a right epoch", "epoch {epoch}: {answer:?}");
         Ok(())

@@ -75,6 +75,23 @@ fn an_old_epoch_may_go_unchecked_only_if_the_index_and_a_block_are_both_damaged(
 }
 
 #[test]
+fn an_old_epoch_may_go_unchecked_while_a_damaged_index_needs_an_archive_that_is_down() {
+    let (ledger, mut model, [first, ..]) = scene();
+    let refusal = Err(Error::ArchiveDown("emptied".into()));
+    let may_refuse =
+        |model: &mut NodeModel, at| model.check_epoch(&ledger, at, 0, &refusal).is_ok();
+    model.stored.epochs.extend(0..ledger.plan.epochs.len());
+    model.stored.moved.insert(first);
+    model.excuse_archive(Time(1));
+    assert!(!may_refuse(&mut model, Time(0)));
+    model.stored.is_index_damaged = true;
+    assert!(may_refuse(&mut model, Time(0)));
+    assert!(!may_refuse(&mut model, Time(1)));
+    model.stored.moved.clear();
+    assert!(!may_refuse(&mut model, Time(0)));
+}
+
+#[test]
 fn a_block_may_be_pruned_only_for_a_root_that_the_node_has_had() {
     let (mut ledger, mut model, chain) = scene();
     let fork = ledger.make(0, Slot(3), Some(chain[1]), "a fork".into()).block;
