@@ -323,6 +323,35 @@ fn a_leader_is_not_relied_on_if_those_who_could_vouch_for_it_were_isolated_while
     assert!(leads_again("from_slot = 13"));
 }
 
+#[test]
+fn a_restarted_leader_is_not_relied_on_if_each_root_is_replaced_before_its_block_can_arrive() {
+    let leads_again = |latency: &str, finalize_after: u64| {
+        let script = script(&format!(
+            "validators = {{ count = 4, stake = 'equal' }}
+             blocks.finalize_after = {finalize_after}
+             network.latency = '{latency}'
+             fault = [{{ pick = 'nodes:0', until_slot = 10 }}]"
+        ));
+        script.chain.iter().any(|block| script.slot(block.slot).unwrap().leader == 0)
+    };
+    assert!(!leads_again("150ms", 0));
+    assert!(leads_again("150ms", 1));
+    assert!(leads_again("130ms", 0));
+}
+
+#[test]
+fn an_equivocations_victim_is_a_node_that_has_just_restarted_rather_than_one_that_is_down() {
+    let script = script(
+        "validators = { count = 4, stake = 'equal' }
+         fault = [
+             { pick = 'nodes:0-2', from_slot = 5, until_slot = 9.5 },
+             { pick = 'nodes:3', from_slot = 6 },
+             { kind = 'equivocate', how = 'victim', from_slot = 10, until_slot = 11 },
+         ]",
+    );
+    assert!(matches!(script.slots[10].cheat, Some(Cheat::Equivocate { victim: 0..=2, .. })));
+}
+
 const SYBILS: &str = "validators = { count = 40, sybils = 10, sybil_stake = 0.05 }\n";
 
 #[test]
