@@ -69,3 +69,4 @@ Clock steps and later runs found more. Each defect of the node has a test in `cr
 | 95002302 | A jam was expected soon after its slot, but it begins with the next, which a halt had put off until its leader crashed. | checker |
 | 96001319 | Consensus relied on a restarted leader, but named a new root every 400 ms, each as its slot ended, while blocks took 455 ms to arrive. The node had caught up, yet always lacked the latest root, so it was never ready and did not lead. That is what D4 and D5 say, and an engine whose roots always outrun a node's blocks would meet it too. | stand-in consensus |
 | 96011927 | An equivocator sent its second version only to a node that was down for good, and the others were blamed for not proving it. They had just restarted, which had ranked them as worse victims than the dead node. | stand-in consensus |
+| 96018363 | A node booted on a slow clock, which replayed blocks confirmed. After the clock was put right the node led five slots in a row, so no block confirmed the new clock, and it reported a slot 1 s late, as T1 allows. | checker |

@@ -3,7 +3,7 @@
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{ANSWER_TIME, Cheat, ScriptedSlot};
-use kestrel_scenario::time::{self, NEVER, Span};
+use kestrel_scenario::time::{self, Micros, NEVER, Span};
 use kestrel_shred::Slot;
 
 use crate::findings::Findings;
@@ -84,6 +84,24 @@ fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
         && (step.is_none() || run.script.chain.last().is_some_and(|root| slot <= root.slot))
 }
 
+/// Whether the node may still go by a slow clock at `deadline`, though the clock has been put right.
+/// T1 lets it until another leader's broadcast block confirms the new clock, for at most 60 s.
+fn may_go_by_slow_clock(run: &Run, node: usize, deadline: Micros) -> bool {
+    let history = &run.nodes[node];
+    let is_by_another = |slot| run.script.slot(slot).is_some_and(|it| it.leader != node);
+    let is_confirmed_in = |span: Span| {
+        history.entries.iter().any(|&(at, event)| {
+            matches!(*event, RecordEvent::Complete { block, repaired: false, .. }
+                if span.contains(at) && is_by_another(block.slot))
+        })
+    };
+    history.touches.iter().any(|touch| {
+        matches!(touch.kind, FaultKind::Clock { step_ms } if step_ms < 0)
+            && (deadline - 60 * time::SECOND..deadline).contains(&touch.span.until)
+            && !is_confirmed_in(Span::new(touch.span.until, deadline))
+    })
+}
+
 fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usize {
     let span = run.script.span_of(slot.slot);
     let leader = run.nodes[slot.leader].in_slot(slot.slot);
@@ -110,6 +128,7 @@ fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usiz
         }
         let in_time = answered.is_some_and(|at| at <= deadline);
         if in_time
+            || (answered.is_some() && may_go_by_slow_clock(run, node, deadline))
             || (excused && (answered.is_some() || !owes_late_answer(run, node, slot.slot, waiting)))
         {
             continue;
