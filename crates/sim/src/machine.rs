@@ -45,6 +45,8 @@ pub(crate) struct Machine {
     pauses: usize,
     /// When the process is to be started. This is [`NEVER`] while it is running, or must stay dead.
     start_at: Micros,
+    /// When the latest process finishes starting, and how many notes there were before it began.
+    starting: (Micros, usize),
     /// When to copy the store for a coming crash with an `old` disk, and that copy.
     backup: (Micros, ModelStore),
     /// When to check next whether the node has caught up. This is [`NEVER`] once it has, or if it
@@ -68,6 +70,7 @@ impl Machine {
             crashes: 0,
             pauses: 0,
             start_at: shared.start,
+            starting: (-NEVER, 0),
             backup: (NEVER, ModelStore::default()),
             poll_at: if script.must_catch_up(node) { shared.earliest_end } else { NEVER },
             probe_at: NEVER,
@@ -159,7 +162,7 @@ impl Machine {
             Cue::BeginFault(fault) => {
                 self.peripherals.client.note(now, RecordEvent::FaultBegan { fault });
                 match script.faults[fault].kind {
-                    FaultKind::Crash { disk } => self.crash(disk),
+                    FaultKind::Crash { disk } => self.crash(now, disk),
                     FaultKind::Pause {} => self.pauses += 1,
                     FaultKind::DiskFull {} => self.peripherals.disk.full += 1,
                     FaultKind::Clock { .. } => self.step_clock(now),
@@ -204,7 +207,19 @@ impl Machine {
         self.peripherals.client.cancel_calls();
     }
 
-    fn crash(&mut self, disk: Disk) {
+    /// What a process first tells its client is noted in advance. If it is killed at `now`, before it
+    /// has finished starting, it never tells any of that.
+    fn retract_start(&mut self, now: Micros) {
+        let (up_at, earlier) = std::mem::replace(&mut self.starting, (-NEVER, 0));
+        if now < up_at {
+            let notes = &mut self.peripherals.client.notes;
+            let later = notes.split_off(earlier);
+            notes.extend(later.into_iter().filter(|&(at, _)| at <= now));
+        }
+    }
+
+    fn crash(&mut self, now: Micros, disk: Disk) {
+        self.retract_start(now);
         self.crashes += 1;
         self.start_at = NEVER;
         self.kill();
@@ -225,6 +240,7 @@ impl Machine {
         let epochs = recovered.epochs.len();
         match Process::start(&self.shared, *node, now, recovered) {
             Ok(process) => {
+                self.starting = (process.now(), client.notes.len());
                 client.connect(process.now(), epochs);
                 self.probe_at = now;
                 client.resubscribe(process.now(), &mut disk.store);
