@@ -70,3 +70,5 @@ Clock steps and later runs found more. Each defect of the node has a test in `cr
 | 96001319 | Consensus relied on a restarted leader, but named a new root every 400 ms, each as its slot ended, while blocks took 455 ms to arrive. The node had caught up, yet always lacked the latest root, so it was never ready and did not lead. That is what D4 and D5 say, and an engine whose roots always outrun a node's blocks would meet it too. | stand-in consensus |
 | 96011927 | An equivocator sent its second version only to a node that was down for good, and the others were blamed for not proving it. They had just restarted, which had ranked them as worse victims than the dead node. | stand-in consensus |
 | 96018363 | A node booted on a slow clock, which replayed blocks confirmed. After the clock was put right the node led five slots in a row, so no block confirmed the new clock, and it reported a slot 1 s late, as T1 allows. | checker |
+| 97016677 | A node was crashed again while it was still starting, but the record said that the killed process had come up. The second crash therefore seemed to end 30 ms early, and the node was blamed for a slot that began while it was down. | simulator |
+| 97017751 | A node that had just joined was to equivocate, while both other members lacked the epoch that lists it. Nobody repeated its challenges, so it sent no shreds (T4), and there were none to alter. | checker |

@@ -3,7 +3,7 @@
 
 use kestrel_scenario::record::{Part, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{Cheat, LATE_VERSION, ON_TIME, Script};
+use kestrel_scenario::script::{Cheat, LATE_VERSION, ON_TIME, Script, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 
 use crate::findings::Findings;
@@ -107,7 +107,7 @@ fn check_cheats(run: &Run, findings: &mut Findings) {
         };
         let so_far = Span::new(-NEVER, done_by + ON_TIME);
         let able = leader.untouched(so_far) || run.script.on_chain(slot.block());
-        if able && leader.in_slot(slot.slot).cheated.is_none() {
+        if able && leader.in_slot(slot.slot).cheated.is_none() && !had_no_audience(run, slot) {
             findings.add(
                 Concern::Run,
                 slot.leader,
@@ -116,4 +116,18 @@ fn check_cheats(run: &Run, findings: &mut Findings) {
             );
         }
     }
+}
+
+/// Whether an equivocator finished its first wave while no other member had an epoch that lists it.
+/// Nobody can then have repeated its challenges, so it may have sent no shred to alter (T4).
+fn had_no_audience(run: &Run, slot: &ScriptedSlot) -> bool {
+    let script = run.script;
+    let Some(sent) = run.nodes[slot.leader].in_slot(slot.slot).sent else { return false };
+    let knows_leader = |node: usize| {
+        (script.epochs.iter())
+            .filter(|epoch| epoch.members().any(|member| member == slot.leader))
+            .any(|epoch| run.nodes[node].knows_epoch_of(script, epoch.first_slot, sent))
+    };
+    let members = script.epochs[script.epoch_number(slot.slot)].members();
+    slot.equivocation().is_some() && !members.filter(|&node| node != slot.leader).any(knows_leader)
 }
