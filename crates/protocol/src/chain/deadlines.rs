@@ -134,7 +134,7 @@ impl Deadlines {
         // A step back cannot wait to be confirmed any longer, or the root would pass the slots
         // since the step while the reports are still far ahead of them.
         if self.is_in_doubt() && env.cluster.clock().wall < self.clock.wall {
-            self.adopt_wall_clock(env, forks, UNCONFIRMED_LOOKBACK);
+            self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK);
         }
         let end = env.schedule().running(env.now).unwrap_or_default().min(root);
         self.report_jumped(out, forks, root);
@@ -172,7 +172,13 @@ impl Deadlines {
 
     /// Notes that the wall clock has stepped since the node `last_ran`. A small step, or one that
     /// undoes the last, is adopted at once.
-    pub(crate) fn follow_clock(&mut self, env: &Env, forks: &Forks, last_ran: Time) {
+    pub(crate) fn follow_clock(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        last_ran: Time,
+    ) {
         if env.cluster.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
             (self.clock, self.stepped) = (*env.cluster.clock(), None);
             return;
@@ -180,21 +186,33 @@ impl Deadlines {
         self.stepped = Some(self.stepped.take().map_or(last_ran, |it| it.start)..env.now);
         // A block that is on time by both clocks is no reason to keep the old one.
         if self.confirmed_by.is_some_and(|(slot, at)| is_on_time(env, slot, at)) {
-            self.adopt_wall_clock(env, forks, CONFIRMED_LOOKBACK);
+            self.adopt_wall_clock(env, out, forks, CONFIRMED_LOOKBACK);
         }
     }
 
     /// Notes that another leader's block of `slot` has just been completed without repair, which
     /// may confirm the wall clock.
-    pub(crate) fn note_broadcast(&mut self, env: &Env, forks: &Forks, slot: Slot) {
+    pub(crate) fn note_broadcast(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        slot: Slot,
+    ) {
         if env.schedule().kind().is_clock() && is_on_time(env, slot, env.now) {
-            self.adopt_wall_clock(env, forks, CONFIRMED_LOOKBACK);
+            self.adopt_wall_clock(env, out, forks, CONFIRMED_LOOKBACK);
             self.confirmed_by = Some((slot, env.now));
         }
     }
 
     /// Goes by the wall clock from now on, if that has stepped.
-    fn adopt_wall_clock(&mut self, env: &Env, forks: &Forks, lookback: Duration) {
+    fn adopt_wall_clock(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        lookback: Duration,
+    ) {
         let Some(stepped) = self.stepped.take() else { return };
         let before = std::mem::replace(&mut self.clock, *env.cluster.clock());
         if self.clock.wall < before.wall {
@@ -211,6 +229,10 @@ impl Deadlines {
             (self.jumped, self.next) = (first..resume_at, resume_at);
         }
         self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
+        // The root may have passed some of those slots while a slow clock kept them from ending.
+        if let Some(root) = forks.root() {
+            self.report_jumped(out, forks, root.slot);
+        }
     }
 
     /// When the last block's confirmation of the reports' clock expires.
@@ -242,7 +264,7 @@ impl Deadlines {
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
         let now = env.now;
         if now >= self.adopt_at() {
-            self.adopt_wall_clock(env, forks, UNCONFIRMED_LOOKBACK);
+            self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK);
         }
         for _ in 0..REPORTS_PER_TICK {
             if now < self.report_at() {

@@ -28,7 +28,7 @@ impl Protocol {
         self.env.set_wall_offset(wall);
         self.leader.follow_clock(&self.env, &mut self.out);
         self.feedback.probing.reschedule(&self.env);
-        self.deadlines.follow_clock(&self.env, &self.forks, last_ran);
+        self.deadlines.follow_clock(&self.env, &mut self.out, &self.forks, last_ran);
         self.repair.follow_clock(now);
         if wall.distance(before) > CLOCK_TOLERANCE {
             // Under a wrong clock the node may have heard no blocks, and missed many.

@@ -165,7 +165,7 @@ impl Protocol {
         if !self.ingest.assembly.was_repaired(block)
             && Some(env.cluster.leader(block.slot)) != env.me
         {
-            self.deadlines.note_broadcast(env, &self.forks, block.slot);
+            self.deadlines.note_broadcast(env, out, &self.forks, block.slot);
         }
         if let Some(last) = self.ingest.assembly.find(block.slot, None, block.id.into()) {
             self.equivocations.show_completed(env, out, &last.witness);

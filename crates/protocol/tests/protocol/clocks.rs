@@ -393,6 +393,25 @@ fn the_slots_that_a_wrong_clock_jumped_over_get_a_verdict_when_the_root_passes_t
 }
 
 #[test]
+fn the_slots_that_the_root_passed_under_a_slow_clock_get_a_verdict_without_another_root() {
+    let mut net = Net::of(4);
+    net.run_to_slot(1);
+    net.set_clock(1, -3000);
+    let mut chain = Vec::new();
+    net.extend_chain(&mut chain, 20..21);
+    net.run(1800);
+    net.set_root(1, chain[0]);
+    net.run(1500);
+    net.set_clock(1, 0);
+    net.run(5000);
+    let missing = net.reported_missing(1);
+    assert_eq!(
+        Vec::from_iter(missing.into_iter().filter(|&slot| slot <= 20)),
+        Vec::from_iter(0..20)
+    );
+}
+
+#[test]
 fn a_fast_clock_that_no_block_contradicts_calls_slots_missing_no_faster_than_they_pass() {
     let mut net = Net::of(4);
     net.run_to_slot(1);
