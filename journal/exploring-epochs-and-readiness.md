@@ -72,3 +72,5 @@ Clock steps and later runs found more. Each defect of the node has a test in `cr
 | 96018363 | A node booted on a slow clock, which replayed blocks confirmed. After the clock was put right the node led five slots in a row, so no block confirmed the new clock, and it reported a slot 1 s late, as T1 allows. | checker |
 | 97016677 | A node was crashed again while it was still starting, but the record said that the killed process had come up. The second crash therefore seemed to end 30 ms early, and the node was blamed for a slot that began while it was down. | simulator |
 | 97017751 | A node that had just joined was to equivocate, while both other members lacked the epoch that lists it. Nobody repeated its challenges, so it sent no shreds (T4), and there were none to alter. | checker |
+| 97015633 | The root passed two empty slots that had not ended by a node's slow clock. The clock was put right, which jumped over them, and the node waited for another root to report them. None came. It now reports the jumped slots that its root has already passed. | node |
+| 97015431 | A full disk kept a node from storing an epoch, so its client opened the last slot 0.4 s after the fault had ended. The run stopped 29 ms before the report was due. A simulation now waits until 3 s after such an opening. | simulator |

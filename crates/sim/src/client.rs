@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_protocol::{Event, Protocol, StoreReader, Time, Write};
 use kestrel_scenario::record::{ReadReason, RecordEvent};
-use kestrel_scenario::script::ScriptedSlot;
+use kestrel_scenario::script::{ANSWER_TIME, ScriptedSlot};
 use kestrel_scenario::time::{MILLI, Micros, NEVER};
 use kestrel_scenario::to_record_event;
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
@@ -49,6 +49,8 @@ pub(crate) struct Client {
     epoch_due: usize,
     /// The heights of the slots that are due to be opened, and that this process has not opened.
     unopened: Range<u64>,
+    /// When the verdict on the slot that was opened last is due.
+    verdicts_due: Micros,
     /// A root that is kept back until the node has the root's epoch.
     waiting_root: Option<BlockRef>,
     /// The usurped slots whose blocks or proofs this client has already found in the store.
@@ -68,6 +70,7 @@ impl Client {
             epoch_held: 0,
             epoch_due: 0,
             unopened: 0..0,
+            verdicts_due: -NEVER,
             waiting_root: None,
             found_usurped: BTreeSet::new(),
             written_sets: 0,
@@ -146,7 +149,14 @@ impl Client {
             let opened = protocol.open_slot(clock, slot, *self.shared.cluster.key(leader));
             opened.expect("the slot's epoch is held, and has this leader");
             self.note(now, RecordEvent::OpenSlot { slot });
+            self.verdicts_due = now + ANSWER_TIME;
         }
+    }
+
+    /// Whether the node has had its time to answer every slot that was opened. A fault can make the
+    /// client open a slot later than the script says.
+    pub fn are_verdicts_due(&self, now: Micros) -> bool {
+        now >= self.verdicts_due
     }
 
     pub fn set_root(&mut self, now: Micros, root: BlockRef) {

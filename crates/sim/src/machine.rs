@@ -108,8 +108,8 @@ impl Machine {
         }
         due[last_fault..].iter().for_each(|&cue| self.follow(now, cue));
         if now >= self.poll_at {
-            self.poll_at =
-                if self.has_caught_up(now) { NEVER } else { now + CATCH_UP_POLL_INTERVAL };
+            let is_done = self.has_caught_up(now) && self.peripherals.client.are_verdicts_due(now);
+            self.poll_at = if is_done { NEVER } else { now + CATCH_UP_POLL_INTERVAL };
         }
         let cue_at = self.agenda.front().map_or(NEVER, |&(at, _)| at);
         let process_at = self.run_process(now, out);
