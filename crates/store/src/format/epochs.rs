@@ -77,8 +77,13 @@ pub fn forget_before(folder: &Folder, files: &mut Files, slot: Slot) -> Result<(
     list.kept_from = list.kept_from.max(slot);
     list.epochs.retain(|epoch| epoch.first_slot >= list.kept_from);
     list.save(folder, files)?;
-    for first_slot in folder.numbers(EPOCHS)?.into_iter().filter(|&it| it < list.kept_from) {
-        // A file that stays only wastes space, until the next epochs are forgotten.
+    remove_before(folder, files, list.kept_from)
+}
+
+/// Removes the files of the epochs that have been forgotten, which are those before `kept_from`.
+pub fn remove_before(folder: &Folder, files: &mut Files, kept_from: Slot) -> Result<()> {
+    for first_slot in folder.numbers(EPOCHS)?.into_iter().filter(|&it| it < kept_from) {
+        // A file that stays only wastes space, until the next try.
         let _ = files.remove(&folder.numbered(EPOCHS, first_slot));
     }
     Ok(())

@@ -78,6 +78,9 @@ impl Store {
         // A crash may have come between writing an epoch's file and adding it to the list. A
         // failure here is ignored, because a node must start on a full disk.
         let _ = epochs::enlist(&scan.index.folder, &mut slots.files, &recovered.epochs);
+        // It may also have come between forgetting epochs and removing their files.
+        let _ =
+            epochs::remove_before(&scan.index.folder, &mut slots.files, recovered.epochs_kept_from);
         let FolderScan { index, state, commit, .. } = scan;
         let drops = DropWriter::new(index.clone());
         let mut store = Self { index, slots, drops, state, commit, _lock: lock };
