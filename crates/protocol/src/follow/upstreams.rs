@@ -306,7 +306,8 @@ impl Upstreams {
     /// Whether the node follows. A member that hears from no other does so too, since it may have been
     /// removed by an epoch that its client can learn of only from the blocks that it lacks.
     fn are_needed(&self, env: &Env) -> bool {
-        let has_peers = env.cluster.epoch_at(env.now).members().len() > 1;
+        let has_peers =
+            env.cluster.epoch_at(env.now).staked().iter().any(|it| Some(it.index) != env.me);
         let silence = env.now - self.member_heard_at.max(env.started);
         !env.is_member() || (has_peers && silence > LONGEST_RUN_OF_LOSSES)
     }
