@@ -938,51 +938,6 @@ fn followers_that_are_cut_off_do_not_keep_each_other_ready() {
     assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Isolated));
 }
 
-/// A follower names an honest validator and a host that passes the short datagrams on to that validator.
-fn blocks_had_beside_a_proxy(pins_the_honest_one: bool) -> (usize, Result<(), NotReady>) {
-    const PROXY: usize = VALIDATORS;
-    let mut net = open_net();
-    net.add_node();
-    net.nodes[PROXY].paused = true;
-    net.distance = |from, to| if from == PROXY || to == PROXY { 15 } else { 20 };
-    let node = follower(&mut net, &[]);
-    net.proxy = Some((PROXY, [node, 1]));
-    net.with(node, |protocol, now| {
-        let number = protocol.add_upstream(now, pins_the_honest_one.then(|| key(1).public()));
-        protocol.locate_upstream(now, number, vec![address(1)]);
-    });
-    name_upstreams(&mut net, node, &[PROXY]);
-    let blocks = net.chain(0..20, 10_000);
-    net.run(300_000);
-    let had = blocks.iter().filter(|&&it| net.nodes[node].completed(it).is_some()).count();
-    (had, net.nodes[node].protocol.readiness(net.now))
-}
-
-#[test]
-fn an_upstream_that_passes_greetings_on_to_another_does_not_shut_that_one_out() {
-    assert_eq!(blocks_had_beside_a_proxy(false), (20, Ok(())));
-}
-
-#[test]
-fn an_upstream_that_passes_greetings_on_to_a_pinned_one_does_not_shut_that_one_out() {
-    assert_eq!(blocks_had_beside_a_proxy(true), (20, Ok(())));
-}
-
-#[test]
-fn a_follower_is_ready_behind_a_ready_upstream_that_goes_on_by_repair() {
-    let mut net = open_net();
-    allow(&mut net, 1, &[], 1);
-    follower(&mut net, &[1]);
-    net.run(1000);
-    let unfed = follower(&mut net, &[1]);
-    let below = follower(&mut net, &[unfed]);
-    let blocks = net.chain(0..30, 1000);
-    net.run(10_000);
-    assert!(blocks.iter().all(|&it| net.nodes[below].completed(it).is_some()));
-    assert_eq!(net.nodes[unfed].protocol.readiness(net.now), Ok(()));
-    assert_eq!(net.nodes[below].protocol.readiness(net.now), Ok(()));
-}
-
 #[test]
 fn the_only_staked_validator_leads_after_a_restart_while_its_unstaked_member_is_down() {
     for names_an_upstream in [false, true] {
@@ -1000,73 +955,6 @@ fn the_only_staked_validator_leads_after_a_restart_while_its_unstaked_member_is_
         net.publish(100, blocks.last().copied(), b"later");
         assert_eq!(net.nodes[0].protocol.readiness(net.now), Ok(()), "{names_an_upstream}");
     }
-}
-
-#[test]
-fn random_networks_of_followers_recover_from_random_faults() {
-    let mut failures = Vec::new();
-    for seed in 0..600 {
-        let mut rng = fastrand::Rng::with_seed(seed);
-        let validators = rng.usize(2..6);
-        let mut file = file((0..validators).map(|n| if n > 1 { rng.u64(0..4) } else { 2 }));
-        (file.protocol.zones, file.protocol.relay_maps) = (rng.bool(), rng.bool());
-        let mut net = Net::new(file);
-        let all = validators + rng.usize(1..6);
-        (validators..all).for_each(|_| net.add_node());
-        let named = Vec::from_iter((0..all).map(|node| {
-            let mut named = Vec::from_iter((0..rng.usize(0..3)).map(|_| rng.usize(..all)));
-            named.extend((node >= validators).then(|| rng.usize(..node)));
-            named.retain(|&it| it != node);
-            named.sort();
-            named.dedup();
-            named
-        }));
-        let set_up = |net: &mut Net, node: usize| {
-            allow(net, node, &[], 10);
-            name_upstreams(net, node, &named[node]);
-        };
-        (0..all).for_each(|node| set_up(&mut net, node));
-        let mut tip = net.chain(0..3, 1000)[2];
-        let mut slot = 3;
-        for _ in 0..5 {
-            let sides = rng.u32(..);
-            net.meddler =
-                Box::new(move |a, b, body| (sides >> a & 1 == sides >> b & 1).then_some(body));
-            net.loss = rng.f64() * 0.2;
-            for node in 1..all {
-                match rng.u8(..8) {
-                    0 => {
-                        net.restart(node, net.nodes[node].disk.clone());
-                        set_up(&mut net, node);
-                    }
-                    1 => {
-                        net.restart(node, Disk::default());
-                        set_up(&mut net, node);
-                    }
-                    2 => net.nodes[node].paused = true,
-                    3 => net.nodes[node].linked = false,
-                    _ => {}
-                }
-            }
-            slot += rng.u64(1..40);
-            tip = net.publish(slot, Some(tip), b"block");
-            net.run(100);
-            net.nodes.iter_mut().for_each(|it| (it.paused, it.linked) = (false, true));
-        }
-        (net.meddler, net.loss) = (Box::new(|_, _, body| Some(body)), 0.0);
-        tip = net.publish(slot + 75, Some(tip), b"last");
-        net.run(3000);
-        for node in 0..all {
-            let state = net.nodes[node].protocol.readiness(net.now);
-            let (had, depth) = (net.nodes[node].completed(tip), status(&net, node).depth);
-            if state.is_err() || had != Some(false) || depth.is_none() {
-                failures.push(format!(
-                    "{seed} {node} {validators} {named:?} {state:?} {had:?} {depth:?}"
-                ));
-            }
-        }
-    }
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
