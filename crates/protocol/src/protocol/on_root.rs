@@ -101,8 +101,9 @@ impl Protocol {
         let (now, root) = (self.env.now, self.forks.root().map(|root| root.slot));
         let named = self.finality.latest_waiting();
         self.env.change_openings(|openings| openings.follow_roots(now, root, named));
-        let start = self.start().map_or(Slot(0), |start| start.block.slot);
-        self.env.first_known_slot = start.max(self.env.cluster.kept_from());
+        // Filling in moves the chain's first block back, but brings no epochs.
+        let start = self.records.instructions.start.map_or(Slot(0), |start| start.slot);
+        self.env.first_known_slot = start.max(self.start_slot()).max(self.env.cluster.kept_from());
     }
 
     /// Moves the root along a path that the store has made durable.
