@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kestrel_node::read_validator_file;
 use kestrel_protocol::Cluster;
 use kestrel_shred::EquivocationProof;
@@ -39,12 +39,22 @@ pub fn run(args: Args) -> Outcome {
 
 fn check(cluster: &Cluster, bytes: &[u8]) -> Result<String> {
     let proof = EquivocationProof::from_bytes(bytes)?;
-    let slot = proof.slot();
-    let leader = cluster.signer(slot);
-    let leader = leader.with_context(|| format!("no epoch that was given governs slot {slot}"))?;
+    let (slot, signer) = (proof.slot(), proof.signer());
+    ensure!(cluster.governs(slot), "no epoch that was given governs slot {slot}");
     let epoch = cluster.epoch(slot).spec().first_slot;
+    let finding = format!("{signer} signed two versions of slot {slot}: {}", proof.conflict());
+    let Some(leader) = cluster.signer(slot) else {
+        ensure!(
+            cluster.may_lead(slot, &signer),
+            "{signer} has no stake in the epoch that starts at slot {epoch}"
+        );
+        proof.verify(cluster.id(), &signer)?;
+        return Ok(format!(
+            "{finding}\nThe epoch lists no leaders, so only your ledger can tell whether that key led the slot."
+        ));
+    };
     proof.verify(cluster.id(), leader).with_context(|| {
         format!("by the epoch that starts at slot {epoch}, {leader} leads slot {slot}")
     })?;
-    Ok(format!("{leader} signed two versions of slot {slot}: {}", proof.conflict()))
+    Ok(finding)
 }

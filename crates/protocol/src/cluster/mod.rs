@@ -368,7 +368,7 @@ impl Cluster {
     }
 
     /// Whether a known epoch governs `slot`.
-    pub(crate) fn governs(&self, slot: Slot) -> bool {
+    pub fn governs(&self, slot: Slot) -> bool {
         let EpochSpec { first_slot, last_slot, .. } = *self.epoch(slot).spec();
         slot >= self.kept_from.max(first_slot)
             && last_slot.is_none_or(|last| slot <= last)
@@ -379,6 +379,13 @@ impl Cluster {
     /// or if the client has yet to name its leader.
     pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
         (self.governs(slot) && self.knows_leader(slot)).then(|| self.key(self.leader(slot)))
+    }
+
+    /// Whether a known epoch governs `slot` and allows `key` to lead it. Until the client names the
+    /// leader, that is any key with stake.
+    pub fn may_lead(&self, slot: Slot, key: &PublicKey) -> bool {
+        let has_stake = || self.governs(slot) && self.staked_index(slot, key).is_some();
+        self.signer(slot).map_or_else(has_stake, |leader| leader == key)
     }
 
     /// Whether the leader of `slot` follows from its epoch, or has been named by the client.
