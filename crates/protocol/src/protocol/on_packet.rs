@@ -349,7 +349,7 @@ impl Protocol {
         let has_rival = self.look_for_conflict(from, shred);
         let is_fetched = (is_wanted || self.repair.is_fetching(header))
             && self.ingest.assembly.versions(slot, header.number) < MAX_VERSIONS;
-        let is_expected = cover.is_some() || is_fetched;
+        let is_expected = cover.is_some() || is_fetched || self.repair.needs(header);
         let standing = Standing {
             is_within_rule: Cover::is_within_rule(cover, &self.env, header),
             is_expected,

@@ -172,7 +172,7 @@ impl Protocol {
             self.finality.write_next(&mut self.out, &self.forks);
             self.use_covered_sets();
         } else {
-            self.repair.skip_round(self.env.now, &self.forks);
+            self.repair.skip_round(&self.env, &self.forks);
         }
     }
 

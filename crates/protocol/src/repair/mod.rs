@@ -25,7 +25,7 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
-use crate::repair::requests::{RequestKey, Requests};
+use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::walk::{Cover, Holdings, Round, steps_per_round};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
@@ -118,6 +118,11 @@ impl Repair {
         self.requests.is_open(RequestKey::Shreds(header.slot, header.id()))
     }
 
+    /// Whether this set is being fetched however many versions of it the node has.
+    pub(crate) fn needs(&self, header: &SignedHeader) -> bool {
+        self.requests.need(RequestKey::Shreds(header.slot, header.id())) > Need::Possible
+    }
+
     /// Whether a shred with this header could be the answer to an open request.
     pub(crate) fn expects(&self, header: &SignedHeader) -> bool {
         self.is_fetching(header)
@@ -208,15 +213,15 @@ impl Repair {
     }
 
     /// Skips a round, because repair is switched off.
-    pub(crate) fn skip_round(&mut self, now: Time, forks: &Forks) {
-        self.wants.sweep(now, forks);
-        self.wake_at = now + SKIPPED_ROUND_DELAY;
+    pub(crate) fn skip_round(&mut self, env: &Env, forks: &Forks) {
+        self.wants.sweep(env, forks);
+        self.wake_at = env.now + SKIPPED_ROUND_DELAY;
     }
 
     /// Runs one round: finds what is lacking, most important first, and sends the requests that are
     /// due.
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings, trail: &mut Trail) {
-        self.wants.sweep(env.now, held.forks);
+        self.wants.sweep(env, held.forks);
         self.requests.sweep(env.now);
         let round =
             Round::new(env, out, held, &mut self.wants, &self.catalogue, &mut self.requests);

@@ -96,9 +96,30 @@ pub(super) enum RequestKey {
     Tail(Slot),
 }
 
+impl RequestKey {
+    pub(super) fn slot(self) -> Slot {
+        let (Self::Shreds(slot, _) | Self::Headers(slot, _) | Self::Tail(slot)) = self;
+        slot
+    }
+}
+
+/// How sure it is that the node needs what a request is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    /// Its slot is overdue, or a peer has named it or a descendant.
+    #[default]
+    Possible,
+    /// It is of the parent of a held block.
+    Parent,
+    /// The client or the store has named it, or a descendant.
+    Named,
+}
+
 /// The latest attempt at one [`RequestKey`].
 #[derive(Default)]
 struct Attempt {
+    /// The greatest need for which the key has been pursued.
+    need: Need,
     nonce: Nonce,
     /// The peers that were asked, and have not answered.
     awaited: Vec<ValidatorIndex>,
@@ -153,6 +174,10 @@ impl Requests {
         self.attempts.contains_key(&key)
     }
 
+    pub(super) fn need(&self, key: RequestKey) -> Need {
+        self.attempts.get(&key).map_or(Need::Possible, |attempt| attempt.need)
+    }
+
     /// Whether an answer may be on its way.
     pub(super) fn is_awaited(&self, key: RequestKey) -> bool {
         self.attempts.get(&key).is_some_and(|attempt| !attempt.awaited.is_empty())
@@ -188,11 +213,14 @@ impl Requests {
         env: &Env,
         out: &mut Outputs,
         key: RequestKey,
+        need: Need,
         mut request: Request,
     ) -> Time {
-        if let Some(attempt) = self.attempts.get(&key).filter(|attempt| env.now < attempt.retry_at)
-        {
-            return attempt.retry_at;
+        if let Some(attempt) = self.attempts.get_mut(&key) {
+            attempt.need = attempt.need.max(need);
+            if env.now < attempt.retry_at {
+                return attempt.retry_at;
+            }
         }
         if let Request::Shreds { count, held, .. } = &mut request
             && held.count() == 0
@@ -216,7 +244,8 @@ impl Requests {
         if !self.pace.admit(env.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
             return self.pace.drains_to(BURST / 2);
         }
-        let mut attempt = self.attempts.remove(&key).unwrap_or_default();
+        let mut attempt =
+            self.attempts.remove(&key).unwrap_or(Attempt { need, ..Attempt::default() });
         self.close(out, key, &mut attempt);
 
         let mut asked = Vec::from_iter(self.favourite(env, out, slot, hedge, &attempt));
@@ -306,9 +335,7 @@ impl Requests {
         }
         if attempt.asked.contains(&from) {
             attempt.packets_got += 1;
-            let (RequestKey::Shreds(slot, _)
-            | RequestKey::Headers(slot, _)
-            | RequestKey::Tail(slot)) = key;
+            let slot = key.slot();
             if attempt.refusals > 0 || self.holder.is_some_and(|holder| holder.slot == slot) {
                 self.holder = Some(Holder { slot, peer: from, gave_at: env.now });
             }

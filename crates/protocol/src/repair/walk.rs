@@ -25,7 +25,7 @@ use crate::follow::reception::Reception;
 use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::repair::requests::{RequestKey, Requests};
+use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
 use crate::wire::message::Request;
@@ -48,7 +48,8 @@ pub(super) fn steps_per_round(env: &Env) -> usize {
     8 * steps_per_walk(env)
 }
 
-/// The most versions of a slot that are fetched without consensus having asked for them.
+/// The most versions of a slot that are fetched without consensus having asked for them. The parent of a
+/// held block is fetched besides, or the slot's leader could keep the true version out with others.
 pub(crate) const MAX_VERSIONS: usize = 4;
 
 /// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
@@ -163,6 +164,8 @@ pub(super) struct Round<'a> {
     window: usize,
     steps: usize,
     priority: Priority,
+    /// While the parent of a held block is being repaired, its slot.
+    parent_slot: Option<Slot>,
     /// Whether a walk of normal priority has stopped at a hopeless set.
     held_back: bool,
     wake_at: Time,
@@ -189,6 +192,7 @@ impl<'a> Round<'a> {
             window: WINDOW,
             steps: steps_per_round(env),
             priority: Priority::Tracing,
+            parent_slot: None,
             held_back: false,
             wake_at: Time::NEVER,
         }
@@ -322,8 +326,10 @@ impl<'a> Round<'a> {
         // the limited request rate.
         self.out.rng.shuffle(&mut wants);
         for (block, reason) in wants {
+            self.parent_slot = (reason == Reason::Ancestor).then_some(block.slot);
             self.block(block, Some(reason));
         }
+        self.parent_slot = None;
     }
 
     /// Whether a block that is known by its id is to be fetched now (T2). The clock alone cannot show
@@ -337,7 +343,7 @@ impl<'a> Round<'a> {
 
     /// Whether the trees of `slot` are unlikely to bring more shreds (T2). If they still may, this
     /// schedules a round for when they will be done. A slot that is not opened is timed from when it
-    /// became final, if it has.
+    /// became final or the client asked for its block, if either has happened.
     fn trees_are_done(&mut self, slot: Slot, final_since: Time) -> bool {
         let schedule = self.env.schedule();
         let due =
@@ -405,18 +411,23 @@ impl<'a> Round<'a> {
         let (env, forks, is_asked) =
             (self.env, self.held.forks, self.priority == Priority::Asked(Cover::Asked));
         // A block of a slot that consensus has not reached could stay on disk for ever.
-        let left_to_trail = self.held.left_to_trail;
+        let (left_to_trail, parent_slot) = (self.held.left_to_trail, self.parent_slot);
         let is_worth_fetching = |slot| {
             let is_reached = Some(slot) <= env.schedule().running(env.now)
                 || env.schedule().live(slot).contains(&env.now);
             let is_left = Some(slot) <= left_to_trail && !(is_asked && slot == block.slot);
-            let has_room = is_asked || forks.versions(slot) < MAX_VERSIONS;
+            let has_room =
+                is_asked || Some(slot) == parent_slot || forks.versions(slot) < MAX_VERSIONS;
             is_reached && slot >= forks.first_slot() && has_room && !is_left
         };
         if !is_worth_fetching(block.slot) {
             return;
         }
-        if self.is_due(block.slot, Time::NEVER) {
+        // A live slot that is never opened does not end, so the trees' time counts from the client's call.
+        let named_at = self.wants.named_at(block);
+        let since =
+            |slot| if env.schedule().start(slot) == Time::NEVER { named_at } else { Time::NEVER };
+        if self.is_due(block.slot, since(block.slot)) {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
             let is_passing = !self.has_room_for(block.slot);
             if is_passing && self.held.is_at_limit {
@@ -430,7 +441,7 @@ impl<'a> Round<'a> {
                 let enters = forks.lacks(parent)
                     && round.wants.reason(parent) < reason
                     && is_worth_fetching(parent.slot)
-                    && round.is_due(parent.slot, Time::NEVER);
+                    && round.is_due(parent.slot, since(parent.slot));
                 deepest = if enters { parent } else { deepest };
                 enters
             });
@@ -511,14 +522,13 @@ impl<'a> Round<'a> {
     /// go on.
     fn visit(&mut self, step @ Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
         let header = self.find_header(step, oldest)?;
-        let is_asked = matches!(self.priority, Priority::Asked(_));
         if !self.has_room_for(slot) && !self.held.forks.is_slot_connected(header.parent_slot) {
             // The set could not be stored, but its header leads on to an ancestor that can (D8).
             return Some(header);
         }
         // Unfinished versions count towards the limit too, since they take memory and disk.
-        let has_too_many =
-            !is_asked && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
+        let has_too_many = self.need(slot) == Need::Possible
+            && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
         match self.held.assembly.find(slot, number, set).map(|known| &known.stage) {
             None if has_too_many => return None,
             None => self.fetch(&header, set, ShredBitmap::default()),
@@ -547,8 +557,17 @@ impl<'a> Round<'a> {
         }
     }
 
+    /// The need for the sets of `slot` that the running walk visits.
+    fn need(&self, slot: Slot) -> Need {
+        match self.priority {
+            Priority::Tracing | Priority::Asked(_) => Need::Named,
+            _ if self.parent_slot == Some(slot) => Need::Parent,
+            _ => Need::Possible,
+        }
+    }
+
     fn pursue(&mut self, key: RequestKey, request: Request) {
-        let again = self.requests.pursue(self.env, self.out, key, request);
+        let again = self.requests.pursue(self.env, self.out, key, self.need(key.slot()), request);
         self.wake_at = self.wake_at.min(again);
     }
 }

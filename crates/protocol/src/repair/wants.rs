@@ -4,16 +4,18 @@
 //! Most entries are the latest block that is lacking on some chain. When that block arrives, the want
 //! moves on to its first lacking ancestor.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace, first_of};
+use crate::io::env::Env;
 use crate::time::{Time, ms};
 
 /// The most blocks that are wanted as hints, and for each other reason that nothing else bounds.
-/// Beyond these limits the oldest is dropped.
+/// Beyond these limits one is dropped: see [`Wants::least_urgent`].
 const MAX_HINTS: usize = 8;
 const MAX_ALIKE: usize = 1024;
 /// A wait for a block ends unless it is repeated within this time.
@@ -42,6 +44,10 @@ pub(crate) struct Wants {
     awaited: BTreeMap<BlockRef, Time>,
     /// For some of the wanted blocks, the lacking ancestor from which the next walk is to go on.
     resume_at: BTreeMap<BlockRef, BlockRef>,
+    /// For each block that the client has asked for or awaits, the time of the first round since.
+    named_at: BTreeMap<BlockRef, Time>,
+    /// The slot that was running in the latest round.
+    running: Option<Slot>,
 }
 
 impl Wants {
@@ -66,15 +72,30 @@ impl Wants {
             return false;
         }
         self.reasons.insert(block, reason);
-        // Hints are dropped in the order in which they came. If the lowest slot were dropped, a
-        // liar could always push out true hints by naming later slots.
-        let rivals = || self.reasons.iter().filter(|(_, reason)| alike(reason));
-        if rivals().count() > most
-            && let Some((&oldest, _)) = rivals().min_by_key(|&(block, reason)| (reason, block))
+        let rivals = || self.iter().filter(|(rival, reason)| alike(reason) && *rival != block);
+        if rivals().count() >= most
+            && let Some(dropped) = self.least_urgent(rivals())
         {
-            self.reasons.remove(&oldest);
+            self.reasons.remove(&dropped);
         }
         true
+    }
+
+    /// Which of these wants of one kind to drop. A liar must not be able to push out true ids by naming
+    /// later slots. So hints go in the order in which they came. So do the client's wants, but first those
+    /// of slots that have not been reached, which may never be.
+    fn least_urgent(&self, wants: impl Iterator<Item = (BlockRef, Reason)>) -> Option<BlockRef> {
+        let urgency = |&(block, reason): &(BlockRef, Reason)| {
+            let is_reached = Some(block.slot) <= self.running;
+            let asked = || (is_reached, self.named_at(block), Reverse(block));
+            (reason, (reason == Reason::Asked).then(asked), block)
+        };
+        wants.min_by_key(urgency).map(|(block, _)| block)
+    }
+
+    /// Since when the client has asked for `block` or awaited it.
+    pub(super) fn named_at(&self, block: BlockRef) -> Time {
+        self.named_at.get(&block).copied().unwrap_or(Time::NEVER)
     }
 
     /// Notes that the client is still waiting for `block`. Returns whether the wait is new.
@@ -131,7 +152,8 @@ impl Wants {
 
     /// Drops the hints that have expired, and the wants for blocks that are held or can no longer
     /// be rooted.
-    pub(super) fn sweep(&mut self, now: Time, forks: &Forks) {
+    pub(super) fn sweep(&mut self, env: &Env, forks: &Forks) {
+        let now = env.now;
         self.awaited.retain(|&block, at| now < *at + WAIT_LIFETIME && forks.lacks(block));
         self.reasons.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
@@ -140,6 +162,10 @@ impl Wants {
             _ => forks.lacks(block),
         });
         self.resume_at.retain(|block, at| self.reasons.contains_key(block) && forks.lacks(*at));
+        let asked = self.iter().filter(|&(_, reason)| reason == Reason::Asked);
+        let named = asked.map(|(block, _)| block).chain(self.awaited());
+        self.named_at = named.map(|block| (block, self.named_at(block).min(now))).collect();
+        self.running = env.schedule().running(now);
     }
 
     /// The wants, latest first.
