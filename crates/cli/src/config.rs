@@ -32,6 +32,7 @@ pub struct NodeFile {
     remote_signer: Option<RemoteSigner>,
     pub validator_file: PathBuf,
     pub data_dir: PathBuf,
+    mount_file: Option<PathBuf>,
     bind: Option<SocketAddr>,
     #[serde(default)]
     upstreams: Vec<Upstream>,
@@ -130,11 +131,12 @@ impl NodeFile {
         });
         let required = [&mut file.key_file, &mut file.validator_file, &mut file.data_dir];
         let optional = [&mut file.signing_key_file, token_file, tls_certificate_file, tls_key_file];
-        let optional = optional.into_iter().flatten();
+        let optional = optional.into_iter().flatten().chain(&mut file.mount_file);
         let epoch_file = file.start.as_mut().and_then(|start| start.epoch_file.as_mut());
         for relative in sockets.chain(required).chain(optional).chain(epoch_file) {
             *relative = path.parent().unwrap_or(path).join(&*relative);
         }
+        file.mount_file.get_or_insert_with(|| path.with_added_extension("mount"));
         if let Some(history) = file.history.as_mut().filter(|it| !it.archive.contains("://")) {
             let folder = path.parent().unwrap_or(path).join(&history.archive);
             history.archive = folder.to_str().context("the archive's path is not UTF-8")?.into();
@@ -153,6 +155,7 @@ impl NodeFile {
             (None, Some(remote)) => Some(Arc::new(remote.clone())),
             (Some(_), Some(_)) => bail!("give signing_key_file or remote_signer, and not both"),
         };
+        config.mount_file = self.mount_file.clone();
         config.bind = self.bind;
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.link_mbit = self.link_mbit;

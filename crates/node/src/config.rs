@@ -65,6 +65,10 @@ pub struct Config {
     pub signer: Option<Arc<dyn Signer>>,
     /// Where blocks are kept. It is created if need be, and only one node can have it open.
     pub data_dir: PathBuf,
+    /// A file in which the node notes where `data_dir` is mounted, so that it refuses to start while
+    /// that disk is absent. Name one, on another disk, wherever the data disk can be mounted late:
+    /// the node cannot otherwise tell an empty mount point from a new disk.
+    pub mount_file: Option<PathBuf>,
     /// The UDP address to listen on. By default the node uses the port that the running epoch lists
     /// for it, on every interface, or only on the listed address if that is a loopback address.
     /// With the default, the node also moves when an epoch lists another port. A follower that no
@@ -122,6 +126,7 @@ impl Config {
             key,
             signer: None,
             data_dir: data_dir.into(),
+            mount_file: None,
             bind: None,
             upstreams: Vec::new(),
             feed: FeedPolicy::default(),

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use kestrel_protocol::{BadCluster, OpenError, PublishError, RootError};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
@@ -22,6 +23,20 @@ pub enum StartError {
     Unlisted(PublicKey),
     #[error("the blocks before slot {0} have moved to an archive, and the node was given none")]
     NoArchive(Slot),
+    #[error(
+        "{} is not on the mount where this node last kept its data: mount that disk; or, if the \
+         folder was moved on purpose and with all its files, remove {}",
+        data_dir.display(),
+        mount_file.display()
+    )]
+    OtherMount { data_dir: PathBuf, mount_file: PathBuf },
+    #[error(
+        "cannot note the data folder's mount in {}: {}; set mount_file to a path that this user \
+         can write, and that is not on the data disk",
+        .0.display(),
+        .1
+    )]
+    MountFile(PathBuf, io::Error),
     #[error("cannot start from the given block and epoch: {0}")]
     Start(Error),
     #[error("cannot listen on UDP {0}: {1}")]

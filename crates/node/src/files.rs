@@ -62,7 +62,7 @@ pub(crate) fn random<const N: usize>() -> [u8; N] {
     bytes
 }
 
-/// Writes `key` to a new file that only its owner can read. It never overwrites a file.
+/// Durably writes `key` to a new file that only its owner can read. It never overwrites a file.
 pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     with_file(path, || {
         let mut file = match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)
@@ -73,8 +73,23 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), FileError> {
         let mut line = Zeroizing::new([b'\n'; 65]);
         hex::encode_to_slice(key.seed(), &mut line[..64]).expect("a byte takes two digits");
         file.write_all(&*line)?;
-        Ok(file.sync_all()?)
+        file.sync_all()?;
+        Ok(sync_name(path)?)
     })
+}
+
+/// Makes the name of a new file or directory durable, and those of the directories that lead to it,
+/// which may be just as new. Any but the nearest may refuse, as those of other users do.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    let refusals = [PermissionDenied, ReadOnlyFilesystem, InvalidInput, Unsupported];
+    for (distance, dir) in path.canonicalize()?.ancestors().enumerate().skip(1) {
+        match File::open(dir).and_then(|dir| dir.sync_all()) {
+            Err(error) if distance > 1 && refusals.contains(&error.kind()) => {}
+            synced => synced?,
+        }
+    }
+    Ok(())
 }
 
 /// Reads a key that [`write_key_file`] wrote. It refuses one that other users can access.

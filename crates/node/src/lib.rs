@@ -72,6 +72,7 @@ mod error;
 mod files;
 mod hook;
 mod joiner;
+mod mount_file;
 pub mod net;
 mod node;
 mod open;
@@ -93,7 +94,8 @@ pub use clock::ClockOffset;
 pub use config::{Config, History, Start};
 pub use error::{Error, StartError};
 pub use files::{
-    FileError, FileProblem, generate_key, read_key_file, read_validator_file, write_key_file,
+    FileError, FileProblem, generate_key, read_key_file, read_validator_file, sync_name,
+    write_key_file,
 };
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{

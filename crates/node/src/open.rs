@@ -10,6 +10,7 @@ use kestrel_store::{OsDisk, Reader, Store};
 
 use crate::config::{Config, Start};
 use crate::error::{Error, StartError};
+use crate::mount_file;
 
 /// A node that has no socket or threads yet.
 pub(crate) struct Opened {
@@ -27,7 +28,10 @@ pub(crate) fn open(
     read_clock: impl FnOnce() -> (Time, WallOffset),
 ) -> Result<Opened, StartError> {
     let disk = config.disk.clone().unwrap_or_else(|| Arc::new(OsDisk));
-    let (mut store, recovered) = Store::open_on(disk, &config.data_dir, config.cluster.id())?;
+    let (data_dir, mount) = (&config.data_dir, config.mount_file.as_ref());
+    mount.map_or(Ok(()), |file| mount_file::check(file, data_dir))?;
+    let (mut store, recovered) = Store::open_on(disk, data_dir, config.cluster.id())?;
+    mount.map_or(Ok(()), |file| mount_file::record(file, data_dir))?;
     store.set_cache_bytes(config.cache_bytes);
     let archived_before = store.reader().archived_before();
     if archived_before > Slot(0) && config.history.is_none() {

@@ -26,6 +26,13 @@ pub enum Error {
     /// Another store has the folder open.
     #[error("the data folder {} is in use by another node", .0.display())]
     Locked(PathBuf),
+    /// The folder that the store has open would not be found at the next start.
+    #[error(
+        "the data folder that this node opened is no longer at {}, so nothing can be stored: mount \
+         it or put it back, or restart the node if the folder that is there now is the right one",
+        .0.display()
+    )]
+    Displaced(PathBuf),
     /// The path is not a data folder.
     #[error("{} is not a data folder: it has no identity file", .0.display())]
     NoIdentity(PathBuf),

@@ -1,6 +1,7 @@
 //! Any disk, made to fill up on demand.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Instant;
 use std::{fmt, io};
 
@@ -8,23 +9,25 @@ use kestrel_store::{Access, Disk, DiskFile};
 
 /// While this disk is full, nothing can be created, or opened for writing. Files can still be read
 /// and removed. That is harsher than a real disk, which lets a file be overwritten.
-pub struct FillingDisk<D> {
-    inner: D,
-    is_full: Box<dyn Fn() -> bool + Send + Sync>,
+pub struct FillingDisk<D: ?Sized> {
+    inner: Arc<D>,
+    is_full: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl<D> FillingDisk<D> {
     /// A disk that is `inner`, and is full whenever `is_full` says so.
     pub fn new(inner: D, is_full: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { inner, is_full: Box::new(is_full) }
+        Self { inner: Arc::new(inner), is_full: Arc::new(is_full) }
     }
+}
 
+impl<D: ?Sized> FillingDisk<D> {
     fn has_room(&self) -> io::Result<()> {
         if (self.is_full)() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 }
 
-impl<D: Disk> Disk for FillingDisk<D> {
+impl<D: Disk + ?Sized> Disk for FillingDisk<D> {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         // The store opens a file again for each batch of writes, so failing here fails the writes.
         if access == Access::Write {
@@ -62,6 +65,15 @@ impl<D: Disk> Disk for FillingDisk<D> {
         self.inner.lock(dir)
     }
 
+    fn pinned(&self, dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
+        let wrap = |inner| Arc::new(FillingDisk { inner, is_full: self.is_full.clone() }) as _;
+        Ok(self.inner.pinned(dir)?.map(wrap))
+    }
+
+    fn is_in_place(&self) -> io::Result<bool> {
+        self.inner.is_in_place()
+    }
+
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
         self.inner.fill_random(bytes)
     }
@@ -71,7 +83,7 @@ impl<D: Disk> Disk for FillingDisk<D> {
     }
 }
 
-impl<D: fmt::Debug> fmt::Debug for FillingDisk<D> {
+impl<D: fmt::Debug + ?Sized> fmt::Debug for FillingDisk<D> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("FillingDisk").field(&self.inner).finish()
     }

@@ -115,6 +115,15 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Fails unless a store that was opened now would find this very folder.
+    pub fn check_place(&self) -> Result<()> {
+        let is_in_place = self.disk.is_in_place().at(&self.path)?;
+        match is_in_place && self.file(&self.path.join(IDENTITY))?.is_some() {
+            true => Ok(()),
+            false => Err(Error::Displaced(self.path.clone())),
+        }
+    }
+
     /// The directory of a bucket.
     pub fn bucket(&self, bucket: Bucket) -> PathBuf {
         self.path.join(BLOCKS).join(bucket.path()).components().collect()

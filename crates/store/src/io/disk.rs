@@ -4,11 +4,18 @@
 //! since a file's last sync, and any name that was changed since its directory's last sync.
 
 use std::fmt::Debug;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Instant;
+
+use rustix::fs::{CWD, Mode, OFlags, openat};
+use rustix::io::Errno;
+
+use crate::io::pinned::PinnedDir;
 
 /// What a file is opened for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +49,16 @@ pub trait Disk: Debug + Send + Sync {
     }
     /// Locks a directory until the result is dropped. Fails with `WouldBlock` if it is locked.
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>>;
+    /// If the absolute path `dir` can come to lead elsewhere, as a mount point can, this returns a
+    /// disk on which the paths under `dir` stay with the directory that is there now. A store does
+    /// all its work through that. A disk that wraps another must pass this call on, and the next.
+    fn pinned(&self, _dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
+        Ok(None)
+    }
+    /// Whether the directory to which this disk is [pinned](Self::pinned) is still found at its path.
+    fn is_in_place(&self) -> io::Result<bool> {
+        Ok(true)
+    }
     /// Makes the secrets of a new folder. Only a test that must be repeatable replaces this.
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
         getrandom::fill(bytes).map_err(io::Error::other)
@@ -73,15 +90,7 @@ pub struct OsDisk;
 
 impl Disk for OsDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
-        let write = access == Access::Write;
-        let mut options = OpenOptions::new();
-        options.read(true).write(write).create(write).truncate(false);
-        Ok(Box::new(match open_direct(options.clone(), path) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                OsFile { file: options.open(path)?, cached: true }
-            }
-            file => OsFile { file: file?, cached: false },
-        }))
+        open_file(CWD, path, access)
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
@@ -113,16 +122,30 @@ impl Disk for OsDisk {
         dir.try_lock()?;
         Ok(Box::new(dir))
     }
+
+    fn pinned(&self, dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
+        Ok(Some(Arc::new(PinnedDir::open(dir)?)))
+    }
 }
 
 #[cfg(target_os = "linux")]
-fn open_direct(mut options: OpenOptions, path: &Path) -> io::Result<File> {
-    std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options, libc::O_DIRECT).open(path)
-}
+const DIRECT: Option<OFlags> = Some(OFlags::DIRECT);
 
 #[cfg(not(target_os = "linux"))]
-fn open_direct(_: OpenOptions, _: &Path) -> io::Result<File> {
-    Err(io::ErrorKind::InvalidInput.into())
+const DIRECT: Option<OFlags> = None;
+
+/// Opens a real file, which a relative path names from `dir`.
+pub fn open_file(dir: impl AsFd, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+    let flags = match access {
+        Access::Read => OFlags::CLOEXEC | OFlags::RDONLY,
+        Access::Write => OFlags::CLOEXEC | OFlags::RDWR | OFlags::CREATE,
+    };
+    let open =
+        |flags| rustix::io::retry_on_intr(|| openat(&dir, path, flags, Mode::from_raw_mode(0o666)));
+    Ok(Box::new(match DIRECT.map(|direct| open(flags | direct)) {
+        None | Some(Err(Errno::INVAL)) => OsFile { file: open(flags)?.into(), cached: true },
+        Some(file) => OsFile { file: file?.into(), cached: false },
+    }))
 }
 
 struct OsFile {

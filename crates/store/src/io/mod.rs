@@ -4,3 +4,4 @@ pub(crate) mod archive;
 pub(crate) mod disk;
 pub(crate) mod files;
 pub(crate) mod page;
+pub(crate) mod pinned;

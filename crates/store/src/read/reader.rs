@@ -12,10 +12,11 @@ use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Set, SetId, SignedHeader, Slot,
 };
 
-use crate::error::{At, Error, Result};
+use crate::error::{At, Error, Result, if_found};
 use crate::format::epochs::EpochList;
 use crate::format::folder::Folder;
-use crate::io::disk::{Access, OsDisk};
+use crate::io::disk::Access;
+use crate::io::pinned::PinnedDir;
 use crate::read::index::Index;
 use crate::read::scan::FolderScan;
 
@@ -37,7 +38,10 @@ impl Reader {
     /// reader keeps the root and the forks as they were at this call, and a fork that the node
     /// prunes later will look damaged.
     pub fn open(folder: &Path) -> Result<Self> {
-        let folder = Folder::open(Arc::new(OsDisk), &std::path::absolute(folder).at(folder)?)?;
+        let path = std::path::absolute(folder).at(folder)?;
+        let disk = if_found(PinnedDir::open(&path)).at(&path)?;
+        let disk = disk.ok_or_else(|| Error::NoIdentity(path.clone()))?;
+        let folder = Folder::open(Arc::new(disk), &path)?;
         Ok(Self::new(FolderScan::new(folder, Access::Read)?.index))
     }
 

@@ -32,7 +32,7 @@ use crate::write::slot_writer::SlotWriter;
 const COMMIT_BLOCKS: usize = 16;
 
 /// The only writer of a data folder. It starts no threads, and between calls it holds no open file
-/// but the folder's lock and the log of what was dropped.
+/// but the folder itself and the log of what was dropped.
 pub struct Store {
     index: Arc<Index>,
     slots: SlotWriter,
@@ -58,18 +58,18 @@ impl Store {
         cluster: ClusterId,
     ) -> Result<(Self, Recovered)> {
         let path = std::path::absolute(folder).at(folder)?;
-        let mut files = Files::new(disk.clone());
-        let lock = match disk.lock(&path) {
+        let locked = match pin_and_lock(&disk, &path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                files.create_dir(&path)?;
-                disk.lock(&path)
+                Files::new(disk.clone()).create_dir(&path)?;
+                pin_and_lock(&disk, &path)
             }
-            lock => lock,
+            locked => locked,
         };
-        let lock = match lock {
+        let (disk, lock) = match locked {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(Error::Locked(path)),
-            lock => lock.at(&path)?,
+            locked => locked.at(&path)?,
         };
+        let mut files = Files::new(disk);
         let folder = Folder::open_or_create(&mut files, &path, cluster)?;
         let scan = FolderScan::new(folder, Access::Write)?;
         let mut slots = SlotWriter::new(scan.index.clone(), files);
@@ -135,6 +135,14 @@ impl Store {
     /// failed, its sets must be written again too. A write that was reported as failed may still
     /// turn out to be on disk after a restart.
     pub fn apply(&mut self, mut writes: &[Write]) -> Vec<Result<()>> {
+        if let Err(error) = self.index.folder.check_place() {
+            // A discard promises nothing, and frees memory.
+            let refuse = |write: &Write| match write {
+                Write::Discard(slot) => self.slots.discard(*slot),
+                _ => Err(error.clone()),
+            };
+            return writes.iter().map(refuse).collect();
+        }
         let mut results = Vec::with_capacity(writes.len());
         while let Some(first) = writes.first() {
             self.commit += 1;
@@ -404,6 +412,15 @@ impl Store {
             }
         })
     }
+}
+
+/// The disk through which the folder at `path` is reached from now on, and the folder's lock.
+fn pin_and_lock(
+    disk: &Arc<dyn Disk>,
+    path: &Path,
+) -> std::io::Result<(Arc<dyn Disk>, Box<dyn Send + Sync>)> {
+    let disk = disk.pinned(path)?.unwrap_or_else(|| disk.clone());
+    disk.lock(path).map(|lock| (disk, lock))
 }
 
 impl Drop for Store {

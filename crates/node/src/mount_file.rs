@@ -1,0 +1,141 @@
+//! Noticing, before a node starts, that its data disk is not mounted.
+//!
+//! An empty mount point looks like a new disk, and nothing in it can tell the two apart. A node that
+//! started there would confirm blocks and signed slots which the mount then hides. So a file outside
+//! the data folder keeps the folder's *place*: its path from the top of its own file system. That is
+//! the same on a disk that was wiped or replaced, and in any sandbox, but not under the mount point.
+
+use std::ffi::OsString;
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{fs, iter};
+
+use rustix::fs::{Mode, OFlags};
+
+use crate::error::StartError;
+use crate::files::sync_name;
+
+/// Fails if `file` has another place for `data_dir`.
+pub(crate) fn check(file: &Path, data_dir: &Path) -> Result<(), StartError> {
+    unrecorded(file, data_dir).map(drop)
+}
+
+/// Like [`check`], and then durably records the place, unless `file` has it already.
+pub(crate) fn record(file: &Path, data_dir: &Path) -> Result<(), StartError> {
+    let Some(lines) = unrecorded(file, data_dir)? else { return Ok(()) };
+    let scratch = file.with_added_extension("new");
+    let write = || {
+        let mut new = fs::File::create(&scratch)?;
+        new.write_all(&lines).and_then(|()| new.sync_all())?;
+        fs::rename(&scratch, file).and_then(|()| sync_name(file))
+    };
+    write().map_err(|cause| StartError::MountFile(file.into(), cause))
+}
+
+/// What `file` should hold and does not: a line with the folder's path, and one with its place.
+fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartError> {
+    let lost =
+        |cause: io::Error| kestrel_store::Error::Io { path: data_dir.into(), cause: cause.into() };
+    let path = normalized(data_dir).map_err(lost)?;
+    let line = |path: &Path| [path.as_os_str().as_bytes(), b"\n"].concat();
+    let lines = [line(&path), line(&place(&path).map_err(lost)?)].concat();
+    let recorded = match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Some(lines)),
+        recorded => recorded.map_err(|cause| StartError::MountFile(file.into(), cause))?,
+    };
+    let is_whole = recorded.starts_with(b"/") && recorded.ends_with(b"\n");
+    if recorded == lines {
+        Ok(None)
+    } else if is_whole && !recorded.starts_with(&line(&path)) {
+        // The operator has named another folder.
+        Ok(Some(lines))
+    } else {
+        Err(StartError::OtherMount { data_dir: path, mount_file: file.into() })
+    }
+}
+
+/// An absolute path without `..`, so that it is the same from whichever directory the node is started.
+fn normalized(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let Some(up) = path.ancestors().find(|it| it.ends_with("..")) else {
+        return Ok(path.components().collect());
+    };
+    Ok(up.canonicalize()?.iter().chain(path.iter().skip(up.iter().count())).collect())
+}
+
+/// The place of the absolute `path`, which need not exist yet.
+fn place(path: &Path) -> io::Result<PathBuf> {
+    let found = path.ancestors().find(|it| it.exists()).unwrap_or(path);
+    let real = found.canonicalize()?;
+    let (point, top) = match listed_mount(&real)? {
+        Some(mount) => mount,
+        None => (top_of_device(&real)?.into(), "/".into()),
+    };
+    let below = real.iter().skip(point.iter().count());
+    Ok(top.iter().chain(below).chain(path.iter().skip(found.iter().count())).collect())
+}
+
+/// The mount point above `dir`, and which directory of its file system is mounted there. Only Linux
+/// says this, and nothing else shows a bind mount.
+fn listed_mount(dir: &Path) -> io::Result<Option<(PathBuf, PathBuf)>> {
+    let dir = rustix::fs::open(dir, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let about = match fs::read_to_string(format!("/proc/self/fdinfo/{}", dir.as_raw_fd())) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        about => about?,
+    };
+    let id = about.lines().find_map(|line| Some(line.strip_prefix("mnt_id:")?.trim().as_bytes()));
+    Ok(fs::read("/proc/self/mountinfo")?.split(|&byte| byte == b'\n').find_map(|line| {
+        match Vec::from_iter(line.split(|&byte| byte == b' '))[..] {
+            [mount, _, _, top, point, ..] if Some(mount) == id => {
+                Some((unescaped(point), unescaped(top)))
+            }
+            _ => None,
+        }
+    }))
+}
+
+/// The kernel writes a space or a backslash in a path as a backslash and three octal digits.
+fn unescaped(field: &[u8]) -> PathBuf {
+    let mut bytes = field.iter().copied();
+    let plain = iter::from_fn(|| match bytes.next()? {
+        b'\\' => Some(bytes.by_ref().take(3).fold(0, |byte, digit| byte << 3 | digit & 7)),
+        byte => Some(byte),
+    });
+    OsString::from_vec(plain.collect()).into()
+}
+
+fn top_of_device(dir: &Path) -> io::Result<&Path> {
+    let device = dir.metadata()?.dev();
+    let same = dir.ancestors().take_while(|up| up.metadata().is_ok_and(|it| it.dev() == device));
+    Ok(same.last().unwrap_or(dir))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_may_be_wiped_or_another_be_named_but_its_path_may_not_lead_elsewhere() {
+        let dir = tempfile::tempdir().unwrap();
+        let [file, disk, other] = ["mount", "disk", "other"].map(|name| dir.path().join(name));
+        let data = disk.join("data");
+        record(&file, &data).unwrap();
+        fs::create_dir_all(&data).unwrap();
+        check(&file, &data).unwrap();
+
+        fs::rename(&disk, &other).unwrap();
+        std::os::unix::fs::symlink(&other, &disk).unwrap();
+        for path in [data, other.join("../disk/data/")] {
+            assert!(matches!(record(&file, &path), Err(StartError::OtherMount { .. })));
+        }
+        record(&file, &other.join("data")).unwrap();
+    }
+
+    #[test]
+    fn the_kernels_escapes_are_undone() {
+        assert_eq!(unescaped(br"/a\040b\134"), Path::new(r"/a b\"));
+    }
+}
