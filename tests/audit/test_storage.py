@@ -1,9 +1,12 @@
 """Damage to each kind of file that docs/storage.md names."""
 
+import os
 import random
+import subprocess
+from pathlib import Path
 
 from checker.record import slot_of, unname
-from harness import sleep_until, wait_for
+from harness import KESTREL, sleep_until, wait_for
 from harness.layout import slot_file
 from harness.ledger import Ledger
 from spec import wire
@@ -59,3 +62,14 @@ def test_damage_under_a_running_node_is_neither_returned_nor_served(make_cluster
         rogue.say(0, wire.ASK_SHREDS, rogue.nonce(), request)
     assert node.read(versions[1].block).code in ("DATA_LOSS", "OK")
     wait_for(lambda: files[2].read_bytes() != before, "the scrub to mend the block")
+
+
+def test_a_new_key_and_the_directories_that_lead_to_it_are_synced(tmp_path):
+    shim, source = tmp_path / "synced.so", Path(__file__).parent / "harness/synced.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source], check=True)
+    options = dict(cwd=tmp_path, env=os.environ | {"LD_PRELOAD": str(shim)}, check=True, text=True)
+    for command, key in ("keygen new.key", "new.key"), ("init net", "net/node-0/node.key"):
+        run = subprocess.run([KESTREL, *command.split()], capture_output=True, **options)
+        synced = list(map(Path, run.stderr.splitlines()))
+        later = synced[synced.index(tmp_path / key) :]
+        assert {tmp_path / up for up in Path(key).parents} <= set(later), command

@@ -13,6 +13,7 @@ use kestrel_scenario::scenario::Size;
 use kestrel_shred::{ClusterId, SecretKey};
 
 use crate::Outcome;
+use crate::client::sign::note_new_key;
 
 /// Write keys, a validator file and a config for each node of a new cluster on this machine.
 #[derive(clap::Args)]
@@ -173,6 +174,7 @@ fn write_node(
     let mut signer = String::new();
     if let Some(key) = &keys.signing {
         write_key_file(&folder.join("signing.key"), key)?;
+        note_new_key(&folder.join("signing.key"))?;
         signer = format!("remote_signer = \"{}\"\n", key.public());
     }
     // A token is written like a key, because it has the same needs: 32 random bytes as text, in a

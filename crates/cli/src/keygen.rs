@@ -6,10 +6,12 @@ use std::process::ExitCode;
 use kestrel_node::{generate_key, read_key_file, write_key_file};
 
 use crate::Outcome;
+use crate::client::sign::note_new_key;
 
 /// Write a new secret key, and print its public key for the validator file.
 ///
-/// A signing key and a transport key are made alike, and one key may be both.
+/// A signing key and a transport key are made alike, and one key may be both. The directory
+/// FILE.slots is made too. It tells `kestrel sign` that the key is new, and has no other use.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file to write. Only its owner can read it, and an existing file is never overwritten.
@@ -22,6 +24,7 @@ pub struct Args {
 pub fn run(args: Args) -> Outcome {
     if !args.show {
         write_key_file(&args.file, &generate_key())?;
+        note_new_key(&args.file)?;
     }
     println!("{}", read_key_file(&args.file)?.public());
     Ok(ExitCode::SUCCESS)

@@ -11,6 +11,7 @@ class Signer:
         key_file = node.folder / "signing.key"
         key_file.touch(0o600)
         key_file.write_text(bytes(node.cluster.keys[node.index]).hex() + "\n")
+        (node.folder / "signing.key.signed").write_text("none\n")
         node.cluster.companions.append(self)
         self.start()
 

@@ -10,7 +10,7 @@ mod peers;
 mod proofs;
 mod publish;
 mod set_root;
-mod sign;
+pub mod sign;
 mod status;
 mod top;
 mod watch;

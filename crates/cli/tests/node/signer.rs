@@ -1,5 +1,6 @@
 //! A node that does not hold its signing key, and `kestrel sign`.
 
+use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 
 use kestrel_api::{Client, Code, Target};
@@ -110,6 +111,43 @@ async fn a_signer_finds_its_restarted_node_and_keeps_it_from_signing_a_slot_twic
     pair.clients[0].allow_signing_from(Slot(0)).await.unwrap();
     let refusal = pair.publish(5, 0).await.unwrap_err();
     assert!(refusal.message().contains("what has been signed of slot 5"), "{refusal}");
+}
+
+/// Asserts that the signer says `why` first, and exits.
+async fn assert_refuses(pair: &Pair, command: &str, why: &str) {
+    let mut signer = Signer(pair.net.command(command).stderr(Stdio::piped()).spawn().unwrap());
+    let said = BufReader::new(signer.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(said.contains(why), "{said}");
+    assert_eq!(eventually(async || signer.0.try_wait().unwrap()).await.code(), Some(2));
+}
+
+#[tokio::test]
+async fn a_signer_refuses_a_record_that_is_empty_or_cut_short_until_it_is_written_again() {
+    let pair = Pair::launch().await;
+    let signer = pair.start_signer(0).await;
+    pair.publish(125, 0).await.unwrap();
+    drop(signer);
+    pair.await_signer(0, false).await;
+    for damaged in ["", "12", "\n", "\0\0\0\0"] {
+        pair.net.write("node-0/signing.key.signed", damaged);
+        assert_refuses(&pair, &pair.sign_command(0), "cut short or garbled: write one line").await;
+    }
+    pair.net.write("node-0/signing.key.signed", "125\n");
+    let _signer = pair.start_signer(0).await;
+    pair.publish(126, 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_signer_refuses_a_key_that_has_been_parted_from_its_record() {
+    let pair = Pair::launch().await;
+    let key = pair.net.path("node-0/signing.key");
+    std::fs::hard_link(&key, pair.net.path("node-0/linked.key")).unwrap();
+    std::fs::copy(&key, pair.net.path("node-0/copied.key")).unwrap();
+    std::fs::rename(&key, pair.net.path("node-0/moved.key")).unwrap();
+    for name in ["linked.key", "copied.key", "moved.key"] {
+        let command = pair.sign_command(0).replace("signing.key", name);
+        assert_refuses(&pair, &command, "what the key has signed is not known").await;
+    }
 }
 
 #[tokio::test]

@@ -5,13 +5,11 @@
 //! refuses.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Read;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use kestrel_shred::{ClusterId, Header, PublicKey, SignRequest, Slot};
+
+use super::records::Records;
 
 /// A node may be publishing several slots at once, and need not begin them in order.
 const REMEMBERED_SLOTS: usize = 256;
@@ -19,8 +17,7 @@ const REMEMBERED_SLOTS: usize = 256;
 pub(super) struct Guard {
     cluster: ClusterId,
     key: PublicKey,
-    /// Holds the highest slot signed, as a line of digits.
-    record: File,
+    records: Records,
     /// The slots up to this one may have been signed, and are not in `latest`.
     forgotten: Option<Slot>,
     /// The latest header signed in each slot since.
@@ -28,17 +25,8 @@ pub(super) struct Guard {
 }
 
 impl Guard {
-    /// Opens or makes the record at `path`, and locks it against other signers.
-    pub(super) fn open(path: &Path, cluster: ClusterId, key: PublicKey) -> Result<Self> {
-        let mut record =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        record.try_lock().context("another signer is using this record")?;
-        File::open(path.canonicalize()?.with_file_name(""))?.sync_all()?;
-        let mut text = String::new();
-        record.read_to_string(&mut text)?;
-        let highest = (!text.is_empty()).then(|| text.trim().parse().map(Slot));
-        let forgotten = highest.transpose().context("a record holds the number of one slot")?;
-        Ok(Self { cluster, key, record, forgotten, latest: BTreeMap::new() })
+    pub(super) fn new(records: Records, cluster: ClusterId, key: PublicKey) -> Self {
+        Self { cluster, key, forgotten: records.highest(), records, latest: BTreeMap::new() }
     }
 
     /// Counts `request` as signed, on disk if need be, or says why it must not be signed.
@@ -47,7 +35,7 @@ impl Guard {
         let Header { slot, number, .. } = header;
         ensure!(cluster == self.cluster, "the request is for another cluster, {cluster}");
         ensure!(header.signer == self.key, "the request is for another key, {}", header.signer);
-        ensure!(Some(slot) > self.forgotten, "slot {slot} may have been signed already");
+        self.check_not_forgotten(slot)?;
         let continues = |latest: &Header| {
             number.checked_sub(1) == Some(latest.number) && latest.conflict(&header).is_none()
         };
@@ -55,27 +43,31 @@ impl Guard {
             self.latest.get(&slot).map_or(number == 0, continues),
             "set {number} does not continue what has been signed of slot {slot}"
         );
-        if self.latest.range(slot..).next().is_none() {
-            self.record_highest(slot).context("cannot write the record")?;
+        if number == 0 {
+            self.forgotten = self.forgotten.max(self.records.claim(slot)?);
+            self.check_not_forgotten(slot)?;
         }
         self.latest.insert(slot, header);
         if self.latest.len() > REMEMBERED_SLOTS {
-            self.forgotten = self.latest.pop_first().map(|(slot, _)| slot);
+            self.forgotten = self.forgotten.max(self.latest.pop_first().map(|(slot, _)| slot));
         }
         Ok(())
     }
 
-    /// The line always has the same length and lies in one sector, so it is written all or nothing.
-    fn record_highest(&self, slot: Slot) -> std::io::Result<()> {
-        self.record.write_all_at(format!("{:<20}\n", slot.0).as_bytes(), 0)?;
-        self.record.sync_data()
+    fn check_not_forgotten(&self, slot: Slot) -> Result<()> {
+        ensure!(Some(slot) > self.forgotten, "slot {slot} may have been signed already");
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kestrel_shred::{CodingRule, UnsignedShredder};
+    use std::fs;
 
+    use kestrel_shred::{CodingRule, UnsignedShredder};
+    use tempfile::TempDir;
+
+    use super::super::records::note_new_key;
     use super::*;
 
     const CLUSTER: ClusterId = ClusterId([1; 32]);
@@ -91,13 +83,25 @@ mod tests {
         })
     }
 
-    fn open(folder: &tempfile::TempDir) -> Result<Guard> {
-        Guard::open(&folder.path().join("record"), CLUSTER, KEY)
+    fn folder_with_a_new_key() -> TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("key"), "").unwrap();
+        note_new_key(&folder.path().join("key")).unwrap();
+        folder
+    }
+
+    fn open(folder: &TempDir) -> Result<Guard> {
+        open_with(folder, "key", "record")
+    }
+
+    fn open_with(folder: &TempDir, key: &str, record: &str) -> Result<Guard> {
+        let [key, record] = [key, record].map(|name| folder.path().join(name));
+        Ok(Guard::new(Records::open(&key, &record, CLUSTER)?, CLUSTER, KEY))
     }
 
     #[test]
     fn slots_may_interleave_but_each_is_signed_as_one_chain() {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = folder_with_a_new_key();
         let mut guard = open(&folder).unwrap();
         assert!(guard.admit(&block(7, 1)[1]).is_err());
         for number in 0..3 {
@@ -110,7 +114,7 @@ mod tests {
 
     #[test]
     fn a_slot_that_has_been_forgotten_is_refused_also_after_a_restart() {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = folder_with_a_new_key();
         let mut guard = open(&folder).unwrap();
         for slot in (0..=REMEMBERED_SLOTS as u64).rev() {
             guard.admit(&block(slot, 1)[0]).unwrap();
@@ -125,10 +129,48 @@ mod tests {
 
     #[test]
     fn nothing_is_signed_for_another_cluster_or_key() {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = folder_with_a_new_key();
         let (mut guard, request) = (open(&folder).unwrap(), block(1, 1)[0]);
         assert!(guard.admit(&SignRequest { cluster: ClusterId([9; 32]), ..request }).is_err());
         let header = Header { signer: PublicKey([9; 32]), ..request.header };
         assert!(guard.admit(&SignRequest { header, ..request }).is_err());
+    }
+
+    #[test]
+    fn a_lost_record_is_made_again_from_the_other() {
+        let folder = folder_with_a_new_key();
+        open(&folder).unwrap().admit(&block(7, 1)[0]).unwrap();
+        for lost in ["record".into(), format!("key.slots/{CLUSTER}"), "record".into()] {
+            fs::remove_file(folder.path().join(lost)).unwrap();
+            assert!(open(&folder).unwrap().admit(&block(7, 2)[0]).is_err());
+        }
+        open(&folder).unwrap().admit(&block(8, 1)[0]).unwrap();
+    }
+
+    #[test]
+    fn two_signers_of_one_key_file_never_both_sign_a_slot() {
+        let folder = folder_with_a_new_key();
+        std::os::unix::fs::symlink("key", folder.path().join("link")).unwrap();
+        let mut guards = [open(&folder).unwrap(), open_with(&folder, "link", "other").unwrap()];
+        let mut signers = BTreeMap::new();
+        let turns =
+            [(0, 5), (1, 5), (1, 8), (0, 7), (1, 7), (0, 8), (0, 9), (1, 9), (1, 6), (0, 6)];
+        for (signer, slot) in turns {
+            if guards[signer].admit(&block(slot, signer as u8)[0]).is_ok() {
+                assert_eq!(signers.insert(slot, signer), None, "slot {slot}");
+            }
+        }
+        assert_eq!(signers, BTreeMap::from([(5, 0), (7, 1), (8, 1), (9, 0)]));
+    }
+
+    #[test]
+    fn no_slot_is_begun_while_the_record_is_not_where_the_next_start_would_look() {
+        let folder = folder_with_a_new_key();
+        let mut guard = open(&folder).unwrap();
+        let [path, away] = ["record", "away"].map(|name| folder.path().join(name));
+        fs::rename(&path, &away).and_then(|()| fs::copy(&away, &path)).unwrap();
+        assert!(guard.admit(&block(1, 1)[0]).is_err());
+        fs::rename(&away, &path).unwrap();
+        guard.admit(&block(2, 1)[0]).unwrap();
     }
 }

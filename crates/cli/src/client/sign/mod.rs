@@ -1,16 +1,19 @@
 //! `kestrel sign`.
 
 mod guard;
+mod records;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use kestrel_api::{Code, Status};
 use kestrel_node::{ClusterId, SecretKey, read_key_file};
 
 use self::guard::Guard;
+use self::records::Records;
+pub use self::records::note_new_key;
 use super::Connection;
 use crate::Outcome;
 
@@ -25,7 +28,8 @@ pub struct Args {
     /// The id of the only cluster to sign for, as in the validator file.
     #[arg(long, value_name = "ID")]
     cluster: ClusterId,
-    /// The file that records the highest slot signed. It is made if need be [default: KEY_FILE.signed].
+    /// The file that records the highest slot signed. It is made from the copy in KEY_FILE.slots,
+    /// and without either the signer does not start [default: KEY_FILE.signed].
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
     #[command(flatten)]
@@ -37,8 +41,8 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 pub async fn run(args: Args) -> Outcome {
     let key = read_key_file(&args.key_file)?;
     let record = args.record.clone().unwrap_or(args.key_file.with_added_extension("signed"));
-    let guard = Guard::open(&record, args.cluster, key.public());
-    let mut guard = guard.with_context(|| record.display().to_string())?;
+    let records = Records::open(&args.key_file, &record, args.cluster)?;
+    let mut guard = Guard::new(records, args.cluster, key.public());
     let mut complaint = String::new();
     loop {
         let Err(error) = serve(&args.node, &key, &mut guard, &mut complaint).await;

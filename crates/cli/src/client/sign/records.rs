@@ -1,0 +1,175 @@
+//! The highest slot that a key has signed, on disk.
+//!
+//! A signer has a *record* of its own, and the key file has one for each cluster in the directory
+//! `KEY_FILE.slots`, which all its signers share. Only `kestrel keygen` and `kestrel init` make that
+//! directory for a key without a record. So a key that has neither was not merely never used: it has
+//! been parted from them, and is refused. So is a record that is not one whole line.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_node::sync_name;
+use kestrel_shred::{ClusterId, Slot};
+
+/// Every line is written at this length and lies in one sector, so it is written all or nothing.
+const LINE_BYTES: usize = 21;
+
+const REMEDY: &str = "write one line there, with the highest slot that the key may have signed, \
+                      or `none` if it has never signed";
+
+/// Notes that the key which has just been written to `key_file` has signed nothing.
+pub fn note_new_key(key_file: &Path) -> Result<()> {
+    let dir = shared_dir(key_file);
+    let made = fs::create_dir_all(&dir).and_then(|()| sync_name(&dir));
+    made.with_context(|| dir.display().to_string())
+}
+
+fn shared_dir(key_file: &Path) -> PathBuf {
+    key_file.canonicalize().unwrap_or(key_file.into()).with_added_extension("slots")
+}
+
+pub(super) struct Records {
+    own: Record,
+    /// Absent if the key is kept where nothing can be written.
+    shared: Option<Record>,
+    /// What this signer last read or wrote.
+    highest: Option<Slot>,
+}
+
+impl Records {
+    /// Opens both records, makes either from the other if need be, and locks the signer's own.
+    pub(super) fn open(key_file: &Path, own_path: &Path, cluster: ClusterId) -> Result<Self> {
+        let dir = shared_dir(key_file);
+        let shared_path = dir.join(cluster.to_string());
+        let (own, shared) = (Record::open(own_path)?, Record::open(&shared_path)?);
+        ensure!(
+            own.is_some() || dir.is_dir(),
+            "neither {} nor {} exists, so what the key has signed is not known: move the record to \
+             the first; or, if it is lost, {REMEDY}",
+            own_path.display(),
+            dir.display()
+        );
+        let read = |record: &Option<Record>| record.as_ref().map_or(Ok(None), Record::read);
+        let highest = read(&own)?.max(read(&shared)?);
+        let create_shared =
+            || fs::create_dir_all(&dir).and_then(|()| create(&shared_path, highest));
+        let shared = match shared.is_none().then(create_shared) {
+            None => shared,
+            Some(Err(error)) if own.is_some() && is_read_only(&error) => None,
+            Some(created) => Some(Record::open_created(&shared_path, created)?),
+        };
+        let own = match own {
+            Some(own) => own,
+            None => Record::open_created(own_path, create(own_path, highest))?,
+        };
+        let mut records = Self { own, shared, highest: None };
+        records.raise(highest)?;
+        records.unlock_shared()?;
+        Ok(records)
+    }
+
+    pub(super) fn highest(&self) -> Option<Slot> {
+        self.highest
+    }
+
+    /// Durably counts `slot` as signed. If another signer of the key file has signed since the last
+    /// call, this returns the highest slot of theirs, and only later ones are this signer's to sign.
+    pub(super) fn claim(&mut self, slot: Slot) -> Result<Option<Slot>> {
+        self.shared.iter().try_for_each(Record::lock)?;
+        let found = self.shared.as_ref().map_or(Ok(None), Record::read);
+        let others = found.and_then(|found| {
+            let others = found.filter(|_| found > self.highest);
+            self.raise(Some(slot).max(others))?;
+            Ok(others)
+        });
+        self.unlock_shared()?;
+        others
+    }
+
+    fn raise(&mut self, slot: Option<Slot>) -> Result<()> {
+        if slot > self.highest {
+            self.shared.iter().chain([&self.own]).try_for_each(|record| record.write(slot))?;
+            self.highest = slot;
+        }
+        Ok(())
+    }
+
+    fn unlock_shared(&self) -> io::Result<()> {
+        self.shared.iter().try_for_each(|record| record.file.unlock())
+    }
+}
+
+fn is_read_only(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
+}
+
+/// An open file that holds one line: a slot, or `none`.
+struct Record {
+    path: PathBuf,
+    file: File,
+}
+
+impl Record {
+    /// Opens and locks the record, if it exists.
+    fn open(path: &Path) -> Result<Option<Self>> {
+        let file = match File::options().read(true).write(true).open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => file.and_then(|file| sync_name(path).map(|()| file)),
+        };
+        let record = Self { path: path.into(), file: file.with_context(|| name(path))? };
+        record.lock().map(|()| Some(record))
+    }
+
+    fn open_created(path: &Path, created: io::Result<()>) -> Result<Self> {
+        created.with_context(|| name(path))?;
+        Self::open(path)?.with_context(|| format!("{} has just been removed", name(path)))
+    }
+
+    fn lock(&self) -> Result<()> {
+        let taken = || format!("{}: another signer is using this record", name(&self.path));
+        self.file.try_lock().with_context(taken)
+    }
+
+    fn read(&self) -> Result<Option<Slot>> {
+        let mut bytes = [0; LINE_BYTES + 1];
+        let len = self.file.read_at(&mut bytes, 0).with_context(|| name(&self.path))?;
+        let line = bytes[..len].strip_suffix(b"\n").filter(|_| len <= LINE_BYTES);
+        let word = line.and_then(|line| str::from_utf8(line.trim_ascii()).ok()).unwrap_or_default();
+        match word.parse() {
+            Ok(slot) => Ok(Some(Slot(slot))),
+            _ if word == "none" => Ok(None),
+            _ => bail!("the record {} is empty, cut short or garbled: {REMEDY}", name(&self.path)),
+        }
+    }
+
+    fn write(&self, slot: Option<Slot>) -> Result<()> {
+        let path = || name(&self.path);
+        let id = |found: fs::Metadata| (found.dev(), found.ino());
+        ensure!(
+            self.path.metadata().map(id).ok() == Some(id(self.file.metadata()?)),
+            "the record {} has been moved or replaced: put it back, or restart the signer",
+            path()
+        );
+        let written = self.file.write_all_at(line(slot).as_bytes(), 0);
+        written.and_then(|()| self.file.sync_data()).with_context(path)
+    }
+}
+
+/// Makes a record, which has its whole line before it has its name. It never replaces another.
+fn create(path: &Path, slot: Option<Slot>) -> io::Result<()> {
+    let scratch = path.with_added_extension(format!("new-{}", std::process::id()));
+    let mut file = File::create(&scratch)?;
+    let written = file.write_all(line(slot).as_bytes()).and_then(|()| file.sync_all());
+    written.and_then(|()| fs::hard_link(&scratch, path)).and(fs::remove_file(&scratch))
+}
+
+fn line(slot: Option<Slot>) -> String {
+    format!("{:<1$}\n", slot.map_or("none".into(), |slot| slot.0.to_string()), LINE_BYTES - 1)
+}
+
+fn name(path: &Path) -> String {
+    path.display().to_string()
+}
