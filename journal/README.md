@@ -5,6 +5,8 @@ guesses. The pages are history. Their figures belong to the commits and machines
 [`docs/`](../docs) says what is true now. New readers might start with [the trees](trees.md), [the two waves](two-waves.md) and
 [hostile relays](hostile-relays.md).
 
+[`bugs/`](bugs) has a page for each bug that has been fixed since `cfd07c8`.
+
 The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* for what is now a relay map.
 
 ## The protocol

@@ -32,6 +32,10 @@ const LEAST_ALLOWANCE_BYTES: usize = 256 << 10;
 /// has been sent. So an address that stays silent is soon sent nothing but challenges.
 const CHALLENGES_IN_ALLOWANCE: usize = 8;
 const CHALLENGE_PERIOD: Duration = ms(150);
+/// A member may give its address up. So an answer confirms it only for this long after the challenge was sent.
+const CONFIRMATION_LIFETIME: Duration = ms(60_000);
+/// An address that is in use is challenged again from this long before its confirmation would lapse.
+const RENEWAL_LEAD: Duration = ms(30_000);
 /// Once the allowance is used up, all the members together challenge an address at most this often.
 const CLUSTER_CHALLENGE_SPACING: Duration = Duration::from_micros(500);
 /// A round trip is the least of this many samples, since queues only ever add to it.
@@ -55,14 +59,28 @@ pub(crate) struct Admission {
 struct Address {
     /// A keyed hash of the address, by which a change is noticed.
     mark: u32,
-    /// How much of the allowance is used, or [`Self::CONFIRMED`].
+    /// Differs after every change, even back to an earlier address, so that no older challenge counts.
+    generation: u32,
+    confirmed_until: Time,
+    /// How much of the allowance has been used since the address last answered.
     used_bytes: u32,
+    /// How much of it the peer's earlier addresses have used and never answered for. A new address starts
+    /// from there, so that moving about earns nothing.
+    unanswered_bytes: u32,
     /// When the peer was last challenged, in wrapping milliseconds.
     challenged_ms: u32,
 }
 
 impl Address {
-    const CONFIRMED: u32 = u32::MAX;
+    /// Notes a challenge and returns true, unless the last one was less than `period` ago.
+    fn challenge_if_due(&mut self, now: Time, period: Duration) -> bool {
+        let now_ms = (now.0 / 1_000_000) as u32;
+        let is_due = ms(now_ms.wrapping_sub(self.challenged_ms).into()) >= period;
+        if is_due {
+            self.challenged_ms = now_ms;
+        }
+        is_due
+    }
 }
 
 /// A peer that this node probes regularly.
@@ -114,6 +132,7 @@ pub(crate) struct Peers {
     key: Secret<16>,
     /// By validator index.
     addresses: Vec<Address>,
+    latest_generation: u32,
     allowance_bytes: usize,
     slow_challenge_period: Duration,
     /// At most one entry for each validator.
@@ -130,6 +149,7 @@ impl Peers {
         let mut peers = Self {
             key,
             addresses,
+            latest_generation: 0,
             allowance_bytes: 0,
             slow_challenge_period: CHALLENGE_PERIOD,
             watched,
@@ -140,7 +160,7 @@ impl Peers {
         peers
     }
 
-    /// Starts afresh with every peer that is new, or whose address an epoch has changed.
+    /// Takes back the confirmation of every peer whose address an epoch has changed, and notes the new peers.
     pub(crate) fn follow_addresses(&mut self, cluster: &Cluster, now: Time) {
         let members = cluster.epoch_at(now).members().len();
         self.allowance_bytes = (CLUSTER_ALLOWANCE_BYTES / members).max(LEAST_ALLOWANCE_BYTES);
@@ -149,18 +169,32 @@ impl Peers {
         self.addresses.resize(cluster.keys().len(), Address::default());
         for peer in (0..cluster.keys().len() as u32).map(ValidatorIndex) {
             let mark = self.mac(cluster.address(peer, now)) as u32;
-            if self.addresses[peer.get()].mark != mark {
-                self.addresses[peer.get()] = Address { mark, ..Address::default() };
+            let address = &mut self.addresses[peer.get()];
+            if address.mark != mark {
+                self.latest_generation = self.latest_generation.wrapping_add(1);
+                let unanswered_bytes = address.unanswered_bytes.max(address.used_bytes);
+                // Waves are charged by their challenges, so a new address that is sent any is challenged at once.
+                let has_allowance = (unanswered_bytes as usize) < self.allowance_bytes;
+                *address = Address {
+                    mark,
+                    generation: self.latest_generation,
+                    confirmed_until: Time(0),
+                    used_bytes: unanswered_bytes,
+                    unanswered_bytes,
+                    challenged_ms: if has_allowance { 0 } else { address.challenged_ms },
+                };
                 self.watched.remove(&peer);
             }
         }
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        if !peer.is_guest() {
-            self.addresses[peer.get()] = Address::default();
-        }
         self.watched.remove(&peer);
+    }
+
+    /// Gives the next holder of the index `peer` an allowance of its own.
+    pub(crate) fn forget_address(&mut self, peer: ValidatorIndex) {
+        self.addresses[peer.get()] = Address::default();
     }
 
     /// Decides on a packet for `peer`.
@@ -171,19 +205,16 @@ impl Peers {
     #[inline]
     pub(crate) fn admit(&mut self, now: Time, peer: ValidatorIndex, body: &Body) -> Admission {
         let address = &mut self.addresses[peer.get()];
-        if address.used_bytes == Address::CONFIRMED {
-            return Admission { may_send: true, must_probe: false };
+        if now < address.confirmed_until {
+            let must_probe = now + RENEWAL_LEAD >= address.confirmed_until
+                && address.challenge_if_due(now, self.slow_challenge_period);
+            return Admission { may_send: true, must_probe };
         }
         let (used, challenge_bytes) =
             (address.used_bytes as usize, self.allowance_bytes / CHALLENGES_IN_ALLOWANCE);
-        let now_ms = (now.0 / 1_000_000) as u32;
         let period =
             if used < self.allowance_bytes { CHALLENGE_PERIOD } else { self.slow_challenge_period };
-        let must_probe = used >= challenge_bytes
-            && ms(now_ms.wrapping_sub(address.challenged_ms).into()) >= period;
-        if must_probe {
-            address.challenged_ms = now_ms;
-        }
+        let must_probe = used >= challenge_bytes && address.challenge_if_due(now, period);
         let bytes = if body.is_in_wave() && used >= challenge_bytes { 0 } else { body.wire_len() };
         address.used_bytes = (used + bytes + usize::from(must_probe) * challenge_bytes)
             .min(self.allowance_bytes) as u32;
@@ -192,7 +223,7 @@ impl Peers {
 
     /// The challenge of the probe to `peer` that has this nonce.
     pub(crate) fn challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
-        self.mac((peer.0, self.addresses[peer.get()].mark, nonce.0))
+        self.mac((peer.0, self.addresses[peer.get()].generation, nonce.0))
     }
 
     fn mac(&self, value: impl Hash) -> u64 {
@@ -241,7 +272,11 @@ impl Peers {
         if echoed != self.challenge(peer, nonce) {
             return false;
         }
-        self.addresses[peer.get()].used_bytes = Address::CONFIRMED;
+        let (address, until) =
+            (&mut self.addresses[peer.get()], nonce.time() + CONFIRMATION_LIFETIME);
+        if until > address.confirmed_until.max(now) {
+            (address.confirmed_until, address.used_bytes) = (until, 0);
+        }
         let Some(watched) = self.watched.get_mut(&peer).filter(|it| it.answered_for < nonce.time())
         else {
             return true;

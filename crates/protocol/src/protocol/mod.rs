@@ -193,7 +193,6 @@ impl Protocol {
             _ = self.start_from(self.env.now, start);
         }
         self.follow_roots();
-        self.follow_running_epoch();
     }
 
     fn want_lacking_parents(&mut self) {
@@ -239,7 +238,7 @@ impl Protocol {
         slot: Slot,
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
-        self.env.now = now;
+        self.advance_to(now);
         if !self.env.cluster.knows_leader(slot) {
             return Err(PublishError::Unopened(slot));
         }
@@ -282,13 +281,13 @@ impl Protocol {
         slot: Slot,
         bytes: Bytes,
     ) -> Result<(), PublishError> {
-        self.env.now = now;
+        self.advance_to(now);
         self.leader.append(&self.env, slot, &bytes).map(|()| self.tick(now))
     }
 
     /// Ends an open block.
     pub fn finish_block(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
-        self.env.now = now;
+        self.advance_to(now);
         self.leader.finish(&self.env, slot).map(|()| self.tick(now))
     }
 
@@ -301,7 +300,7 @@ impl Protocol {
         request: &SignRequest,
         answer: Result<VerifiedHeader, SignerFault>,
     ) {
-        self.env.now = now;
+        self.advance_to(now);
         if self.leader.handle_signature(&self.env, &mut self.out, &request.header, answer) {
             self.tick(now);
         }

@@ -26,6 +26,7 @@ impl Protocol {
         }
         let last_ran = std::mem::replace(&mut self.env.now, now);
         self.env.set_wall_offset(wall);
+        self.follow_running_epoch();
         self.leader.follow_clock(&self.env, &mut self.out);
         self.feedback.probing.reschedule(&self.env);
         self.deadlines.follow_clock(&self.env, &mut self.out, &self.forks, last_ran);

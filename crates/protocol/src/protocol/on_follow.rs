@@ -20,7 +20,7 @@ impl Protocol {
     /// no other member. If `pinned` is given, only that key is accepted. Returns the upstream's number,
     /// which counts from 0.
     pub fn add_upstream(&mut self, now: Time, pinned: Option<PublicKey>) -> usize {
-        self.env.now = now;
+        self.advance_to(now);
         self.following.upstreams.add(&self.env, &mut self.out, pinned)
     }
 
@@ -67,7 +67,7 @@ impl Protocol {
 
     /// Takes a datagram that [`Greeting::parse`] has accepted, with its source address.
     pub fn receive_greeting(&mut self, now: Time, from: SocketAddr, greeting: Greeting) {
-        self.env.now = now;
+        self.advance_to(now);
         let outcome = self.following.handle_greeting(&self.env, &mut self.out, from, greeting);
         self.out.count(outcome.map_or_else(Counter::from, |()| Counter::PacketGreeting));
     }

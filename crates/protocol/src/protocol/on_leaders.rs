@@ -36,7 +36,7 @@ impl Protocol {
         spec: EpochSpec,
         stored: Option<BlockInfo>,
     ) -> Result<(), BadCluster> {
-        self.env.now = now;
+        self.advance_to(now);
         if spec.first_slot < self.env.cluster.kept_from() {
             return Ok(());
         } else if !self.records.has_room_for(&spec) {
@@ -104,7 +104,7 @@ impl Protocol {
     /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing, and nor does
     /// opening a slot whose epoch has been forgotten.
     pub fn open_slot(&mut self, now: Time, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
-        self.env.now = now;
+        self.advance_to(now);
         let cluster = &self.env.cluster;
         let known = cluster.signer(slot).copied();
         let rooted = self.first_final_block_from(slot).filter(|info| info.block.slot == slot);

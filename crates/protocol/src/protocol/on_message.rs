@@ -131,7 +131,7 @@ impl Protocol {
 
     /// Handles the answer to an [`Action::Query`](crate::Action::Query).
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
-        self.env.now = now;
+        self.advance_to(now);
         if !matches!(answer.found, Found::Ancestor(..)) {
             self.server.handle_answer(&answer);
         }

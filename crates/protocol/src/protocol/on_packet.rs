@@ -31,7 +31,7 @@ type Outcome = Result<Accepted, DropReason>;
 impl Protocol {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
-        self.env.now = now;
+        self.advance_to(now);
         let mut batch = Batch::new();
         for datagram in datagrams {
             match UnhashedPacket::parse(datagram).map(|it| (self.handle_unhashed(&it), it)) {
@@ -56,7 +56,7 @@ impl Protocol {
 
     /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
     pub fn receive(&mut self, now: Time, packet: Packet) {
-        self.env.now = now;
+        self.advance_to(now);
         let outcome = self.handle_packet(packet);
         self.finish_packet(outcome);
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::protocol::Protocol;
-use crate::time::ms;
+use crate::time::{Time, ms};
 
 /// A released index rests for the length of a slot and this long. That outlasts any broadcast whose
 /// trees have its holder, and any packet that waits in the driver.
@@ -37,15 +37,22 @@ impl Protocol {
         self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
     }
 
+    /// Takes the time of an input, by which another epoch may have begun to run.
+    pub(super) fn advance_to(&mut self, now: Time) {
+        self.env.now = now;
+        self.follow_running_epoch();
+    }
+
     /// Puts the addresses and transport keys of the running epoch in force, if another has begun to run.
-    /// Returns whether one has.
-    pub(super) fn follow_running_epoch(&mut self) -> bool {
+    ///
+    /// The driver sends to that epoch's addresses at once. So this must follow every change of the time or of
+    /// the openings, or a challenge for one address would go to another (T4).
+    pub(super) fn follow_running_epoch(&mut self) {
         let running = self.env.cluster.epoch_at(self.env.now).spec().first_slot;
-        let is_another = std::mem::replace(&mut self.addressed_by, running) != running;
-        if is_another {
+        if std::mem::replace(&mut self.addressed_by, running) != running {
             self.adopt_cluster(self.env.cluster.clone());
+            self.update_readiness();
         }
-        is_another
     }
 
     /// Stops hearing `peer`, whom no kept epoch may list. Its index is reused a few seconds later.
@@ -62,11 +69,12 @@ impl Protocol {
         };
         for (peer, _) in Vec::from_iter(self.released.extract_if(.., is_done)) {
             self.forget_peer(peer);
+            self.out.peers.forget_address(peer);
             Arc::make_mut(&mut self.env.cluster).free(peer);
         }
     }
 
-    /// Wipes everything that the node keeps by the index `peer`. The pair key is replaced when the
+    /// Wipes what the node keeps by the index `peer`, but for its address's allowance. The pair key is replaced when the
     /// index gets another holder, or its holder another transport key.
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.out.forget_peer(peer);

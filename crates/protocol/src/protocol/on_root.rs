@@ -14,7 +14,7 @@ use crate::time::Time;
 impl Protocol {
     /// Finalizes `block`, after fetching it and its ancestors if need be.
     pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
-        self.env.now = now;
+        self.advance_to(now);
         if !block.is_consistent() {
             return Err(RootError::WrongSlot(block));
         }
@@ -69,7 +69,7 @@ impl Protocol {
 
     /// Fetches the rooted blocks from `slot` on that are before this node's start, newest first.
     pub fn fill_from(&mut self, now: Time, slot: Slot) {
-        self.env.now = now;
+        self.advance_to(now);
         self.records.instructions.fill_from = Some(slot);
         self.records.write_next(&mut self.out);
         self.fill_next();
@@ -78,7 +78,7 @@ impl Protocol {
     /// Tells the protocol how much room a disk with a limit has left. Until this is called, there
     /// is no limit.
     pub fn set_disk_room(&mut self, now: Time, room: DiskRoom) {
-        self.env.now = now;
+        self.advance_to(now);
         self.write_queue.set_room(room);
         self.fill_next();
         if self.finality.latest_waiting().is_some() {
@@ -104,6 +104,7 @@ impl Protocol {
         // Filling in moves the chain's first block back, but brings no epochs.
         let start = self.records.instructions.start.map_or(Slot(0), |start| start.slot);
         self.env.first_known_slot = start.max(self.start_slot()).max(self.env.cluster.kept_from());
+        self.follow_running_epoch();
     }
 
     /// Moves the root along a path that the store has made durable.

@@ -56,7 +56,7 @@ impl Protocol {
         write: Write,
         result: Result<(), WriteFailed>,
     ) {
-        self.env.now = now;
+        self.advance_to(now);
         let (env, out) = (&self.env, &mut self.out);
         // Pruning a block can remove sets that an unfinished version shares with it. Such versions
         // share a parent, so the unfinished one has lost too, and a failure to store it is no disk
@@ -194,7 +194,7 @@ impl Protocol {
     /// Fetches a held block again, since the store has found it damaged (D3). The client is not
     /// told of the block a second time.
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
-        self.env.now = now;
+        self.advance_to(now);
         if self.forks.keeps(block) && self.repair.want(block, Reason::Damaged) {
             self.ingest.assembly.forget(&mut self.out, |slot| slot == block.slot);
             self.repair.schedule_round(now);

@@ -41,7 +41,7 @@ enum Timer {
 impl Protocol {
     /// Does whatever has become due. Calling it early is harmless.
     pub fn tick(&mut self, now: Time) {
-        self.env.now = now;
+        self.advance_to(now);
         self.env.lateness =
             (now - self.leader.wake_at().min(self.relay.wake_at())).min(MOST_LATENESS);
         for &timer in Timer::VARIANTS {
@@ -189,9 +189,6 @@ impl Protocol {
         let now = self.env.now;
         self.sweep_at = now + SWEEP_PERIOD;
         self.env.update_link_rate();
-        if self.follow_running_epoch() {
-            self.update_readiness();
-        }
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         self.release_unopened();
