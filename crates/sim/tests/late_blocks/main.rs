@@ -1,0 +1,60 @@
+//! Scenarios in which blocks have been late. The files and their seeds do not change.
+
+use kestrel_check::check;
+use kestrel_scenario::scenario::Scenario;
+use kestrel_sim::Options;
+
+/// The promises hold, and even the blocks outside their bounds are on time at 99% of the nodes.
+fn assert_on_time(scenario: &str) {
+    let run = kestrel_sim::run(Scenario::parse(scenario).unwrap(), &Options::default(), |_, _| {});
+    let report = check(&run.unwrap().record);
+    assert!(report.passed() && report.worst_block_on_time >= 0.99, "a block was late:\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "a block was late")] // Bug 65.
+fn a_leader_whose_clock_is_slow_causes_no_repair() {
+    assert_on_time(include_str!("slow-clock-leader.toml"));
+}
+
+#[test]
+#[should_panic(expected = "a block was late")] // Bug 66.
+fn blocks_are_on_time_on_links_that_the_planner_accepts() {
+    assert_on_time(include_str!("tight-links.toml"));
+}
+
+#[test]
+#[should_panic(expected = "a block was late")] // Bug 66.
+fn slots_in_a_row_are_on_time_on_links_that_the_planner_accepts() {
+    assert_on_time(include_str!("tight-links-in-a-row.toml"));
+}
+
+#[test]
+#[should_panic(expected = "a block was late")] // Bug 67.
+fn blocks_are_on_time_although_most_stakes_are_tiny() {
+    assert_on_time(include_str!("steep-stakes.toml"));
+}
+
+#[test]
+#[should_panic(expected = "a block was late")] // Bug 67.
+fn blocks_are_on_time_although_one_validator_has_most_of_the_stake() {
+    assert_on_time(include_str!("one-whale-leads.toml"));
+}
+
+#[test]
+#[should_panic(expected = "a block was late")] // Bug 69.
+fn a_missed_block_of_a_long_slot_is_answered_for_within_3_s() {
+    assert_on_time(include_str!("long-slots.toml"));
+}
+
+#[test]
+#[should_panic(expected = "a block was late")] // Bug 71.
+fn hostile_slots_together_make_no_honest_block_late() {
+    assert_on_time(include_str!("../../../../scenarios/jams-together.toml"));
+}
+
+#[test]
+#[should_panic(expected = "a block was late")] // Bug 74.
+fn a_node_that_its_leader_does_not_hear_is_on_time_among_garblers() {
+    assert_on_time(include_str!("mute-among-garblers.toml"));
+}
