@@ -2,9 +2,12 @@
 //!
 //! Shreds outrun votes, so they often come before this node knows who leads their slot, and so
 //! before it can check them. They wait here for as long as it takes. When there is no room, the
-//! sender with the most packets loses its oldest, so a flood pushes out only itself.
+//! sender with the most packets loses its oldest, so a flood pushes out only itself. A replayed packet
+//! takes no second place.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use kestrel_shred::{PAYLOAD_BYTES, SetId, Slot};
 use rustc_hash::FxHashMap;
@@ -18,17 +21,28 @@ use crate::wire::packet::{Body, Packet};
 const PLACES_PER_DATA_SHRED: usize = 4;
 const FEWEST_PLACES: usize = 4096;
 
+/// A packet's slot, sender and MAC, which all its copies share.
+type Identity = (Slot, ValidatorIndex, u64);
+
+#[derive(Clone)]
+struct Waiting {
+    /// How many packets had come before it.
+    arrival: u64,
+    packet: Packet,
+}
+
 #[derive(Default)]
 pub(crate) struct Unopened {
-    /// The packets of each sender that has any, oldest first. They add up to `total`.
-    queues: FxHashMap<ValidatorIndex, VecDeque<(Slot, Packet)>>,
+    packets: BTreeMap<Identity, Waiting>,
+    /// The slot and MAC of each packet of each sender that has any, by arrival.
+    queues: FxHashMap<ValidatorIndex, BTreeMap<u64, (Slot, u64)>>,
     /// The length of each queue, with its sender.
     lengths: BTreeSet<(usize, ValidatorIndex)>,
-    total: usize,
+    arrivals: u64,
 }
 
 impl Unopened {
-    /// Keeps `packet`. Returns whether another packet was dropped to make room.
+    /// Keeps `packet`. Returns whether that has dropped a packet: itself as a copy, or another to make room.
     pub(crate) fn keep(
         &mut self,
         env: &Env,
@@ -36,30 +50,38 @@ impl Unopened {
         slot: Slot,
         packet: Packet,
     ) -> bool {
-        self.change(from, |queue| queue.push_back((slot, packet)));
+        let (arrival, tag) = (self.arrivals, packet.tag);
+        let Entry::Vacant(place) = self.packets.entry((slot, from, tag)) else {
+            return true;
+        };
+        place.insert(Waiting { arrival, packet });
+        self.arrivals += 1;
+        self.change_queue(from, |queue| _ = queue.insert(arrival, (slot, tag)));
+
         let data_shreds = env.cluster.largest_block_bytes() / PAYLOAD_BYTES;
-        let is_full = self.total > (PLACES_PER_DATA_SHRED * data_shreds).max(FEWEST_PLACES);
+        let is_full = self.packets.len() > (PLACES_PER_DATA_SHRED * data_shreds).max(FEWEST_PLACES);
         if is_full && let Some(&(_, heaviest)) = self.lengths.last() {
-            self.change(heaviest, |queue| _ = queue.pop_front());
+            self.drop_oldest(heaviest);
         }
         is_full
     }
 
-    /// Takes out the packets of the slots that `picked` picks, in the order in which to handle them.
+    /// Takes out the packets of the slots that `picked` picks among `slots`, in the order in which to handle them.
     pub(crate) fn release(
         &mut self,
-        picked: impl Fn(Slot) -> bool,
+        slots: RangeInclusive<Slot>,
+        mut picked: impl FnMut(Slot) -> bool,
     ) -> Vec<(ValidatorIndex, Packet)> {
-        let mut released = Vec::new();
-        for (_, sender) in self.lengths.clone() {
-            self.change(sender, |queue| {
-                if queue.iter().any(|(slot, _)| picked(*slot)) {
-                    let (taken, kept): (VecDeque<_>, _) =
-                        queue.drain(..).partition(|(slot, _)| picked(*slot));
-                    released.extend(taken.into_iter().map(|(slot, packet)| (sender, slot, packet)));
-                    *queue = kept;
-                }
-            });
+        let first = (*slots.start(), ValidatorIndex(0), 0);
+        let last = (*slots.end(), ValidatorIndex(u32::MAX), u64::MAX);
+        // Packets come slot by slot, so each slot is judged once.
+        let mut judged = None;
+        let released = Vec::from_iter(self.packets.extract_if(first..=last, |&(slot, ..), _| {
+            judged.take_if(|&mut (earlier, _)| earlier != slot);
+            judged.get_or_insert_with(|| (slot, picked(slot))).1
+        }));
+        for &((_, sender, _), Waiting { arrival, .. }) in &released {
+            self.change_queue(sender, |queue| _ = queue.remove(&arrival));
         }
         in_order(released)
     }
@@ -75,40 +97,46 @@ impl Unopened {
             Body::Bare(_, shred) => picked(shred.place().set),
             Body::Message(_) => false,
         };
-        let copies = self.lengths.iter().flat_map(|&(_, sender)| {
-            let packets = self.queues[&sender].iter().filter(|(_, packet)| is_picked(packet));
-            packets.map(move |(slot, packet)| (sender, *slot, packet.clone()))
-        });
-        in_order(copies.collect())
+        let picked = self.packets.iter().filter(|(_, it)| is_picked(&it.packet));
+        in_order(picked.map(|(&identity, it)| (identity, it.clone())).collect())
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.change(peer, VecDeque::clear);
+        while self.queues.contains_key(&peer) {
+            self.drop_oldest(peer);
+        }
     }
 
-    fn change(&mut self, sender: ValidatorIndex, edit: impl FnOnce(&mut VecDeque<(Slot, Packet)>)) {
+    fn drop_oldest(&mut self, sender: ValidatorIndex) {
+        let oldest = self.change_queue(sender, BTreeMap::pop_first);
+        let (_, (slot, tag)) = oldest.expect("no queue is empty");
+        self.packets.remove(&(slot, sender, tag));
+    }
+
+    fn change_queue<T>(
+        &mut self,
+        sender: ValidatorIndex,
+        edit: impl FnOnce(&mut BTreeMap<u64, (Slot, u64)>) -> T,
+    ) -> T {
         let queue = self.queues.entry(sender).or_default();
         self.lengths.remove(&(queue.len(), sender));
-        self.total -= queue.len();
-        edit(queue);
-        self.total += queue.len();
+        let result = edit(queue);
         if queue.is_empty() {
             self.queues.remove(&sender);
         } else {
-            // A queue that once held a flood must give its memory back.
-            queue.shrink_to(if queue.capacity() > 4 * queue.len() { 0 } else { usize::MAX });
             self.lengths.insert((queue.len(), sender));
         }
+        result
     }
 }
 
 /// Puts relay maps first, and each set's whole shreds before its bare ones, so that none has to
 /// wait again.
-fn in_order(mut packets: Vec<(ValidatorIndex, Slot, Packet)>) -> Vec<(ValidatorIndex, Packet)> {
-    packets.sort_by_key(|(_, slot, packet)| match &packet.body {
-        Body::Message(_) => None,
-        Body::Shred(_, shred) => Some((*slot, shred.signed_header().number, false)),
-        Body::Bare(_, shred) => Some((*slot, shred.place().number, true)),
+fn in_order(mut packets: Vec<(Identity, Waiting)>) -> Vec<(ValidatorIndex, Packet)> {
+    packets.sort_by_key(|((slot, ..), Waiting { arrival, packet })| match &packet.body {
+        Body::Message(_) => (None, *arrival),
+        Body::Shred(_, shred) => (Some((*slot, shred.signed_header().number, false)), *arrival),
+        Body::Bare(_, shred) => (Some((*slot, shred.place().number, true)), *arrival),
     });
-    packets.into_iter().map(|(sender, _, packet)| (sender, packet)).collect()
+    packets.into_iter().map(|((_, sender, _), it)| (sender, it.packet)).collect()
 }

@@ -86,8 +86,10 @@ pub enum Counter {
     ConflictingRelayMaps,
     /// Shreds that had to wait for their relay map before they could be relayed.
     UnknownMapShreds,
-    /// Packets that waited for the client to open their slots, and were dropped to make room.
+    /// Packets that waited for the client to open their slots, and were dropped as copies or to make room.
     UnopenedPacketsDropped,
+    /// Times that a slot with such packets was checked for having come.
+    UnopenedSlotChecks,
     /// Leaders' signatures checked.
     SignatureChecks,
     /// Sets rebuilt.

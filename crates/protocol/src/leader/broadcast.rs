@@ -66,22 +66,25 @@ pub(super) struct Broadcast {
 }
 
 impl Broadcast {
-    /// Plans the first wave of `slot`, and queues the announcement of its relay map.
+    /// Plans the first wave of `slot`, and queues the announcement of its relay map. `is_second` says that
+    /// this process has planned the slot before.
     pub(super) fn new(
         env: &Env,
         out: &mut Outputs,
         slot: Slot,
         outlook: Outlook,
+        is_second: bool,
         shared: &mut Shared,
     ) -> Self {
-        // Validators keep the first map that they get under an id. A process that started this late
-        // may have had a predecessor that announced one, so it uses the default map.
-        let is_too_young =
-            env.started + Announcement::lead_time(env, slot) >= env.schedule().start(slot);
+        // Validators that get two maps under one id relay none of the wave (R4). So the default map is used if one
+        // may have been announced: by an earlier plan, or by the predecessor of a process that started this late.
+        let may_have_announced = is_second
+            || env.started + Announcement::lead_time(env, slot) >= env.schedule().start(slot);
         // Without notice of the slot, the announcement holds up the block, and must cost the link less (S6).
         let is_worthwhile = env.schedule().gives_notice()
             || outlook.likely_bytes >= Announcement::expected_bytes(env, slot);
-        let may_announce = env.cluster.settings().relay_maps && is_worthwhile && !is_too_young;
+        let may_announce =
+            env.cluster.settings().relay_maps && is_worthwhile && !may_have_announced;
         let (plan, id, announcement) = match out.peers.loss().filter(|_| may_announce) {
             None => (FirstWavePlan::without_measurements(env, slot), RelayMapId::DEFAULT, None),
             Some(loss) => {

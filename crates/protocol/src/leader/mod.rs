@@ -21,7 +21,7 @@ mod publication;
 mod routing;
 mod send;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +74,8 @@ pub(crate) struct Leader {
     /// A slot stays in both maps until it is too late to begin it again.
     publications: BTreeMap<Slot, Publication>,
     broadcasts: BTreeMap<Slot, Broadcast>,
+    /// The live slots that have had a broadcast, even one that an epoch has ended.
+    planned: BTreeSet<Slot>,
     first_wave_pace: RateLimiter,
     spare_capacity_pace: RateLimiter,
     recent_blocks: RecentBlocks,
@@ -90,6 +92,7 @@ impl Leader {
             key,
             publications: BTreeMap::new(),
             broadcasts: BTreeMap::new(),
+            planned: BTreeSet::new(),
             first_wave_pace: RateLimiter::default(),
             spare_capacity_pace: RateLimiter::default(),
             recent_blocks: RecentBlocks::default(),
@@ -305,6 +308,7 @@ impl Leader {
         error: fn(Slot) -> PublishError,
     ) -> Vec<BlockRef> {
         self.broadcasts.retain(|&slot, _| !doomed(slot));
+        self.planned.retain(|&slot| !doomed(slot));
         let mut sent = Vec::new();
         for (slot, mut publication) in self.publications.extract_if(.., |&slot, _| doomed(slot)) {
             if publication.give_up() {
@@ -375,7 +379,9 @@ impl Leader {
             } else {
                 let broadcast = self.broadcasts.entry(slot);
                 let broadcast = broadcast.or_insert_with(|| {
-                    Broadcast::new(env, out, slot, outlook.unwrap_or(usual), &mut shared)
+                    let (outlook, is_second) =
+                        (outlook.unwrap_or(usual), !self.planned.insert(slot));
+                    Broadcast::new(env, out, slot, outlook, is_second, &mut shared)
                 });
                 let publication =
                     self.publications.get_mut(&slot).filter(|it| it.is_recorded && now >= start);

@@ -5,6 +5,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_shred::{PublicKey, Slot};
 
@@ -13,6 +14,7 @@ use crate::cluster::{BadCluster, Cluster};
 use crate::io::errors::OpenError;
 use crate::io::storage::{BlockInfo, Dropped};
 use crate::protocol::Protocol;
+use crate::schedule::openings::nearby;
 use crate::time::Time;
 
 impl Protocol {
@@ -84,7 +86,8 @@ impl Protocol {
             self.readiness.note_late_epoch(&mut self.out);
         }
         self.update_readiness();
-        self.release_unopened();
+        let upcoming = self.env.schedule().upcoming(self.env.now, Duration::ZERO);
+        self.release_unopened(Slot(0)..=upcoming.end);
     }
 
     /// Forgets the epochs that are far behind the durable root, and then the keys that only those listed (D9).
@@ -134,7 +137,7 @@ impl Protocol {
         self.feedback.probing.note_slot(&self.env, slot);
         self.leader.wake(now);
         self.update_readiness();
-        self.release_unopened();
+        self.release_unopened(nearby(slot));
         Ok(())
     }
 

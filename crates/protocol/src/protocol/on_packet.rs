@@ -3,6 +3,7 @@
 //! Most packets bring a bare shred, or a shred of a set that is already rebuilt, and take a short way
 //! that hashes nothing ([`Protocol::handle_unhashed`]). Messages go on to `on_message`.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_shred::{
@@ -111,9 +112,13 @@ impl Protocol {
         }
     }
 
-    /// Handles the packets that no longer have to wait for their slots to be opened (S2).
-    pub(super) fn release_unopened(&mut self) {
-        let packets = self.ingest.unopened.release(|slot| !self.env.awaits_opening(slot));
+    /// Handles the packets that no longer have to wait for their slots to be opened (S2). It looks only at
+    /// `slots`, since a member can fill the room with packets of slots that never come.
+    pub(super) fn release_unopened(&mut self, slots: RangeInclusive<Slot>) {
+        let packets = self.ingest.unopened.release(slots, |slot| {
+            self.out.count(Counter::UnopenedSlotChecks);
+            !self.env.awaits_opening(slot)
+        });
         self.handle_kept(packets);
     }
 

@@ -10,6 +10,7 @@ use crate::io::errors::PublishError;
 use crate::leader::Led;
 use crate::protocol::Protocol;
 use crate::repair::walk::Holdings;
+use crate::schedule::openings::nearby;
 use crate::time::{Time, ms};
 
 /// How often old state is dropped, and failed writes are tried again.
@@ -191,7 +192,8 @@ impl Protocol {
         self.env.update_link_rate();
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
-        self.release_unopened();
+        let root = self.root().map_or(Slot(0), |root| root.slot);
+        self.release_unopened(Slot(0)..=*nearby(root).end());
         self.deadlines.sweep(&self.env);
         self.forget_old_epochs();
         self.free_released_indices();

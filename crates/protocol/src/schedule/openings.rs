@@ -8,7 +8,7 @@
 //! out a halt in it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use kestrel_shred::{PublicKey, Slot};
@@ -166,8 +166,12 @@ impl Openings {
     }
 
     fn is_nearby(&self, slot: Slot) -> bool {
-        let nearby =
-            Slot(slot.0.saturating_sub(NEARBY_SLOTS))..=Slot(slot.0.saturating_add(NEARBY_SLOTS));
+        let nearby = nearby(slot);
         nearby.contains(&self.root.unwrap_or_default()) || self.slots.range(nearby).next().is_some()
     }
+}
+
+/// The slots that are live once `slot` has been opened or rooted.
+pub(crate) fn nearby(slot: Slot) -> RangeInclusive<Slot> {
+    Slot(slot.0.saturating_sub(NEARBY_SLOTS))..=Slot(slot.0.saturating_add(NEARBY_SLOTS))
 }

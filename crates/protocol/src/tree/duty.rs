@@ -99,8 +99,16 @@ struct Raise(u128);
 impl Raise {
     const NONE: Self = Self(ONE as u128);
 
-    fn next(self) -> Self {
-        Self(self.0 + self.0 / 16)
+    /// The least raise that `is_enough`, where each is a sixteenth more than the one before. A hostile map
+    /// can call for hundreds of those steps, so they are bisected.
+    fn least(is_enough: impl Fn(Self) -> bool) -> Self {
+        if is_enough(Self::NONE) {
+            return Self::NONE;
+        }
+        // The last of these takes every cap as far as it can go.
+        let next = |it: &Self| (it.of(0) < u64::MAX).then_some(Self(it.0 + it.0 / 16));
+        let raises = Vec::from_iter(successors(Some(Self::NONE), next));
+        raises[raises.partition_point(|&raise| !is_enough(raise))]
     }
 
     /// Even a cap of 0 is raised in the end, since somebody must do the duty.
@@ -227,10 +235,8 @@ impl<'a> Capacity<'a> {
         let weight = |rank| if self.map.shape.ignores_stake { 1 } else { u128::from(stake(rank)) };
         let caps =
             |raise| Vec::from_iter(ranks.iter().map(|&rank| (rank, cap(rank, raise).min(ONE))));
-        let mut open = successors(Some(Raise::NONE), |raise| Some(raise.next()))
-            .map(caps)
-            .find(|caps| caps.iter().map(|(_, cap)| cap).sum::<u64>() >= total)
-            .expect("the raises never end");
+        let is_enough = |raise| caps(raise).iter().map(|(_, cap)| cap).sum::<u64>() >= total;
+        let mut open = caps(Raise::least(is_enough));
         let mut left = u128::from(total);
         loop {
             let (offered, before) = (left, open.len());

@@ -172,10 +172,17 @@ impl Ack {
         usize::from(self.first_lacking) >= sets
     }
 
-    /// How many sets are acknowledged. Of two acknowledgements, the later has no fewer.
+    /// How many sets are acknowledged.
     pub fn count(&self) -> usize {
         let beyond: u32 = self.beyond.0.iter().map(|byte| byte.count_ones()).sum();
         usize::from(self.first_lacking) + beyond as usize
+    }
+
+    /// Whether every set that `earlier` acknowledges is acknowledged here too.
+    pub fn covers(&self, earlier: &Self) -> bool {
+        let first = usize::from(earlier.first_lacking);
+        self.first_lacking >= earlier.first_lacking
+            && earlier.beyond.iter().all(|offset| self.has(first + offset))
     }
 
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {

@@ -56,9 +56,10 @@ pub(in crate::leader) struct Progress {
 }
 
 impl Progress {
-    /// Keeps `ack`, unless it was overtaken by one that covers more.
+    /// Keeps `ack`, unless it leaves out a set that has been acknowledged. It was then overtaken, or its sender is
+    /// asking for the same set again and again.
     pub(in crate::leader) fn note_ack(&mut self, now: Time, ack: Ack) {
-        if self.ack.as_ref().is_none_or(|known| ack.count() >= known.count()) {
+        if self.ack.as_ref().is_none_or(|known| ack.covers(known)) {
             (self.ack, self.heard_at) = (Some(ack), now);
         }
     }
