@@ -2,7 +2,8 @@
 //!
 //! A power cut keeps any subset of the unsynced sectors, truncations and names. A failed write
 //! leaves a part of itself. A failed sync drops what it should have saved, while reads go on
-//! showing it and the next sync succeeds, as on Linux.
+//! showing it and the next sync succeeds, as on Linux. A sector that cannot be read stays so until it
+//! is written.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -43,6 +44,8 @@ struct Inode {
     visible: Arc<Vec<u8>>,
     durable: Arc<Vec<u8>>,
     unsynced: Vec<Change>,
+    /// An offset in each sector that cannot be read.
+    unreadable: BTreeSet<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,7 +83,8 @@ impl Image {
                     change.apply(Arc::make_mut(&mut bytes), || random.f64() < of_sectors);
                 }
             }
-            Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new() }
+            let unreadable = inode.unreadable.range(..bytes.len()).copied().collect();
+            Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new(), unreadable }
         });
         let inodes = inodes.collect();
         Self { inodes, visible: names.clone(), durable: names, unsynced: Vec::new() }
@@ -103,9 +107,22 @@ impl Image {
     /// Durably changes a file, which must exist, as damage does.
     pub fn edit(&mut self, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
         let inode = self.inode(path);
-        let mut bytes = std::mem::take(&mut self.inodes[inode]).visible;
+        let Inode { visible: mut bytes, unreadable, .. } = std::mem::take(&mut self.inodes[inode]);
         edit(Arc::make_mut(&mut bytes));
-        self.inodes[inode] = Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new() };
+        self.inodes[inode] =
+            Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new(), unreadable };
+    }
+
+    /// Makes the sector at `offset` of a file, which must exist, unreadable.
+    pub fn spoil(&mut self, path: &Path, offset: usize) {
+        let inode = self.inode(path);
+        self.inodes[inode].unreadable.insert(offset);
+    }
+
+    /// Makes every sector readable again. Returns how many were not, in the files that have a name.
+    pub fn heal(&mut self) -> usize {
+        let inodes = Vec::from_iter(self.files().keys().map(|path| self.inode(path)));
+        inodes.into_iter().map(|it| std::mem::take(&mut self.inodes[it].unreadable).len()).sum()
     }
 
     fn inode(&self, path: &Path) -> usize {
@@ -164,6 +181,10 @@ impl Image {
     fn change(&mut self, inode: usize, change: Change) {
         let inode = &mut self.inodes[inode];
         change.apply(Arc::make_mut(&mut inode.visible), || true);
+        inode.unreadable.retain(|sector| match &change {
+            Change::Write(offset, data) => !(*offset..offset + data.len()).contains(sector),
+            Change::Truncate(size) => sector < size,
+        });
         inode.unsynced.push(change);
     }
 }
@@ -196,6 +217,10 @@ pub struct Machine {
     pub history: Option<Vec<Image>>,
     /// How many syncs of files and directories have been made.
     pub syncs: usize,
+    /// How many calls have tried to read a file.
+    pub reads: usize,
+    /// The reads that fail.
+    pub failing_reads: Range<usize>,
     /// How many bytes have been read.
     pub bytes_read: usize,
     /// How many names have been listed or opened.
@@ -350,7 +375,13 @@ impl DiskFile for FrailFile {
         let mut machine = self.disk.machine();
         machine.bytes_read += buffer.len();
         let range = offset as usize..offset as usize + buffer.len();
-        let bytes = machine.image.inodes[self.inode].visible.get(range);
+        let fails = machine.failing_reads.contains(&machine.reads);
+        machine.reads += 1;
+        let inode = &machine.image.inodes[self.inode];
+        if fails || inode.unreadable.range(range.clone()).next().is_some() {
+            return Err(io::Error::other("the drive cannot read this sector"));
+        }
+        let bytes = inode.visible.get(range);
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }

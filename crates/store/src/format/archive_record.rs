@@ -7,7 +7,7 @@ use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
 use crate::format::folder::Folder;
 use crate::io::files::Files;
-use crate::io::page::{self, PAGE, Pages};
+use crate::io::page::{PAGE, PageReader, Pages};
 
 /// The record has a directory to itself, so that replacing it never shares a scratch file with the
 /// store's writer.
@@ -57,13 +57,12 @@ impl ArchiveRecord {
     pub fn load(folder: &Folder) -> Result<Self> {
         let path = folder.path.join(ARCHIVE_RECORD);
         let Some(file) = folder.file(&path)? else { return Ok(Self::default()) };
-        let mut copies = Vec::new();
-        let mut end = file.size().at(&path)?;
-        while let Some(record) = page::last_record(&*file, folder.salt, 0..end).at(&path)? {
-            copies.extend(Self::decode(&record.payload));
-            end = record.extent.start;
-        }
-        copies.into_iter().max_by_key(|copy| copy.before).ok_or(Error::DamagedFile(path))
+        let mut reader = PageReader::new(&*file);
+        let records = reader.records(folder.salt, 0..file.size().at(&path)?);
+        // A page that cannot be read is passed over only for a sound copy.
+        reader.allow_unreadable(records.len()).at(&path)?;
+        let copies = records.iter().filter_map(|record| Self::decode(record));
+        copies.max_by_key(|copy| copy.before).ok_or(Error::DamagedFile(path))
     }
 
     /// Makes the record durable. Once the file exists this needs no free space, so that a disk which

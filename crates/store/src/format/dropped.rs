@@ -12,7 +12,7 @@ use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::error::{At, Result};
 use crate::format::folder::{DROPPED, Folder};
-use crate::io::page::{PAGE, Pages, Salt};
+use crate::io::page::{PAGE, PageReader, Pages, Salt};
 
 const CELLS: usize = Dropped::KEPT;
 const CELL_BYTES: usize = 64;
@@ -40,12 +40,17 @@ pub struct DropLog {
 }
 
 impl DropLog {
-    /// Reads the log. A damaged cell is left out.
+    /// Reads the log. A damaged cell is left out, and so are the cells of one page that cannot be read.
     pub fn load(folder: &Folder) -> Result<Self> {
         let (mut log, path) = (Self::default(), folder.path.join(DROPPED));
         let Some(file) = folder.file(&path)? else { return Ok(log) };
         let pages = (file.size().at(&path)? as usize / PAGE).min(LOG_PAGES);
-        let bytes = Pages::read(&*file, 0, pages * PAGE).at(&path)?;
+        let bytes = Pages::read(&*file, 0, pages * PAGE).or_else(|_| {
+            folder.check_drive()?;
+            let mut reader = PageReader::new(&*file);
+            let bytes = reader.read(0, pages * PAGE);
+            reader.allow_unreadable(1).map(|()| bytes).at(&path)
+        })?;
         for (bytes, place) in bytes.chunks(CELL_BYTES).zip(0..) {
             Cell::decode(folder.salt.at(place), bytes).into_iter().for_each(|it| _ = log.put(it));
         }

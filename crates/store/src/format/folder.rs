@@ -197,6 +197,14 @@ impl Folder {
         if_found(self.disk.open(path, Access::Read)).at(path)
     }
 
+    /// Fails if not even the identity can be read. That tells a drive which is down from one that
+    /// has a bad sector.
+    pub fn check_drive(&self) -> Result<()> {
+        let path = self.path.join(IDENTITY);
+        let Some(file) = self.file(&path)? else { return Ok(()) };
+        page::last_record(&*file, Salt::default(), 0..file.size().at(&path)?).map(drop).at(&path)
+    }
+
     /// Reads a *document*, which is a file that holds two copies of one record. Returns `None` if
     /// the file does not exist.
     pub fn document(&self, path: &Path) -> Result<Option<Bytes>> {

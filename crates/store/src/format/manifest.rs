@@ -6,6 +6,9 @@
 //! The rest of the file is block data, which the slot's leader chose. After a crash that data can
 //! be at the end of the file, where it could imitate a manifest. So a manifest ends in a MAC under
 //! the folder's secret key.
+//!
+//! A page that cannot be read may hide a later manifest than the one that is found. That one is then
+//! *in doubt*: what it lists is there, and what it does not list may be there too.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +19,7 @@ use kestrel_shred::{BlockRef, Header, Set, SetId, SignedHeader, Slot};
 use crate::error::{At, Result};
 use crate::format::folder::Folder;
 use crate::io::disk::DiskFile;
-use crate::io::page::{self, PAGE, Pages};
+use crate::io::page::{self, PAGE, PageReader, Pages};
 
 /// The encoded size of an [`Entry`]: a header, a signature, an offset and a checksum.
 const ENTRY_BYTES: usize = Header::BYTES + 64 + 8 + 4;
@@ -44,7 +47,14 @@ impl Entry {
 
     /// The set, unless it is unreadable or fails its checksum.
     pub fn read(&self, file: &dyn DiskFile) -> Option<Set> {
-        self.check(Pages::read(file, self.offset, self.header.len as usize).ok()?)
+        self.check(PageReader::new(file).read(self.offset, self.header.len as usize))
+    }
+
+    /// Whether the set is known to be wrong on disk. One that cannot be read may be sound.
+    pub fn is_corrupt(&self, file: &dyn DiskFile) -> bool {
+        let mut reader = PageReader::new(file);
+        let data = reader.read(self.offset, self.header.len as usize);
+        !reader.has_failed_from(0) && self.check(data).is_none()
     }
 
     /// The set, if `data` passes its checksum.
@@ -66,8 +76,10 @@ pub struct Manifest {
     /// torn.
     pub commit: u64,
     pub sets: BTreeMap<SetId, Entry>,
-    /// The offset in the file at which the manifest ends.
+    /// The offset in the file at which the manifest ends, or any that it may hide.
     pub end: u64,
+    /// Whether a later manifest may lie in a page that could not be read.
+    pub is_in_doubt: bool,
 }
 
 impl Manifest {
@@ -76,20 +88,36 @@ impl Manifest {
     pub fn load(folder: &Folder, slot: Slot) -> Result<Option<Self>> {
         let path = folder.slot_file(slot);
         let Some(file) = folder.file(&path)? else { return Ok(None) };
-        let mut end = file.size().at(&path)?;
-        while let Some(record) =
-            page::last_record(&*file, folder.salt.at(slot.0), 0..end).at(&path)?
-        {
-            if let Some((bytes, found)) = record.payload.split_last_chunk::<MAC_BYTES>()
-                && mac(folder, slot, bytes) == *found
+        Self::last_before(file.size().at(&path)?, &*file, folder, slot).map(Some)
+    }
+
+    /// The last valid manifest before `end` in a slot's file, or an empty one.
+    pub fn last_before(end: u64, file: &dyn DiskFile, folder: &Folder, slot: Slot) -> Result<Self> {
+        let found = Self::search(end, file, folder, slot);
+        if !found.is_in_doubt {
+            return Ok(found);
+        }
+        // A drive that is down for a while must not pass for a bad sector.
+        folder.check_drive().map(|()| Self::search(end, file, folder, slot))
+    }
+
+    fn search(end: u64, file: &dyn DiskFile, folder: &Folder, slot: Slot) -> Self {
+        let (mut reader, mut range, mut found) = (PageReader::new(file), 0..end, Self::default());
+        while let Some(record) = reader.last_record(folder.salt.at(slot.0), range.clone()) {
+            if let Some((bytes, tag)) = record.payload.split_last_chunk::<MAC_BYTES>()
+                && mac(folder, slot, bytes) == *tag
             {
-                return Ok(Some(Self::decode(bytes, record.extent.end).unwrap_or_default()));
+                found = Self::decode(bytes, record.extent.end).unwrap_or_default();
+                break;
             }
             // A forged record may claim any length, and so could hide the real manifest. Only its
             // last page is skipped.
-            end = record.extent.end - PAGE as u64;
+            range.end = record.extent.end - PAGE as u64;
         }
-        Ok(Some(Self::default()))
+        if reader.has_failed_from(found.end) {
+            (found.end, found.is_in_doubt) = (page::padded(end as usize), true);
+        }
+        found
     }
 
     fn decode(mut bytes: &[u8], end: u64) -> Option<Self> {
@@ -101,7 +129,7 @@ impl Manifest {
             let entry = Entry { header, offset: rest.get_u64_le(), checksum: rest.get_u32_le() };
             Some((header.id(), entry))
         });
-        Some(Self { commit, sets: sets.collect::<Option<_>>()?, end })
+        Some(Self { commit, sets: sets.collect::<Option<_>>()?, end, is_in_doubt: false })
     }
 
     /// Appends the manifest to `pages`, which will be written at `offset`.
@@ -116,7 +144,7 @@ impl Manifest {
         }
         bytes.extend(mac(folder, slot, &bytes).as_bytes());
         pages.push_record(folder.salt.at(slot.0), &bytes);
-        self.end = offset + pages.len() as u64;
+        (self.end, self.is_in_doubt) = (offset + pages.len() as u64, false);
     }
 
     fn encoded_len(&self) -> usize {

@@ -14,7 +14,7 @@ use crate::format::chain::{self, Chain};
 use crate::format::folder::Folder;
 use crate::format::signing::{Signing, get_optional_slot, put_optional_slot};
 use crate::io::files::Files;
-use crate::io::page::{self, PAGE, Pages, SECTOR};
+use crate::io::page::{PAGE, PageReader, Pages, SECTOR};
 
 /// Each file starts with this many pages, each of which starts with the signing record.
 const SIGNING_PAGES: usize = 2;
@@ -62,18 +62,17 @@ impl State {
     fn read(folder: &Folder, index: usize) -> Result<(Vec<Self>, Option<Signing>)> {
         let path = folder.path.join(STATE_FILES[index]);
         let Some(file) = folder.file(&path)? else { return Ok((Vec::new(), None)) };
-        let mut end = file.size().at(&path)?;
+        let (end, mut reader) = (file.size().at(&path)?, PageReader::new(&*file));
         let start = (end as usize / PAGE).min(SIGNING_PAGES) * PAGE;
-        let pages = Pages::read(&*file, 0, start).at(&path)?;
+        let pages = reader.read(0, start);
         let copies = pages.chunks(PAGE).map(|page| &page[..SECTOR]);
         let copies = copies.filter_map(|copy| Signing::decode(folder.salt.at(index as u64), copy));
         // A save does not truncate its file, so records of an older, longer state may follow the
         // latest. Every record is therefore read.
-        let (mut states, start) = (Vec::new(), start as u64);
-        while let Some(record) = page::last_record(&*file, folder.salt, start..end).at(&path)? {
-            states.extend(Self::decode(&record.payload, 1 - index));
-            end = record.extent.start;
-        }
+        let records = reader.records(folder.salt, start as u64..end);
+        let states = records.iter().filter_map(|record| Self::decode(record, 1 - index)).collect();
+        // Two pages could be both copies of the latest save, which the next save would overwrite.
+        reader.allow_unreadable(1).at(&path)?;
         Ok((states, copies.max_by_key(|signing| signing.sequence)))
     }
 

@@ -82,6 +82,10 @@ pub trait DiskFile: Send {
     /// Makes the contents durable. If this fails, the unsynced writes may be lost even if a later
     /// sync succeeds.
     fn sync(&self) -> io::Result<()>;
+    /// Whether reads may come from a cache, which goes on showing what a failed sync has lost.
+    fn is_cached(&self) -> bool {
+        true
+    }
 }
 
 /// The real file system. It bypasses the page cache wherever that is possible.
@@ -148,6 +152,16 @@ pub fn open_file(dir: impl AsFd, path: &Path, access: Access) -> io::Result<Box<
     }))
 }
 
+/// Linux keeps the pages that it has failed to write, and a later process would read them. This is
+/// only advice, so opening a store does not rely on it.
+#[cfg(target_os = "linux")]
+fn drop_cached_pages(file: &File) {
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn drop_cached_pages(_: &File) {}
+
 struct OsFile {
     file: File,
     /// Whether writes go through the page cache.
@@ -176,6 +190,10 @@ impl DiskFile for OsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data().inspect_err(|_| drop_cached_pages(&self.file))
+    }
+
+    fn is_cached(&self) -> bool {
+        self.cached
     }
 }

@@ -3,6 +3,7 @@
 //! A record fills whole pages and ends in a trailer, so it is found by looking backwards from the
 //! end of its file. Nothing that is durable shares a page with a later write.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Deref, Range};
 
@@ -199,37 +200,99 @@ pub struct Record {
 }
 
 /// The last record within `range` of a file that passes its checksum. Any other bytes are skipped.
+/// A page that cannot be read is an error only if no record is found.
 pub fn last_record(
     file: &dyn DiskFile,
     salt: Salt,
     range: Range<u64>,
 ) -> io::Result<Option<Record>> {
-    let mut high = range.end - range.end % PAGE as u64;
-    // The range nearly always ends in a record, so the first read is small. Larger reads follow
-    // only when the search has to pass torn data.
-    let mut window = 4 * PAGE as u64;
-    while high > range.start {
-        let low = high.saturating_sub(window).max(range.start);
-        let pages = Pages::read(file, low, (high - low) as usize)?;
-        for (index, page) in pages.chunks(PAGE).enumerate().rev() {
-            let mut trailer = &page[PAGE - TRAILER..];
-            let expected_mark = salt.checksum(&trailer[..4]);
-            let [len, sum, mark] = [(); 3].map(|()| trailer.get_u32_le());
-            let len = len as usize;
-            let end = low + ((index + 1) * PAGE) as u64;
-            if len == 0 || mark != expected_mark || record_bytes(len) > end - range.start {
-                continue;
-            }
-            let start = end - record_bytes(len);
-            let payload = match start.checked_sub(low) {
-                Some(at) => pages.slice(at as usize..at as usize + len),
-                None => Pages::read(file, start, len)?,
-            };
-            if salt.checksum(&payload) == sum {
-                return Ok(Some(Record { payload, extent: start..end }));
-            }
-        }
-        (high, window) = (low, 64 * PAGE as u64);
+    let mut reader = PageReader::new(file);
+    match reader.last_record(salt, range) {
+        None => reader.allow_unreadable(0).map(|()| None),
+        record => Ok(record),
     }
-    Ok(None)
+}
+
+/// Reads a file so that a bad sector costs only its own page.
+///
+/// A page that cannot be read is given as zeros, and is noted. Its bytes may be sound, so the caller
+/// must not take it for proof that something is absent or torn.
+pub struct PageReader<'a> {
+    file: &'a dyn DiskFile,
+    /// The offsets of the pages that could not be read, and why.
+    unreadable: BTreeMap<u64, io::Error>,
+}
+
+impl<'a> PageReader<'a> {
+    pub fn new(file: &'a dyn DiskFile) -> Self {
+        Self { file, unreadable: BTreeMap::new() }
+    }
+
+    /// Like [`Pages::read`]. If that fails, each page is tried again by itself. Pages beyond the end
+    /// of the file are zeros too, and are not noted.
+    pub fn read(&mut self, offset: u64, len: usize) -> Bytes {
+        Pages::read(self.file, offset, len).unwrap_or_else(|_| {
+            let (mut bytes, mut buffer) = (vec![0; padded(len) as usize], Pages::default());
+            for (page, offset) in bytes.chunks_mut(PAGE).zip((offset..).step_by(PAGE)) {
+                match buffer.fill(self.file, offset, PAGE) {
+                    Ok(read) => page.copy_from_slice(read),
+                    Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+                    Err(error) => _ = self.unreadable.insert(offset, error),
+                }
+            }
+            Bytes::from(bytes).slice(..len)
+        })
+    }
+
+    /// Whether a page at or after `offset` could not be read.
+    pub fn has_failed_from(&self, offset: u64) -> bool {
+        self.unreadable.range(offset..).next().is_some()
+    }
+
+    /// Fails if more than so many pages could not be read.
+    pub fn allow_unreadable(self, pages: usize) -> io::Result<()> {
+        self.unreadable.into_values().nth(pages).map_or(Ok(()), Err)
+    }
+
+    /// The last record within `range` that can be read and passes its checksum.
+    pub fn last_record(&mut self, salt: Salt, range: Range<u64>) -> Option<Record> {
+        let mut high = range.end - range.end % PAGE as u64;
+        // The range nearly always ends in a record, so the first read is small. Larger reads follow
+        // only when the search has to pass torn data.
+        let mut window = 4 * PAGE as u64;
+        while high > range.start {
+            let low = high.saturating_sub(window).max(range.start);
+            let pages = self.read(low, (high - low) as usize);
+            for (index, page) in pages.chunks(PAGE).enumerate().rev() {
+                let mut trailer = &page[PAGE - TRAILER..];
+                let expected_mark = salt.checksum(&trailer[..4]);
+                let [len, sum, mark] = [(); 3].map(|()| trailer.get_u32_le());
+                let len = len as usize;
+                let end = low + ((index + 1) * PAGE) as u64;
+                if len == 0 || mark != expected_mark || record_bytes(len) > end - range.start {
+                    continue;
+                }
+                let start = end - record_bytes(len);
+                let payload = match start.checked_sub(low) {
+                    Some(at) => pages.slice(at as usize..at as usize + len),
+                    None => self.read(start, len),
+                };
+                if salt.checksum(&payload) == sum {
+                    return Some(Record { payload, extent: start..end });
+                }
+            }
+            (high, window) = (low, 64 * PAGE as u64);
+        }
+        None
+    }
+
+    /// Every record within `range` that can be read and passes its checksum, the last first.
+    pub fn records(&mut self, salt: Salt, mut range: Range<u64>) -> Vec<Bytes> {
+        let mut payloads = Vec::new();
+        while let Some(record) = self.last_record(salt, range.clone()) {
+            payloads.push(record.payload);
+            range.end = record.extent.start;
+        }
+        payloads
+    }
 }

@@ -55,8 +55,8 @@ pub struct OpenSlot {
     pub loose: BTreeMap<SetId, SetLocation>,
     /// The offset in the file for the next write.
     pub end: u64,
-    /// Whether a write failed and could not be undone, so that the file may end in a manifest that
-    /// was never acknowledged.
+    /// Whether a write failed and has not been durably undone, so that the file may end in a
+    /// manifest that was never acknowledged.
     pub has_stray_manifest: bool,
 }
 
@@ -114,8 +114,10 @@ impl Tables {
 
     fn cache(&mut self, slot: Slot, manifest: Arc<Manifest>) {
         self.uncache(slot);
-        self.cache.truncate(CACHED_MANIFESTS - 1);
-        self.cache.push_front((slot, manifest));
+        if !manifest.is_in_doubt {
+            self.cache.truncate(CACHED_MANIFESTS - 1);
+            self.cache.push_front((slot, manifest));
+        }
     }
 
     /// Makes the next reader of a closed slot load its manifest from disk.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use kestrel_protocol::Recovered;
 use kestrel_shred::Slot;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::format::archive_record::ArchiveRecord;
 use crate::format::buckets::Bucket;
 use crate::format::dropped::DropLog;
@@ -43,8 +43,13 @@ impl FolderScan {
         let mut slots = Vec::new();
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;
-            for (info, _) in manifest.blocks().filter(|(info, _)| index.is_fork(info.block)) {
-                index.lock().forks.insert(info.block, info);
+            for (info, _) in manifest.blocks() {
+                match index.is_rooted(info.block) {
+                    Ok(false) => _ = index.lock().forks.insert(info.block, info),
+                    // A fault that may pass must not hide a fork.
+                    Err(error @ Error::Io { .. }) => return Err(error),
+                    _ => {}
+                }
             }
             slots.push((slot, manifest.commit));
         }

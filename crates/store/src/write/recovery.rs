@@ -1,48 +1,107 @@
 //! Cleaning up after a crash, when a folder is opened for writing.
 //!
 //! Block data is read only for the latest commit, which is the only one that a crash can have torn.
+//! A block is dropped only if its data was read and is wrong. A read that fails proves nothing.
 
 use std::io::ErrorKind::{self, InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+use std::path::{Path, PathBuf};
 
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::Slot;
 
-use crate::error::{At, Result};
+use crate::error::{At, Error, Result};
 use crate::format::archive_record::ARCHIVE_RECORD;
 use crate::format::folder::{DROPPED, EPOCHS, PROOFS};
-use crate::format::manifest::Entry;
+use crate::format::manifest::Manifest;
 use crate::format::state::STATE_FILES;
+use crate::io::disk::Access;
 use crate::io::files::Files;
-use crate::read::index::Found;
+use crate::io::page::{PAGE, Pages};
+use crate::read::index::{Index, RUN_BYTES};
 use crate::read::scan::FolderScan;
 use crate::write::slot_writer::SlotWriter;
 
 /// How a directory refuses a sync without having failed at one.
 const REFUSALS: [ErrorKind; 4] = [PermissionDenied, ReadOnlyFilesystem, InvalidInput, Unsupported];
 
+/// The files of which a page cache may show more than the disk has.
+///
+/// After a failed sync the kernel keeps the lost pages, and counts them as saved, so a later process
+/// can read them and sync them to no effect. They are saved only by being written again.
+#[derive(Debug, Default)]
+pub struct CachedFiles(Vec<PathBuf>);
+
+impl CachedFiles {
+    /// Durably writes the files again. This must succeed before anything else is confirmed.
+    pub fn save(&mut self, index: &Index) -> Result<()> {
+        while let Some(path) = self.0.last() {
+            // This keeps the archiver from changing the file meanwhile.
+            let _is_open = index.is_open.lock();
+            if index.folder.file(path)?.is_some_and(|file| file.is_cached()) {
+                write_again(index, path).at(path)?;
+            }
+            self.0.pop();
+        }
+        Ok(())
+    }
+}
+
+/// Writes each page of a file that can be read over itself. The others are in no cache.
+fn write_again(index: &Index, path: &Path) -> std::io::Result<()> {
+    let (file, mut buffer) = (index.folder.disk.open(path, Access::Write)?, Pages::default());
+    let size = file.size()? / PAGE as u64 * PAGE as u64;
+    for start in (0..size).step_by(RUN_BYTES as usize) {
+        let end = size.min(start + RUN_BYTES);
+        if let Ok(run) = buffer.fill(&*file, start, (end - start) as usize) {
+            file.write_at(run, start)?;
+            continue;
+        }
+        for offset in (start..end).step_by(PAGE) {
+            buffer.fill(&*file, offset, PAGE).map_or(Ok(()), |page| file.write_at(page, offset))?;
+        }
+    }
+    file.sync()
+}
+
 impl FolderScan {
     /// Syncs whatever a killed process left unsynced, and drops torn blocks and loose sets.
     ///
-    /// A failure to write is not an error: a node must start on a full disk.
-    pub fn clean_up(&self, slots: &mut SlotWriter) -> Result<()> {
+    /// A write that the disk refuses is not an error: a node must start on a full disk. The files
+    /// that have yet to be written again are returned.
+    pub fn clean_up(&self, slots: &mut SlotWriter) -> Result<CachedFiles> {
         self.sync(&mut slots.files)?;
+        let latest = self.slots.iter().filter(|&&(_, commit)| commit == self.commit);
+        let mut cached = CachedFiles(self.files_with(latest).collect());
+        match cached.save(&self.index) {
+            Err(Error::Io { cause, .. }) if is_refusal_to_write(cause.kind()) => {}
+            saved => saved?,
+        }
         for &(slot, commit) in &self.slots {
             slots.open(slot)?;
-            let torn = if commit == self.commit { self.torn_forks(slot)? } else { Vec::new() };
-            self.index.lock().forks.retain(|block, _| !torn.contains(block));
-            let _ = if torn.is_empty() { slots.tidy(slot) } else { slots.prune(slot, &torn) };
+            if commit == self.commit {
+                self.drop_torn(slots, slot)?;
+            }
+            let _ = slots.tidy(slot);
         }
         let _ = slots.files.sync_names();
-        Ok(())
+        Ok(cached)
+    }
+
+    /// The files that are changed in place and read on opening, with those of these slots.
+    fn files_with<'a>(
+        &'a self,
+        slots: impl Iterator<Item = &'a (Slot, u64)>,
+    ) -> impl Iterator<Item = PathBuf> {
+        let folder = &self.index.folder;
+        let names = STATE_FILES.into_iter().chain([DROPPED, ARCHIVE_RECORD]);
+        names.map(|name| folder.path.join(name)).chain(slots.map(|it| folder.slot_file(it.0)))
     }
 
     /// A failure to sync is an error. The node would go on to report a block or a root that it can
     /// read, and that the next power cut would take away.
     fn sync(&self, files: &mut Files) -> Result<()> {
         let folder = &self.index.folder;
-        let latest = self.slots.iter().filter(|&&(_, commit)| commit == self.commit);
-        let names = STATE_FILES.into_iter().chain([DROPPED, ARCHIVE_RECORD]);
-        let paths = names.map(|name| folder.path.join(name));
-        for path in paths.chain(latest.map(|&(slot, _)| folder.slot_file(slot))) {
+        // Any slot's file may have been cut back, and would otherwise grow again in a power cut.
+        for path in self.files_with(self.slots.iter()) {
             folder.file(&path)?.map_or(Ok(()), |file| file.sync()).at(&path)?;
         }
         // A process may have been killed between making the folder and syncing its name. The
@@ -59,13 +118,32 @@ impl FolderScan {
         files.sync_names()
     }
 
-    fn torn_forks(&self, slot: Slot) -> Result<Vec<BlockRef>> {
-        let is_torn = |entry: &&Entry| {
-            matches!(self.index.find(slot, entry.header.id()), Ok(Found::Damaged(_)))
-        };
-        let manifest = self.index.manifest(slot)?;
-        let forks = manifest.blocks().filter(|(info, _)| self.index.is_fork(info.block));
-        let torn = forks.filter(|(_, entries)| entries.iter().any(is_torn));
-        Ok(torn.map(|(info, _)| info.block).collect())
+    /// Takes a slot back to the manifest before its last, if all that the last one adds is torn.
+    /// Any other wrong data is damage to a block that may have been acknowledged, and is mended.
+    fn drop_torn(&self, slots: &mut SlotWriter, slot: Slot) -> Result<()> {
+        let (folder, manifest) = (&self.index.folder, self.index.manifest(slot)?);
+        let Some(file) = folder.file(&folder.slot_file(slot))? else { return Ok(()) };
+        let mut torn = Vec::new();
+        for (info, entries) in manifest.blocks() {
+            let is_fork = self.index.lock().forks.contains_key(&info.block);
+            if is_fork && entries.iter().any(|entry| entry.is_corrupt(&*file)) {
+                torn.push(info.block);
+            }
+        }
+        if torn.is_empty() || manifest.is_in_doubt {
+            return Ok(());
+        }
+        let previous = Manifest::last_before(manifest.end - PAGE as u64, &*file, folder, slot)?;
+        let blocks = manifest.blocks().map(|(info, _)| info.block);
+        let added = Vec::from_iter(blocks.filter(|&block| previous.block(block).is_none()));
+        if !added.is_empty() && added.iter().all(|block| torn.contains(block)) {
+            self.index.lock().forks.retain(|block, _| !added.contains(block));
+            slots.revert(slot, previous);
+        }
+        Ok(())
     }
+}
+
+fn is_refusal_to_write(kind: ErrorKind) -> bool {
+    REFUSALS.contains(&kind) || matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

@@ -2,9 +2,10 @@
 //! a block.
 //!
 //! Until a new manifest has been synced, readers see the previous one. After a failed write or
-//! sync, the bytes in doubt are truncated and forgotten, because a second sync could succeed
-//! without saving them. Space is reclaimed by removing the file or, if another version of the slot
-//! survives, by copying the remaining sets to a new file.
+//! sync, the bytes in doubt are cut off and forgotten, because a second sync could succeed without
+//! saving them. Space is reclaimed by removing the file or, if another version of the slot
+//! survives, by copying the remaining sets to a new file. A file is never given up for a copy that
+//! lacks something which could not be read.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -54,10 +55,15 @@ impl SlotWriter {
         Self { index, files, waiting: Vec::new(), buffer: Pages::contiguous(), failing: false }
     }
 
-    /// Opens a slot for writing, unless it is open already.
+    /// Opens a slot for writing, unless it is open already. A manifest in doubt is looked for again.
     pub fn open(&self, slot: Slot) -> Result<()> {
         let (folder, mut tables) = (&self.index.folder, self.index.lock());
-        if !tables.open.contains_key(&slot) {
+        if let Some(open) = tables.open.get_mut(&slot) {
+            if open.manifest.is_in_doubt && open.loose.is_empty() && !open.has_stray_manifest {
+                let found = Manifest::load(folder, slot)?.filter(|it| !it.is_in_doubt);
+                open.manifest = found.map_or_else(|| open.manifest.clone(), Arc::new);
+            }
+        } else {
             let manifest = tables.manifest(folder, slot)?;
             let end = page::padded(folder.slot_bytes(&[slot])? as usize).max(manifest.end);
             tables.open.insert(slot, OpenSlot { manifest, end, ..OpenSlot::default() });
@@ -83,8 +89,9 @@ impl SlotWriter {
             self.slot(slot).loose.remove(&id);
         })?;
         // Sync a new file's name now, so that its block does not have to wait for that later. If this
-        // fails the set stays, so that a retry does not append it again.
-        self.files.sync_names()
+        // fails the set is stored all the same, and its block's sync tries again.
+        let _ = self.files.sync_names();
+        Ok(())
     }
 
     /// Makes a set that the slot's manifest lists loose as well, as if it had been written again.
@@ -120,24 +127,15 @@ impl SlotWriter {
     /// Appends the buffer, which starts with the staged sets, to a slot's file.
     fn append(&mut self, slot: Slot, staged: BTreeMap<SetId, Entry>) -> Result<Box<dyn DiskFile>> {
         self.failing = true;
+        // Bytes in doubt must go first. Writing after them instead would lengthen the file with every
+        // retry, and a crash could bring back a manifest whose sets have been overwritten.
+        self.remove_stray(slot)?;
+        let start = self.slot(slot).end;
         let path = self.index.folder.slot_file(slot);
         let file = self.files.open(&path)?;
-        let start = self.slot(slot).end;
-        // Bytes in doubt that could not be truncated must go first. Writing after them instead would
-        // lengthen the file with every retry, for as long as the disk fails.
-        if self.slot(slot).has_stray_manifest {
-            file.truncate(start).at(&path)?;
-            // A crash must not bring back a stray manifest whose sets have been overwritten. If loose
-            // sets come before `start`, a failed sync could lose them, so theirs is left to their block.
-            if start == self.slot(slot).manifest.end {
-                file.sync().at(&path)?;
-            }
+        if !self.buffer.is_empty() {
+            file.write_at(&self.buffer, start).at(&path).inspect_err(|_| self.undo(slot))?;
         }
-        file.write_at(&self.buffer, start).at(&path).inspect_err(|_| {
-            if file.truncate(start).is_err() {
-                self.slot(slot).has_stray_manifest = true;
-            }
-        })?;
         self.slot(slot).end += self.buffer.len() as u64;
         self.failing = false;
         self.waiting.retain(|set| set.header().slot != slot);
@@ -149,6 +147,12 @@ impl SlotWriter {
     /// Writes the manifest that adds a block to an open slot, with any sets that were waiting.
     pub fn seal(&mut self, info: BlockInfo, ids: &[SetId], commit: u64) -> Result<Sealed> {
         let (slot, not_held) = (info.block.slot, Error::NotHeld(info.block));
+        if !self.slot(slot).manifest.sets.is_empty() {
+            // The new manifest takes over the blocks of the old one, so it must never be torn.
+            let staged = self.stage(slot);
+            let file = self.append(slot, staged)?;
+            self.sync_file(slot, &*file)?;
+        }
         let staged = self.stage(slot);
         let mut manifest = Manifest { commit, ..Manifest::clone(&self.slot(slot).manifest) };
         for &id in ids {
@@ -175,13 +179,11 @@ impl SlotWriter {
     /// Makes a sealed block durable, and only then shows it to readers.
     pub fn sync(&mut self, Sealed { info, manifest, file }: Sealed) -> Result<()> {
         let slot = info.block.slot;
-        let synced = file.sync().at(&self.index.folder.slot_file(slot));
-        synced.and_then(|()| self.files.sync_names()).inspect_err(|_| self.undo(slot, &*file))?;
+        self.sync_file(slot, &*file)?;
         let manifest = Arc::new(manifest);
         self.slot(slot).manifest = manifest.clone();
         let is_fork = self.index.is_fork(info.block);
         let mut open = self.slot(slot);
-        open.has_stray_manifest = false;
         open.loose.retain(|id, place| match place {
             SetLocation::Written(entry) => manifest.sets.get(id) != Some(entry),
             SetLocation::Waiting(_) => true,
@@ -198,17 +200,57 @@ impl SlotWriter {
         Ok(())
     }
 
-    /// Forgets everything that was written to a slot since its last successful sync. After a failed
-    /// sync the kernel may have dropped those pages, and would let a second sync succeed without
-    /// them.
-    fn undo(&mut self, slot: Slot, file: &dyn DiskFile) {
+    /// Syncs a slot's file and its name, or else undoes all that follows its manifest.
+    fn sync_file(&mut self, slot: Slot, file: &dyn DiskFile) -> Result<()> {
+        let synced = file.sync().at(&self.index.folder.slot_file(slot));
+        synced.and_then(|()| self.files.sync_names()).inspect_err(|_| {
+            forget_unsynced(&mut self.slot(slot));
+            self.undo(slot);
+        })
+    }
+
+    /// Cuts what a failed write or sync has left off a slot's file, now or before the next commit.
+    fn undo(&mut self, slot: Slot) {
         self.failing = true;
-        self.slot(slot).loose.clear();
-        let end = self.slot(slot).manifest.end;
-        self.slot(slot).end = end;
-        if file.truncate(end).and_then(|()| file.sync()).is_err() {
-            self.slot(slot).has_stray_manifest = true;
+        self.slot(slot).has_stray_manifest = true;
+        let _ = self.remove_stray(slot);
+    }
+
+    /// Takes an open slot back to an earlier manifest of its file. That needs no free space.
+    pub fn revert(&mut self, slot: Slot, manifest: Manifest) {
+        let (end, manifest, loose) = (manifest.end, Arc::new(manifest), BTreeMap::new());
+        *self.slot(slot) = OpenSlot { manifest, loose, end, has_stray_manifest: true };
+        let _ = self.remove_stray(slot);
+    }
+
+    /// Makes sure that no crash can bring back a manifest which was not acknowledged.
+    pub fn remove_strays(&mut self) -> Result<()> {
+        let tables = self.index.lock();
+        let strays = tables.open.iter().filter(|(_, open)| open.has_stray_manifest);
+        let slots = Vec::from_iter(strays.map(|(&slot, _)| slot));
+        drop(tables);
+        // One file that cannot be cut back must not hold up all the others, so it is replaced.
+        slots.into_iter().try_for_each(|slot| {
+            self.remove_stray(slot).or_else(|_| {
+                forget_unsynced(&mut self.slot(slot));
+                self.rewrite(slot, &[]).and_then(|()| self.remove_stray(slot))
+            })
+        })
+    }
+
+    fn remove_stray(&mut self, slot: Slot) -> Result<()> {
+        if !self.slot(slot).has_stray_manifest {
+            return Ok(());
         }
+        let (path, end) = (self.index.folder.slot_file(slot), self.slot(slot).end);
+        if self.index.folder.file(&path)?.is_some() {
+            let file = self.files.open(&path)?;
+            file.truncate(end).at(&path)?;
+            file.sync().at(&path).inspect_err(|_| forget_unsynced(&mut self.slot(slot)))?;
+        }
+        self.files.sync_names()?;
+        self.slot(slot).has_stray_manifest = false;
+        Ok(())
     }
 
     /// Drops a slot's loose sets.
@@ -218,17 +260,42 @@ impl SlotWriter {
         was_open.map_or(Ok(()), |()| self.tidy(slot))
     }
 
-    /// Closes an open slot, unless it has loose sets. If its file wastes space, the file is
-    /// compacted first.
+    /// Closes an open slot, unless it has loose sets or may hide a block. If its file wastes space,
+    /// the file is compacted first.
     pub fn tidy(&mut self, slot: Slot) -> Result<()> {
+        self.open(slot)?;
         if !self.slot(slot).loose.is_empty() {
             return Ok(());
         }
         if is_wasteful(&self.slot(slot)) {
             self.rewrite(slot, &[])?;
         }
-        self.index.lock().close(slot);
+        self.remove_stray(slot)?;
+        if !self.may_hide_block(slot) {
+            self.index.lock().close(slot);
+        }
         Ok(())
+    }
+
+    /// Whether a page of an open slot's file that cannot be read may list a block that is needed.
+    /// That is so until the rooted chain has skipped the slot, or its rooted block is safe.
+    fn may_hide_block(&self, slot: Slot) -> bool {
+        let manifest = self.slot(slot).manifest.clone();
+        if !manifest.is_in_doubt {
+            return false;
+        }
+        let (chain, archived) = (self.index.chain(), self.index.archive_record());
+        match self.index.rooted(slot) {
+            Ok(Some(info)) => {
+                let has_moved = slot < archived.before && !archived.owed.contains(&slot);
+                !has_moved && manifest.block(info.block).is_none()
+            }
+            Ok(None) => {
+                chain.root().is_none_or(|root| root.slot < slot)
+                    || chain.start.is_some_and(|start| slot < start.block.slot)
+            }
+            Err(_) => true,
+        }
     }
 
     /// Drops some forks of one slot. That is durable after the next [`Files::sync_names`].
@@ -238,11 +305,18 @@ impl SlotWriter {
         self.tidy(slot)
     }
 
-    /// Replaces an open slot's file with a compact copy that leaves out the blocks in `gone`.
+    /// Replaces an open slot's file with a compact copy that leaves out the blocks in `gone`. If a
+    /// block that stays cannot be read, it is reported as damaged, and the file stays until it is
+    /// mended.
     fn rewrite(&mut self, slot: Slot, gone: &[BlockRef]) -> Result<()> {
         let index = self.index.clone();
         let path = index.folder.slot_file(slot);
         let mut manifest = self.slot(slot).manifest.without(gone);
+        if self.may_hide_block(slot) {
+            // Even a new manifest would hide that block for good, so the others go only from memory.
+            self.drop_blocks(slot, gone, manifest);
+            return self.report_hidden(slot);
+        }
         let mut loose = self.slot(slot).loose.clone();
         let written = loose.values_mut().filter_map(|place| match place {
             SetLocation::Written(entry) => Some(entry),
@@ -251,24 +325,61 @@ impl SlotWriter {
         let written = Vec::from_iter(written);
         let is_empty = manifest.sets.is_empty() && written.is_empty();
         let old = index.folder.file(&path)?;
-        manifest.end = 0;
+        (manifest.end, manifest.is_in_doubt) = (0, false);
         if !is_empty {
-            let buffer = &mut self.buffer;
-            self.files.prepare(&path, |new| {
+            let (buffer, mut unreadable) = (&mut self.buffer, None);
+            let prepared = self.files.prepare(&path, |new| {
                 let kept = manifest.sets.values_mut().chain(written);
-                let end = copy(kept, old.as_deref(), new, buffer)?;
+                let end = copy(kept, old.as_deref(), new, buffer, &mut unreadable)?;
                 buffer.clear();
                 manifest.push(buffer, end, &index.folder, slot);
                 new.write_at(buffer, end)
-            })?;
+            });
+            if let Some(set) = unreadable {
+                return self.prune_in_place(slot, gone, set);
+            }
+            prepared?;
         }
         // `old` stays open, so the slow part of removing it happens after the lock is released.
         let mut tables = index.lock();
         if is_empty { self.files.remove(&path) } else { self.files.install(&path) }?;
         tables.forks.retain(|block, _| block.slot != slot || !gone.contains(block));
-        let (end, manifest) = (manifest.end, Arc::new(manifest));
-        tables.open.insert(slot, OpenSlot { manifest, loose, end, has_stray_manifest: false });
+        let open = tables.open.get_mut(&slot).expect("the slot is open");
+        (open.end, open.manifest, open.loose) = (manifest.end, Arc::new(manifest), loose);
         Ok(())
+    }
+
+    /// Reports the blocks that are held in an open slot, and that its manifest lacks.
+    fn report_hidden(&self, slot: Slot) -> Result<()> {
+        let manifest = self.slot(slot).manifest.clone();
+        let mut held = Vec::from_iter(self.index.rooted(slot)?.map(|info| info.block));
+        held.extend(self.index.lock().forks.keys().filter(|fork| fork.slot == slot));
+        held.retain(|&block| manifest.block(block).is_none());
+        held.into_iter().for_each(|block| _ = self.index.report(block));
+        Ok(())
+    }
+
+    /// Drops the blocks in `gone` by appending a manifest, since the set `unreadable` cannot be copied.
+    fn prune_in_place(&mut self, slot: Slot, gone: &[BlockRef], unreadable: SetId) -> Result<()> {
+        let mut manifest = self.slot(slot).manifest.without(gone);
+        for (info, entries) in manifest.blocks() {
+            if entries.iter().any(|entry| entry.header.id() == unreadable) {
+                self.index.report(info.block);
+            }
+        }
+        if !gone.is_empty() {
+            let (staged, end) = (self.stage(slot), self.slot(slot).end);
+            manifest.push(&mut self.buffer, end, &self.index.folder, slot);
+            let file = self.append(slot, staged)?;
+            self.sync_file(slot, &*file)?;
+            self.drop_blocks(slot, gone, manifest);
+        }
+        Ok(())
+    }
+
+    fn drop_blocks(&self, slot: Slot, gone: &[BlockRef], rest: Manifest) {
+        self.index.lock().forks.retain(|block, _| block.slot != slot || !gone.contains(block));
+        self.slot(slot).manifest = Arc::new(rest);
     }
 
     /// The state of an open slot. The guard locks the index, so it must not be held during any I/O.
@@ -279,6 +390,13 @@ impl SlotWriter {
     }
 }
 
+/// Forgets the sets that were written after a slot's manifest. After a failed sync the kernel may have
+/// dropped those pages, and would let a second sync succeed without them.
+fn forget_unsynced(open: &mut OpenSlot) {
+    open.loose.retain(|_, place| matches!(place, SetLocation::Waiting(_)));
+    open.end = open.manifest.end;
+}
+
 fn is_wasteful(open: &OpenSlot) -> bool {
     open.manifest.sets.is_empty()
         || open.has_stray_manifest
@@ -287,19 +405,23 @@ fn is_wasteful(open: &OpenSlot) -> bool {
 
 /// Copies sets to the start of a new file, updates their entries, and returns the offset at which
 /// they end. A set that is missing from the old file becomes a hole, so it still fails its
-/// checksum.
+/// checksum. One that cannot be read at a second try is an error, and is named in `unreadable`.
 fn copy<'a>(
     entries: impl Iterator<Item = &'a mut Entry>,
     old: Option<&dyn DiskFile>,
     new: &dyn DiskFile,
     buffer: &mut Pages,
+    unreadable: &mut Option<SetId>,
 ) -> io::Result<u64> {
     let size = old.map_or(Ok(0), DiskFile::size)?;
     let mut end = 0;
     for entry in entries {
         if let Some(old) = old.filter(|_| entry.space() > 0 && entry.offset + entry.space() <= size)
         {
-            new.write_at(buffer.fill(old, entry.offset, entry.space() as usize)?, end)?;
+            let len = entry.space() as usize;
+            let mut read = || buffer.fill(old, entry.offset, len).map(drop);
+            read().or_else(|_| read()).inspect_err(|_| *unreadable = Some(entry.header.id()))?;
+            new.write_at(&buffer[..len], end)?;
         }
         entry.offset = end;
         end += entry.space();

@@ -25,6 +25,7 @@ use crate::read::reader::Reader;
 use crate::read::scan::FolderScan;
 use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
+use crate::write::recovery::CachedFiles;
 use crate::write::slot_writer::SlotWriter;
 
 /// The most blocks in one commit. Each holds a file open until the commit ends, and is reread by
@@ -37,6 +38,8 @@ pub struct Store {
     index: Arc<Index>,
     slots: SlotWriter,
     drops: DropWriter,
+    /// What opening could not make durable, because the disk took no writes.
+    cached: CachedFiles,
     /// The state as it was last saved.
     state: State,
     /// The number of the current commit. Each commit is fully synced before the next starts, so a
@@ -73,7 +76,7 @@ impl Store {
         let folder = Folder::open_or_create(&mut files, &path, cluster)?;
         let scan = FolderScan::new(folder, Access::Write)?;
         let mut slots = SlotWriter::new(scan.index.clone(), files);
-        scan.clean_up(&mut slots)?;
+        let cached = scan.clean_up(&mut slots)?;
         let recovered = scan.recovered()?;
         // A crash may have come between writing an epoch's file and adding it to the list. A
         // failure here is ignored, because a node must start on a full disk.
@@ -83,7 +86,7 @@ impl Store {
             epochs::remove_before(&scan.index.folder, &mut slots.files, recovered.epochs_kept_from);
         let FolderScan { index, state, commit, .. } = scan;
         let drops = DropWriter::new(index.clone());
-        let mut store = Self { index, slots, drops, state, commit, _lock: lock };
+        let mut store = Self { index, slots, drops, cached, state, commit, _lock: lock };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
         if commit == 0 {
@@ -183,7 +186,7 @@ impl Store {
                 Write::Set(set) if may_join(set.header().slot) => self.put(set).map(|()| None),
                 Write::Block(info, ids) if may_join(info.block.slot) => {
                     sealed.push(info.block.slot);
-                    let opened = self.open_slot(info.block.slot);
+                    let opened = self.end_commits().and_then(|()| self.open_slot(info.block.slot));
                     opened.and_then(|()| self.slots.seal(*info, ids, self.commit)).map(Some)
                 }
                 _ => break,
@@ -196,6 +199,13 @@ impl Store {
             _ => result,
         });
         linked.collect()
+    }
+
+    /// Finishes what earlier commits have left in doubt. Recovery checks only the latest commit, so
+    /// this must succeed before the number of a later one is written.
+    fn end_commits(&mut self) -> Result<()> {
+        self.slots.remove_strays()?;
+        self.cached.save(&self.index)
     }
 
     /// Puts a block that is durable at the front of the rooted chain, if it is the parent of the
@@ -293,6 +303,7 @@ impl Store {
 
     /// Makes `state` durable, and then shows its chain to readers.
     fn save(&mut self, mut state: State) -> Result<()> {
+        self.end_commits()?;
         let root = state.chain.root().map(|root| root.slot);
         let rooted = state.chain.earliest.iter().chain(&state.chain.recent);
         let rooted = BTreeSet::from_iter(rooted.map(|info| info.block));

@@ -1,0 +1,180 @@
+//! Reads that fail: once, for a while, or for good in one sector. None of them may delete anything.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kestrel_protocol::{Recovered, Write};
+use kestrel_shred::Slot;
+use kestrel_store::{Error, Scrubber, Store};
+use kestrel_testkit::{FrailDisk, Image};
+
+use crate::blocks::{Block, CLUSTER, SET, apply, prune, root, store_rooted};
+use crate::ledger::{Ledger, Script};
+
+const PAGE: usize = 4096;
+
+fn try_open(disk: &FrailDisk) -> Result<(Store, Recovered), Error> {
+    Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER)
+}
+
+fn open(image: Image) -> (FrailDisk, Store, Recovered) {
+    let disk = FrailDisk::new(image);
+    let (store, recovered) = try_open(&disk).unwrap();
+    (disk, store, recovered)
+}
+
+/// The disk after each batch of the script.
+fn after_each_batch(script: &Script) -> impl Iterator<Item = (Image, Ledger)> {
+    let ((disk, mut store, _), mut ledger) = (open(Image::default()), Ledger::default());
+    script.batches.iter().map(move |batch| {
+        assert!(ledger.apply(&mut store, batch));
+        (disk.machine().image.clone(), ledger.clone())
+    })
+}
+
+fn slot_file() -> PathBuf {
+    "/data/blocks/0".into()
+}
+
+fn assert_holds(image: Image, blocks: &[&Block]) {
+    let reader = open(image).1.reader();
+    for block in blocks {
+        assert!(reader.read_block(block.info.block).unwrap() == block.bytes);
+    }
+}
+
+#[test]
+fn a_store_whose_drive_fails_to_read_for_a_while_opens_with_all_that_it_had_or_not_at_all() {
+    let script = Script::new();
+    for (image, ledger) in after_each_batch(&script) {
+        let reads = open(image.clone()).0.machine().reads;
+        for (first, count) in (0..reads).flat_map(|at| [1, 2, 5, 9, 9999].map(|count| (at, count)))
+        {
+            let disk = FrailDisk::new(image.clone());
+            disk.machine().failing_reads = first..first + count;
+            let opened = try_open(&disk);
+            assert!(opened.is_ok() || count > 1, "{opened:?}");
+            disk.machine().failing_reads = 0..0;
+            opened.iter().for_each(|(store, recovered)| ledger.check(&script, store, recovered));
+            let (_, store, recovered) = open(disk.machine().image.after_power_cut(0));
+            ledger.check(&script, &store, &recovered);
+        }
+    }
+}
+
+#[test]
+fn reads_that_fail_while_the_store_writes_lose_nothing_acknowledged() {
+    let script = Script::new();
+    let run = |failing: std::ops::Range<usize>| {
+        let ((disk, mut store, _), mut ledger) = (open(Image::default()), Ledger::default());
+        disk.machine().reads = 0;
+        disk.machine().failing_reads = failing;
+        script.batches.iter().for_each(|batch| _ = ledger.apply(&mut store, batch));
+        let (_, store, recovered) = open(disk.machine().image.after_power_cut(0));
+        ledger.check(&script, &store, &recovered);
+        disk.machine().reads
+    };
+    for first in 0..run(0..0) {
+        [1, 2, 40, 9999].into_iter().for_each(|count| _ = run(first..first + count));
+    }
+}
+
+#[test]
+fn a_store_opens_whichever_page_is_unreadable_and_deletes_nothing_for_it() {
+    let script = Script::new();
+    for (image, ledger) in after_each_batch(&script).step_by(3) {
+        for (path, size) in image.files() {
+            let pages = (0..size).step_by(PAGE).filter(|&at| at == 0 || at + 4 * PAGE >= size);
+            for offset in pages {
+                let mut image = image.clone();
+                image.spoil(&path, offset);
+                let (disk, ..) = open(image);
+                disk.machine().image.heal();
+                let (_, store, recovered) = open(disk.machine().image.after_power_cut(0));
+                ledger.check(&script, &store, &recovered);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_state_file_that_cannot_be_read_at_all_is_not_taken_for_a_lost_one() {
+    let (disk, mut store, _) = open(Image::default());
+    store_rooted(&mut store, &[Block::new(0, None, 10)]);
+    for path in ["/data/state-a", "/data/state-b"].map(Path::new) {
+        let mut image = disk.machine().image.clone();
+        [2 * PAGE, 3 * PAGE].into_iter().for_each(|offset| image.spoil(path, offset));
+        assert!(matches!(try_open(&FrailDisk::new(image)), Err(Error::Io { .. })));
+    }
+}
+
+#[test]
+fn a_power_cut_while_a_set_that_could_not_be_read_is_replaced_loses_no_block() {
+    let block = Block::new(0, None, SET + 100);
+    let (disk, mut store, _) = open(Image::default());
+    apply(&mut store, &block.writes());
+    disk.machine().image.spoil(&slot_file(), 0);
+    disk.machine().history = Some(Vec::new());
+    apply(&mut store, &block.writes());
+    for mut image in disk.machine().history.take().unwrap() {
+        image.heal();
+        (0..30).for_each(|seed| assert_holds(image.after_power_cut(seed), &[&block]));
+    }
+}
+
+/// Each page of a slot with two versions is made unreadable in turn. The loser is then pruned, and
+/// `finish` is given the disk, the store, and the winner.
+fn prune_beside_each_unreadable_page(finish: impl Fn(&FrailDisk, &mut Store, &Block)) {
+    let [short, long] = [5000, 9000].map(|len| Block::new(0, None, len));
+    for (winner, loser) in [(&short, &long), (&long, &short)] {
+        for page in 0..7 {
+            let (disk, mut store, _) = open(Image::default());
+            apply(&mut store, &[short.writes(), long.writes(), vec![root([winner])]].concat());
+            disk.machine().image.spoil(&slot_file(), page * PAGE);
+            // The scrub has the manifest read from the disk again.
+            Scrubber::new(store.reader()).step();
+            apply(&mut store, &[prune([loser])]);
+            assert_eq!(store.reader().blocks_at(Slot(0)).unwrap(), [winner.info]);
+            finish(&disk, &mut store, winner);
+        }
+    }
+}
+
+#[test]
+fn a_prune_gives_up_no_page_of_the_winner_that_it_cannot_read() {
+    prune_beside_each_unreadable_page(|disk, _, winner| {
+        disk.machine().image.heal();
+        assert_holds(disk.machine().image.after_power_cut(0), &[winner]);
+    });
+}
+
+#[test]
+fn an_unreadable_page_beside_a_pruned_version_is_reported_and_leaves_the_disk_once_mended() {
+    prune_beside_each_unreadable_page(|disk, store, winner| {
+        if store.reader().take_damaged().contains(&winner.info.block) {
+            apply(store, &winner.writes());
+        }
+        apply(store, &[Write::Lead(Slot(1))]);
+        let mut image = disk.machine().image.clone();
+        assert_eq!(image.heal(), 0);
+        assert_eq!(image.files()[&slot_file()], winner.bytes.len().next_multiple_of(PAGE) + PAGE);
+        assert_holds(image, &[winner]);
+    });
+}
+
+#[test]
+fn a_fork_whose_manifest_cannot_be_read_stays_on_disk_until_the_root_has_passed_it() {
+    let (disk, mut store, _) = open(Image::default());
+    let (fork, rival) = (Block::new(0, None, 100), Block::of(0, None, vec![1; 3 * SET]));
+    apply(&mut store, &fork.writes());
+    let mut image = disk.machine().image.clone();
+    image.spoil(&slot_file(), PAGE);
+    let (disk, mut store, _) = open(image);
+    apply(&mut store, &[&rival.set_writes()[..2], &[Write::Discard(Slot(0))]].concat());
+    let mut image = disk.machine().image.clone();
+    image.heal();
+    assert_holds(image, &[&fork]);
+
+    store_rooted(&mut store, &[Block::new(1, None, 100)]);
+    assert!(!disk.machine().image.files().contains_key(&slot_file()));
+}

@@ -1,0 +1,32 @@
+# 6. A block whose data never reached the disk was recovered as complete
+
+## How it showed
+
+In two ways. A block's sync failed, and so did cutting its file back; a later write succeeded; the power was cut. Or a second version was torn,
+and the disk was too full at the next start to copy the first one out. After a restart the block was complete, and could not be read.
+
+## Cause
+
+Recovery checks only the highest commit, on the rule that a commit ends before the next begins. Both cases began the next commit while a manifest
+of an earlier one still pointed to data that was not there.
+
+## Fix
+
+The rule is now kept. A failed write or sync marks its slot, and no later block or state is written until the file has been durably cut back, or
+replaced. Opening syncs every file that it scans, since a killed process may have left such a cut unsynced. A torn version is removed by cutting
+the file back to the manifest before it, which needs no free space.
+
+## Tests
+
+`a_block_whose_sync_failed_is_not_recovered_without_its_data_after_a_later_commit`,
+`a_torn_version_that_a_full_disk_could_not_remove_is_never_recovered_as_complete`, and
+`no_later_commit_lets_a_power_cut_bring_back_a_block_whose_write_failed`. The first zeroes the start of the slot's file, and now allows for that file being empty.
+
+## Cost
+
+A sync after each failed write, and at a start one for each slot above the root. While a slot's file can be neither cut back nor replaced, roots and
+signed slots cannot be saved either.
+
+## Failed tries
+
+None.

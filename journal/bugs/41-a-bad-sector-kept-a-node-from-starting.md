@@ -1,0 +1,28 @@
+# 41. One unreadable sector kept the node from starting
+
+## How it showed
+
+With an unreadable sector in one of the two copies of `identity`, a state or `archive/before`, or near the end of a fork's file, the store did not open.
+
+## Cause
+
+Both copies were read in one call, whose failure was the answer.
+
+## Fix
+
+After a failed read each page is read by itself, and one that fails is passed over for the other copy. Two unreadable pages in a state file are
+still an error, since they may be both copies of the latest save, which the next save would overwrite.
+
+## Tests
+
+`a_store_opens_with_a_bad_sector_in_a_set_or_in_one_of_two_copies`, `a_store_opens_whichever_page_is_unreadable_and_deletes_nothing_for_it`, and
+`a_state_file_that_cannot_be_read_at_all_is_not_taken_for_a_lost_one`.
+
+## Cost
+
+None while reads succeed.
+
+## Failed tries
+
+The first version passed over a page of `dropped` after two failed reads in a row, and a test showed that a short outage then lost its entries.
+The drive must now read `identity` in between.
