@@ -284,7 +284,7 @@ impl Node {
     /// reached the id's slot. It then fails as [`Self::block`] does. A block that the slot's leader did
     /// not sign never completes; but if the slot has not been opened, the id stands in for the leader. So
     /// check the slot, the parent and the signer in [`BlockReader::info`] before voting. Check the length
-    /// too, since an awaited block is taken even if it is larger than its epoch allows.
+    /// too, unless the node has the slot's epoch.
     pub async fn await_block(&self, id: BlockId) -> Result<BlockReader, Error> {
         self.mailer().call(|reply| Command::AwaitBlock(id.into(), reply)).await?;
         self.block_by_id(id).await

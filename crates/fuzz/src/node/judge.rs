@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    BlockInfo, Body, Event, MAX_DATAGRAM_BYTES, Message, Recovered, RelayMap, RelayMapId, Route,
-    Time, Transmit, ValidatorIndex, Write,
+    BlockInfo, Body, Event, MAX_BLOCK_BYTES, MAX_DATAGRAM_BYTES, Message, Recovered, RelayMap,
+    RelayMapId, Route, Time, Transmit, ValidatorIndex, Write,
 };
 use kestrel_shred::{BareShred, BlockRef, CodedSet, Header, SetId, SignedHeader, Slot};
 use kestrel_store::Reader;
@@ -85,6 +85,13 @@ impl Judge {
     pub fn named_root(&mut self, root: BlockRef) {
         let headers = Vec::from_iter(self.chain(root.id.into()).map(|set| *set.header()));
         self.covered.extend(headers.into_iter().map(|header| (header.id(), header)));
+    }
+
+    /// An epoch is in force as soon as it is given. The relay trees of its slots have changed, and their
+    /// leaders may have, so the node may rightly relay their shreds again, and acknowledge them again.
+    pub fn added_epoch(&mut self, first_slot: Slot) {
+        self.process.relayed.retain(|hop, _| hop.0 < first_slot);
+        self.process.acks_sent.retain(|&slot, _| slot < first_slot);
     }
 
     pub fn damaged(&mut self, slot: Slot) {
@@ -178,7 +185,11 @@ impl Judge {
             Write::Set(set) => {
                 self.check_header(set.header());
                 let coded = CodedSet::encode(set).expect("I4: stored a badly coded set");
-                assert!(is_within_rule(set.header()), "I2: stored a set outside the rule");
+                // A named root overrides the epoch's limit on a block's size, and nothing else does.
+                let is_final = self.covered.contains_key(&set.header().id())
+                    && CLUSTER.settings().coding.allows(set.header(), MAX_BLOCK_BYTES);
+                let is_allowed = is_final || is_within_rule(set.header());
+                assert!(is_allowed, "I2: stored a set outside the rule");
                 if self.chain(set.header().id()).next().is_none() {
                     self.sets.push(coded.into());
                 }
@@ -196,12 +207,6 @@ impl Judge {
         match write {
             Write::Root(path) if succeeded => self.rooted.extend(path),
             Write::Lead(slot) if succeeded => _ = self.led.insert(*slot),
-            // The relay trees of the epoch's slots have changed, and their leaders may have. So the
-            // node may rightly relay their shreds again, and acknowledge them again.
-            Write::Epoch(spec) => {
-                self.process.relayed.retain(|hop, _| hop.0 < spec.first_slot);
-                self.process.acks_sent.retain(|&slot, _| slot < spec.first_slot);
-            }
             _ => {}
         }
     }

@@ -101,7 +101,11 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
         }
         Step::Fetch(block) => _ = rig.judge.block(block).map(|block| node.fetch(now, block)),
         Step::AddEpoch { slot, stakes } => {
-            _ = node.add_epoch(now, cast::epoch(near(slot).max(Slot(1)), stakes.map(u64::from)))
+            let (first, known) = (near(slot).max(Slot(1)), node.cluster().epochs().len());
+            _ = node.add_epoch(now, cast::epoch(first, stakes.map(u64::from)));
+            if node.cluster().epochs().len() > known {
+                rig.judge.added_epoch(first);
+            }
         }
         Step::SlowDisk(slow) => rig.slow_disk = slow,
         Step::OneWrite => {

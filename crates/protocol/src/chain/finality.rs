@@ -7,6 +7,7 @@ use std::time::Duration;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace};
+use crate::chain::inquiry::Inquiry;
 use crate::chain::pruning::Pruning;
 use crate::chain::trail::{NamedRoot, Trail};
 use crate::io::action::Event;
@@ -39,6 +40,10 @@ pub(crate) struct Finality {
     calls: u64,
     rooted_call: u64,
     pub(crate) trail: Trail,
+    /// The inquiry into a root that may be the client's mistake. Only one is made at a time.
+    pub(crate) inquiry: Option<Inquiry>,
+    /// When a block last came by its broadcast.
+    broadcast_at: Time,
     /// The root that the store is writing. Only one is written at a time.
     writing: Option<BlockRef>,
     /// The slot of a root that was refused because the clock says that it has not started. Either
@@ -65,12 +70,14 @@ impl Finality {
         self.waiting.keys().next_back().map(|root| root.slot)
     }
 
-    /// The held blocks that are known to be ancestors of a named root, or to be one.
-    pub(crate) fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
+    /// The named roots, the `vouched` blocks, and those that are known to be ancestors of either.
+    pub(crate) fn covered(&self, forks: &Forks, vouched: &[BlockRef]) -> BTreeSet<BlockRef> {
         let mut covered = BTreeSet::new();
-        for block in self.trail.blocks().chain(self.waiting.keys().copied()).chain(self.writing) {
+        let named = self.waiting.keys().chain(&self.writing).chain(vouched).copied();
+        for block in self.trail.blocks().chain(named) {
             // Where one ancestry joins another, the rest of it has been counted.
             _ = forks.ancestry(block).all(|ancestor| covered.insert(ancestor));
+            covered.insert(block);
         }
         covered
     }
@@ -103,19 +110,20 @@ impl Finality {
         let is_rooted = forks.root() == Some(asked)
             || forks.first_rooted_from(asked.slot).is_some_and(|it| it.block == asked);
         let status = match promised.or(forks.awaited_start()).or(forks.root()) {
-            _ if is_rooted => {
-                // During a halt, the only way to correct a mistyped root is to name the true one again.
-                if forks.root() == Some(asked) {
-                    self.rooted_call = self.calls;
-                }
-                return Ok(RootStatus::Rooted);
-            }
+            _ if is_rooted => return Ok(RootStatus::Rooted),
             Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
                 if forks.holds(start) { RootStatus::Writing } else { RootStatus::Fetching }
             }
             // It waits like any other root, so that it is refused if `root` loses to a rival.
             Some(root) if forks.awaited_start().is_none() && descends(root, asked) => {
                 RootStatus::Writing
+            }
+            Some(start)
+                if promised.is_none()
+                    && forks.awaited_start() == Some(start)
+                    && start.slot >= asked.slot =>
+            {
+                return Err(RootError::BeforeAwaitedStart { start, asked });
             }
             Some(root) if root.slot > asked.slot => {
                 return Err(RootError::Backwards { root, asked });
@@ -209,18 +217,43 @@ impl Finality {
         !lost.is_empty()
     }
 
-    /// Gives up on the roots that peers have been asked for in vain, if the client has since rooted an
-    /// earlier block. Without this, one mistyped id would leave the node catching up for ever. Returns
-    /// whether there were any.
-    pub(crate) fn refuse_doubtful(&mut self, env: &Env, out: &mut Outputs) -> bool {
-        let is_doubtful = |root: &BlockRef| {
-            self.waiting.get(root).is_some_and(|naming| {
-                naming.call < self.rooted_call && env.now >= naming.first_at + DOUBTFUL_AFTER
-            })
-        };
-        let doubtful = Vec::from_iter(self.trail.untraceable.iter().copied().filter(is_doubtful));
-        doubtful.iter().for_each(|&root| self.refuse(out, root));
-        !doubtful.is_empty()
+    pub(crate) fn note_broadcast(&mut self, now: Time) {
+        self.broadcast_at = now;
+    }
+
+    /// Whether `root` has long been sought in vain, and the client has since rooted an earlier block. A node
+    /// that lacks the root's epoch, or relies on upstreams, must also have seen the chain go on meanwhile,
+    /// since the peers that it can ask may have been left behind.
+    fn is_doubtful(&self, env: &Env, root: BlockRef, has_upstreams: bool) -> bool {
+        let knows_validators = env.cluster.governs(root.slot) && !has_upstreams;
+        self.waiting.get(&root).is_some_and(|naming| {
+            naming.call < self.rooted_call
+                && env.now >= naming.first_at + DOUBTFUL_AFTER
+                && (knows_validators || self.broadcast_at > naming.first_at)
+        })
+    }
+
+    /// Inquires into the latest doubtful root, and gives it up once the peers have denied it. Without this,
+    /// one mistyped id would leave the node catching up for ever. Returns whether it gave one up.
+    pub(crate) fn refuse_denied(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        has_upstreams: bool,
+    ) -> bool {
+        let untraceable = self.trail.untraceable.iter().copied();
+        let doubtful = untraceable.filter(|&root| self.is_doubtful(env, root, has_upstreams)).max();
+        self.inquiry.take_if(|inquiry| Some(inquiry.root) != doubtful);
+        let Some(root) = doubtful else { return false };
+        let inquiry = self.inquiry.get_or_insert_with(|| Inquiry::new(root, forks));
+        inquiry.ask(env, out);
+        let is_denied = inquiry.is_denied(env, out);
+        if is_denied {
+            self.inquiry = None;
+            self.refuse(out, root);
+        }
+        is_denied
     }
 
     /// Gives up on a root that the client has named.

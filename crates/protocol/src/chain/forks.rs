@@ -190,6 +190,11 @@ impl Forks {
         (first.parent.map(|parent| parent.slot) < Some(slot)).then_some(first)
     }
 
+    /// The parent of a held `block`; `None` for genesis.
+    pub(crate) fn parent(&self, block: BlockRef) -> Option<BlockRef> {
+        self.blocks[&block].info.parent
+    }
+
     pub(crate) fn holds(&self, block: BlockRef) -> bool {
         self.blocks.contains_key(&block)
     }

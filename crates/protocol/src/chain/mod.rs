@@ -4,6 +4,7 @@
 pub(crate) mod deadlines;
 pub(crate) mod finality;
 pub(crate) mod forks;
+mod inquiry;
 mod pruning;
 pub(crate) mod records;
 pub(crate) mod trail;

@@ -60,6 +60,8 @@ pub(crate) struct Trail {
     next_slots: Vec<Slot>,
     /// The named roots that have turned out not to descend from the root, until they are taken.
     lost: Vec<BlockRef>,
+    /// A named root that has turned out not to descend from the awaited start, until it is taken.
+    pub(crate) passes_start: Option<BlockRef>,
     /// The blocks of the window whose headers the last round of repair found no peer to have.
     pub(crate) untraceable: Vec<BlockRef>,
 }
@@ -108,13 +110,38 @@ impl Trail {
         if let Some(start) = forks.awaited_start() {
             let lacking = self.blocks.get(&start).filter(|_| !forks.holds(start));
             let to_fetch = Vec::from_iter(lacking.map(|entry| (start, entry.leads_to.at, 0)));
-            return Frontier { to_trace: Vec::new(), to_fetch };
+            let to_trace = self.trace_towards(start, forks);
+            return Frontier { to_trace, to_fetch };
         }
         loop {
             if let Some(frontier) = self.scan_window(forks) {
                 return frontier;
             }
         }
+    }
+
+    /// Follows the later roots back as far as the slot of the awaited `start`, and returns the blocks whose
+    /// headers that needs. A root whose ancestors pass the start by shows that the start is not final.
+    fn trace_towards(&mut self, start: BlockRef, forks: &Forks) -> Vec<(BlockRef, Time)> {
+        let mut to_trace = Vec::new();
+        for block in Vec::from_iter(self.window().filter(|block| block.slot > start.slot)) {
+            let Entry { leads_to, traced } = self.blocks[&block];
+            let held = forks.ancestry(block).take_while(|it| it.slot > start.slot).last();
+            let needs = held.map(|oldest| forks.parent(oldest)).or(traced.map(|it| it.needs));
+            match needs {
+                None => to_trace.push((block, leads_to.at)),
+                Some(Some(needed)) if needed == start || needed == block => {}
+                Some(Some(needed)) if needed.slot > start.slot => {
+                    if !self.blocks.contains_key(&needed) {
+                        self.add(needed, leads_to);
+                        to_trace.push((needed, leads_to.at));
+                    }
+                }
+                Some(_) => self.passes_start = Some(leads_to.block),
+            }
+        }
+        to_trace.retain(|&(block, _)| !forks.holds(block));
+        to_trace
     }
 
     /// Returns `None` if it has changed the trail, so that the window must be scanned again.

@@ -161,6 +161,10 @@ impl Upstreams {
         }
     }
 
+    pub(crate) fn are_named(&self) -> bool {
+        !self.named.is_empty()
+    }
+
     pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
         self.named.iter().any(|upstream| upstream.peer() == Some(peer))
     }

@@ -119,6 +119,10 @@ pub enum RootStatus {
 pub enum RootError {
     #[error("the root is {root}, and cannot go back to {asked}")]
     Backwards { root: BlockRef, asked: BlockRef },
+    #[error(
+        "{asked} is not after the start {start}, which the node is still fetching; if that start is wrong, name another"
+    )]
+    BeforeAwaitedStart { start: BlockRef, asked: BlockRef },
     #[error("{0} does not descend from the root")]
     OffChain(BlockRef),
     #[error("slot {0} has not started")]

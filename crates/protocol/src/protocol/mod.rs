@@ -185,7 +185,8 @@ impl Protocol {
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         self.forget_old_epochs();
-        self.void_usurpers(Slot(0)..=Slot(u64::MAX));
+        // No block is voided here: one that the schedule rules out was stored under a named root (I8).
+        self.void_proofs(Slot(0)..=Slot(u64::MAX));
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
             // Only a clock that has been set back can refuse the start, and the client then names

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 
 use crate::cluster::epoch::EpochSpec;
 use crate::cluster::{BadCluster, Cluster};
@@ -56,8 +56,9 @@ impl Protocol {
                 }
                 _ => {}
             }
+            let vouched = self.vouched_blocks();
             self.adopt_cluster(Arc::new(cluster));
-            self.enter_epoch(first);
+            self.enter_epoch(first, &vouched);
         }
         self.records.add_epoch(spec);
         self.records.write_next(&mut self.out);
@@ -75,12 +76,12 @@ impl Protocol {
     }
 
     /// Follows an epoch that has just been added, and that governs the slots from `first` on.
-    fn enter_epoch(&mut self, first: Slot) {
+    fn enter_epoch(&mut self, first: Slot, vouched: &[BlockRef]) {
         // The trees of these slots have changed, even where their leaders have not.
         self.forget_waves(|slot| slot >= first);
         self.leader.reschedule(&self.env, &mut self.out, first);
         self.feedback.probing.reschedule(&self.env);
-        self.void_usurpers(first..=Slot(u64::MAX));
+        self.void_usurpers(first..=Slot(u64::MAX), vouched);
         self.repair.schedule_round(self.env.now);
         if self.env.now >= self.env.schedule().start(first) {
             self.readiness.note_late_epoch(&mut self.out);
@@ -127,7 +128,7 @@ impl Protocol {
         let is_new = self.env.change_openings(|it| it.open(now, slot, leader)) == Some(true);
         self.follow_running_epoch();
         if known.is_none() {
-            self.void_usurpers(slot..=slot);
+            self.void_usurpers(slot..=slot, &[]);
         }
         if is_new {
             self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot);
@@ -149,10 +150,29 @@ impl Protocol {
         }
     }
 
+    /// The blocks that are held although another key seems to lead their slots. Only a named root lets
+    /// such a block in or keeps it, so it is final even if a restart has forgotten that root.
+    pub(super) fn vouched_blocks(&self) -> Vec<BlockRef> {
+        let held = self.forks.iter().map(|(info, _)| info);
+        let vouched = held.filter(|it| self.env.is_usurper(it.block.slot, it.signer));
+        vouched.map(|info| info.block).collect()
+    }
+
     /// Drops whatever was signed for these slots by someone who is known not to lead them, except for the
-    /// blocks that a named root covers.
-    pub(super) fn void_usurpers(&mut self, slots: RangeInclusive<Slot>) {
+    /// blocks that a named root covers, now or when they were [`vouched`](Self::vouched_blocks) for.
+    pub(super) fn void_usurpers(&mut self, slots: RangeInclusive<Slot>, vouched: &[BlockRef]) {
         let env = &self.env;
+        // A block on its way to the disk must be gone before the epoch is there, since a restart voids none.
+        let coming = self.ingest.assembly.blocks_being_written(|block| {
+            slots.contains(&block.slot)
+                && self.forks.lacks(block)
+                && !self.records.is_voiding(block)
+        });
+        let usurped = coming
+            .chain(self.forks.in_slots(slots.clone()))
+            .filter(|it| env.is_usurper(it.block.slot, it.signer));
+        let mut blocks = Vec::from_iter(usurped.map(|info| info.block));
+
         let is_usurped = |slot| {
             self.ingest.assembly.sets(slot).any(|set| env.is_usurper(slot, set.header.signer))
         };
@@ -161,13 +181,8 @@ impl Protocol {
         );
         self.ingest.assembly.forget(&mut self.out, |slot| unfinished.contains(&slot));
 
-        let usurped = self
-            .forks
-            .in_slots(slots.clone())
-            .filter(|it| env.is_usurper(it.block.slot, it.signer));
-        let mut blocks = Vec::from_iter(usurped.map(|info| info.block));
         if !blocks.is_empty() {
-            let covered = self.finality.covered(&self.forks);
+            let covered = self.finality.covered(&self.forks, vouched);
             blocks.retain(|block| !covered.contains(block));
             self.forks.void(&blocks);
             self.finality.trail.retrace();
@@ -179,10 +194,14 @@ impl Protocol {
                 self.deadlines.unsettle(slot);
             }
         }
+        self.records.add_voided(blocks.into_iter().map(Dropped::Voided));
+        self.void_proofs(slots);
+    }
 
-        let proofs =
-            self.equivocations.void(&self.env, slots).into_iter().map(Dropped::ProofVoided);
-        self.records.add_voided(blocks.into_iter().map(Dropped::Voided).chain(proofs));
+    /// Drops the proofs of these slots against someone who is known not to lead them.
+    pub(super) fn void_proofs(&mut self, slots: RangeInclusive<Slot>) {
+        let proofs = self.equivocations.void(&self.env, slots);
+        self.records.add_voided(proofs.into_iter().map(Dropped::ProofVoided));
         self.records.write_next(&mut self.out);
     }
 }

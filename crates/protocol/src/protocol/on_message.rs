@@ -29,7 +29,12 @@ impl Protocol {
     ) -> Result<(), DropReason> {
         let (env, out) = (&self.env, &mut self.out);
         let message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
-        match freshness::from_wire(message, env.cluster.clock().wall) {
+        let message = freshness::from_wire(message, env.cluster.clock().wall);
+        if self.finality.inquiry.as_mut().is_some_and(|it| it.note(&self.forks, from, &message)) {
+            self.repair.schedule_round(env.now);
+            return Ok(());
+        }
+        match message {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from, nonce)?;
                 let report = report_for.map(|slot| self.feedback.report(env, &out.peers, slot));

@@ -84,6 +84,7 @@ impl Protocol {
         self.feedback.forget_peer(peer);
         self.equivocations.forget_peer(peer);
         self.repair.forget_peer(peer);
+        self.finality.inquiry.iter_mut().for_each(|inquiry| inquiry.forget_peer(peer));
         self.server.forget_peer(peer);
         self.status_poller.forget_peer(peer);
         self.readiness.forget_peer(peer);

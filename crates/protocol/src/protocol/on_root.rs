@@ -45,6 +45,14 @@ impl Protocol {
         self.set_root(now, block)
     }
 
+    /// Starts at a named root instead, if its ancestors have shown that the awaited start is not among
+    /// them. A mistyped start would otherwise hold up every root (D7).
+    pub(super) fn replace_false_start(&mut self) {
+        if let Some(root) = self.finality.trail.passes_start.take() {
+            _ = self.start_from(self.env.now, root);
+        }
+    }
+
     /// Whether the node has a root, or is writing its first. Its start can then no longer be replaced.
     pub fn has_root(&self) -> bool {
         self.forks.root().or(self.finality.promised(&self.forks)).is_some()

@@ -138,6 +138,10 @@ impl Protocol {
 
     /// Adds a block that the store has made durable to the forks, and tells the client.
     fn completed(&mut self, info: BlockInfo) {
+        if self.records.is_voiding(info.block) {
+            // The voiding follows this write, and removes the block again.
+            return;
+        }
         let reason = self.repair.cancel_want(info.block);
         if self.forks.parent_of_start() == Some(info.block) {
             return self.filled(info);
@@ -156,10 +160,10 @@ impl Protocol {
         if env.is_usurper(block.slot, info.signer)
             && !self.finality.trail.blocks().any(|it| it == block)
         {
-            // While the block was being written, the slot's leader became known or the root that covered
-            // the block was given up. Its sets must be forgotten too, or it could never be fetched again.
+            // While the block was being written, the root that covered it was given up. Its sets must be
+            // forgotten too, or it could never be fetched again.
             self.records.add_voided([Dropped::Voided(block)]);
-            return self.void_usurpers(block.slot..=block.slot);
+            return self.void_usurpers(block.slot..=block.slot, &self.vouched_blocks());
         }
         self.deadlines.settle(block.slot);
         if !self.ingest.assembly.was_repaired(block)
@@ -173,6 +177,8 @@ impl Protocol {
         let repaired = self.ingest.assembly.was_repaired(block);
         if repaired {
             self.readiness.note_repair(env.now);
+        } else {
+            self.finality.note_broadcast(env.now);
         }
         let later_wave = self.ingest.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });

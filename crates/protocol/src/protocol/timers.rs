@@ -166,10 +166,14 @@ impl Protocol {
             };
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
             let has_lost_roots = self.finality.refuse_traced_as_lost(&mut self.out);
-            if self.finality.refuse_doubtful(&self.env, &mut self.out) || has_lost_roots {
+            let has_upstreams = self.following.upstreams.are_named();
+            if self.finality.refuse_denied(&self.env, &mut self.out, &self.forks, has_upstreams)
+                || has_lost_roots
+            {
                 self.follow_roots();
                 self.update_readiness();
             }
+            self.replace_false_start();
             self.finality.write_next(&mut self.out, &self.forks);
             self.use_covered_sets();
         } else {

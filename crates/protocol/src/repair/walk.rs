@@ -78,14 +78,25 @@ pub(crate) enum Cover {
 impl Cover {
     /// Whether a set with this header counts, if this is what covers it.
     pub(crate) fn admits(cover: Option<Self>, env: &Env, header: &Header) -> bool {
-        cover == Some(Self::Final)
-            || env.signer(header.slot).map_or(cover.is_some(), |leader| leader == header.signer)
+        match cover {
+            Some(Self::Final) => true,
+            Some(Self::Asked) => {
+                !env.cluster.governs(header.slot)
+                    || env.cluster.may_lead(header.slot, &header.signer)
+            }
+            None => env.signer(header.slot) == Ok(header.signer),
+        }
     }
 
-    /// Whether a set with this header keeps the coding rule. A covered set is held only to the
-    /// absolute limit on a block's size, since the node may not have its slot's epoch.
+    /// Whether a set with this header keeps the coding rule. A final set is held only to the absolute
+    /// limit on a block's size, since the node may have the wrong epoch for it. So is one that the client
+    /// has asked for, while no known epoch governs its slot.
     pub(crate) fn is_within_rule(cover: Option<Self>, env: &Env, header: &Header) -> bool {
-        let limit = cover.map_or(env.cluster.max_block_bytes(header.slot), |_| MAX_BLOCK_BYTES);
+        let limit = match cover {
+            Some(Self::Final) => MAX_BLOCK_BYTES,
+            Some(Self::Asked) if !env.cluster.governs(header.slot) => MAX_BLOCK_BYTES,
+            Some(Self::Asked) | None => env.cluster.max_block_bytes(header.slot),
+        };
         env.cluster.settings().coding.allows(header, limit)
     }
 }

@@ -1,0 +1,169 @@
+//! Roots and starts that no peer has shown: a mistyped one is given up, and a true one never is (T3, D7).
+
+use kestrel_protocol::{
+    Event, Message, NotReady, Request, RootError, RootStatus, ScheduleKind, ValidatorFile,
+};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::consensus_slots::{launch, open_at, publish};
+use crate::followers::{follower, open_net};
+use crate::net::*;
+use crate::traffic::message;
+
+/// Seven validators, which all hold the first block. Those `behind` are cut off, and lack the second.
+fn two_blocks(behind: &[usize]) -> (Net, [BlockRef; 2]) {
+    let mut net = launch(ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 7]) });
+    (0..7).for_each(|node| open_at(&mut net, node, 1, 0));
+    let first = publish(&mut net, 0, 1, None, 1000);
+    net.run(500);
+    behind.iter().for_each(|&node| net.nodes[node].linked = false);
+    (0..7).filter(|it| !behind.contains(it)).for_each(|node| open_at(&mut net, node, 100, 0));
+    let second = publish(&mut net, 0, 100, Some(first), 1000);
+    net.run(5000);
+    behind.iter().for_each(|&node| net.nodes[node].linked = true);
+    (net, [first, second])
+}
+
+/// Names `far` and then `earlier`, and lifts the network's fault 30 s later.
+fn assert_outlasts_the_fault(net: &mut Net, node: usize, [earlier, far]: [BlockRef; 2]) {
+    [far, earlier].into_iter().for_each(|root| net.set_root(node, root));
+    net.run(30_000);
+    assert_eq!(net.nodes[node].protocol.root(), Some(earlier));
+    assert!(!net.nodes[node].saw(&Event::RootRefused(far)));
+    assert!(net.nodes[node].protocol.readiness(net.now).is_err());
+    net.meddler = Box::new(|_, _, body| Some(body));
+    (0..node).for_each(|other| net.set_root(other, far));
+    net.run(30_000);
+    assert_eq!(net.nodes[node].protocol.root(), Some(far));
+}
+
+#[test]
+fn a_true_root_is_not_given_up_during_an_outage_although_an_earlier_one_is_rooted() {
+    let (mut net, blocks) = two_blocks(&[6]);
+    net.meddler = Box::new(|from, to, body| (from != 6 && to != 6).then_some(body));
+    assert_outlasts_the_fault(&mut net, 6, blocks);
+}
+
+#[test]
+fn a_true_root_is_not_given_up_on_the_word_of_the_peers_that_are_cut_off_with_the_node() {
+    let (mut net, blocks) = two_blocks(&[3, 4, 5, 6]);
+    net.meddler = Box::new(|from, to, body| ((from < 3) == (to < 3)).then_some(body));
+    assert_outlasts_the_fault(&mut net, 6, blocks);
+}
+
+#[test]
+fn a_true_root_is_not_given_up_because_every_peer_is_too_busy_to_show_it() {
+    let (mut net, blocks) = two_blocks(&[6]);
+    net.meddler = Box::new(|_, to, body| match message(&body) {
+        Some(Message::Headers(nonce, _)) if to == 6 => Some(Message::Nothing(nonce).encode()),
+        Some(Message::Request(_, Request::Tail(_))) => None,
+        _ => Some(body),
+    });
+    assert_outlasts_the_fault(&mut net, 6, blocks);
+}
+
+#[test]
+fn a_true_root_is_not_given_up_on_the_word_of_peers_that_have_lost_their_disks() {
+    let (mut net, blocks) = two_blocks(&[6]);
+    (1..6).for_each(|node| net.restart(node, Disk::default()));
+    net.meddler = Box::new(|from, to, body| {
+        let is_headers = matches!(message(&body), Some(Message::Headers(..)));
+        (from != 0 && to != 0 && !is_headers).then_some(body)
+    });
+    assert_outlasts_the_fault(&mut net, 6, blocks);
+}
+
+#[test]
+fn a_follower_does_not_give_up_a_true_root_on_the_word_of_an_upstream_that_is_cut_off() {
+    let (mut net, blocks @ [first, _]) = two_blocks(&[6]);
+    net.meddler = Box::new(|from, to, body| ((from < 6) == (to < 6)).then_some(body));
+    net.nodes[6].protocol.set_feed_policy(kestrel_protocol::FeedPolicy {
+        keys: [key(7).public()].into_iter().collect(),
+        anyone_up_to: 0,
+    });
+    let node = follower(&mut net, &[6]);
+    net.run(2000);
+    net.with(node, |it, now| it.fetch(now, first));
+    net.run(3000);
+    assert_outlasts_the_fault(&mut net, node, blocks);
+}
+
+#[test]
+fn a_mistyped_root_is_given_up_although_two_of_seven_validators_are_down() {
+    let (mut net, [_, second]) = two_blocks(&[]);
+    (4..6).for_each(|node| net.nodes[node].linked = false);
+    net.loss = 0.15;
+    let mistyped = BlockRef::made_up(Slot(200), 1);
+    for node in [0, 1, 2, 3, 6] {
+        [mistyped, second].into_iter().for_each(|root| net.set_root(node, root));
+    }
+    net.run(20_000);
+    assert!(net.linked().all(|node| node.saw(&Event::RootRefused(mistyped))));
+}
+
+#[test]
+fn a_follower_gives_up_a_mistyped_root_once_the_chain_has_gone_on_without_it() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[1, 2]);
+    net.run_to_slot(5);
+    let first = net.publish(5, None, b"first");
+    let mistyped = BlockRef::made_up(Slot(8), 1);
+    net.set_root(node, mistyped);
+    let second = net.publish(6, Some(first), b"second");
+    net.set_root(node, second);
+    net.run(6000);
+    assert!(net.nodes[node].saw(&Event::RootRefused(mistyped)));
+    assert_eq!(net.nodes[node].protocol.readiness(net.now), Ok(()));
+}
+
+const JOINER: usize = 3;
+
+/// A chain of 20 blocks, and a joiner that has just started on an empty disk.
+fn ledger() -> (Net, Vec<BlockRef>) {
+    let mut net = Net::of(4);
+    let chain = net.chain(0..20, 1000);
+    net.run(300);
+    net.restart(JOINER, Disk::default());
+    (net, chain)
+}
+
+fn start_from(net: &mut Net, start: BlockRef) {
+    assert_eq!(net.with(JOINER, |it, now| it.start_from(now, start)), Ok(RootStatus::Fetching));
+}
+
+#[test]
+fn a_right_root_takes_the_place_of_a_mistyped_start() {
+    for (has_chain, restarts) in [(false, false), (true, false), (false, true)] {
+        let (mut net, chain) = ledger();
+        net.run(if has_chain { 3000 } else { 0 });
+        let mistyped = BlockRef::made_up(Slot(10), 1);
+        start_from(&mut net, mistyped);
+        net.run(2000);
+        if restarts {
+            net.restart(JOINER, net.nodes[JOINER].disk.clone());
+        }
+        let refusal = RootError::BeforeAwaitedStart { start: mistyped, asked: chain[10] };
+        assert_eq!(net.with(JOINER, |it, now| it.set_root(now, chain[10])), Err(refusal));
+        net.set_root(JOINER, chain[18]);
+        net.run(5000);
+        let joiner = &net.nodes[JOINER];
+        assert!(joiner.saw(&Event::RootRefused(mistyped)));
+        assert_eq!(joiner.protocol.root(), Some(chain[18]));
+        assert_eq!(joiner.protocol.readiness(net.now), Ok(()));
+    }
+}
+
+#[test]
+fn a_true_start_that_is_slow_to_come_gives_way_to_no_later_root() {
+    let (mut net, chain) = ledger();
+    net.meddler =
+        Box::new(|_, to, body| (to != JOINER || message(&body).is_some()).then_some(body));
+    start_from(&mut net, chain[10]);
+    net.set_root(JOINER, BlockRef::made_up(Slot(15), 1));
+    net.set_root(JOINER, chain[18]);
+    net.run(20_000);
+    assert_eq!(net.nodes[JOINER].protocol.readiness(net.now), Err(NotReady::Behind));
+    net.meddler = Box::new(|_, _, body| Some(body));
+    net.run(10_000);
+    assert_eq!(net.nodes[JOINER].disk.chain(), chain[10..=18]);
+}

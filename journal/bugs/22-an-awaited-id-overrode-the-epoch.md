@@ -1,0 +1,30 @@
+# 22. An awaited id overrode the epoch
+
+## How it showed
+
+A block of 30 times its epoch's limit completed at the two nodes that awaited it, and at no other. So did a block that was signed by a
+key of no epoch, in a slot that had not been opened.
+
+## Cause
+
+An id that was only awaited or fetched lifted the limit on size, and let in any signer while the leader was unknown, whether or not the
+node had the slot's epoch.
+
+## Fix
+
+If a known epoch governs the slot, such a block must keep its limit and have a signer with stake in it. Only a named root overrides an epoch.
+
+The judge of the `protocol` fuzz target was mended with this. It forgets what was relayed when an epoch is given, and not when it is
+written, since an epoch is in force at once. It also knows that a named root, and nothing else, lifts the epoch's limit.
+
+## Tests
+
+`a_block_over_its_epochs_limit_is_not_completed_for_being_awaited` and `a_block_that_no_validator_signed_is_not_completed_for_being_awaited`.
+
+## Cost
+
+A node whose last epoch runs on beyond its true end can no longer `Fetch` the blocks that this epoch rules out. It needs their epoch, or a named root.
+
+## Failed tries
+
+None.
