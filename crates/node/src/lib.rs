@@ -113,7 +113,7 @@ pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
 pub use signer::{PendingSignature, Signer};
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, Stats};
-pub use status::{Fork, Forks, Status};
+pub use status::{Fork, Forks, Status, UNSERVED_ADVICE};
 
 /// Compiles and runs the README's example with the documentation tests.
 #[cfg(doctest)]

@@ -13,6 +13,10 @@ const LEADER_SLOT_HORIZON: usize = 4096;
 /// The most leader slots that a status lists.
 const MAX_LISTED_LEADER_SLOTS: usize = 16;
 
+/// What to do about a [`Status::unserved_slot`].
+pub const UNSERVED_ADVICE: &str = "check the block's id and the network, and give the node an upstream \
+                                   that has the block, or the present epoch";
+
 /// A node's state at one instant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -37,6 +41,9 @@ pub struct Status {
     pub disk_fault: bool,
     /// That its signer is down, or else why that last failed, unless it has signed in time since.
     pub signer_fault: Option<SignerFault>,
+    /// The slot of a block that its client has named or that it must mend, if no peer has sent that for
+    /// 10 s. See [`UNSERVED_ADVICE`].
+    pub unserved_slot: Option<Slot>,
     /// The end of its rooted chain.
     pub root: Option<BlockRef>,
     /// The first block of its rooted chain, if it joined late and lacks the blocks before that.
@@ -82,6 +89,7 @@ impl Status {
             readiness: protocol.readiness(now),
             disk_fault: protocol.has_disk_fault(),
             signer_fault: protocol.signer_fault().cloned(),
+            unserved_slot: protocol.unserved_slot(now),
             root: protocol.root(),
             start: protocol.start().map(|start| start.block),
             tip: protocol.tip(),

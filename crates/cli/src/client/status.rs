@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_api::client::NodeStatus;
 use kestrel_api::{Client, Code, Status};
-use kestrel_node::FeedStatus;
+use kestrel_node::{FeedStatus, UNSERVED_ADVICE};
 use kestrel_shred::Slot;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -63,7 +63,7 @@ async fn ask(client: anyhow::Result<Client>) -> anyhow::Result<NodeStatus> {
 
 /// Whether the node is ready, and what is wrong with it.
 pub(super) fn state(status: &NodeStatus) -> String {
-    match status {
+    let state = match status {
         NodeStatus { disk_fault: true, .. } => "writes to the disk are failing".into(),
         NodeStatus { signer_fault: Some(why), ready: true, .. } => format!("ready, but {why}"),
         NodeStatus { overloaded: true, ready: true, .. } => "ready, but overloaded".into(),
@@ -72,6 +72,10 @@ pub(super) fn state(status: &NodeStatus) -> String {
         }
         NodeStatus { not_ready: Some(why), .. } => format!("not ready: {why}"),
         _ => "ready".into(),
+    };
+    match status.unserved_slot {
+        Some(slot) => format!("{state}; no peer sends the block of slot {slot}; {UNSERVED_ADVICE}"),
+        None => state,
     }
 }
 
@@ -145,6 +149,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "not_ready": status.not_ready.map(|why| why.to_string()),
         "disk_fault": status.disk_fault,
         "signer_fault": status.signer_fault,
+        "unserved_slot": status.unserved_slot,
         "disk_free_bytes": status.disk_free_bytes,
         "disk_filling": status.disk_filling,
         "archive": status.archive.as_ref().map(|archive| json!({

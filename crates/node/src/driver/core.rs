@@ -119,6 +119,7 @@ impl<H: Host> Core<H> {
             }
         }
         self.signing.withdraw_unwanted(&self.protocol);
+        self.log.note_unserved(self.now, self.protocol.unserved_slot(self.now));
         self.waiters.poll(&mut self.protocol, self.now);
     }
 

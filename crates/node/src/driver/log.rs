@@ -3,19 +3,33 @@
 use std::time::Duration;
 
 use kestrel_protocol::{Event, NotReady, Time};
+use kestrel_shred::Slot;
+
+use crate::status::UNSERVED_ADVICE;
 
 /// A root that comes a moment before its block ends readiness for that moment, which may happen in
 /// every slot. So falling behind is logged at most this often.
 const BEHIND_LOG_PERIOD: Duration = Duration::from_secs(10);
 
+/// How often it is logged that no peer sends a block.
+const UNSERVED_LOG_PERIOD: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(super) struct EventLog {
     next_behind: Time,
+    next_unserved: Time,
     /// Whether the latest loss of readiness was left out, so that its end is left out too.
     is_muted: bool,
 }
 
 impl EventLog {
+    pub(super) fn note_unserved(&mut self, now: Time, slot: Option<Slot>) {
+        if let Some(slot) = slot.filter(|_| now >= self.next_unserved) {
+            self.next_unserved = now + UNSERVED_LOG_PERIOD;
+            tracing::warn!("no peer sends the block of slot {slot}; {UNSERVED_ADVICE}");
+        }
+    }
+
     pub(super) fn note(&mut self, now: Time, event: &Event) {
         let is_muted = match event {
             Event::NotReady(NotReady::Behind) if now < self.next_behind => {

@@ -158,18 +158,23 @@ impl Driver {
         count
     }
 
-    /// Hands datagrams to the protocol, and returns how many. Only a greeting's source address counts.
+    /// Hands datagrams to the protocol, and returns how many.
     fn deliver<'a>(&mut self, arrived: impl Iterator<Item = (&'a SocketAddr, &'a [u8])>) -> usize {
         let Core { protocol, now, stats, host, .. } = &mut self.core;
         let (mut count, mut datagrams) = (0, Vec::with_capacity(BATCH));
+        let mut caller = None;
         for (&source, datagram) in arrived {
             count += 1;
             stats.network.bytes_received += datagram.len() as u64;
             match Greeting::parse(datagram) {
                 Some(greeting) => protocol.receive_greeting(*now, source, greeting),
-                None => datagrams.push(datagram),
+                None => {
+                    datagrams.push(datagram);
+                    caller = Some(source);
+                }
             }
         }
+        caller.into_iter().for_each(|address| protocol.note_source_address(address));
         stats.network.packets_received += count as u64;
         match host.hook_and_wire(*now, protocol) {
             None => protocol.receive_datagrams(*now, &datagrams),

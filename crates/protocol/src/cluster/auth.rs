@@ -19,7 +19,7 @@ use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey, WIRE_VERSI
 /// A packet names its sender by a prefix of its transport key. If several members share that, this
 /// many of them are tried for one packet, besides those known to hold their secret keys. The limit is
 /// needed because anyone can list many keys that start like another's, and then send junk.
-const NAMESAKES_TRIED: usize = 16;
+pub(super) const NAMESAKES_TRIED: usize = 16;
 
 /// The keys by which a node's peers know it.
 #[derive(Clone, Debug)]

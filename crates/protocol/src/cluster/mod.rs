@@ -433,6 +433,17 @@ impl Cluster {
         (0..self.keys().len() as u32).map(ValidatorIndex)
     }
 
+    /// The validators that hold an index: those that a kept epoch lists, or did until just now.
+    pub(crate) fn known(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.directory.held()
+    }
+
+    /// Whether `key` is the transport key of a validator that is heard.
+    pub(crate) fn hears_key(&self, key: &PublicKey, now: Time) -> bool {
+        let mut namesakes = self.senders(key.into()).iter().take(auth::NAMESAKES_TRIED);
+        namesakes.any(|&peer| self.transport_key(peer) == key && self.hears(peer, now))
+    }
+
     /// The key of `validator`.
     pub fn key(&self, validator: ValidatorIndex) -> &PublicKey {
         &self.keys()[validator.get()]

@@ -55,7 +55,7 @@ impl Admission {
         from: SocketAddr,
         hello: Greeting,
     ) -> Result<(), DropReason> {
-        if !leases.would_admit(&hello.key) {
+        if !leases.would_admit(env, &hello.key) {
             return Err(DropReason::GuestRefused);
         }
         let cost = env.link_rate.times(COOKIES_LINK_SHARE).time_for(Greeting::BYTES + IP_UDP_BYTES);
@@ -85,7 +85,7 @@ impl Admission {
         let is_its_cookie = |made: Time| join.cookie == cookie(secrets, from, &join.key, made);
         if !is_its_cookie(env.now) && !is_its_cookie(env.now - COOKIE_PERIOD) {
             return Err(DropReason::Unauthenticated);
-        } else if !leases.would_admit(&join.key) {
+        } else if !leases.would_admit(env, &join.key) {
             return Err(DropReason::GuestRefused);
         }
         let known = out.guests().with_key(&join.key);
@@ -100,7 +100,7 @@ impl Admission {
             return Err(DropReason::Unauthenticated);
         }
         let guest = out.guests().admit(join.key, pair_key, from);
-        leases.open(env.now, secrets, guest, join.key);
+        leases.open(env, secrets, guest, join.key);
         Ok(())
     }
 }

@@ -24,11 +24,14 @@ use crate::wire::lease::{FeedPlace, Follow, Offer};
 const FEED_LEASE: Duration = ms(1000);
 
 /// A follower is dropped this long after its greeting, or its last fresh echo.
-const GUEST_LEASE: Duration = ms(5000);
+pub(super) const GUEST_LEASE: Duration = ms(5000);
 
 /// For each feed that anyone may take, this many unlisted guests may poll and repair. A follower names
 /// several upstreams, and is fed by only one of them.
 const GUESTS_PER_FEED: usize = 8;
+
+/// Whatever the policy, this many members may be guests at a time, to repair and no more (T5).
+const MAX_VISITORS: usize = 64;
 
 /// A leader sends about as much as this many feeds, when loss makes it send its shreds twice.
 const LEADING_IN_FEEDS: f64 = 2.5;
@@ -37,6 +40,8 @@ struct Lease {
     key: PublicKey,
     /// Whether the policy lists the key. Searching the list for each lease would make a `Hello` costly.
     is_listed: bool,
+    /// Whether it was admitted as a member, and the policy has not taken it on as a follower.
+    is_visitor: bool,
     challenge: u64,
     ends: Time,
     feed_ends: Time,
@@ -49,7 +54,7 @@ struct Lease {
 pub(crate) struct Leases {
     policy: FeedPolicy,
     /// At most one entry for each listed key, and [`GUESTS_PER_FEED`] for each feed that
-    /// is open to anyone.
+    /// is open to anyone, besides [`MAX_VISITORS`].
     leases: BTreeMap<ValidatorIndex, Lease>,
     /// The follower that was sent a shred last.
     last_served: Option<ValidatorIndex>,
@@ -98,8 +103,21 @@ impl Leases {
     }
 
     /// Whether `key` may become a guest, or is one.
-    pub(super) fn would_admit(&self, key: &PublicKey) -> bool {
-        let others = self.leases.values().filter(|lease| !lease.is_listed && lease.key != *key);
+    pub(super) fn would_admit(&self, env: &Env, key: &PublicKey) -> bool {
+        self.may_follow(key) || self.may_visit(env, key)
+    }
+
+    /// Whether `key` is a member's, and there is room for it. The member could ask as itself, were it not
+    /// for an epoch that it lacks.
+    fn may_visit(&self, env: &Env, key: &PublicKey) -> bool {
+        let others = self.leases.values().filter(|lease| lease.is_visitor && lease.key != *key);
+        env.cluster.hears_key(key, env.now) && others.count() < MAX_VISITORS
+    }
+
+    /// Whether the policy allows `key`, and has room for it.
+    fn may_follow(&self, key: &PublicKey) -> bool {
+        let is_other = |lease: &&Lease| !lease.is_listed && !lease.is_visitor && lease.key != *key;
+        let others = self.leases.values().filter(is_other);
         self.policy.keys.contains(key)
             || others.count() < self.policy.anyone_up_to.saturating_mul(GUESTS_PER_FEED)
     }
@@ -108,15 +126,17 @@ impl Leases {
     /// went to the new address must count from now on.
     pub(super) fn open(
         &mut self,
-        now: Time,
+        env: &Env,
         secrets: &Secrets,
         peer: ValidatorIndex,
         key: PublicKey,
     ) {
+        let (now, is_visitor) = (env.now, self.may_visit(env, &key));
         let (challenge, ends) = (secrets.mac(("lease", peer, now)), now + GUEST_LEASE);
         let new = || Lease {
             key,
             is_listed: self.policy.keys.contains(&key),
+            is_visitor,
             challenge,
             ends,
             feed_ends: now,
@@ -127,7 +147,7 @@ impl Leases {
         (lease.challenge, lease.ends) = (challenge, ends);
     }
 
-    /// Answers a `Follow` for a node that is at `depth`, unless `peer` has no lease.
+    /// Answers a `Follow` for a node that is at `depth`, unless `peer` has no lease, or may only visit.
     pub(super) fn renew(
         &mut self,
         env: &Env,
@@ -138,10 +158,14 @@ impl Leases {
     ) -> Option<Offer> {
         let now = env.now;
         self.end_lapsed_feeds(now);
-        let is_listed = self.leases.get(&peer)?.is_listed;
+        let &Lease { key, is_listed, is_visitor, .. } = self.leases.get(&peer)?;
+        if is_visitor && !self.may_follow(&key) {
+            return None;
+        }
         let has_room =
             depth.is_some() && (is_listed || self.fed().count() < self.policy.anyone_up_to);
         let lease = self.leases.get_mut(&peer)?;
+        lease.is_visitor = false;
         if follow.echo == lease.challenge {
             lease.challenge = secrets.mac(("echo", lease.challenge));
             (lease.ends, lease.feed_ends) = (now + GUEST_LEASE, now + FEED_LEASE);

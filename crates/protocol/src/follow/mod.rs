@@ -19,11 +19,13 @@
 //! | [`feed`] | upstream | how many shreds of each set a follower is sent, and when |
 //! | [`upstreams`] | follower | whom to greet, and whose feed to take |
 //! | [`reception`] | follower | how much of the feed arrives, and what it has missed |
+//! | [`stand_ins`] | any node | whom else to greet, when repair has stalled |
 
 mod admission;
 mod feed;
 pub(crate) mod leases;
 pub(crate) mod reception;
+pub(crate) mod stand_ins;
 pub(crate) mod upstreams;
 
 use std::hash::{Hash, Hasher};
@@ -34,12 +36,13 @@ use siphasher::sip::SipHasher24;
 
 use self::admission::Admission;
 use self::leases::Leases;
+use self::stand_ins::StandIns;
 use self::upstreams::Upstreams;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
-use crate::time::Time;
+use crate::repair::search::Sought;
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::lease::{Follow, MAX_DEPTH};
 use crate::wire::nonce::Nonce;
@@ -99,12 +102,13 @@ pub(crate) struct Following {
     admission: Admission,
     pub(crate) leases: Leases,
     pub(crate) upstreams: Upstreams,
+    pub(crate) stand_ins: StandIns,
 }
 
 impl Following {
     pub(crate) fn new(secrets: Secrets) -> Self {
-        let (admission, leases, upstreams) = Default::default();
-        Self { secrets, admission, leases, upstreams }
+        let (admission, leases, upstreams, stand_ins) = Default::default();
+        Self { secrets, admission, leases, upstreams, stand_ins }
     }
 
     pub(crate) fn set_policy(&mut self, env: &Env, policy: FeedPolicy) {
@@ -119,10 +123,13 @@ impl Following {
         from: SocketAddr,
         greeting: Greeting,
     ) -> Result<(), DropReason> {
-        let Self { secrets, admission, leases, upstreams } = self;
+        let Self { secrets, admission, leases, upstreams, stand_ins } = self;
         match greeting.step {
             _ if greeting.key == secrets.key.public() => Err(DropReason::Unsolicited),
             GreetingStep::Hello => admission.hello(env, out, secrets, leases, from, greeting),
+            GreetingStep::Cookie if stand_ins.awaits(&greeting) => {
+                stand_ins.join(env, out, secrets, (leases, upstreams), greeting)
+            }
             GreetingStep::Cookie => upstreams.join(env, out, secrets, leases, greeting),
             GreetingStep::Join => admission.join(env, out, secrets, leases, from, greeting),
         }
@@ -155,11 +162,20 @@ impl Following {
         self.upstreams.tick(env, out, &self.secrets, is_fed);
     }
 
-    /// Drops the followers that have gone silent, and returns the guests that are no longer needed.
-    pub(crate) fn sweep(&mut self, now: Time, out: &mut Outputs) -> Vec<ValidatorIndex> {
-        self.leases.sweep(now);
+    /// Greets the stand-ins that are `sought`, drops the followers that have gone silent, and returns the
+    /// guests that are no longer needed.
+    pub(crate) fn sweep(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        sought: Sought,
+    ) -> Vec<ValidatorIndex> {
+        self.stand_ins.greet(env, out, &self.secrets, &self.upstreams, sought);
+        self.leases.sweep(env.now);
         out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
-        out.guests().dismiss(|guest| self.leases.has(guest) || self.upstreams.has(guest))
+        out.guests().dismiss(|guest| {
+            self.leases.has(guest) || self.upstreams.has(guest) || self.stand_ins.has(guest)
+        })
     }
 
     pub(crate) fn status(&self, env: &Env, out: &Outputs) -> FeedStatus {

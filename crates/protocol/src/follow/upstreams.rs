@@ -139,7 +139,7 @@ pub(crate) struct Upstreams {
     pub(crate) reception: Reception,
     /// When an upstream last offered a feed, whether or not it had room, or the node last needed none.
     offered_at: Time,
-    /// When a packet last came from a member of the running epoch.
+    /// When a member of the running epoch was last known to be alive.
     member_heard_at: Time,
     wake_at: Option<Time>,
 }
@@ -167,6 +167,11 @@ impl Upstreams {
 
     pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
         self.named.iter().any(|upstream| upstream.peer() == Some(peer))
+    }
+
+    /// Every address of every upstream, with the key that is pinned for it.
+    pub(super) fn addresses(&self) -> impl Iterator<Item = (SocketAddr, Option<PublicKey>)> {
+        self.named.iter().flat_map(|it| it.addresses.iter().map(|&address| (address, it.pinned)))
     }
 
     pub(crate) fn is_silent(&self, now: Time, number: usize) -> bool {
@@ -300,10 +305,18 @@ impl Upstreams {
         }
     }
 
-    /// Notes an authentic packet. Only the running epoch's members count, since repair asks no others.
-    pub(crate) fn note_heard(&mut self, env: &Env, from: ValidatorIndex) {
+    /// Notes that `from` was alive `at` that time. Being authentic does not show that of a packet, since
+    /// anyone can replay one. Only the running epoch's members count, since no others are polled.
+    pub(crate) fn note_heard(&mut self, env: &Env, from: ValidatorIndex, at: Time) {
         if !self.named.is_empty() && env.cluster.epoch_at(env.now).member(from).is_some() {
-            self.member_heard_at = env.now;
+            self.member_heard_at = self.member_heard_at.max(at.min(env.now));
+        }
+    }
+
+    /// Notes a probe or a request that was taken for fresh. That is certain only if the clocks agree (S5).
+    pub(crate) fn note_asked(&mut self, env: &Env, from: ValidatorIndex) {
+        if env.schedule().clocks_agree() {
+            self.note_heard(env, from, env.now);
         }
     }
 

@@ -76,7 +76,7 @@ pub(crate) struct Outputs {
     pub(crate) rng: fastrand::Rng,
     auth: Authenticator,
     pub(crate) peers: Peers,
-    /// While this node is a follower, the only peers that it asks for anything.
+    /// While this node is a follower, the peers that it asks in place of the members.
     pub(crate) upstreams: Option<Vec<ValidatorIndex>>,
     /// The followers that this node feeds.
     pub(crate) fed: Vec<ValidatorIndex>,
@@ -286,6 +286,13 @@ impl Outputs {
     /// Whether `peer` is one that this node may ask for something.
     pub(crate) fn may_ask(&self, peer: ValidatorIndex) -> bool {
         self.upstreams.as_ref().map_or(!peer.is_guest(), |upstreams| upstreams.contains(&peer))
+    }
+
+    /// Whether `peer` is one of those from which [`Self::any_peer`] draws.
+    pub(crate) fn is_usual(&self, env: &Env, peer: ValidatorIndex) -> bool {
+        let has_stake =
+            || env.cluster.epoch_at(env.now).member(peer).is_some_and(|it| it.stake > 0);
+        self.upstreams.as_ref().map_or_else(has_stake, |upstreams| upstreams.contains(&peer))
     }
 
     /// Draws another member of the running epoch that has stake, each as likely as the next. A follower

@@ -17,7 +17,7 @@ use crate::wire::packet::{Body, Route};
 
 impl Protocol {
     /// Names an upstream, through which the node follows whenever no running epoch lists it, or it hears from
-    /// no other member. If `pinned` is given, only that key is accepted. Returns the upstream's number,
+    /// no other member. It is also asked for any block that the members do not send. If `pinned` is given, only that key is accepted. Returns the upstream's number,
     /// which counts from 0.
     pub fn add_upstream(&mut self, now: Time, pinned: Option<PublicKey>) -> usize {
         self.advance_to(now);
@@ -38,7 +38,8 @@ impl Protocol {
     /// # Panics
     /// If [`add_upstream`](Self::add_upstream) has not returned `number`.
     pub fn misses_upstream(&self, now: Time, number: usize) -> bool {
-        self.out.is_following() && self.following.upstreams.is_silent(now, number)
+        let is_needed = self.out.is_following() || self.repair.search().sought(now).upstreams;
+        is_needed && self.following.upstreams.is_silent(now, number)
     }
 
     /// Says whom this node feeds. Any followers that it has must greet it again.
@@ -72,6 +73,17 @@ impl Protocol {
         self.out.count(outcome.map_or_else(Counter::from, |()| Counter::PacketGreeting));
     }
 
+    /// Notes where a datagram that is no greeting came from. A node that can get a block from nobody that
+    /// it knows of greets such addresses (T5). One datagram of each batch is enough.
+    pub fn note_source_address(&mut self, address: SocketAddr) {
+        self.following.stand_ins.note_caller(&self.out, address);
+    }
+
+    /// The slot of a block that the client has named or the store needs, if no peer has sent it for 10 s.
+    pub fn unserved_slot(&self, now: Time) -> Option<Slot> {
+        self.repair.search().unserved(now)
+    }
+
     /// The next greeting to send, and where to. Drain these along with
     /// [`poll_transmit`](Self::poll_transmit), and send them first.
     pub fn poll_greeting(&mut self) -> Option<(SocketAddr, Greeting)> {
@@ -92,7 +104,7 @@ impl Protocol {
             _ if !from.is_guest() => true,
             Flow::AmongMembers => false,
             Flow::Request => leases.has(from),
-            Flow::Answer => upstreams.has(from),
+            Flow::Answer => upstreams.has(from) || self.following.stand_ins.has(from),
             Flow::Evidence => leases.has(from) || upstreams.has(from),
         }
     }

@@ -37,6 +37,7 @@ impl Protocol {
         match message {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from, nonce)?;
+                self.following.upstreams.note_asked(env, from);
                 let report = report_for.map(|slot| self.feedback.report(env, &out.peers, slot));
                 out.answer_probe(env, from, nonce, challenge, report);
             }
@@ -45,7 +46,8 @@ impl Protocol {
                     env.cluster.epoch_at(env.now).member(from).is_some_and(|it| it.stake > 0);
                 let is_genuine =
                     out.peers.answered(env.now, from, has_stake, (nonce, challenge), report);
-                is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?
+                is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
+                self.following.upstreams.note_heard(env, from, nonce.time());
             }
             Message::Ack(slot, ack) => self.leader.handle_ack(env, from, slot, ack)?,
             Message::RelayMap(part) => {
@@ -60,6 +62,7 @@ impl Protocol {
                 let (wants, relay_maps) = (self.repair.wants(), &self.relay_maps);
                 let held = Servable { assembly, forks, wants, equivocations, relay_maps, is_ready };
                 self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
+                self.following.upstreams.note_asked(&self.env, from);
             }
             Message::Follow(nonce, follow) => {
                 self.server.admit_probe(env, from, nonce)?;
@@ -71,13 +74,14 @@ impl Protocol {
             }
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
-                self.repair.got_headers(env, from, nonce, headers)?
+                self.repair.got_headers(env, out, from, nonce, headers)?
             }
             Message::Tip(_, Some(tip), ..) if !tip.is_consistent() => {
                 return Err(DropReason::Malformed);
             }
             Message::Tip(nonce, tip, is_ready, digests) => {
-                self.handle_tip(from, nonce, tip, is_ready, digests)?
+                self.handle_tip(from, nonce, tip, is_ready, digests)?;
+                self.following.upstreams.note_heard(&self.env, from, nonce.time());
             }
         }
         Ok(())

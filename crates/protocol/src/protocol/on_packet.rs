@@ -86,7 +86,6 @@ impl Protocol {
         if !self.may_send(from, &packet.body) {
             return Err(DropReason::GuestRefused);
         }
-        self.following.upstreams.note_heard(&self.env, from);
         let is_follower = from.is_guest() && !self.following.upstreams.has(from);
         self.out.count_many(Counter::FollowerPackets, is_follower.into());
         let Some(slot) = broadcast_slot(&packet.body).filter(|&it| self.env.awaits_opening(it))
@@ -210,8 +209,11 @@ impl Protocol {
         let outcome = self.ingest.assembly.insert_whole(&self.env, &mut self.out, route, verified);
         let is_useful = !matches!(outcome, InsertOutcome::Spare);
         self.note_reception(from, route, shred, is_useful);
+        if is_useful {
+            self.following.upstreams.note_heard(&self.env, from, self.env.now);
+        }
         if route == Route::Repair && is_useful {
-            self.repair.got_shred(&self.env, from, header);
+            self.repair.got_shred(&self.env, &self.out, from, header);
             return self.act_on(outcome).map(|_| Accepted::ShredRepaired);
         }
         self.act_on(outcome)

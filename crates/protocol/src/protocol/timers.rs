@@ -151,6 +151,7 @@ impl Protocol {
     fn repair_round(&mut self) {
         if self.env.cluster.settings().repair {
             let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
+            self.repair.set_guests(self.following.stand_ins.all());
             let held = Holdings {
                 assembly: &self.ingest.assembly,
                 forks: &self.forks,
@@ -211,7 +212,9 @@ impl Protocol {
         );
         self.equivocations.sweep(&self.env, &mut self.out);
         self.server.sweep(&self.env);
-        for guest in self.following.sweep(now, &mut self.out) {
+        for guest in
+            self.following.sweep(&self.env, &mut self.out, self.repair.search().sought(now))
+        {
             self.forget_peer(guest);
         }
         self.fill_next();

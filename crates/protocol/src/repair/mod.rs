@@ -2,12 +2,14 @@
 //!
 //! [`wants`] lists the blocks that are wanted by id. In each round, [`walk`] works out which shreds
 //! and headers those blocks and the overdue slots lack, [`requests`] paces and retries the requests
-//! for them, and [`peers`] chooses whom to ask. [`server`] is the other end.
+//! for them, and [`peers`] chooses whom to ask. If those do not send them, [`search`] looks
+//! further (T5). [`server`] is the other end.
 //! [`status`] polls peers for their tips, which is how a node
 //! learns of blocks that it missed altogether.
 
 mod peers;
 mod requests;
+pub(crate) mod search;
 pub(crate) mod server;
 pub(crate) mod status;
 pub(crate) mod walk;
@@ -26,6 +28,7 @@ use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::repair::requests::{Need, RequestKey, Requests};
+use crate::repair::search::Search;
 use crate::repair::walk::{Cover, Holdings, Round, steps_per_round};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
@@ -62,6 +65,15 @@ impl Repair {
 
     pub(crate) fn wants(&self) -> &Wants {
         &self.wants
+    }
+
+    pub(crate) fn search(&self) -> &Search {
+        &self.requests.search
+    }
+
+    /// Says which guests a stalled request may go to.
+    pub(crate) fn set_guests(&mut self, guests: impl Iterator<Item = ValidatorIndex>) {
+        self.requests.search.guests = guests.collect();
     }
 
     /// Wants `block` itself. Returns whether it was not already wanted for so strong a reason.
@@ -130,7 +142,16 @@ impl Repair {
     }
 
     /// Notes a useful shred that `from` sent in answer to a request.
-    pub(crate) fn got_shred(&mut self, env: &Env, from: ValidatorIndex, header: &SignedHeader) {
+    pub(crate) fn got_shred(
+        &mut self,
+        env: &Env,
+        out: &Outputs,
+        from: ValidatorIndex,
+        header: &SignedHeader,
+    ) {
+        if !out.is_usual(env, from) {
+            self.requests.search.note_source(env.now, from);
+        }
         match self.requests.got(env, from, RequestKey::Shreds(header.slot, header.id())) {
             Some(due) => self.wake_at = self.wake_at.min(due),
             None => {
@@ -152,10 +173,14 @@ impl Repair {
     pub(crate) fn got_headers(
         &mut self,
         env: &Env,
+        out: &Outputs,
         from: ValidatorIndex,
         nonce: Nonce,
         headers: Vec<Header>,
     ) -> Result<(), DropReason> {
+        if !out.is_usual(env, from) && self.is_lacking(headers.first()) {
+            self.requests.search.note_source(env.now, from);
+        }
         let key =
             self.requests.asked(from, nonce).filter(|key| matches!(key, RequestKey::Headers(..)));
         match key {

@@ -12,6 +12,7 @@ use crate::io::outputs::Outputs;
 use crate::io::query::HEADERS_PER_ANSWER;
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::repair::peers::{self, Peers};
+use crate::repair::search::Search;
 use crate::time::{Time, ms};
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
 use crate::wire::nonce::Nonce;
@@ -51,6 +52,9 @@ const REFUSALS_BEFORE_FULL_SEARCH: u32 = 6;
 /// against this node's pace and against its budget at the peer, whether or not it is sent.
 const SETBACKS_BEFORE_SAMPLING: u32 = 2;
 const SAMPLE_SHREDS: u8 = 16;
+
+/// After this many setbacks a request is *stalled*, and goes beyond the usual peers (T5).
+const SETBACKS_BEFORE_WIDENING: u32 = 3;
 
 /// How long to go on preferring a peer after it last sent part of a rare block. A refusal does not
 /// end the preference, because `Nothing` can also mean that the peer is busy.
@@ -132,6 +136,8 @@ struct Attempt {
     packets_got: usize,
     /// The rank of the peer that was last taken in turn.
     turn: Option<usize>,
+    /// The same among the outsiders.
+    outer_turn: Option<usize>,
 }
 
 impl Attempt {
@@ -156,6 +162,7 @@ pub(super) struct Requests {
     /// bounded number of sets, which bounds the entries.
     attempts: BTreeMap<RequestKey, Attempt>,
     pub(super) peers: Peers,
+    pub(super) search: Search,
     pace: RateLimiter,
     holder: Option<Holder>,
     /// An estimate of the share of requested shreds that arrive, from peers that answer at all.
@@ -164,8 +171,8 @@ pub(super) struct Requests {
 
 impl Default for Requests {
     fn default() -> Self {
-        let (attempts, peers, pace) = Default::default();
-        Self { attempts, peers, pace, holder: None, delivery: INITIAL_DELIVERY }
+        let (attempts, peers, search, pace) = Default::default();
+        Self { attempts, peers, search, pace, holder: None, delivery: INITIAL_DELIVERY }
     }
 }
 
@@ -241,6 +248,7 @@ impl Requests {
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
         let rate = env.link_rate.times(LINK_SHARE).min(MAX_RATE);
+        let cost = rate.time_for(packets * MAX_DATAGRAM_BYTES);
         if !self.pace.admit(env.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
             return self.pace.drains_to(BURST / 2);
         }
@@ -248,11 +256,13 @@ impl Requests {
             self.attempts.remove(&key).unwrap_or(Attempt { need, ..Attempt::default() });
         self.close(out, key, &mut attempt);
 
-        let mut asked = Vec::from_iter(self.favourite(env, out, slot, hedge, &attempt));
-        asked.extend((asked.len()..hedge).filter_map(|_| self.search(env, out, &mut attempt)));
-        // Earlier answers, and the epoch, may suggest peers that are no longer this node's to ask.
-        let allowed = |peer| if out.may_ask(peer) { Some(peer) } else { out.any_peer(env) };
-        let mut asked = Vec::from_iter(asked.into_iter().filter_map(allowed));
+        let mut asked = self.usual_peers(env, out, slot, hedge, &mut attempt);
+        // A slot that has no block is no reason to look further.
+        if !matches!(key, RequestKey::Tail(_)) {
+            let outsiders = self.outsiders(env, out, slot, cost, asked.is_empty(), &mut attempt);
+            self.pace.charge(env.now, cost * outsiders.len() as u32);
+            asked.extend(outsiders);
+        }
         asked.sort();
         asked.dedup();
         let wait =
@@ -286,6 +296,45 @@ impl Requests {
         }
     }
 
+    /// Chooses up to `hedge` peers for an attempt.
+    fn usual_peers(
+        &self,
+        env: &Env,
+        out: &mut Outputs,
+        slot: Slot,
+        hedge: usize,
+        attempt: &mut Attempt,
+    ) -> Vec<ValidatorIndex> {
+        let mut asked = Vec::from_iter(self.favourite(env, out, slot, hedge, attempt));
+        asked.extend((asked.len()..hedge).filter_map(|_| self.choose(env, out, attempt)));
+        // Earlier answers, and the epoch, may suggest peers that are no longer this node's to ask.
+        let allowed = |peer| if out.may_ask(peer) { Some(peer) } else { out.any_peer(env) };
+        asked.into_iter().filter_map(allowed).collect()
+    }
+
+    /// Who else gets an attempt, if earlier ones have failed or the node `is_alone`.
+    fn outsiders(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        slot: Slot,
+        cost: Duration,
+        is_alone: bool,
+        attempt: &mut Attempt,
+    ) -> Vec<ValidatorIndex> {
+        let setbacks = attempt.failures + attempt.refusals;
+        let source = self.search.source(env.now).filter(|_| is_alone || setbacks > 0);
+        let is_stalled = setbacks >= SETBACKS_BEFORE_WIDENING || (is_alone && source.is_none());
+        let mut asked = match is_stalled {
+            true => {
+                self.search.widen(env, out, (slot, attempt.need), cost, &mut attempt.outer_turn)
+            }
+            false => Vec::new(),
+        };
+        asked.extend(source.filter(|source| !asked.contains(source)));
+        asked
+    }
+
     /// The peer, if any, that gets the first of a request's `hedge` copies. A known holder of the
     /// slot is usually asked again. Until one is found, a block that has been refused is sometimes
     /// asked of its leader, though rarely enough that a whole cluster does not swamp the leader.
@@ -310,7 +359,7 @@ impl Requests {
 
     /// Chooses a peer. The more often a request has been refused, the likelier it goes to an
     /// unknown peer.
-    fn search(
+    fn choose(
         &self,
         env: &Env,
         out: &mut Outputs,
@@ -376,6 +425,7 @@ impl Requests {
     /// Closes the request for a set that is now whole. If the set did not need all the shreds that
     /// were asked for, later requests ask for fewer extra shreds.
     pub(super) fn met(&mut self, key: RequestKey) {
+        self.search.note_progress(key.slot());
         if self.attempts.remove(&key).is_some_and(|a| a.packets_got < a.packets_asked) {
             self.delivery = (self.delivery + DELIVERY_RECOVERY).min(1.0);
         }
@@ -392,6 +442,7 @@ impl Requests {
         }
         self.holder.take_if(|holder| holder.peer == peer);
         self.peers.forget_peer(peer);
+        self.search.forget_peer(peer);
     }
 
     /// Forgets the requests that have not been pursued lately, and a holder that has gone quiet.

@@ -977,3 +977,70 @@ fn the_only_staked_validator_leads_once_it_has_its_epoch_while_its_unstaked_memb
         assert_eq!(begun, Ok(()), "names an upstream: {names_an_upstream}");
     }
 }
+
+#[test]
+fn random_networks_of_followers_recover_from_random_faults() {
+    let mut failures = Vec::new();
+    for seed in 0..600 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let validators = rng.usize(2..6);
+        let mut file = file((0..validators).map(|n| if n > 1 { rng.u64(0..4) } else { 2 }));
+        (file.protocol.zones, file.protocol.relay_maps) = (rng.bool(), rng.bool());
+        let mut net = Net::new(file);
+        let all = validators + rng.usize(1..6);
+        (validators..all).for_each(|_| net.add_node());
+        let named = Vec::from_iter((0..all).map(|node| {
+            let mut named = Vec::from_iter((0..rng.usize(0..3)).map(|_| rng.usize(..all)));
+            named.extend((node >= validators).then(|| rng.usize(..node)));
+            named.retain(|&it| it != node);
+            named.sort();
+            named.dedup();
+            named
+        }));
+        let set_up = |net: &mut Net, node: usize| {
+            allow(net, node, &[], 10);
+            name_upstreams(net, node, &named[node]);
+        };
+        (0..all).for_each(|node| set_up(&mut net, node));
+        let mut tip = net.chain(0..3, 1000)[2];
+        let mut slot = 3;
+        for _ in 0..5 {
+            let sides = rng.u32(..);
+            net.meddler =
+                Box::new(move |a, b, body| (sides >> a & 1 == sides >> b & 1).then_some(body));
+            net.loss = rng.f64() * 0.2;
+            for node in 1..all {
+                match rng.u8(..8) {
+                    0 => {
+                        net.restart(node, net.nodes[node].disk.clone());
+                        set_up(&mut net, node);
+                    }
+                    1 => {
+                        net.restart(node, Disk::default());
+                        set_up(&mut net, node);
+                    }
+                    2 => net.nodes[node].paused = true,
+                    3 => net.nodes[node].linked = false,
+                    _ => {}
+                }
+            }
+            slot += rng.u64(1..40);
+            tip = net.publish(slot, Some(tip), b"block");
+            net.run(100);
+            net.nodes.iter_mut().for_each(|it| (it.paused, it.linked) = (false, true));
+        }
+        (net.meddler, net.loss) = (Box::new(|_, _, body| Some(body)), 0.0);
+        tip = net.publish(slot + 75, Some(tip), b"last");
+        net.run(3000);
+        for node in 0..all {
+            let state = net.nodes[node].protocol.readiness(net.now);
+            let (had, depth) = (net.nodes[node].completed(tip), status(&net, node).depth);
+            if state.is_err() || had != Some(false) || depth.is_none() {
+                failures.push(format!(
+                    "{seed} {node} {validators} {named:?} {state:?} {had:?} {depth:?}"
+                ));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
