@@ -356,7 +356,8 @@ impl Node {
             Ok(RootStatus::Fetching) => durable.await.map(|()| RootOutcome::Fetching),
             // The protocol remembers only the end of the chain, and the store has the rest.
             Err(refusal @ Error::Root(RootError::Backwards { .. })) => {
-                let rooted = self.reads.start(move |reader| Ok(reader.rooted(block.slot)?)).await?;
+                let rooted =
+                    self.reads.search(move |reader| Ok(reader.rooted(block.slot)?)).await?;
                 rooted
                     .filter(|info| info.block == block)
                     .map(|_| RootOutcome::Rooted)
@@ -405,7 +406,7 @@ impl Node {
         let first = spec.first_slot;
         match self.mailer().call(|reply| Command::AddEpoch(spec.clone(), None, reply)).await {
             Err(Error::Epoch(BadCluster::EpochUnchecked)) => {
-                let stored = self.reads.start(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
+                let stored = self.reads.search(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
                 self.mailer().call(|reply| Command::AddEpoch(spec, stored, reply)).await
             }
             answer => answer,

@@ -33,6 +33,11 @@ pub(crate) fn open(
     let (mut store, recovered) = Store::open_on(disk, data_dir, config.cluster.id())?;
     mount.map_or(Ok(()), |file| mount_file::record(file, data_dir))?;
     store.set_cache_bytes(config.cache_bytes);
+    if recovered.root.is_some() || !recovered.blocks.is_empty() {
+        for file in store.reader().damaged_states() {
+            tracing::warn!("{}", kestrel_store::Flaw::State(file));
+        }
+    }
     let archived_before = store.reader().archived_before();
     if archived_before > Slot(0) && config.history.is_none() {
         return Err(StartError::NoArchive(archived_before));

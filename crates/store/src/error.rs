@@ -63,6 +63,13 @@ pub enum Error {
     /// The block has moved to the archive, from which `Reader::read_archived` reads it.
     #[error("block {0} has moved to the archive")]
     Archived(BlockRef),
+    /// A [prompt](crate::Reader::prompt) reader, or a write, needs a damaged page of the chain's index.
+    #[error("the index of the rooted chain is damaged, and is being made again")]
+    Rebuilding {
+        /// Whether only a reader that may wait for the archive can go on. If not, some pages have
+        /// been mended, and the same call goes on from there.
+        needs_archive: bool,
+    },
     /// The archive refused or failed.
     #[error("the archive failed: {0}")]
     Archive(Arc<io::Error>),

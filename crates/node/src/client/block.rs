@@ -59,7 +59,7 @@ impl BlockReader {
         standing: Standing,
     ) -> Result<Self, Error> {
         let can_deny = standing.can_deny;
-        let found = reads.start(move |reader| find(reader, slot, id, &standing)).await;
+        let found = reads.search(move |reader| find(reader, slot, id, &standing)).await;
         let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
         let (run, ahead) = match sets {
             Some(sets) => (Vec::new(), read_next(reads, sets)),

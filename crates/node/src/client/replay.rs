@@ -286,7 +286,7 @@ impl Replay {
         loop {
             let snapshot = self.snapshot.clone();
             let read = move |reader: &Reader| snapshot.page(reader, first);
-            let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
+            let page = self.reading.get_or_insert_with(|| self.reads.search(read)).await;
             self.reading = None;
             match page {
                 Err(Error::Damaged(block)) if awaited.replace(block) != Some(block) => {

@@ -49,7 +49,7 @@ pub(crate) fn serve(
     archive_queries: &Sender<Query>,
     reporter: &Reporter,
 ) {
-    if query.block_slot().is_some_and(|slot| slot < reader.archived_before()) {
+    if query.block_slot().is_some_and(|slot| reader.may_be_archived(slot)) {
         // If too many queries wait for the archive, the local disk answers: it has nothing.
         let Err(refused) = archive_queries.try_send(query) else { return };
         query = refused.into_inner();

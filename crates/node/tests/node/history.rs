@@ -3,14 +3,16 @@
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex};
+use std::task::Poll;
 
+use kestrel_node::protocol::{BlockInfo, Write};
 use kestrel_node::store::{Archive, WrongArchive};
 use kestrel_node::{
     BlockRef, Bytes, EpochSpec, Error, Event, History, HistoryStats, Node, Slot, Start, StartError,
 };
 use kestrel_testkit::FrailArchive;
 
-use crate::rig::{Rig, contents, pause, publish, read, run, told};
+use crate::rig::{Rig, contents, pause, publish, read, run, signed, store, told};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Health {
@@ -292,6 +294,43 @@ fn the_archiver_makes_room_for_the_larger_blocks_of_a_new_epoch() {
         let (first_slot, max_block_bytes) = (Slot(1 << 40), Some(4 * LEN));
         nodes[0].add_epoch(EpochSpec { first_slot, max_block_bytes, ..epoch }).await?;
         wait_for(&nodes[0], |history| history.archived_before > Slot(0)).await?;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_read_that_needs_a_lost_index_and_a_hung_archive_holds_up_neither_other_reads_nor_a_stop() {
+    run(async {
+        let (rig, archive) = (Rig::new(1), Arc::<MemoryArchive>::default());
+        let (mut chain, mut writes) = (Vec::<BlockRef>::new(), Vec::new());
+        for slot in 0..70 {
+            let (set, parent) =
+                (signed(&rig, Slot(slot), chain.last().copied(), b"a").set(), chain.last());
+            let (block, signer, id) =
+                (set.header().block().unwrap(), set.header().signer, set.header().id());
+            let info = BlockInfo { block, parent: parent.copied(), len: 1, signer };
+            writes.extend([Write::Set(set), Write::Block(info, vec![id])]);
+            chain.push(block);
+        }
+        store(&rig, 0, &[writes, vec![Write::Root(chain.clone())]].concat());
+        let node = start(&rig, 0, &archive);
+        wait_for(&node, |history| history.archive.moved_blocks == 69).await?;
+        node.shutdown().await;
+
+        std::fs::remove_file(rig.config(0).data_dir.join("chain")).unwrap();
+        archive.set(Health::Hung);
+        let node = start(&rig, 0, &archive);
+        let mut old = Box::pin(read(&node, chain[3]));
+        for _ in 0..10 {
+            let poll = std::future::poll_fn(|context| Poll::Ready(old.as_mut().poll(context)));
+            assert!(poll.await.is_pending());
+            assert_eq!(read(&node, chain[69]).await?, b"a");
+        }
+        drop(old);
+        node.shutdown().await;
+
+        archive.set(Health::Up);
+        assert_eq!(read(&start(&rig, 0, &archive), chain[3]).await?, b"a");
         Ok(())
     });
 }

@@ -28,6 +28,8 @@ pub struct State {
     pub signing: Signing,
     /// Whether a file lacks its signing record. Until both have one again, no record is believed.
     is_signing_in_doubt: bool,
+    /// The files that lacked a state or a signing record when this was loaded.
+    pub damaged_files: Vec<&'static str>,
     /// The client's instructions, apart from the signing floor.
     start: Option<BlockRef>,
     fill_from: Option<Slot>,
@@ -44,10 +46,12 @@ impl State {
     /// little older.
     pub fn load(folder: &Folder) -> Result<Self> {
         let [(a, signing_a), (b, signing_b)] = [Self::read(folder, 0)?, Self::read(folder, 1)?];
+        let is_damaged = [a.is_empty() || signing_a.is_none(), b.is_empty() || signing_b.is_none()];
         let mut state = match a.into_iter().chain(b).max_by_key(|state| state.commit) {
             Some(state) => state,
             None => Self { chain: Chain::salvage(folder)?, ..Self::default() },
         };
+        state.damaged_files.extend((0..2).filter(|&it| is_damaged[it]).map(|it| STATE_FILES[it]));
         state.is_signing_in_doubt = signing_a.is_none() || signing_b.is_none();
         let latest = signing_a.into_iter().chain(signing_b).max_by_key(|it| it.sequence);
         state.signing = latest.unwrap_or_default();

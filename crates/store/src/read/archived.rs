@@ -40,9 +40,29 @@ impl Index {
         slot < self.lock().archived.before
     }
 
+    /// Whether the archive is where to look for a rooted block that cannot be read locally. The
+    /// record of the moves may be lost or old, so that holds for any slot that has no file.
+    pub fn may_have_moved(&self, slot: Slot) -> bool {
+        let is_behind_root = || self.chain().root().is_some_and(|root| slot < root.slot);
+        let has_no_file = || matches!(self.folder.file(&self.folder.slot_file(slot)), Ok(None));
+        self.is_archived(slot) || self.archive.get().is_some() && is_behind_root() && has_no_file()
+    }
+
     /// Reads the headers of a rooted block from the archive.
     pub fn archived_headers(&self, block: BlockRef) -> Result<Arc<Headers>> {
-        self.object(block)?.headers()
+        self.read_object(block, |object| object.headers())
+    }
+
+    /// Has a block that lacks its file fetched from peers, whatever ails the archive, unless it is
+    /// known to have moved there.
+    pub fn report_unless_archived(&self, block: BlockRef) {
+        if !self.is_archived(block.slot) {
+            self.report(block);
+        }
+    }
+
+    fn read_object<T>(&self, block: BlockRef, read: impl Fn(Object) -> Result<T>) -> Result<T> {
+        self.object(block).and_then(read).inspect_err(|_| self.report_unless_archived(block))
     }
 
     fn object(&self, block: BlockRef) -> Result<Object<'_>> {
@@ -113,7 +133,8 @@ impl Object<'_> {
         if let Err(error) = self.visit.check(&self.index.archive_record()) {
             return error;
         }
-        self.link.damaged.fetch_add(1, Ordering::Relaxed);
+        let has_moved = self.index.is_archived(self.block.slot);
+        self.link.damaged.fetch_add(has_moved.into(), Ordering::Relaxed);
         self.index.report(self.block)
     }
 }
@@ -138,6 +159,12 @@ impl Reader {
         self.index.lock().archived.before
     }
 
+    /// Whether the slot's rooted block may be only in the archive. This never waits for the archive.
+    pub fn may_be_archived(&self, slot: Slot) -> bool {
+        let is_skipped = || matches!(self.prompt().rooted(slot), Ok(None));
+        self.index.is_archived(slot) || self.index.may_have_moved(slot) && !is_skipped()
+    }
+
     /// Checks that `archive` is the one to which this folder's blocks have moved. If none has, any
     /// archive with an identity passes.
     pub fn check_archive(&self, archive: Arc<dyn Archive>) -> Result<()> {
@@ -158,10 +185,10 @@ impl Reader {
     /// Like [`Self::read_archived`], but reads at most 1 MiB of sets, from set number `first` on.
     /// The result is empty after the last set.
     pub fn read_archived_run(&self, block: BlockRef, first: usize) -> Result<Vec<Set>> {
-        if !self.index.is_rooted(block)? {
+        if !self.is_rooted(block)? {
             return Err(Error::NotHeld(block));
         }
-        self.index.object(block)?.sets_from(first)
+        self.index.read_object(block, |object| object.sets_from(first))
     }
 
     /// A reader for one query of a peer, which finds rooted blocks in the archive if they are not on

@@ -5,6 +5,7 @@
 //! was opened with it. The lock is never held while a set is read, or during a write or a sync.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use kestrel_protocol::{BlockInfo, Dropped};
@@ -74,6 +75,10 @@ pub struct Tables {
     /// Damaged pages of the chain file that a read-only process has rebuilt, and may not write
     /// back.
     pub rebuilt_pages: BTreeMap<i64, Vec<BlockInfo>>,
+    /// A slot whose link the writer needs, and for which the archiver is to rebuild the chain file.
+    pub wanted_link: Option<Slot>,
+    /// The state files that lacked a state or a signing record when the folder was opened.
+    pub damaged_states: Vec<PathBuf>,
     /// Which archive has the old blocks, and how far they have moved.
     pub archived: ArchiveRecord,
     /// The slots that have been closed since the archiver last measured the files, which it does

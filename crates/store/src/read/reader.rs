@@ -17,21 +17,36 @@ use crate::format::epochs::EpochList;
 use crate::format::folder::Folder;
 use crate::io::disk::Access;
 use crate::io::pinned::PinnedDir;
+use crate::read::chain_lookup::Patience;
 use crate::read::index::Index;
 use crate::read::scan::FolderScan;
 
 /// The blocks that a walk of the rooted chain reads at a time.
 const WALK_BLOCKS: usize = 1024;
 
-/// A cheap, cloneable handle for reading. Its calls may wait for the disk.
+/// A cheap, cloneable handle for reading. Its calls may wait for the disk. While the chain's index is
+/// damaged they may take long and wait for the archive, unless the reader is [prompt](Self::prompt).
 #[derive(Clone, Debug)]
 pub struct Reader {
     pub(crate) index: Arc<Index>,
+    patience: Patience,
 }
 
 impl Reader {
     pub(crate) fn new(index: Arc<Index>) -> Self {
-        Self { index }
+        Self { index, patience: Patience::Endless }
+    }
+
+    /// A reader for a thread on which others depend. Where this one would spend long on a damaged
+    /// index, or call the archive for it, that one fails with [`Error::Rebuilding`].
+    pub fn prompt(&self) -> Self {
+        Self { patience: Patience::Prompt, ..self.clone() }
+    }
+
+    /// The state files that lacked a state or a signing record when the folder was opened. In a new
+    /// folder both do.
+    pub fn damaged_states(&self) -> Vec<PathBuf> {
+        self.index.lock().damaged_states.clone()
     }
 
     /// Opens a folder without locking or changing it. If a node is running in the folder, this
@@ -67,7 +82,7 @@ impl Reader {
 
     /// The first `limit` blocks of the rooted chain in `slots`, oldest first.
     pub fn chain(&self, slots: impl RangeBounds<Slot>, limit: usize) -> Result<Vec<BlockInfo>> {
-        self.index.chain().range(&self.index, slots, limit)
+        self.index.chain().range(&self.index, slots, limit, self.patience)
     }
 
     /// The rooted chain from `first` on, oldest first. It ends after an error.
@@ -84,14 +99,15 @@ impl Reader {
 
     /// The block of the rooted chain in this slot.
     pub fn rooted(&self, slot: Slot) -> Result<Option<BlockInfo>> {
-        self.index.rooted(slot)
+        Ok(self.chain(slot..=slot, 1)?.pop())
     }
 
     /// The completed blocks of a slot, rooted or not.
     pub fn blocks_at(&self, slot: Slot) -> Result<Vec<BlockInfo>> {
-        let mut blocks = Vec::from_iter(self.index.manifest(slot)?.blocks().map(|(info, _)| info));
-        // Nothing may say that a rooted block does not exist, even if its file is lost, or is so
-        // damaged that only an earlier manifest, with another version, is left.
+        // The slot's file is no guide: it may be lost, or be from a backup and hold a pruned fork.
+        // The forks are taken first, since one of them may be rooted at any moment.
+        let mut blocks = self.forks();
+        blocks.retain(|info| info.block.slot == slot);
         blocks.extend(self.rooted(slot)?.filter(|rooted| !blocks.contains(rooted)));
         Ok(blocks)
     }
@@ -99,18 +115,16 @@ impl Reader {
     /// A block's sets, read one at a time. If the block has moved to the archive, or moves while it
     /// is being read, the error is [`Error::Archived`].
     pub fn block_sets(&self, block: BlockRef) -> Result<BlockSets> {
-        let mut manifest = self.index.manifest(block.slot)?;
-        if !manifest.sets.contains_key(&block.id.into()) {
-            if !self.holds(block)? {
-                return Err(Error::NotHeld(block));
-            }
-            // The store holds the block, but the manifest did not list it. Either the file is
-            // damaged, or the block was completed after the manifest was read, so look once more.
-            manifest = self.index.manifest(block.slot)?;
+        // A damaged index does not hide a block that its file has.
+        let is_held = self.prompt().holds(block).ok();
+        let manifest = self.index.manifest(block.slot)?;
+        let is_listed = || manifest.sets.contains_key(&block.id.into());
+        if is_held == Some(false) || is_held.is_none() && !is_listed() && !self.holds(block)? {
+            return Err(Error::NotHeld(block));
         }
         let (info, entries) = manifest.block(block).ok_or_else(|| self.explain_loss(block))?;
         let ids = Vec::from_iter(entries.iter().map(|entry| entry.header.id())).into_iter();
-        Ok(BlockSets { reader: self.clone(), info, ids })
+        Ok(BlockSets { reader: self.prompt(), info, ids })
     }
 
     /// A whole block's bytes.
@@ -185,7 +199,11 @@ impl Reader {
     }
 
     fn holds(&self, block: BlockRef) -> Result<bool> {
-        Ok(self.is_fork(block) || self.index.is_rooted(block)?)
+        Ok(self.is_fork(block) || self.is_rooted(block)?)
+    }
+
+    pub(crate) fn is_rooted(&self, block: BlockRef) -> Result<bool> {
+        Ok(self.rooted(block.slot)?.is_some_and(|info| info.block == block))
     }
 
     fn is_fork(&self, block: BlockRef) -> bool {
@@ -197,7 +215,7 @@ impl Reader {
     fn explain_loss(&self, block: BlockRef) -> Error {
         match self.holds(block) {
             Ok(false) => Error::NotHeld(block),
-            _ if self.index.is_archived(block.slot) && !self.is_fork(block) => {
+            _ if self.index.may_have_moved(block.slot) && !self.is_fork(block) => {
                 Error::Archived(block)
             }
             _ => self.index.report(block),

@@ -37,6 +37,8 @@ impl FolderScan {
         let way_to = |&slot| std::iter::successors(Some(Bucket::of(slot)), |it| it.parent());
         buckets.extend(state.unsettled.iter().flat_map(way_to));
         let index = Arc::new(Index::new(folder, access, state.chain.clone()));
+        index.lock().damaged_states =
+            state.damaged_files.iter().map(|name| index.folder.path.join(name)).collect();
         index.lock().archived = ArchiveRecord::load(&index.folder)?;
         index.lock().proofs = index.folder.proofs()?.into_iter().collect();
         *index.dropped.lock() = DropLog::load(&index.folder)?;

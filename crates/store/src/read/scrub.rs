@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use kestrel_protocol::BlockInfo;
 
+use crate::error::Error;
 use crate::io::page::PAGE;
 use crate::read::reader::Reader;
 
@@ -25,7 +26,7 @@ pub struct Scrubber {
 impl Scrubber {
     /// Starts with the newest blocks, which are the likeliest to be asked for.
     pub fn new(reader: Reader) -> Self {
-        Self { reader, queue: Vec::new(), pages_left: 0..0 }
+        Self { reader: reader.prompt(), queue: Vec::new(), pages_left: 0..0 }
     }
 
     /// Checks one block. Returns about how many bytes that read, and never 0, so that the caller
@@ -37,8 +38,10 @@ impl Scrubber {
         let Some(info) = self.queue.pop() else { return PAGE as u64 };
         // Drop the cached manifest, so that the copy on disk is checked too.
         self.reader.index.lock().uncache(info.block.slot);
-        if let Ok(mut sets) = self.reader.block_sets(info.block) {
-            sets.find(Result::is_err);
+        match self.reader.block_sets(info.block) {
+            Ok(mut sets) => drop(sets.find(Result::is_err)),
+            Err(Error::Archived(block)) => self.reader.index.report_unless_archived(block),
+            Err(_) => {}
         }
         u64::from(info.len) + PAGE as u64
     }
@@ -46,7 +49,11 @@ impl Scrubber {
     fn refill(&mut self) {
         let chain = self.reader.index.chain();
         if let Some(number) = self.pages_left.next_back() {
-            self.queue = chain.page(&self.reader.index, number).unwrap_or_default();
+            let page = chain.page(&self.reader.index, number);
+            if matches!(page, Err(Error::Rebuilding { .. })) {
+                self.pages_left = 0..0;
+            }
+            self.queue = page.ok().flatten().unwrap_or_default();
         } else {
             let (first, recent) = chain.page_numbers().into_inner();
             self.pages_left = first + i64::from(chain.earliest.is_empty())..recent;

@@ -1,9 +1,12 @@
 //! Checking everything in a folder against what its leaders signed, not just against checksums.
 
+use std::path::PathBuf;
+
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, CodedSet, PublicKey, Set, Slot};
 
 use crate::error::Error;
+use crate::io::disk::Access;
 use crate::read::reader::Reader;
 
 /// Something wrong with a data folder.
@@ -16,6 +19,13 @@ pub enum Flaw {
     /// Pages of the chain file are damaged. A running node rebuilds them by itself.
     #[error("{0} pages of the chain's index are damaged, and can be made again from the blocks")]
     Index(usize),
+    /// A state file has no sound copy of its state, or none of its signing record.
+    #[error(
+        "{} is lost, damaged or torn, so the root may have gone back, and the record of signed \
+         slots may be lost: give the node its root and its signing floor again",
+        .0.display()
+    )]
+    State(PathBuf),
     /// The chain's index and the block's own headers disagree.
     #[error("block {0} is not the child of the rooted block before it")]
     BrokenChain(BlockRef),
@@ -53,7 +63,8 @@ type Leaders<'a> = &'a dyn Fn(Slot) -> Option<PublicKey>;
 
 impl Reader {
     /// Reads every block, codes each set again to check it against its Merkle root, follows the
-    /// rooted chain from its start, and checks the proofs and the validator sets.
+    /// rooted chain from its start, and checks the state files, the proofs and the validator sets.
+    /// If the reader has an archive, that must be one that the node would accept.
     ///
     /// Every signature is checked against its header's signer, and that signer against the slot's
     /// leader where `leaders` knows it.
@@ -64,7 +75,14 @@ impl Reader {
             self.verify_block(info, leaders, &mut report);
         }
         let proofs = self.verify_proofs(leaders, &mut report);
-        let errors = [chain.err(), proofs.err(), self.epochs().err()];
+        // A store has since written over the state files that it found.
+        if self.index.access == Access::Read {
+            report.flaws.extend(self.damaged_states().into_iter().map(Flaw::State));
+        }
+        let link = self.index.archive.get();
+        let archive = link.map(|link| link.visit()?.check(&self.index.archive_record()));
+        let errors =
+            [chain.err(), proofs.err(), self.epochs().err(), archive.and_then(Result::err)];
         report.flaws.extend(errors.into_iter().flatten().map(Flaw::from));
         let rebuilt_pages = self.index.lock().rebuilt_pages.len();
         report.flaws.extend((rebuilt_pages > 0).then_some(Flaw::Index(rebuilt_pages)));

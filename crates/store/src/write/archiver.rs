@@ -116,7 +116,15 @@ impl Archiver {
         let waiting = leftovers.iter().filter(|&&slot| self.is_settled(slot)).count();
         let free_bytes =
             if waiting < MAX_LEFTOVERS { limit_bytes.saturating_sub(local_bytes) } else { 0 };
-        let is_freeing = !self.oldest(1)?.is_empty() || !self.movable(&leftovers, 1)?.is_empty();
+        let prompt = self.reader.prompt();
+        let can_move = || -> Result<bool> {
+            Ok(!oldest(&prompt, 1)?.is_empty() || !self.movable(&prompt, &leftovers, 1)?.is_empty())
+        };
+        let is_freeing = match can_move() {
+            // A step rebuilds the page, and then moves its blocks.
+            Err(Error::Rebuilding { .. }) => true,
+            can_move => can_move?,
+        };
         Ok((local_bytes, DiskRoom { limit_bytes, free_bytes, is_freeing }))
     }
 
@@ -124,6 +132,11 @@ impl Archiver {
     /// an error, the blocks that did not move are still on the local disk.
     pub fn step(&self) -> Result<bool> {
         let mut files = self.files.lock();
+        let wanted = self.index().lock().wanted_link.take();
+        if let Some(slot) = wanted {
+            // If this fails, the writer asks again.
+            let _ = self.reader.rooted(slot);
+        }
         // An earlier block that cannot be moved must not hold up the rest of the chain.
         let earlier = self.move_earlier(&mut files);
         let oldest = self.move_blocks(&mut files, &self.oldest_over_limit()?)?;
@@ -133,7 +146,8 @@ impl Archiver {
     /// Moves a few leftovers, and the owed blocks that have been mended.
     fn move_earlier(&self, files: &mut Files) -> Result<bool> {
         let record = self.index().archive_record();
-        let mut blocks = self.movable(&self.leftover_slots(record.before)?, BATCH_BLOCKS)?;
+        let mut blocks =
+            self.movable(&self.reader, &self.leftover_slots(record.before)?, BATCH_BLOCKS)?;
         for &slot in &record.owed {
             blocks.extend(self.reader.rooted(slot)?);
         }
@@ -179,31 +193,24 @@ impl Archiver {
     }
 
     /// The first rooted blocks of `slots` that are not owed, and whose files can be removed.
-    fn movable(&self, slots: &[Slot], most: usize) -> Result<Vec<BlockInfo>> {
+    fn movable(&self, reader: &Reader, slots: &[Slot], most: usize) -> Result<Vec<BlockInfo>> {
         let owed = self.index().archive_record().owed;
         let settled = slots.iter().filter(|&&slot| self.is_settled(slot) && !owed.contains(&slot));
-        settled.filter_map(|&slot| self.reader.rooted(slot).transpose()).take(most).collect()
+        settled.filter_map(|&slot| reader.rooted(slot).transpose()).take(most).collect()
     }
 
-    /// The oldest blocks that have not moved yet. The root is never among them.
-    ///
-    /// A slot whose file holds another version too does not stop the rest. Cleaning that file takes
-    /// free space, which on a full disk only the moving of later blocks can make.
-    fn oldest(&self, most: usize) -> Result<Vec<BlockInfo>> {
-        let Some(root) = self.reader.root() else { return Ok(Vec::new()) };
-        self.reader.chain(self.reader.archived_before()..root.slot, most)
-    }
-
-    /// The oldest local blocks that must go for the headroom to be free.
+    /// The oldest blocks that must go for the headroom to be free, or that have no file: those have
+    /// most likely moved already, and the record of it was lost.
     fn oldest_over_limit(&self) -> Result<Vec<BlockInfo>> {
         let target = self.limit_bytes.saturating_sub(self.headroom_bytes.load(Ordering::Relaxed));
         let mut excess = self.local_bytes()?.saturating_sub(target);
         let mut blocks = Vec::new();
-        for info in self.oldest(BATCH_BLOCKS)? {
-            if excess > 0 {
-                excess = excess.saturating_sub(self.index().folder.slot_bytes(&[info.block.slot])?);
-                blocks.push(info);
+        for info in oldest(&self.reader, BATCH_BLOCKS)? {
+            if excess == 0 && !self.index().may_have_moved(info.block.slot) {
+                break;
             }
+            excess = excess.saturating_sub(self.index().folder.slot_bytes(&[info.block.slot])?);
+            blocks.push(info);
         }
         Ok(blocks)
     }
@@ -266,8 +273,10 @@ impl Archiver {
         let name = archived::object_name(cluster, block);
         let stored = || visit.get(&name, 0..u64::from(info.len) + archived::MAX_OVERHEAD_BYTES);
         let is_sound = |object: &Bytes| archived::is_sound(cluster, block, object);
-        let found = stored()?.as_deref().map(hash);
-        if let Ok(object) = self.local_object(block) {
+        if self.reader.block_sets(block).is_ok()
+            && let found = stored()?.as_deref().map(hash)
+            && let Ok(object) = self.local_object(block)
+        {
             let local = Some(hash(&object));
             if found == local {
                 return Ok(());
@@ -336,4 +345,13 @@ impl Archiver {
     fn index(&self) -> &Index {
         &self.reader.index
     }
+}
+
+/// The oldest blocks that have not moved yet. The root is never among them.
+///
+/// A slot whose file holds another version too does not stop the rest. Cleaning that file takes
+/// free space, which on a full disk only the moving of later blocks can make.
+fn oldest(reader: &Reader, most: usize) -> Result<Vec<BlockInfo>> {
+    let Some(root) = reader.root() else { return Ok(Vec::new()) };
+    reader.chain(reader.archived_before()..root.slot, most)
 }

@@ -274,8 +274,7 @@ impl Store {
         let mut chain = state.chain.clone();
         for &block in blocks {
             if chain.root().is_some_and(|root| block.slot <= root.slot) {
-                let rooted = chain.range(&self.index, block.slot..=block.slot, 1)?.pop();
-                rooted.filter(|info| info.block == block).ok_or(Error::OffChain(block))?;
+                self.index.is_on(&chain, block)?.then_some(()).ok_or(Error::OffChain(block))?;
                 continue;
             }
             let info = *self.index.lock().forks.get(&block).ok_or(Error::NotHeld(block))?;
@@ -297,8 +296,7 @@ impl Store {
             state.chain.prepend(info);
             return Ok(());
         }
-        let rooted = state.chain.range(&self.index, block.slot..=block.slot, 1)?.pop();
-        rooted.filter(|info| info.block == block).map(drop).ok_or(Error::OffChain(block))
+        self.index.is_on(&state.chain, block)?.then_some(()).ok_or(Error::OffChain(block))
     }
 
     /// Makes `state` durable, and then shows its chain to readers.
