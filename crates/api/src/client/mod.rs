@@ -22,7 +22,7 @@
 mod answers;
 mod streams;
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, EpochSpec, PeerTable};
@@ -205,7 +205,18 @@ impl Client {
 
     /// Becomes the signer of a node that does not hold the signing key of its validator, `key`.
     pub async fn sign_for(&self, key: PublicKey) -> Result<SignRequests, Status> {
-        let (answers, messages) = SignRequests::messages(key);
+        self.sign_since(key, SystemTime::now(), false).await
+    }
+
+    /// Like [`Self::sign_for`], for a signer that connects again when its call ends. If it
+    /// `is_returning`, it is refused with `Aborted` while one that `started` later is connected.
+    pub async fn sign_since(
+        &self,
+        key: PublicKey,
+        started: SystemTime,
+        is_returning: bool,
+    ) -> Result<SignRequests, Status> {
+        let (answers, messages) = SignRequests::messages(key, started, is_returning);
         let requests = self.stub().sign(self.request(messages)).await?.into_inner();
         Ok(SignRequests { requests, answers })
     }

@@ -1,5 +1,7 @@
 //! The client's ends of the streaming calls. Dropping one cancels its call.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Signature, Slot};
@@ -125,11 +127,19 @@ impl SignRequests {
     /// The messages of the signer that has `key`, and the way to add its answers to them.
     pub(super) fn messages(
         key: PublicKey,
+        started: SystemTime,
+        is_returning: bool,
     ) -> (mpsc::Sender<signer_message::Part>, impl Stream<Item = SignerMessage>) {
         let (answers, rest) = mpsc::channel(WAITING_MESSAGES);
-        let first = tokio_stream::once(signer_message::Part::Key(name_bytes(key.0)));
-        let all = first.chain(ReceiverStream::new(rest));
-        (answers, all.map(|part| SignerMessage { part: Some(part) }))
+        let first = SignerMessage {
+            part: Some(signer_message::Part::Key(name_bytes(key.0))),
+            started_unix_nanos: started.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos()
+                as u64,
+            is_returning,
+        };
+        let rest = ReceiverStream::new(rest);
+        let rest = rest.map(|part| SignerMessage { part: Some(part), ..SignerMessage::default() });
+        (answers, tokio_stream::once(first).chain(rest))
     }
 
     /// The next request. Cancel-safe.

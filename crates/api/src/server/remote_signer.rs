@@ -1,7 +1,8 @@
 //! A [`Signer`] that passes each request to the client of the `Sign` call.
 //!
 //! There is one such client at a time. The newest takes the place of the one before, so that a
-//! connection which has died unnoticed cannot lock out a signer that has restarted.
+//! connection which has died unnoticed cannot lock out a signer that has restarted. Only a signer
+//! that comes back after it was replaced does not.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -29,7 +30,13 @@ const MAX_REFUSAL_CHARS: usize = 200;
 pub struct RemoteSigner {
     key: PublicKey,
     /// The way to the latest client. It is closed once that client's call has ended.
-    client: Arc<Mutex<Option<mpsc::Sender<PendingSignature>>>>,
+    client: Arc<Mutex<Option<Client>>>,
+}
+
+#[derive(Clone, Debug)]
+struct Client {
+    requests: mpsc::Sender<PendingSignature>,
+    started_unix_nanos: u64,
 }
 
 impl RemoteSigner {
@@ -38,7 +45,7 @@ impl RemoteSigner {
         Self { key, client: Arc::default() }
     }
 
-    fn client(&self) -> MutexGuard<'_, Option<mpsc::Sender<PendingSignature>>> {
+    fn client(&self) -> MutexGuard<'_, Option<Client>> {
         self.client.lock().expect("no holder panics")
     }
 
@@ -47,7 +54,9 @@ impl RemoteSigner {
         &self,
         mut messages: Streaming<SignerMessage>,
     ) -> Result<Call, Status> {
-        let Some(Part::Key(key)) = messages.message().await?.and_then(|first| first.part) else {
+        let SignerMessage { part, started_unix_nanos, is_returning } =
+            messages.message().await?.unwrap_or_default();
+        let Some(Part::Key(key)) = part else {
             return Err(Status::invalid_argument("the first message must be `key`"));
         };
         let key = PublicKey(name("key", &key)?);
@@ -56,7 +65,13 @@ impl RemoteSigner {
             return Err(Status::failed_precondition(why));
         }
         let (sender, requests) = mpsc::channel(MAX_UNREAD_REQUESTS);
-        *self.client() = Some(sender);
+        let mut client = self.client();
+        let is_later =
+            |it: &Client| !it.requests.is_closed() && it.started_unix_nanos > started_unix_nanos;
+        if is_returning && client.as_ref().is_some_and(is_later) {
+            return Err(replaced());
+        }
+        *client = Some(Client { requests: sender, started_unix_nanos });
         tracing::info!("a signer has connected");
         Ok(Call { messages, requests, unanswered: BTreeMap::new() })
     }
@@ -69,7 +84,7 @@ impl Signer for RemoteSigner {
 
     fn sign(&self, pending: PendingSignature) {
         let Some(client) = self.client().clone() else { return pending.fail(NOT_CONNECTED) };
-        match client.try_send(pending) {
+        match client.requests.try_send(pending) {
             Ok(()) => {}
             Err(TrySendError::Closed(pending)) => pending.fail(NOT_CONNECTED),
             Err(TrySendError::Full(pending)) => pending.fail("it does not read its requests"),
@@ -77,11 +92,15 @@ impl Signer for RemoteSigner {
     }
 
     fn is_down(&self) -> bool {
-        self.client().as_ref().is_none_or(mpsc::Sender::is_closed)
+        self.client().as_ref().is_none_or(|client| client.requests.is_closed())
     }
 }
 
 const NOT_CONNECTED: &str = "it is not connected";
+
+fn replaced() -> Status {
+    Status::aborted("another signer has connected")
+}
 
 /// One client's `Sign` call. Dropping it fails the requests that the client has not answered.
 pub(super) struct Call {
@@ -116,7 +135,6 @@ impl Call {
                     None => return Ok(None),
                 },
                 pending = self.requests.recv() => {
-                    let replaced = || Status::aborted("another signer has connected");
                     let pending = pending.ok_or_else(replaced)?;
                     self.unanswered.retain(|_, it| it.is_wanted());
                     if pending.is_wanted() {

@@ -5,7 +5,7 @@ use std::process::{Child, Stdio};
 
 use kestrel_api::{Client, Code, Target};
 use kestrel_node::{BlockRef, PublicKey, Slot, ValidatorFile, read_key_file};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::devnet::*;
 use crate::operating::http_get;
@@ -173,6 +173,25 @@ async fn only_the_tokens_holder_with_the_validators_key_takes_the_signers_place(
 
     let _newer = pair.clients[0].sign_for(pair.key(0)).await.unwrap();
     assert_eq!(eventually(async || signer.0.try_wait().unwrap()).await.code(), Some(1));
+}
+
+#[tokio::test]
+async fn a_signer_that_was_replaced_unawares_does_not_throw_out_its_replacement() {
+    let mut pair = Pair::launch().await;
+    let mut signer = pair.start_signer(0).await;
+    // It must have heard that it is the signer.
+    pair.publish(1, 0).await.unwrap();
+    let pid = Pid::from_child(&signer.0);
+    kill_process(pid, Signal::STOP).unwrap();
+    pair.net.signal(0, Signal::KILL);
+    pair.net.start(0);
+    let client = pair.net.ready(0).await;
+    let mut newer = client.sign_for(pair.key(0)).await.unwrap();
+    kill_process(pid, Signal::CONT).unwrap();
+    tokio::select! {
+        ended = newer.next() => panic!("the replacement's call ended: {:?}", ended.err()),
+        exit = eventually(async || signer.0.try_wait().unwrap()) => assert_eq!(exit.code(), Some(1)),
+    }
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ mod records;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use kestrel_api::{Code, Status};
@@ -38,20 +38,29 @@ pub struct Args {
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 
+/// What outlasts a connection.
+struct Life {
+    started: SystemTime,
+    has_connected: bool,
+    /// Why the latest try to connect failed, which is said only once.
+    complaint: String,
+}
+
 pub async fn run(args: Args) -> Outcome {
     let key = read_key_file(&args.key_file)?;
     let record = args.record.clone().unwrap_or(args.key_file.with_added_extension("signed"));
     let records = Records::open(&args.key_file, &record, args.cluster)?;
     let mut guard = Guard::new(records, args.cluster, key.public());
-    let mut complaint = String::new();
+    let mut life =
+        Life { started: SystemTime::now(), has_connected: false, complaint: String::new() };
     loop {
-        let Err(error) = serve(&args.node, &key, &mut guard, &mut complaint).await;
+        let Err(error) = serve(&args.node, &key, &mut guard, &mut life).await;
         let Some(status) = error.downcast_ref::<Status>().filter(|it| may_pass(it)) else {
             return Err(error);
         };
-        if complaint != status.message() {
-            complaint = status.message().into();
-            eprintln!("waiting for the node: {complaint}");
+        if life.complaint != status.message() {
+            life.complaint = status.message().into();
+            eprintln!("waiting for the node: {}", life.complaint);
         }
         tokio::time::sleep(RECONNECT_AFTER).await;
     }
@@ -70,11 +79,13 @@ async fn serve(
     node: &Connection,
     key: &SecretKey,
     guard: &mut Guard,
-    complaint: &mut String,
+    life: &mut Life,
 ) -> Result<Infallible> {
-    let mut requests = node.open().await?.sign_for(key.public()).await?;
+    let mut requests =
+        node.open().await?.sign_since(key.public(), life.started, life.has_connected).await?;
     eprintln!("signing as {}", key.public());
-    complaint.clear();
+    life.has_connected = true;
+    life.complaint.clear();
     loop {
         let request = requests.next().await?;
         let answer = guard.admit(&request).map(|()| key.sign(&request.message()));
