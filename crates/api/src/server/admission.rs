@@ -1,22 +1,66 @@
 //! The middleware in front of every gRPC call, health and reflection included. It counts the call
 //! against its connection before any of the call's messages is read.
+//!
+//! A call without the token also waits in the listener's line, as does each part of its answer, and it
+//! counts as open until the last byte of that answer has been written to the socket.
 
-use axum::body::Body;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use http_body_util::{BodyExt, Limited};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt};
+use http_body_util::{BodyExt, BodyStream, Limited, StreamBody};
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 use tonic::service::Routes;
 use tonic::transport::server::TlsConnectInfo;
 
-use super::connections::{ConnectionId, Connections};
+use super::connections::{ConnectionId, Connections, Held};
 use super::options::Access;
 
 /// The most that a call without the token may send. Only calls that change the node need more, and
 /// the node would otherwise buffer a whole message before it could refuse the call.
 const MAX_ANONYMOUS_REQUEST_BYTES: usize = 64 << 10;
+
+/// The most frames of such a request that may wait to be read. The rest of it is dropped.
+const MAX_UNREAD_FRAMES: usize = 128;
+
+/// What a frame of an answer takes in memory besides its bytes, and what it takes to send it.
+const FRAME_OVERHEAD_BYTES: usize = 512;
+const FRAME_COST: Duration = Duration::from_micros(100);
+
+/// What a call without the token is charged. The times are some times what the work takes, on whichever
+/// of the node's threads does it.
+#[derive(Clone, Copy)]
+struct Price {
+    /// The places that it takes among the open calls. A place stands for half a megabyte.
+    places: usize,
+    call: Duration,
+    /// The time for each byte of its answer.
+    byte: Duration,
+}
+
+impl Price {
+    fn of(path: &str) -> Self {
+        let (places, call_ms, byte_ns) = match path.rsplit('/').next() {
+            // It reads two runs of 1 MiB ahead.
+            Some("GetBlock") => (5, 5, 5),
+            // These two have a queue of events.
+            Some("StreamBytes") => (2, 1, 5),
+            Some("Subscribe") => (2, 10, 200),
+            Some("ListForks" | "ListPeers" | "ListProofs" | "GetLeaders") => (1, 10, 50),
+            Some("GetStatus") => (1, 2, 50),
+            _ => (1, 1, 50),
+        };
+        Self { places, call: Duration::from_millis(call_ms), byte: Duration::from_nanos(byte_ns) }
+    }
+}
 
 /// Puts the middleware in front of `routes`.
 pub(super) fn guard(routes: Routes, connections: Connections, access: Access) -> Routes {
@@ -25,23 +69,75 @@ pub(super) fn guard(routes: Routes, connections: Connections, access: Access) ->
 
 async fn admit(
     State((connections, access)): State<(Connections, Access)>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Response {
     let is_trusted = access.trusts(&MetadataMap::from_headers(request.headers().clone()));
-    let call = match connections.begin_call(connection_of(&request), is_trusted) {
+    let price = Price::of(request.uri().path());
+    let call = match connections.begin_call(connection_of(&request), is_trusted, price.places) {
         Ok(call) => call,
         Err(why) => return Status::resource_exhausted(why.to_string()).into_http(),
     };
-    if !is_trusted {
-        request = request.map(|body| Body::new(Limited::new(body, MAX_ANONYMOUS_REQUEST_BYTES)));
+    if is_trusted {
+        return next.run(request).await;
     }
-    // A streamed answer outlives this function, so the response's body keeps the call open.
-    let keep_open = move |frame| {
-        let _held_until_the_body_is_dropped = &call;
-        frame
-    };
-    next.run(request).await.map(|body| Body::new(body.map_frame(keep_open)))
+    let request = request.map(read_ahead);
+    connections.take_turn(price.call).await;
+    next.run(request).await.map(|answer| meter(answer, connections, call, price))
+}
+
+/// Copies a request out of the connection's buffers as it comes, since each frame that waited there
+/// could keep a whole buffer alive. The task ends with the request, or once its reader has gone.
+fn read_ahead(request: Body) -> Body {
+    let (sender, frames) = mpsc::channel(MAX_UNREAD_FRAMES);
+    let mut request = Limited::new(request, MAX_ANONYMOUS_REQUEST_BYTES).into_data_stream();
+    tokio::spawn(async move {
+        let copy = async {
+            while let Some(frame) = request.next().await
+                && sender.try_send(frame.map(|data| Bytes::copy_from_slice(&data))).is_ok()
+            {
+            }
+        };
+        tokio::select! {
+            () = copy => {}
+            () = sender.closed() => {}
+        }
+    });
+    Body::from_stream(ReceiverStream::new(frames))
+}
+
+/// Bytes of an answer that the transport has yet to write. They keep their call open.
+struct Unsent {
+    data: Bytes,
+    _counted: (Arc<Held>, Held),
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+/// Has each frame of `answer` wait for its turn, and counts it until it has been written.
+fn meter(answer: Body, connections: Connections, call: Held, price: Price) -> Body {
+    // A refusal is all in its headers, which must end the stream.
+    if answer.is_end_stream() {
+        return answer;
+    }
+    let call = Arc::new(call);
+    let frames = BodyStream::new(answer).and_then(move |frame| {
+        let len = frame.data_ref().map_or(0, Bytes::len);
+        let turn = connections.take_turn(FRAME_COST + price.byte * len as u32);
+        let frame = frame.map_data(|data| {
+            let _counted = (call.clone(), call.hold_unsent(len + FRAME_OVERHEAD_BYTES));
+            Bytes::from_owner(Unsent { data, _counted })
+        });
+        async move {
+            turn.await;
+            Ok(frame)
+        }
+    });
+    Body::new(StreamBody::new(frames))
 }
 
 fn connection_of(request: &Request) -> ConnectionId {

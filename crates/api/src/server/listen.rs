@@ -27,7 +27,8 @@ impl Listener {
     pub(super) async fn bind(address: &Address) -> io::Result<Self> {
         let socket = ListeningSocket::bind(address).await?;
         let address = socket.address()?;
-        Ok(Self { socket, connections: Connections::new(&address), address })
+        let connections = Connections::new(&address, matches!(address, Address::Unix(_)));
+        Ok(Self { socket, connections, address })
     }
 
     /// The next connection. This never fails, and never exceeds the bounds of [`Connections`].

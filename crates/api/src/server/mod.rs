@@ -2,7 +2,8 @@
 //!
 //! Nothing here runs on the node's packet thread, and an idle server does not poll. A client can
 //! slow only its own calls, because each stream reads from the node no faster than its client reads
-//! from the stream. `connections` bounds the resources that the clients of each listener can use.
+//! from the stream. `connections` bounds the resources that the clients of each listener can use,
+//! and each TCP listener has a thread of its own, so that its clients cannot delay those of another.
 
 mod admission;
 mod connections;
@@ -16,12 +17,14 @@ mod remote_signer;
 mod service;
 
 use std::convert::Infallible;
+use std::thread;
 use std::time::Duration;
 
 use futures_util::stream;
 use kestrel_node::Node;
 use kestrel_protocol::MAX_BLOCK_BYTES;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tonic::Request;
 use tonic::service::Routes;
@@ -53,10 +56,7 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Serves `node` on this thread until SIGTERM or SIGINT, and then stops it cleanly.
 pub fn run(node: Node, options: &Options) -> Result<(), ServeError> {
-    // One thread is enough for this light work, and a test cluster may run a thousand nodes on one
-    // machine.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(ServeError::Runtime)?.block_on(async {
+    runtime()?.block_on(async {
         let handle = |kind| signal(kind).map_err(ServeError::Runtime);
         let mut terminate = handle(SignalKind::terminate())?;
         let mut interrupt = handle(SignalKind::interrupt())?;
@@ -73,11 +73,41 @@ pub fn run(node: Node, options: &Options) -> Result<(), ServeError> {
     })
 }
 
+/// One thread is enough for a listener's light work, and a test cluster may run a thousand nodes on
+/// one machine.
+fn runtime() -> Result<tokio::runtime::Runtime, ServeError> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(ServeError::Runtime)
+}
+
+/// A thread that serves one listener which strangers can reach. It ends when this is dropped.
+struct ListenerThread {
+    runtime: tokio::runtime::Handle,
+    _alive: oneshot::Sender<Infallible>,
+}
+
+impl ListenerThread {
+    async fn start() -> Result<Self, ServeError> {
+        let ((_alive, dropped), (report, started)) = (oneshot::channel(), oneshot::channel());
+        let run = move || match runtime() {
+            Ok(runtime) => {
+                let _ = report.send(Ok(runtime.handle().clone()));
+                let _ = runtime.block_on(dropped);
+            }
+            Err(error) => drop(report.send(Err(error))),
+        };
+        thread::Builder::new()
+            .name("kestrel-api".into())
+            .spawn(run)
+            .map_err(ServeError::Runtime)?;
+        Ok(Self { runtime: started.await.expect("the thread always reports")?, _alive })
+    }
+}
+
 /// An API server whose sockets are bound, but which does not answer until [`Self::serve`] is
 /// called.
 pub struct Server {
     listeners: Vec<GrpcListener>,
-    metrics: Option<Listener>,
+    metrics: Option<(Listener, ListenerThread)>,
 }
 
 /// One gRPC listener.
@@ -86,6 +116,8 @@ struct GrpcListener {
     access: Access,
     signer: Option<RemoteSigner>,
     transport: transport::Server,
+    /// A Unix socket has none, and is served on the caller's runtime.
+    thread: Option<ListenerThread>,
 }
 
 impl Server {
@@ -99,7 +131,7 @@ impl Server {
         if let Some(address) = options.metrics {
             let listener = bind(&Address::Tcp(address)).await?;
             tracing::info!(address = %listener.address, "serving metrics");
-            metrics = Some(listener);
+            metrics = Some((listener, ListenerThread::start().await?));
         }
         Ok(Self { listeners, metrics })
     }
@@ -113,14 +145,21 @@ impl Server {
     pub async fn serve(self, node: Node) {
         let (reporter, health) = tonic_health::server::health_reporter();
         let standard = reflection().add_service(health);
-        let mut tasks = JoinSet::new();
+        let (mut tasks, mut threads) = (JoinSet::new(), Vec::new());
         let monitor = Monitor::new(node.clone(), reporter).await;
         tasks.spawn(monitor.clone().follow());
-        if let Some(listener) = self.metrics {
-            tasks.spawn(monitor.serve_http(listener));
+        if let Some((listener, thread)) = self.metrics {
+            tasks.spawn_on(monitor.serve_http(listener), &thread.runtime);
+            threads.push(thread);
         }
-        for grpc in self.listeners {
-            tasks.spawn(grpc.serve(node.clone(), standard.clone()));
+        for mut grpc in self.listeners {
+            let thread = grpc.thread.take();
+            let serving = grpc.serve(node.clone(), standard.clone());
+            match &thread {
+                Some(thread) => tasks.spawn_on(serving, &thread.runtime),
+                None => tasks.spawn(serving),
+            };
+            threads.extend(thread);
         }
         node.stopped().await;
         // A client that has stopped reading must not keep the process alive.
@@ -139,11 +178,15 @@ impl GrpcListener {
         }
         let listener = bind(address).await?;
         tracing::info!(address = %listener.address, "serving the API");
-        Ok(Self { listener, access, signer: options.signer.clone(), transport })
+        let thread = match address {
+            Address::Tcp(_) => Some(ListenerThread::start().await?),
+            Address::Unix(_) => None,
+        };
+        Ok(Self { listener, access, signer: options.signer.clone(), transport, thread })
     }
 
     async fn serve(self, node: Node, standard: Routes) {
-        let Self { listener, access, signer, mut transport } = self;
+        let Self { listener, access, signer, mut transport, .. } = self;
         let service = Service { node: node.clone(), access: access.clone(), signer };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let readers = access.clone();

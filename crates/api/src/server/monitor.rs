@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use kestrel_node::{Error, Node, TimedEvent};
 use kestrel_protocol::Event;
@@ -17,12 +18,17 @@ use tokio::sync::Mutex;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
+use super::connections::Connections;
 use super::listen::Listener;
 use super::metrics::{self, EventCounts};
 use crate::proto::turbine_server::SERVICE_NAME;
 
 /// A packet thread that has not answered after this long is considered stuck.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a request takes of its listener's line. A page of metrics needs the table of peers.
+const PROBE_COST: Duration = Duration::from_millis(2);
+const SCRAPE_COST: Duration = Duration::from_millis(10);
 
 /// The HTTP response to a failed probe, with the reason as its body.
 type ProbeFailure = (StatusCode, String);
@@ -34,6 +40,13 @@ fn unavailable(why: impl std::fmt::Display) -> ProbeFailure {
 async fn ask<T>(call: impl Future<Output = Result<T, Error>>) -> Result<T, ProbeFailure> {
     let answer = tokio::time::timeout(STATUS_TIMEOUT, call).await;
     answer.map_err(|_| unavailable("the node does not answer"))?.map_err(unavailable)
+}
+
+/// Nobody has a token at this port, so every request waits for its turn.
+async fn in_turn(State(connections): State<Connections>, request: Request, next: Next) -> Response {
+    let cost = if request.uri().path() == "/metrics" { SCRAPE_COST } else { PROBE_COST };
+    connections.take_turn(cost).await;
+    next.run(request).await
 }
 
 /// Follows a node's events, for the health checks and the metrics. Clones share the counts.
@@ -79,6 +92,7 @@ impl Monitor {
             .route("/metrics", get(async |State(it): State<Self>| it.scrape().await))
             .route("/livez", get(async |State(it): State<Self>| it.liveness().await))
             .route("/readyz", get(async |State(it): State<Self>| it.readiness().await))
+            .layer(from_fn_with_state(listener.connections.clone(), in_turn))
             .with_state(self);
         let stopped = async move { node.stopped().await };
         if let Err(error) = axum::serve(listener, routes).with_graceful_shutdown(stopped).await {

@@ -67,3 +67,10 @@ pub(crate) enum Command {
     GetStats(Replier<Stats>),
     Stop,
 }
+
+impl Command {
+    /// Whether it has the packet thread copy a table: the remembered events, the forks or the peers.
+    pub(crate) fn is_costly(&self) -> bool {
+        matches!(self, Self::Subscribe(Some(_), ..) | Self::GetForks(_) | Self::GetPeers(_))
+    }
+}

@@ -1,6 +1,7 @@
 //! How other threads reach the packet thread: they post [`Mail`], and wake the thread if it sleeps.
 //!
-//! Clients share a fixed number of places in the mailbox, and wait when none is free. The disk
+//! Clients share a fixed number of places in the mailbox, and wait when none is free. Costly commands
+//! have only one place between them, so a turn handles at most one before it reads the socket. The disk
 //! threads and the signer never wait, because they post only one result for each thing that they were asked to do.
 
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
@@ -19,7 +20,7 @@ use crate::net::socket::Socket;
 use crate::reply::{Replier, Reply};
 use crate::signer;
 
-/// The most client commands that may wait in the mailbox at once.
+/// The most client commands that may wait in the mailbox at once, besides a costly one.
 const MAX_QUEUED_COMMANDS: usize = 256;
 
 /// Everything that can happen to the packet thread, besides packets and timers.
@@ -40,7 +41,8 @@ pub(crate) fn new() -> io::Result<(Mailer, Mailbox)> {
     let waker = Arc::new(Waker { asleep: false.into(), pipe: io::pipe()? });
     let (sender, mail) = crossbeam_channel::unbounded();
     let places = Arc::new(Semaphore::new(MAX_QUEUED_COMMANDS));
-    Ok((Mailer { sender, places, waker: waker.clone() }, Mailbox { mail, waker }))
+    let costly_place = Arc::new(Semaphore::new(1));
+    Ok((Mailer { sender, places, costly_place, waker: waker.clone() }, Mailbox { mail, waker }))
 }
 
 /// The other threads' end of the mailbox. Mail that is posted after the node has stopped is dropped.
@@ -48,6 +50,7 @@ pub(crate) fn new() -> io::Result<(Mailer, Mailbox)> {
 pub(crate) struct Mailer {
     sender: Sender<Mail>,
     places: Arc<Semaphore>,
+    costly_place: Arc<Semaphore>,
     waker: Arc<Waker>,
 }
 
@@ -73,7 +76,8 @@ impl Mailer {
 
     /// Posts a command, once there is a place for it.
     pub(crate) async fn send(&self, command: Command) {
-        let place = self.places.clone().acquire_owned().await.ok();
+        let places = if command.is_costly() { &self.costly_place } else { &self.places };
+        let place = places.clone().acquire_owned().await.ok();
         self.post(Mail::Command(command, place));
     }
 

@@ -153,7 +153,8 @@ impl Snapshot {
     /// What has been pruned or voided since the subscriber's root, and is not remembered. A block that was
     /// still held when the subscription began is left to the live events.
     fn dropped(&self, reader: &Reader) -> VecDeque<TimedEvent> {
-        let was_held = |block| self.forks.blocks.iter().any(|fork| fork.info.block == block);
+        let was_held =
+            |block| self.forks.blocks.binary_search_by_key(&block, |it| it.info.block).is_ok();
         let dropped = reader.dropped_since(self.from).into_iter();
         self.unremembered(
             dropped.filter(|it| !it.block().is_some_and(was_held)).map(Event::from).collect(),

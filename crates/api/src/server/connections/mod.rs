@@ -1,11 +1,14 @@
-//! Bounds what the connections of one listener can take from the node: descriptors, memory and
-//! subscriptions.
+//! Bounds what the connections of one listener can take from the node: descriptors, memory,
+//! subscriptions and time.
 //!
 //! Each connection has a [`Standing`], and each standing has its own places. A client without the
 //! token can therefore push out only other clients without the token. No connection is closed for
 //! being idle. One is closed only when a newer connection needs its place, so a client that holds
 //! places without using them cannot keep anyone out.
+//!
+//! All work for a client that has not shown the token waits its turn in a [`Line`].
 
+mod line;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -17,8 +20,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::line::Line;
 pub(super) use self::socket::Socket;
-use self::socket::{ClosableSocket, Closer};
+use self::socket::{ClosableSocket, Control, FIRST_TURNS, Turns};
 
 /// The most connections that have yet to make a call.
 const MAX_NEW: usize = 64;
@@ -26,9 +30,12 @@ const MAX_NEW: usize = 64;
 /// The most connections that have made calls without the token.
 const MAX_ANONYMOUS: usize = 64;
 
-/// The most calls that those connections may have open between them. An unread `GetBlock` holds
-/// about 2.5 MB, and a `Subscribe` holds one of the node's 255 subscriptions.
+/// The places for the calls that those connections have open between them. A call takes one for each
+/// half megabyte that it may hold, and a `Subscribe` also holds one of the node's 255 subscriptions.
 const MAX_ANONYMOUS_CALLS: usize = 64;
+
+/// The most bytes of answers that may wait for those connections, besides the latest frame.
+const MAX_ANONYMOUS_UNSENT_BYTES: usize = 16 << 20;
 
 /// The most connections that have shown the token, or that came through the Unix socket.
 const MAX_TRUSTED: usize = 128;
@@ -70,14 +77,21 @@ struct Table {
     /// At most `MAX_NEW + MAX_ANONYMOUS + MAX_TRUSTED` entries.
     open: BTreeMap<ConnectionId, Entry>,
     last_warning: Option<Instant>,
+    /// Whether whoever can connect is trusted.
+    trusts_all: bool,
+    /// The line for the first reads of each connection, and that for all other work.
+    first_line: Line,
+    line: Line,
 }
 
 struct Entry {
     standing: Standing,
     /// When the connection was accepted, or last began a call.
     last_used: Instant,
+    /// The places that its open calls take.
     open_calls: usize,
-    closer: Closer,
+    unsent_bytes: usize,
+    control: Control,
 }
 
 /// Names one connection among those of its listener.
@@ -89,16 +103,28 @@ pub(super) struct ConnectionId(u64);
 pub(super) enum Overloaded {
     #[error("this listener already has {MAX_TRUSTED} connections from trusted clients")]
     TrustedConnections,
-    #[error("clients without the node's token may have only {MAX_ANONYMOUS_CALLS} calls open")]
+    #[error("clients without the node's token have as many calls open as they may")]
     AnonymousCalls,
     #[error("the connection was closed to make room for another")]
     Closed,
 }
 
 impl Connections {
-    pub(super) fn new(listener: impl ToString) -> Self {
-        let (listener, open) = (listener.to_string(), BTreeMap::new());
-        Self(Arc::new(Mutex::new(Table { listener, next_id: 0, open, last_warning: None })))
+    pub(super) fn new(listener: impl ToString, trusts_all: bool) -> Self {
+        Self(Arc::new(Mutex::new(Table {
+            listener: listener.to_string(),
+            next_id: 0,
+            open: BTreeMap::new(),
+            last_warning: None,
+            trusts_all,
+            first_line: Line::new(),
+            line: Line::new(),
+        })))
+    }
+
+    /// Waits for the turn of some work for a client without the token, which is to take `cost` of the line's time.
+    pub(super) fn take_turn(&self, cost: Duration) -> impl Future<Output = ()> + use<> {
+        self.table().line.clone().take_turn(cost)
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -112,10 +138,7 @@ impl Connections {
         F: Future<Output = io::Result<Box<dyn Socket>>>,
     {
         loop {
-            let room_at = self.table().next_room_for_new();
-            if let Some(room_at) = room_at {
-                sleep_until(room_at).await;
-            }
+            self.await_room().await;
             match accept().await {
                 Ok(socket) => return self.add(socket),
                 Err(error) => self.table().warn(&format!("cannot accept a connection: {error}")),
@@ -124,24 +147,48 @@ impl Connections {
         }
     }
 
+    /// Waits until a new connection has a free place, or the oldest has had its grace and its first turns.
+    /// Without those a flood of handshakes would have a client closed while it waits in line.
+    async fn await_room(&self) {
+        let first_line = self.table().first_line.clone();
+        for _ in 0..FIRST_TURNS {
+            let Some(room_at) = self.table().next_room_for_new() else { return };
+            if Instant::now() < room_at {
+                sleep_until(room_at).await;
+            }
+            first_line.clone().take_turn(Duration::ZERO).await;
+        }
+    }
+
     fn add(&self, socket: Box<dyn Socket>) -> Connection {
         let mut table = self.table();
         table.make_room(Standing::New, MAX_NEW);
         let (id, last_used) = (ConnectionId(table.next_id), Instant::now());
         table.next_id += 1;
-        let (connection, closer) = Connection::new(socket, Place { id, connections: self.clone() });
-        table.open.insert(id, Entry { standing: Standing::New, last_used, open_calls: 0, closer });
+        let turns =
+            (!table.trusts_all).then(|| Turns::new(table.first_line.clone(), table.line.clone()));
+        let (connection, control) =
+            Connection::new(socket, turns, Place { id, connections: self.clone() });
+        let standing = Standing::New;
+        table
+            .open
+            .insert(id, Entry { standing, last_used, open_calls: 0, unsent_bytes: 0, control });
         connection
     }
 
-    /// Lets a call begin on connection `id`. The call counts as open until the result is dropped.
+    /// Lets a call begin on connection `id`. The call takes its `places` until the result is dropped.
     pub(super) fn begin_call(
         &self,
         id: ConnectionId,
         is_trusted: bool,
-    ) -> Result<OpenCall, Overloaded> {
+        places: usize,
+    ) -> Result<Held, Overloaded> {
         let mut table = self.table();
-        let before = table.open.get(&id).ok_or(Overloaded::Closed)?.standing;
+        let entry = table.open.get(&id).ok_or(Overloaded::Closed)?;
+        if !is_trusted {
+            entry.control.charge_call();
+        }
+        let before = entry.standing;
         let standing = match before {
             Standing::Trusted => Standing::Trusted,
             _ if is_trusted && table.with(Standing::Trusted).count() >= MAX_TRUSTED => {
@@ -152,14 +199,17 @@ impl Connections {
                 if before == Standing::New {
                     table.make_room(Standing::Anonymous, MAX_ANONYMOUS);
                 }
-                table.make_room_for_anonymous_call(id)?;
+                table.make_room_for_anonymous_call(id, places)?;
                 Standing::Anonymous
             }
         };
         let entry = table.open.get_mut(&id).ok_or(Overloaded::Closed)?;
         (entry.standing, entry.last_used) = (standing, Instant::now());
-        entry.open_calls += 1;
-        Ok(OpenCall { id, connections: self.clone() })
+        entry.open_calls += places;
+        if standing == Standing::Trusted {
+            entry.control.trust();
+        }
+        Ok(Held { id, connections: self.clone(), places, unsent_bytes: 0 })
     }
 }
 
@@ -189,21 +239,33 @@ impl Table {
 
     /// When all anonymous calls are taken, the connection with the most of them gives way. That
     /// keeps a health check working beside a client that opens streams and never reads them.
-    fn make_room_for_anonymous_call(&mut self, caller: ConnectionId) -> Result<(), Overloaded> {
-        let calls = || self.with(Standing::Anonymous).map(|(id, entry)| (entry.open_calls, id));
-        if calls().map(|(count, _)| count).sum::<usize>() < MAX_ANONYMOUS_CALLS {
-            return Ok(());
-        }
+    fn make_room_for_anonymous_call(
+        &mut self,
+        caller: ConnectionId,
+        places: usize,
+    ) -> Result<(), Overloaded> {
         let own = self.open.get(&caller).map_or(0, |entry| entry.open_calls);
-        let (_, busiest) =
-            calls().max().filter(|&(count, _)| count > own).ok_or(Overloaded::AnonymousCalls)?;
-        self.close(busiest);
+        while let Some((most, busiest)) =
+            self.greediest(MAX_ANONYMOUS_CALLS - places, |it| it.open_calls)
+        {
+            if most <= own {
+                return Err(Overloaded::AnonymousCalls);
+            }
+            self.close(busiest);
+        }
         Ok(())
+    }
+
+    /// If the anonymous connections together hold over `limit` of something, the most that one of them
+    /// holds, and which that is.
+    fn greediest(&self, limit: usize, held: fn(&Entry) -> usize) -> Option<(usize, ConnectionId)> {
+        let shares = || self.with(Standing::Anonymous).map(|(id, entry)| (held(entry), id));
+        shares().max().filter(|_| shares().map(|(share, _)| share).sum::<usize>() > limit)
     }
 
     fn close(&mut self, id: ConnectionId) {
         if let Some(entry) = self.open.remove(&id) {
-            entry.closer.close();
+            entry.control.close();
         }
         self.warn("too many clients without the token; closing connections to make room");
     }
@@ -216,16 +278,35 @@ impl Table {
     }
 }
 
-/// Counts one call as open, until it is dropped.
-pub(super) struct OpenCall {
+/// Counts an open call, or bytes of its answer, against their connection until it is dropped.
+pub(super) struct Held {
     id: ConnectionId,
     connections: Connections,
+    places: usize,
+    unsent_bytes: usize,
 }
 
-impl Drop for OpenCall {
+impl Held {
+    /// Counts bytes that wait for this connection. If too many wait already, the connections that have
+    /// left the most unread are closed.
+    pub(super) fn hold_unsent(&self, unsent_bytes: usize) -> Self {
+        let mut table = self.connections.table();
+        while let Some((_, id)) = table.greediest(MAX_ANONYMOUS_UNSENT_BYTES, |it| it.unsent_bytes)
+        {
+            table.close(id);
+        }
+        if let Some(entry) = table.open.get_mut(&self.id) {
+            entry.unsent_bytes += unsent_bytes;
+        }
+        Self { id: self.id, connections: self.connections.clone(), places: 0, unsent_bytes }
+    }
+}
+
+impl Drop for Held {
     fn drop(&mut self) {
         if let Some(entry) = self.connections.table().open.get_mut(&self.id) {
-            entry.open_calls -= 1;
+            entry.open_calls -= self.places;
+            entry.unsent_bytes -= self.unsent_bytes;
         }
     }
 }
