@@ -82,6 +82,10 @@ pub enum Error {
     Rebuilding { needs_archive: bool },
     #[error("the subscriber fell too far behind; subscribe again from the last rooted slot")]
     Lagged,
+    #[error(
+        "block {0} is complete, but was pruned, archived or damaged before the stream could give all of it"
+    )]
+    LeftOut(BlockRef),
     #[error("the node has as many subscribers as it allows")]
     TooManySubscribers,
     #[error("cannot read the store: {0}")]

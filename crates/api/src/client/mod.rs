@@ -47,6 +47,15 @@ const MAX_FRAME_BYTES: u32 = 512 << 10;
 /// otherwise never learn that the node's machine has restarted.
 const KEEPALIVE: Duration = Duration::from_secs(5);
 
+/// The metadata by which a node says that a failed `Publish` has made no block.
+pub(crate) const NO_BLOCK_KEY: &str = "kestrel-no-block";
+
+/// Whether the node says that a publication which ended in `failure` has made no block, so that its bytes
+/// may be published again. After any other failure, such as a broken connection, the block may exist.
+pub fn made_no_block(failure: &Status) -> bool {
+    failure.metadata().contains_key(NO_BLOCK_KEY)
+}
+
 /// How to reach a node.
 #[derive(Clone, Debug)]
 pub struct Target {
@@ -117,7 +126,8 @@ impl Client {
         self.channel.clone()
     }
 
-    /// Publishes a whole block, and returns once it is sent and stored.
+    /// Publishes a whole block, and returns once it is sent and stored. See [`made_no_block`] before
+    /// trying again.
     pub async fn publish(
         &self,
         slot: Slot,
@@ -258,7 +268,8 @@ impl Client {
     }
 
     fn stub(&self) -> TurbineClient<Channel> {
-        TurbineClient::new(self.channel())
+        // A list of forks grows for as long as the root stands still, so no limit would be enough.
+        TurbineClient::new(self.channel()).max_decoding_message_size(usize::MAX)
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
@@ -267,5 +278,35 @@ impl Client {
             token.attach_to(request.metadata_mut());
         }
         request
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use http_body_util::BodyExt;
+    use prost::Message;
+    use tonic::transport::server::{Server, TcpIncoming};
+
+    use super::*;
+    use crate::proto::list_forks_response::Entry;
+
+    #[tokio::test]
+    async fn the_forks_are_listed_however_long_the_root_has_stood_still() {
+        const BLOCKS: usize = 50_000;
+        let block = BlockRef::from(BlockId([1; 32]));
+        let info = BlockInfo { block, parent: Some(block), len: 0, signer: PublicKey([2; 32]) };
+        let blocks = vec![Entry { info: Some(info.into()), connected: true }; BLOCKS];
+        let list = proto::ListForksResponse { root: None, blocks }.encode_to_vec();
+        let answer = [&[0], &(list.len() as u32).to_be_bytes()[..], &list].concat();
+        let ok = || async { Some(Ok(Status::ok("").into_http::<()>().into_parts().0.headers)) };
+        let respond = async move || Body::new(Body::from(answer.clone()).with_trailers(ok()));
+        let node = axum::Router::new().fallback(respond);
+
+        let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let target = Target::new(incoming.local_addr().unwrap());
+        tokio::spawn(Server::builder().add_routes(node.into()).serve_with_incoming(incoming));
+        let forks = Client::connect(&target).await.unwrap().forks().await.unwrap();
+        assert_eq!(forks.blocks.len(), BLOCKS);
     }
 }

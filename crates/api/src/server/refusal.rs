@@ -3,10 +3,20 @@
 use kestrel_node::Error;
 use kestrel_node::protocol::RootError;
 use kestrel_protocol::{BadCluster, PublishError};
+use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
+
+use crate::client::NO_BLOCK_KEY;
 
 pub(super) fn refusal(error: Error) -> Status {
     Status::new(code(&error), error.to_string())
+}
+
+/// The refusal of a `Publish` whose `finish` the node has not taken, so that no node can complete its block.
+pub(super) fn no_block(error: Error) -> Status {
+    let mut refusal = refusal(error);
+    refusal.metadata_mut().insert(NO_BLOCK_KEY, MetadataValue::from_static("true"));
+    refusal
 }
 
 fn code(error: &Error) -> Code {
@@ -29,7 +39,7 @@ fn code(error: &Error) -> Code {
         Error::NotFound(_) => Code::NotFound,
         Error::BeforeStart { .. } => Code::OutOfRange,
         Error::Damaged(_) => Code::DataLoss,
-        Error::Lagged | Error::TooManySubscribers => Code::ResourceExhausted,
+        Error::Lagged | Error::LeftOut(_) | Error::TooManySubscribers => Code::ResourceExhausted,
         // That is `Error::Store`, and any error that the node gains later.
         _ => Code::Internal,
     }

@@ -7,7 +7,7 @@ use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::options::Access;
-use super::refusal::refusal;
+use super::refusal::{no_block, refusal};
 use super::remote_signer::RemoteSigner;
 use super::{events, metrics};
 use crate::convert::{name, name_bytes, optional, required};
@@ -54,10 +54,14 @@ impl Turbine for Service {
             return Err(Status::invalid_argument("the first message must be `begin`"));
         };
         let publisher = self.node.begin_block(Slot(begin.slot), optional(begin.parent)?);
-        let mut publisher = publisher.await.map_err(refusal)?;
+        let mut publisher = publisher.await.map_err(no_block)?;
         loop {
-            match next_part(&mut parts).await? {
-                Part::Data(data) => publisher.append(data).await.map_err(refusal)?,
+            let part = tokio::select! {
+                part = next_part(&mut parts) => part?,
+                failure = publisher.failed() => return Err(no_block(failure)),
+            };
+            match part {
+                Part::Data(data) => publisher.append(data).await.map_err(no_block)?,
                 Part::Finish(_) => break,
                 Part::Begin(_) => return Err(Status::invalid_argument("`begin` came twice")),
             }

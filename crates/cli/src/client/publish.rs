@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use kestrel_api::client::made_no_block;
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::Bytes;
 use kestrel_shred::{BlockRef, Slot};
@@ -46,13 +47,13 @@ pub async fn run(args: Args) -> Outcome {
     // Check the size here, because the node would find out only after it had signed part of the
     // block and spent the slot.
     ensure!(len <= limit, "the block is {len} bytes, and the current epoch allows at most {limit}");
-    let mut outcome = args.publish(&client, bytes.clone()).await;
+    let mut outcome = args.publish(&client, bytes.clone()).await?;
     for _ in 1..TRIES {
         let missed = |refusal: &Status| {
             matches!(refusal.code(), Code::FailedPrecondition | Code::AlreadyExists)
         };
         if args.slot.is_none() && outcome.as_ref().is_err_and(missed) {
-            outcome = args.publish(&client, bytes.clone()).await;
+            outcome = args.publish(&client, bytes.clone()).await?;
         }
     }
     println!("{}", in_full(outcome?));
@@ -69,7 +70,29 @@ impl Args {
         Ok(bytes)
     }
 
-    async fn publish(&self, client: &Client, bytes: Bytes) -> Result<BlockRef, Status> {
+    /// Tries one slot. After the inner error there is no block. After the outer one there may be, so the
+    /// bytes must not be published again.
+    async fn publish(&self, client: &Client, bytes: Bytes) -> Result<Result<BlockRef, Status>> {
+        let (slot, parent) = match self.choose_place(client).await {
+            Ok(place) => place,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let len = bytes.len();
+        match client.publish(slot, parent, bytes).await {
+            Ok(block) => {
+                eprintln!("published {len} bytes in slot {slot}, on {}", or_genesis(parent));
+                Ok(Ok(block))
+            }
+            Err(refusal) if made_no_block(&refusal) => Ok(Err(refusal)),
+            Err(failure) => {
+                eprintln!("look for a block in slot {slot} before you publish these bytes again");
+                Err(failure.into())
+            }
+        }
+    }
+
+    /// Waits for the slot, and returns it with the parent.
+    async fn choose_place(&self, client: &Client) -> Result<(Slot, Option<BlockRef>), Status> {
         let slot = self.wait_for_slot(client).await?;
         let parent = match &self.parent {
             Some(parent) => Some(parent.find(client).await?),
@@ -82,10 +105,7 @@ impl Args {
                 tip => tip,
             },
         };
-        let len = bytes.len();
-        let block = client.publish(slot, parent, bytes).await?;
-        eprintln!("published {len} bytes in slot {slot}, on {}", or_genesis(parent));
-        Ok(block)
+        Ok((slot, parent))
     }
 
     /// Waits until the node is ready and its slot starts, which is when its tip is most up to date.

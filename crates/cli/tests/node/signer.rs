@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 
+use kestrel_api::client::made_no_block;
 use kestrel_api::{Client, Code, Target};
 use kestrel_node::{BlockRef, PublicKey, Slot, ValidatorFile, read_key_file};
 use rustix::process::{Pid, Signal, kill_process};
@@ -69,6 +70,35 @@ impl Pair {
             patiently(self.clients[leader].publish(Slot(slot), None, bytes.clone())).await?;
         assert!(read(&self.clients[1 - leader], block).await == bytes);
         Ok(block)
+    }
+}
+
+/// Only the node knows how far a block has got once it has taken `finish`.
+#[tokio::test]
+async fn the_command_publishes_again_only_after_a_failure_that_has_made_no_block() {
+    for is_killed in [false, true] {
+        let mut pair = Pair::launch().await;
+        let client = pair.clients[0].clone();
+        let unopened = client.publish(Slot(1), None, "early").await.unwrap_err();
+        assert!(made_no_block(&unopened), "{unopened}");
+
+        let mut requests = client.sign_for(pair.key(0)).await.unwrap();
+        client.open_slot(Slot(1), pair.key(0)).await.unwrap();
+        pair.net.write("block", "once");
+        let mut command = pair.net.command("publish block --config node-0/node.toml");
+        let ran = tokio::task::spawn_blocking(move || command.output().unwrap());
+        assert!(patiently(requests.next()).await.unwrap().header.last);
+        if is_killed {
+            pair.net.signal(0, Signal::KILL);
+        } else {
+            client.open_slot(Slot(2), pair.key(0)).await.unwrap();
+            client.allow_signing_from(Slot(2)).await.unwrap();
+        }
+        let said = tokio::select! {
+            ran = patiently(ran) => String::from_utf8(ran.unwrap().stderr).unwrap(),
+            Ok(again) = requests.next() => panic!("it publishes again: {:?}", again.header),
+        };
+        assert!(said.contains("look for a block in slot 1"), "{said}");
     }
 }
 

@@ -60,6 +60,9 @@ async fn follow_bytes(client: &Client) {
     for _ in 0..client.world.draw(1..=20) {
         let piece = stream.next().await;
         client.world.counts().delivered += 1;
+        if let Err(kestrel_node::Error::LeftOut(block)) = piece {
+            return client.check(|model, ledger, _| model.check_left_out(ledger, &given, block));
+        }
         client.check(|_, ledger, _| check_piece(ledger, &given, &piece));
         given.extend(piece.map(|piece| piece.set));
     }

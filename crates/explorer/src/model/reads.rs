@@ -49,6 +49,17 @@ pub fn check_piece(ledger: &Ledger, given: &[SetId], piece: &Result<Piece, Error
 }
 
 impl NodeModel {
+    /// Checks that a stream of bytes had cause to leave out `block`, which has completed: the node may no
+    /// longer have a sound copy of it on its own disk.
+    pub fn check_left_out(&self, ledger: &Ledger, given: &[SetId], block: BlockRef) -> Checked {
+        let is_readable = self.must_hold(ledger, block)
+            && !self.stored.moved.contains(&block)
+            && !self.stored.damaged_slots.contains(&block.slot);
+        let is_true = ledger.versions.contains_key(&block) && !given.contains(&block.id.into());
+        require!(is_true && !is_readable, "ends a stream of bytes", "{block} is left out");
+        Ok(())
+    }
+
     pub fn binding(&self, ledger: &Ledger, slot: Slot, id: Option<BlockId>) -> Binding {
         let mut versions = ledger.versions_at(slot).map(|version| version.block);
         Binding {

@@ -1,10 +1,14 @@
 //! The verified bytes of blocks, in order, before the blocks are complete.
+//!
+//! A set is read from the store when its turn comes, and may be gone or damaged by then. That is no loss
+//! if its version is never finished. So the stream also follows the blocks that complete, and ends with an
+//! error at the first that it has not given whole.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Time};
-use kestrel_shred::{SetId, Slot};
+use kestrel_protocol::{BlockInfo, Event, Time};
+use kestrel_shred::{BlockRef, SetId, Slot};
 
 use crate::client::subscribers::{Feed, TimedEvent};
 use crate::disk::reads::Reads;
@@ -43,32 +47,49 @@ pub struct ByteStream {
     feed: Feed,
     reads: Reads,
     set_bytes: usize,
-    reading: Option<Reply<Option<Piece>>>,
+    /// The read of a set of this slot.
+    reading: Option<(Slot, Reply<Option<Piece>>)>,
     given: VecDeque<SetId>,
+    /// The slots whose blocks may be left out, because they began to arrive before the stream did.
+    begun_earlier: BTreeSet<Slot>,
+    left_out: Option<BlockRef>,
 }
 
 impl ByteStream {
-    pub(crate) fn new(feed: Feed, reads: Reads, set_bytes: usize) -> Self {
-        Self { feed, reads, set_bytes, reading: None, given: VecDeque::new() }
+    pub(crate) fn new(
+        feed: Feed,
+        reads: Reads,
+        set_bytes: usize,
+        begun_earlier: BTreeSet<Slot>,
+    ) -> Self {
+        let (reading, given, left_out) = Default::default();
+        Self { feed, reads, set_bytes, reading, given, begun_earlier, left_out }
     }
 
     /// The next piece. It is either the first of a version, or follows a piece that was returned
     /// earlier. If the call is cancelled, no piece is lost.
     ///
     /// # Errors
-    /// As for [`Subscription::next`](crate::Subscription::next).
+    /// As for [`Subscription::next`](crate::Subscription::next), and [`Error::LeftOut`] if a block has
+    /// completed of which the stream could not give every piece. Every later call returns that again.
     pub async fn next(&mut self) -> Result<Piece, Error> {
         loop {
-            let Some(reading) = &mut self.reading else {
+            if let Some(block) = self.left_out {
+                return Err(Error::LeftOut(block));
+            }
+            let Some((slot, reading)) = &mut self.reading else {
                 let timed = self.feed.next().await?;
-                self.reading = self.read(timed);
+                self.observe(timed);
                 continue;
             };
-            let piece = reading.await;
+            let (slot, piece) = (*slot, reading.await);
             self.reading = None;
-            // If the store has dropped the set meanwhile, its version gets no more pieces. To the
-            // client that looks like a block that was never finished.
-            if let Some(piece) = piece?.filter(|piece| self.follows(piece)) {
+            let Some(piece) = piece? else {
+                // The set may be of another version than the one that began before the stream.
+                self.begun_earlier.remove(&slot);
+                continue;
+            };
+            if self.follows(&piece) {
                 if self.given.len() == REMEMBERED_PIECES {
                     self.given.pop_back();
                 }
@@ -82,14 +103,27 @@ impl ByteStream {
         piece.number == 0 || self.given.contains(&piece.previous)
     }
 
-    fn read(&self, TimedEvent { at, event, .. }: TimedEvent) -> Option<Reply<Option<Piece>>> {
-        let Event::SetAvailable { slot, number, set } = event else { return None };
+    fn observe(&mut self, TimedEvent { at, event, .. }: TimedEvent) {
+        match event {
+            Event::SetAvailable { slot, number, set } => {
+                self.reading = Some((slot, self.read(at, slot, number, set)));
+            }
+            Event::Complete { info: BlockInfo { block, .. }, .. } => {
+                let is_owed = !self.begun_earlier.contains(&block.slot);
+                self.left_out =
+                    (is_owed && !self.given.contains(&block.id.into())).then_some(block);
+            }
+            _ => {}
+        }
+    }
+
+    fn read(&self, at: Time, slot: Slot, number: u16, set: SetId) -> Reply<Option<Piece>> {
         let offset = u32::from(number) * self.set_bytes as u32;
-        Some(self.reads.start(move |reader| {
+        self.reads.start(move |reader| {
             Ok(reader.read_set(slot, set).map(|stored| {
                 let (previous, last) = (stored.header().previous, stored.header().last);
                 Piece { at, slot, number, set, previous, offset, last, data: stored.data().clone() }
             }))
-        }))
+        })
     }
 }

@@ -50,12 +50,22 @@ impl Publisher {
         self.send(Command::AppendBlock(self.attempt, bytes.into())).await
     }
 
+    /// Waits until the block has failed, as it does if it is not finished in time. A caller that waits for
+    /// more bytes should wait for this too. If the call is cancelled, nothing is lost.
+    pub async fn failed(&mut self) -> Error {
+        let failure = match self.failure.take() {
+            Some(failure) => failure,
+            None => (&mut self.outcome).await.expect_err("only `finish` completes a block"),
+        };
+        self.failure.insert(failure).clone()
+    }
+
     /// Ends the block. Returns its slot and id once every shred has been sent and the block is on
     /// disk.
     ///
     /// If the root passes the slot first, it fails with [`TooLate`](kestrel_protocol::PublishError::TooLate).
-    /// If a part of the block could not be written, and no peer has given it back 2.5 s after the slot's end,
-    /// it fails with [`NotStored`](kestrel_protocol::PublishError::NotStored). The peers may have the block all the same.
+    /// If the disk is failing, or a part of the block could not be written and no peer has given it back 2.5 s
+    /// after the slot's end, it fails with [`NotStored`](kestrel_protocol::PublishError::NotStored). The peers may have the block all the same.
     pub async fn finish(mut self) -> Result<BlockRef, Error> {
         self.send(Command::FinishBlock(self.attempt)).await?;
         (&mut self.outcome).await
@@ -63,11 +73,8 @@ impl Publisher {
 
     /// Sends a command about the block, unless the block is known to have failed.
     async fn send(&mut self, command: Command) -> Result<(), Error> {
-        if self.failure.is_none() && self.outcome.is_ready() {
-            self.failure = (&mut self.outcome).await.err();
-        }
-        if let Some(failure) = &self.failure {
-            return Err(failure.clone());
+        if self.failure.is_some() || self.outcome.is_ready() {
+            return Err(self.failed().await);
         }
         self.mailer.send(command).await;
         Ok(())

@@ -82,8 +82,10 @@ pub(crate) struct Subscribers {
 
 impl Subscribers {
     pub(crate) fn deliver(&mut self, timed: TimedEvent) {
-        if let Event::SetAvailable { .. } = timed.event {
-            return self.byte_streams.deliver(&timed);
+        match timed.event {
+            Event::SetAvailable { .. } => return self.byte_streams.deliver(&timed),
+            Event::Complete { .. } => self.byte_streams.deliver(&timed),
+            _ => {}
         }
         self.events.deliver(&timed);
         if self.recent.len() == REMEMBERED_EVENTS {

@@ -124,8 +124,8 @@ impl Waiters {
             |call| !matches!(call, Awaited::Ready | Awaited::Block(_) | Awaited::Mending(..)),
             Err(Error::DiskFault),
         );
-        for (_, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {
-            let _ = block.replier.send(Err(Error::DiskFault));
+        for (slot, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {
+            let _ = block.replier.send(Err(PublishError::NotStored(slot).into()));
         }
     }
 

@@ -170,7 +170,15 @@ impl<H: Host> Core<H> {
 
     fn follow_bytes(&mut self) -> Result<ByteStream, Error> {
         let set_bytes = self.protocol.cluster().settings().coding.set_bytes();
-        Ok(ByteStream::new(self.subscribers.byte_streams.add()?, self.host.reads(), set_bytes))
+        // The events that are still queued are about what came before the stream.
+        self.drain();
+        let feed = self.subscribers.byte_streams.add()?;
+        Ok(ByteStream::new(
+            feed,
+            self.host.reads(),
+            set_bytes,
+            self.protocol.arriving_slots().collect(),
+        ))
     }
 
     fn handle_disk_result(&mut self, result: DiskResult) {

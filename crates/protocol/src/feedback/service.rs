@@ -21,6 +21,9 @@ const FAILED_SLOTS: usize = 5;
 const _: () = assert!(SLOTS_KEPT < 2 * FAILED_SLOTS && SLOTS_REPORTED <= SLOTS_KEPT);
 /// What a first wave takes on a link for each byte of block, when the loss is low.
 const WIRE_BYTES_PER_BLOCK_BYTE: f64 = 1.4;
+/// What it takes without any loss, and the hops on which each shred may be lost.
+const WIRE_BYTES_WITHOUT_LOSS: f64 = 1.3;
+const HOPS: i32 = 3;
 /// This share of what a failing wave delivers can be data if a wave is to succeed. The rest is for
 /// recovery shreds, and for relays that send more than they receive.
 const DATA_SHARE: f64 = 0.5;
@@ -84,15 +87,17 @@ impl Service {
         self.fresh(now).filter(|verdict| !verdict.is_whole).count() >= FAILED_SLOTS
     }
 
-    /// How many bytes of blocks a second the network is thought to carry.
-    pub(crate) fn capacity(&self, env: &Env, now: Time) -> u64 {
+    /// How many bytes of blocks a second the network is thought to carry, if each hop loses the share `loss`.
+    pub(crate) fn capacity(&self, env: &Env, now: Time, loss: f64) -> u64 {
         let link = pace::common_link(&env.cluster, env.schedule().running(now).unwrap_or_default());
         let declared = link.times(USABLE_SHARE).0 as f64 / 8.0 / WIRE_BYTES_PER_BLOCK_BYTE;
         let measured = self.carried.map_or(declared, |(rate, at)| {
             rate.max(declared * LEAST_SHARE_OF_DECLARED)
                 * (now - at).div_duration_f64(DOUBLING_TIME).exp2()
         });
-        measured.min(declared) as u64
+        let delivery = (1.0 - loss).powi(HOPS);
+        let despite_loss = delivery * WIRE_BYTES_PER_BLOCK_BYTE / WIRE_BYTES_WITHOUT_LOSS;
+        measured.min(declared * despite_loss.clamp(LEAST_SHARE_OF_DECLARED, 1.0)) as u64
     }
 }
 

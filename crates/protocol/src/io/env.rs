@@ -48,6 +48,8 @@ pub(crate) struct Env {
     pub(crate) lateness: Duration,
     /// When the timers last ran, before any that are running now.
     pub(crate) ticked_at: Time,
+    /// Since when the timers have run without a pause.
+    pub(crate) awake_since: Time,
     /// When the cluster becomes idle, unless a block is seen first.
     idle_at: Time,
 }
@@ -70,6 +72,7 @@ impl Env {
             compute,
             lateness: Duration::ZERO,
             ticked_at: now,
+            awake_since: now,
             link_rate: UNLIMITED_LINK_RATE,
             unlisted_link_mbit: 0,
         };

@@ -58,7 +58,9 @@ pub enum PublishError {
     NotOpen(Slot),
     #[error("the slot could not be recorded on disk, so it is not safe to sign")]
     DiskFault,
-    #[error("the block for slot {0} was sent, but could not be stored on this node's disk")]
+    #[error(
+        "the block for slot {0} was sent, and peers may have it, but it could not be stored on this node's disk"
+    )]
     NotStored(Slot),
     #[error("slot {0} was not signed: {1}")]
     Signer(Slot, SignerFault),

@@ -150,6 +150,14 @@ impl Broadcast {
         self.send_first_wave(env, out, shared, publication, led)
     }
 
+    /// Sends what is left of the first wave of a fully signed block, since there is no more time to pace it.
+    pub(super) fn finish_at_once(mut self, env: &Env, out: &mut Outputs) {
+        self.first_wave.flush(env, out);
+        if self.slot >= env.cluster.kept_from() {
+            self.first_wave.report(env, out);
+        }
+    }
+
     /// Sends what is due of the other waves, and adds what that produces to `led`. Returns when to go on.
     pub(super) fn tick_other_waves(
         &mut self,

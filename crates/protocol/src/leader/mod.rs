@@ -45,7 +45,6 @@ use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 use crate::policy::WAVES_END_AFTER;
 use crate::rate_limiter::RateLimiter;
-use crate::readiness::PAUSE_THRESHOLD;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
 use crate::wire::feedback::Ack;
@@ -54,6 +53,11 @@ use crate::wire::feedback::Ack;
 const BEGIN_BY: Duration = ms(1000);
 const SEND_BY: Duration = ms(2500);
 const _: () = assert!(BEGIN_BY.as_millis() + WAVES_END_AFTER.as_millis() < SEND_BY.as_millis());
+
+/// How long the node must have listened for the signer's answer in vain before it blames the signer. A
+/// block that is given whole always leaves that long.
+const SIGNER_PATIENCE: Duration = ms(1250);
+const _: () = assert!(BEGIN_BY.as_millis() + SIGNER_PATIENCE.as_millis() < SEND_BY.as_millis());
 
 /// What one tick of the leader has produced for the rest of the node.
 #[derive(Default)]
@@ -286,13 +290,13 @@ impl Leader {
     /// clock, and must not be signed when that slot really comes.
     pub(crate) fn follow_clock(&mut self, env: &Env, out: &mut Outputs) {
         let is_premature = |slot| env.now < env.schedule().live(slot).start;
-        self.drop_slots(out, is_premature, PublishError::TooEarly);
+        self.drop_slots(env, out, is_premature, PublishError::TooEarly);
         self.send_at = env.now;
     }
 
     /// Gives up the slots before `first`, whose epochs have been forgotten.
-    pub(crate) fn forget_before(&mut self, out: &mut Outputs, first: Slot) {
-        self.drop_slots(out, |slot| slot < first, PublishError::TooLate);
+    pub(crate) fn forget_before(&mut self, env: &Env, out: &mut Outputs, first: Slot) {
+        self.drop_slots(env, out, |slot| slot < first, PublishError::TooLate);
     }
 
     /// Has the leader look at its slots again, since one has been opened or has come near.
@@ -301,37 +305,48 @@ impl Leader {
     }
 
     /// Forgets the slots that `doomed` picks, and returns those of their blocks that were sent.
+    ///
+    /// A block whose last set has been signed cannot be given up: this node stores it, and its peers
+    /// then fetch it. So the rest of it is sent, which is at most one batch of sets.
     fn drop_slots(
         &mut self,
+        env: &Env,
         out: &mut Outputs,
         doomed: impl Fn(Slot) -> bool,
         error: fn(Slot) -> PublishError,
     ) -> Vec<BlockRef> {
-        self.broadcasts.retain(|&slot, _| !doomed(slot));
-        self.planned.retain(|&slot| !doomed(slot));
         let mut sent = Vec::new();
         for (slot, mut publication) in self.publications.extract_if(.., |&slot, _| doomed(slot)) {
-            if publication.give_up() {
+            if let Feed::Signed(block) = publication.feed
+                && let Some(broadcast) = self.broadcasts.remove(&slot)
+            {
+                broadcast.finish_at_once(env, out);
+                out.emit(Event::Sent(block));
+                publication.sent = Some(block);
+            } else if publication.give_up() {
                 out.emit(Event::PublishFailed(slot, error(slot)));
             }
             sent.extend(publication.sent);
         }
+        self.broadcasts.retain(|&slot, _| !doomed(slot));
+        self.planned.retain(|&slot| !doomed(slot));
         sent
     }
 
-    /// Drops the slots that it is too late to send, and blames the signer where that has yet to answer.
-    /// A node that has just been paused could not have heard the answer, so it blames nobody.
+    /// Drops the slots that it is too late to send, and blames the signer where that has had time to answer.
+    /// A node that was paused could not have heard the answer, so only the time since then counts.
     /// Returns the blocks that were sent in those slots.
     fn drop_late_slots(&mut self, env: &Env, out: &mut Outputs) -> Vec<BlockRef> {
         let is_late = |slot| env.now >= env.schedule().end(slot) + SEND_BY;
-        let was_paused = env.now - env.ticked_at >= PAUSE_THRESHOLD;
-        let unanswered = self
-            .publications
-            .extract_if(.., |&slot, it| is_late(slot) && it.awaits_signer() && !was_paused);
+        let is_overdue =
+            |asked_at: Time| env.now - asked_at.max(env.awake_since) >= SIGNER_PATIENCE;
+        let unanswered = self.publications.extract_if(.., |&slot, it| {
+            is_late(slot) && it.unanswered_since().is_some_and(is_overdue)
+        });
         for slot in Vec::from_iter(unanswered.map(|(slot, _)| slot)) {
             self.fail_for_signer(out, slot, SignerFault::TooSlow);
         }
-        self.drop_slots(out, is_late, PublishError::TooLate)
+        self.drop_slots(env, out, is_late, PublishError::TooLate)
     }
 
     /// Plans, codes and sends whatever is due. `own_slots` are the coming slots that this node leads.

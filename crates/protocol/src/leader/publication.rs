@@ -91,7 +91,12 @@ impl Publication {
 
     /// Whether a request is still unanswered.
     pub(super) fn awaits_signer(&self) -> bool {
-        self.requested.iter().any(|it| it.signed.is_none())
+        self.unanswered_since().is_some()
+    }
+
+    /// When the oldest request that is still unanswered was made.
+    pub(super) fn unanswered_since(&self) -> Option<Time> {
+        self.requested.iter().find(|it| it.signed.is_none()).map(|it| it.asked_at)
     }
 
     /// Whether the slot is recorded on disk, and there are the bytes for a set.

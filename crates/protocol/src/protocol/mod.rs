@@ -240,7 +240,9 @@ impl Protocol {
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
         self.advance_to(now);
-        if !self.env.cluster.knows_leader(slot) {
+        let schedule = self.env.schedule();
+        let is_unopened = schedule.is_opened_by_client() && schedule.named_leader(slot).is_none();
+        if is_unopened || !self.env.cluster.knows_leader(slot) {
             return Err(PublishError::Unopened(slot));
         }
         let leader = self.env.signer(slot).or(Err(PublishError::NoEpoch(slot)))?;
@@ -417,7 +419,7 @@ impl Protocol {
     /// How many bytes of blocks a second the network is thought to carry (O2). A leader's client
     /// should keep each block within one slot's worth of this, or the block may be late everywhere.
     pub fn capacity_bytes_per_second(&self, now: Time) -> u64 {
-        self.feedback.service.capacity(&self.env, now)
+        self.feedback.service.capacity(&self.env, now, self.out.peers.loss().unwrap_or(0.0))
     }
 
     /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's
@@ -451,6 +453,12 @@ impl Protocol {
     /// The completed blocks above the root, in slot order, and whether each is connected.
     pub fn forks(&self) -> impl Iterator<Item = (BlockInfo, bool)> {
         self.forks.iter()
+    }
+
+    /// The slots of which an [`Event::SetAvailable`](crate::Event::SetAvailable) has told, and of which
+    /// more may come.
+    pub fn arriving_slots(&self) -> impl Iterator<Item = Slot> {
+        self.ingest.assembly.slots_with_available_sets()
     }
 
     /// The first wave of the latest slot that this node has led, or has rebuilt a set of.

@@ -98,7 +98,7 @@ impl Protocol {
         if needed_from > self.env.cluster.kept_from() {
             self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
             self.forget_waves(|slot| slot < needed_from);
-            self.leader.forget_before(&mut self.out, needed_from);
+            self.leader.forget_before(&self.env, &mut self.out, needed_from);
             self.records.forget_epochs_before(needed_from);
         }
         let departed = self.env.cluster.departed(now).filter(|&peer| Some(peer) != self.env.me);

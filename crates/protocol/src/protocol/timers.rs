@@ -43,6 +43,9 @@ impl Protocol {
     /// Does whatever has become due. Calling it early is harmless.
     pub fn tick(&mut self, now: Time) {
         self.advance_to(now);
+        if now - self.env.ticked_at > SWEEP_PERIOD * 3 / 2 {
+            self.env.awake_since = now;
+        }
         self.env.lateness =
             (now - self.leader.wake_at().min(self.relay.wake_at())).min(MOST_LATENESS);
         for &timer in Timer::VARIANTS {

@@ -170,6 +170,26 @@ fn a_silent_signer_is_blamed_until_it_signs_again() {
 }
 
 #[test]
+fn a_signer_that_has_had_no_time_to_answer_is_not_blamed() {
+    // The block of slot 0 is given up 2.9 s after the slot's start.
+    for (asked_after_ms, pause_ms) in [(0, 2800), (1000, 1850), (2800, 0)] {
+        let mut net = with_remote_signer(3);
+        net.run_to_slot(0);
+        begin(&mut net, 0).unwrap();
+        net.run(asked_after_ms);
+        net.with(0, |protocol, now| protocol.finish_block(now, Slot(0))).unwrap();
+        net.run(10);
+        assert_eq!(take_requests(&mut net).len(), 1);
+        net.nodes[0].paused = true;
+        net.run(pause_ms);
+        net.nodes[0].paused = false;
+        net.run(1000);
+        assert_eq!(net.nodes[0].protocol.signer_fault(), None, "{asked_after_ms}, {pause_ms}");
+        assert!(net.nodes[0].saw(&Event::PublishFailed(Slot(0), PublishError::TooLate(Slot(0)))));
+    }
+}
+
+#[test]
 fn a_node_that_was_paused_does_not_blame_its_signer() {
     let mut net = with_remote_signer(3);
     request_one_set(&mut net);

@@ -122,34 +122,48 @@ impl Wave {
             let runs = batch.runs.iter().filter(|run| row < run.count);
             // A second copy stops at the head, and so is no burden downstream.
             if batch.sent < batch.rows
-                && !pace.admit(env.now, self.time_per_shred * runs.clone().count() as u32, burst)
+                && !pace.admit(env.now, self.time_per_shred * runs.count() as u32, burst)
             {
                 return Some(pace.drains_to(self.time_per_shred * BURST_SHREDS * 3 / 4));
             }
-            for run in runs {
-                let shred =
-                    run.set.shred(((run.first + row) % run.set.header().shape.total()) as u8);
-                for (head, body) in packets_owed(
-                    env.cluster.settings(),
-                    &self.trees,
-                    self.id,
-                    self.trees.leader(),
-                    &shred,
-                ) {
-                    if self
-                        .has_map
-                        .get_mut(head.get())
-                        .is_some_and(|has_map| !std::mem::replace(has_map, true))
-                    {
-                        let copies = std::iter::repeat_n(&self.map_for_heads, MAP_COPIES).flatten();
-                        copies.for_each(|part| out.send(env, head, part.clone()));
-                    }
-                    out.send(env, head, body);
-                }
-            }
-            batch.sent += 1;
+            self.send_row(env, out);
         }
         None
+    }
+
+    /// Sends all that is left, whatever the link and the pace allow.
+    pub(super) fn flush(&mut self, env: &Env, out: &mut Outputs) {
+        while let Some(batch) = self.batches.front() {
+            (batch.sent..batch.to_send).for_each(|_| self.send_row(env, out));
+            self.batches.pop_front();
+        }
+    }
+
+    /// Sends the next shred of each set of the first batch.
+    fn send_row(&mut self, env: &Env, out: &mut Outputs) {
+        let Some(batch) = self.batches.front_mut() else { return };
+        let row = batch.sent % batch.rows;
+        for run in batch.runs.iter().filter(|run| row < run.count) {
+            let shred = run.set.shred(((run.first + row) % run.set.header().shape.total()) as u8);
+            for (head, body) in packets_owed(
+                env.cluster.settings(),
+                &self.trees,
+                self.id,
+                self.trees.leader(),
+                &shred,
+            ) {
+                if self
+                    .has_map
+                    .get_mut(head.get())
+                    .is_some_and(|has_map| !std::mem::replace(has_map, true))
+                {
+                    let copies = std::iter::repeat_n(&self.map_for_heads, MAP_COPIES).flatten();
+                    copies.for_each(|part| out.send(env, head, part.clone()));
+                }
+                out.send(env, head, body);
+            }
+        }
+        batch.sent += 1;
     }
 }
 

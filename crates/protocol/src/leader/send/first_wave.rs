@@ -159,6 +159,11 @@ impl FirstWave {
         }
         go_on
     }
+
+    /// Sends the queued sets at once.
+    pub(in crate::leader) fn flush(&mut self, env: &Env, out: &mut Outputs) {
+        self.wave.flush(env, out);
+    }
 }
 
 /// How many more shreds one of a block's last sets is given, after `sent` have been.
