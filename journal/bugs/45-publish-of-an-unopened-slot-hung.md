@@ -14,7 +14,8 @@ The call is refused with `FAILED_PRECONDITION` unless the slot has been opened, 
 
 ## Tests
 
-`a_listed_leader_is_refused_a_slot_that_has_not_been_opened`.
+`a_listed_leader_is_refused_a_slot_that_has_not_been_opened`. The explorer's model now expects this refusal where it expected
+`TooEarly`.
 
 ## Cost
 

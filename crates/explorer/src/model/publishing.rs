@@ -118,7 +118,9 @@ impl NodeModel {
             PublishError::TooEarly(_) if plan.is_clock() => {
                 attempt.asked_at + ms(1500) <= plan.slot_start(slot)
             }
-            PublishError::TooEarly(_) => !self.running.opened.contains_key(&slot),
+            PublishError::Unopened(_) => {
+                !plan.is_clock() && !self.running.opened.contains_key(&slot)
+            }
             PublishError::BeforeStart(_) => plan.is_clock(),
             PublishError::TooLate(_) => {
                 let is_passed = match plan.is_clock() {
