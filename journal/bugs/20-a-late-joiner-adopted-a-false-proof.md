@@ -12,12 +12,14 @@ first block of the chain, which is absent while the start is being fetched, and 
 
 ## Fix
 
-The guard goes by the start that the client named, which is on disk and does not move.
+The guard goes by the start that the client named, which is on disk and does not move. Before that start, a proof must accuse the signer of the
+rooted block ([bug 19](19-no-proof-without-a-known-leader.md)). One that was adopted before the start was named is voided when its slot is filled in.
 
 ## Tests
 
 In `missing_epochs.rs`: `a_former_leader_gets_no_proof_adopted_for_a_slot_that_has_been_filled_in` and
-`a_former_leader_gets_no_proof_adopted_for_a_slot_before_a_start_that_is_still_being_fetched`.
+`a_former_leader_gets_no_proof_adopted_for_a_slot_before_a_start_that_is_still_being_fetched`, and
+`a_joiner_judges_the_proof_of_a_filled_slot_by_its_rooted_block`.
 
 ## Cost
 

@@ -68,7 +68,10 @@ async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
     world.note(None, Weight::Fault, "consensus halts for good".into());
     world.is_halted.set(true);
     world.sleep_ms(1000..=1000).await;
-    until_all(world, |client| has_settled(client, "at the end")).await
+    until_all(world, |client| has_settled(client, "at the end")).await?;
+    let equivocations = clients(world).flat_map(|it| it.model().equivocations(&it.ledger()));
+    let equivocations = equivocations.collect();
+    until_all(world, |client| client.model().check_reported(&client.ledger(), &equivocations)).await
 }
 
 /// Waits until the check holds for every node.

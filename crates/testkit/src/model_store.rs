@@ -5,10 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, LedSlots, Recovered, StoreReader,
-    Write, WriteFailed,
+    BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, KEPT_WITNESSES, LedSlots, Recovered,
+    StoreReader, Write, WriteFailed,
 };
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{
+    BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
+    Slot,
+};
 use rustc_hash::FxHashMap;
 
 /// A store in memory. A test may change its public fields, to imitate damage or an old backup.
@@ -24,6 +27,7 @@ pub struct ModelStore {
     loose: BTreeMap<Slot, Vec<SetId>>,
     rooted: BTreeSet<BlockRef>,
     proofs: BTreeMap<Slot, EquivocationProof>,
+    witnesses: BTreeMap<(Slot, SetId), Shred>,
     /// What was dropped, oldest first, each with the slot of the root at that moment.
     dropped: VecDeque<(Slot, Dropped)>,
     led: LedSlots,
@@ -58,6 +62,7 @@ impl ModelStore {
                 require(self.holds(block) && self.precedes_chain(block))?;
                 self.rooted.insert(block);
             }
+            Write::Witnesses(shreds) => shreds.into_iter().for_each(|it| self.keep_witness(it)),
             Write::Proof(proof) => _ = self.proofs.insert(proof.slot(), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
@@ -107,8 +112,20 @@ impl ModelStore {
     }
 
     fn remove(&mut self, block: BlockRef) {
-        let sets = self.blocks.remove(&block).map(|(_, sets)| sets);
-        self.release(block.slot, sets.unwrap_or_default());
+        let sets = self.blocks.remove(&block).map(|(_, sets)| sets).unwrap_or_default();
+        let last = sets.iter().rfind(|id| self.is_sound(id));
+        if let Some(coded) = last.and_then(|id| CodedSet::encode(&self.sets[id]).ok()) {
+            self.keep_witness(coded.shred(0).into());
+        }
+        self.release(block.slot, sets);
+    }
+
+    fn keep_witness(&mut self, shred: Shred) {
+        let header = shred.signed_header();
+        self.witnesses.entry((header.slot, header.id())).or_insert(shred);
+        if self.witnesses.len() > KEPT_WITNESSES {
+            self.witnesses.pop_first();
+        }
     }
 
     fn discard(&mut self, slot: Slot) {
@@ -197,6 +214,7 @@ impl ModelStore {
             recently_rooted: rooted,
             blocks,
             proofs: self.proofs.iter().map(|(&slot, proof)| (slot, proof.signer())).collect(),
+            witnessed: Vec::from_iter(BTreeSet::from_iter(self.witnesses.keys().map(|it| it.0))),
             dropped: self.dropped_since(Slot(0)),
             led: self.led.clone(),
             instructions: self.instructions,
@@ -271,6 +289,15 @@ impl StoreReader for ModelStore {
 
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
         self.blocks_at(slot).map(|(info, _)| info.block.id).collect()
+    }
+
+    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
+        self.blocks_at(slot).find(|(info, _)| self.is_rooted(info.block)).map(|it| it.0.signer)
+    }
+
+    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+        let from_slot = self.witnesses.range((slot, SetId::default())..);
+        from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, shred)| shred.clone()).collect()
     }
 
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {

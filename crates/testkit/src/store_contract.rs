@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Instructions, Recovered, StoreReader, Validator, Write,
+    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Recovered, StoreReader, Validator,
+    Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shredder, Slot,
@@ -72,6 +73,8 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         what_is_held_again_is_not_listed_as_dropped,
         only_the_latest_drops_are_remembered,
         a_proof_replaces_that_of_another_signer,
+        a_dropped_block_leaves_a_witness_of_its_last_set,
+        only_the_witnesses_of_the_latest_slots_are_kept,
     ];
     for rule in rules {
         let mut store = new();
@@ -228,6 +231,30 @@ fn a_proof_replaces_that_of_another_signer(store: &mut dyn Subject) {
     apply(store, [proof_by(1, 3), proof_by(2, 3)].map(Write::Proof));
     assert_eq!(store.reopen().proofs, [(Slot(3), key(2).public())]);
     assert_eq!(store.reader().proof(Slot(3)), Some(proof_by(2, 3)));
+}
+
+fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
+    let [rooted, pruned, voided] = [b"a", b"b", b"c"].map(|end| Block::new(3, None, end));
+    apply(store, [rooted.writes(), pruned.writes(), voided.writes()].concat());
+    assert_eq!(store.reader().rooted_signer(Slot(3)), None);
+    let void = Write::Drop(vec![Dropped::Voided(voided.id())]);
+    apply(store, [Write::Root(vec![rooted.id()]), pruned.prune(), void]);
+    assert_eq!(store.reopen().witnessed, [Slot(3)]);
+    let witnesses = store.reader().witnesses(Slot(3));
+    let blocks = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().block()));
+    assert_eq!(blocks, BTreeSet::from([Some(pruned.id()), Some(voided.id())]));
+    assert_eq!(store.reader().rooted_signer(Slot(3)), Some(key(1).public()));
+}
+
+fn only_the_witnesses_of_the_latest_slots_are_kept(store: &mut dyn Subject) {
+    let slots = Vec::from_iter((0..KEPT_WITNESSES as u64 + 10).map(Slot));
+    let shreds = Vec::from_iter(slots.iter().map(|slot| proof(slot.0).shreds()[0].clone()));
+    for batch in [&shreds[5..600], &shreds[500..], &shreds[..5]] {
+        apply(store, [Write::Witnesses(batch.to_vec())]);
+        store.reopen();
+    }
+    assert!(store.reopen().witnessed == slots[10..]);
+    assert_eq!(store.reader().witnesses(Slot(550)), [shreds[550].clone()]);
 }
 
 /// One write of every durable kind.

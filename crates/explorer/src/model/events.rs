@@ -31,6 +31,7 @@ impl NodeModel {
             Event::SetAvailable { .. } => return checked,
             Event::Complete { info, .. } => {
                 stored.forks.insert(info.block);
+                stored.completed.insert(info.block);
                 running.judged.insert(info.block.slot);
             }
             Event::Missing(slot) | Event::Invalid(slot) => _ = running.judged.insert(slot),
@@ -50,10 +51,7 @@ impl NodeModel {
                 running.wrong_roots.remove(&block);
                 running.roots_named.remove(&block);
             }
-            Event::Equivocation(ref proof) => {
-                stored.proofs.insert(proof.slot());
-                stored.unsure_proofs.extend((now < self.disk_excused_until).then(|| proof.slot()));
-            }
+            Event::Equivocation(ref proof) => _ = stored.proofs.insert(proof.slot()),
             Event::ProofVoided(slot) => _ = stored.proofs.remove(&slot),
             Event::EpochAdded(slot) => _ = stored.epochs.insert(ledger.plan.epoch_of(slot)),
             Event::Ready => running.was_ready = true,

@@ -8,6 +8,7 @@ pub mod calls;
 pub mod events;
 pub mod ledger;
 pub mod node;
+pub mod proofs;
 pub mod publishing;
 pub mod reads;
 pub mod recovery;

@@ -22,8 +22,8 @@ pub struct Stored {
     /// The completed blocks that have not been rooted, pruned or voided.
     pub forks: BTreeSet<BlockRef>,
     pub proofs: BTreeSet<Slot>,
-    /// The proofs that were reported while the disk was failing, and may never have been stored.
-    pub unsure_proofs: BTreeSet<Slot>,
+    /// Every block that has been completed, whatever has become of it.
+    pub completed: BTreeSet<BlockRef>,
     /// The proofs whose files have been damaged. One bad sector leaves a copy, which must be served.
     pub scratched_proofs: BTreeSet<Slot>,
     /// The proofs that may have lost both copies. They may be listed and not served.

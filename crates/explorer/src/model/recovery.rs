@@ -77,9 +77,7 @@ impl NodeModel {
         let (stored, plan) = (&self.stored, &ledger.plan);
         for &slot in stored.proofs.difference(kept) {
             let is_sound = plan.leader(slot) == plan.rogue() && self.is_undeceived(plan, slot);
-            let is_excused = !is_sound
-                || stored.damaged_proofs.contains(&slot)
-                || stored.unsure_proofs.contains(&slot);
+            let is_excused = !is_sound || stored.damaged_proofs.contains(&slot);
             require!(is_excused, "loses a proof in a restart", "slot {slot}");
         }
         Ok(())

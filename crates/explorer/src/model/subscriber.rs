@@ -139,8 +139,7 @@ impl Subscriber {
             |block: &&BlockRef| !ledger.is_final(**block) && !stored.forks.contains(block);
         let untold = self.held.iter().find(is_gone);
         require!(untold.is_none(), "a subscriber misses a dropped block", "{}", untold.unwrap());
-        let untold =
-            self.proofs.difference(&stored.proofs).find(|it| !stored.unsure_proofs.contains(it));
+        let untold = self.proofs.difference(&stored.proofs).next();
         require!(
             untold.is_none(),
             "a subscriber misses a voided proof",

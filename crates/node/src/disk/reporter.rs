@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{Answer, DiskRoom, Write};
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Slot};
 use kestrel_store::Reader;
 
 /// What a disk thread reports to the packet thread.
@@ -17,6 +17,8 @@ pub(crate) enum DiskResult {
     Scrubbed { bytes: u64 },
     /// A read has found a block damaged.
     Damaged(BlockRef),
+    /// A read has found the proof of this slot damaged.
+    DamagedProof(Slot),
     /// The room on a disk with a limit has been measured.
     Room(DiskRoom),
     /// A thread has ended, perhaps by a panic. The node cannot go on without it.
@@ -35,6 +37,10 @@ impl Reporter {
         for block in reader.take_damaged() {
             tracing::warn!(%block, "a stored block is damaged; fetching it again");
             self.report(DiskResult::Damaged(block));
+        }
+        for slot in reader.take_damaged_proofs() {
+            tracing::warn!(%slot, "a stored proof is damaged; fetching it again");
+            self.report(DiskResult::DamagedProof(slot));
         }
     }
 }

@@ -198,6 +198,7 @@ impl<H: Host> Core<H> {
                 self.stats.disk.damaged_blocks += 1;
                 self.protocol.handle_damage(self.now, block);
             }
+            DiskResult::DamagedProof(slot) => self.protocol.handle_damaged_proof(self.now, slot),
             DiskResult::ThreadEnded => self.running = false,
         }
     }

@@ -182,6 +182,33 @@ fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
     });
 }
 
+#[test]
+fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
+    for scrub in [0, 1 << 20] {
+        let rig = Rig::new(2);
+        let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
+        let proof = EquivocationProof::new(one, other).unwrap();
+        (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
+        let mut config = rig.config(1);
+        config.scrub_bytes_per_second = scrub;
+        let folder = config.data_dir.clone();
+        let file = std::fs::read_dir(folder.join("proofs")).unwrap().next().unwrap().unwrap();
+        std::fs::write(file.path(), [0; 8192]).unwrap();
+        let (_peer, node) = (rig.start(0), Node::start(config).unwrap());
+        run(async {
+            let is_stored = || {
+                matches!(Reader::open(&folder).map(|it| it.read_proof(Slot(0))), Ok(Ok(Some(_))))
+            };
+            while scrub > 0 && !is_stored() {
+                pause().await;
+            }
+            told(&node, Event::Equivocation(proof.clone())).await?;
+            assert_eq!(node.proofs(Slot(0), 10).await?, [proof]);
+            Ok(())
+        });
+    }
+}
+
 fn flip_a_bit(folder: &Path, block: BlockRef) {
     let (path, ranges) = Reader::open(folder).unwrap().locate(block).unwrap();
     let file = OpenOptions::new().read(true).write(true).open(path).unwrap();

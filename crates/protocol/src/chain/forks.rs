@@ -195,6 +195,23 @@ impl Forks {
         self.blocks[&block].info.parent
     }
 
+    /// The rooted chain's block in `slot`, if it has one and is remembered that far back.
+    pub(crate) fn rooted_at(&self, slot: Slot) -> Option<BlockInfo> {
+        self.first_rooted_from(slot).filter(|info| info.block.slot == slot)
+    }
+
+    /// Whether only the store can tell if the rooted chain has a block in `slot`.
+    pub(crate) fn is_long_final(&self, slot: Slot) -> bool {
+        self.is_final(slot) && slot >= self.first_slot() && self.first_rooted_from(slot).is_none()
+    }
+
+    /// Whether `block` is remembered as a fork, as rooted, or as a loser.
+    pub(crate) fn has_held(&self, block: BlockRef) -> bool {
+        self.holds(block)
+            || self.losers.contains(&block)
+            || self.rooted_at(block.slot).is_some_and(|info| info.block == block)
+    }
+
     pub(crate) fn holds(&self, block: BlockRef) -> bool {
         self.blocks.contains_key(&block)
     }

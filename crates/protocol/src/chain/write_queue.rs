@@ -141,7 +141,7 @@ impl WriteQueue {
             // Rooted blocks can move to the archive, although the last measurement knew of none.
             room.is_freeing = true;
         }
-        let took_space = !matches!(write, Write::Drop(_) | Write::Discard(_));
+        let took_space = !matches!(write, Write::Drop(_) | Write::Discard(_) | Write::Witnesses(_));
         if result.is_err() {
             self.has_written_since = false;
             if self.failed_at.replace(env.now).is_none() {

@@ -3,7 +3,14 @@
 //! A node that learns of a proof pushes it to a few peers, who do the same. A node that the pushes
 //! miss, or that was away, gets the proof when it next asks a peer for its status. A proof is two
 //! shreds, which do not fit one datagram, so it travels as two *halves*.
+//!
+//! [`versions`] sees to it that the versions of a slot meet. [`vouches`] counts the peers that have a
+//! proof whose leader this node cannot know. The protocol decides whom a proof may accuse.
 
+pub(crate) mod versions;
+pub(crate) mod vouches;
+
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -12,6 +19,7 @@ use kestrel_shred::{EquivocationProof, PublicKey, Shred, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
+use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
@@ -21,7 +29,6 @@ use crate::rate_limiter::RateLimiter;
 use crate::signature_budget::SignatureBudget;
 use crate::time::{Time, ms};
 use crate::wire::message::PROOF_SLOTS_PER_MESSAGE;
-use crate::wire::packet::{Body, Route};
 
 /// A new proof is pushed to this many random peers. With 15% loss and a tenth of the nodes down,
 /// the pushes miss one node in a million.
@@ -34,14 +41,10 @@ const PUSH_BY_STAKE: usize = 12;
 /// It is pushed this many times to each follower that this node feeds, which may have no other source.
 const PUSHES_TO_FOLLOWER: usize = 3;
 
-/// How many peers are shown each completed block. A node that alone holds another version sends
-/// this many shreds to be compared, and receives about as many.
-const COMPARE_WITH: usize = 4;
-
 /// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
-/// all its past slots at once, so old proofs are rationed. Recent proofs need no ration, since each
-/// slot has at most one.
-const OLD_AFTER: Duration = ms(4000);
+/// all its past slots at once, so old proofs are rationed, as are those of slots that may be gaps in
+/// the numbering. The others need no ration, since each slot has at most one.
+pub(crate) const OLD_AFTER: Duration = ms(4000);
 
 /// A node adopts ten old proofs a second, from all its peers together, and 40 in a burst. Any that
 /// it drops are offered again in answer to its status requests.
@@ -59,12 +62,26 @@ const HALF_LIFETIME: Duration = ms(2000);
 /// The most proofs that are kept in memory while the disk is slow or failing.
 const MAX_UNSAVED: usize = 256;
 
+/// The most proofs that are sent in answer to one status request.
+const PROOFS_PER_STATUS: usize = 4;
+
+/// How many of the latest proofs that a peer lacks are looked at, to draw some of them.
+const DRAWN_FROM: usize = 128;
+
+/// Where a proof comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// This peer sent at least one of the two shreds, and is charged for a bad signature.
+    Peer(ValidatorIndex),
+    /// The node had taken both versions.
+    Own,
+}
+
 #[derive(Default)]
 pub(crate) struct Equivocations {
     /// Every slot that has a proof, and who signed it twice. The proofs themselves are on disk.
     proven: BTreeMap<Slot, PublicKey>,
-    /// The slots whose proofs the client has not been told of yet, because their first write has
-    /// not finished.
+    /// The slots whose proofs the client has not been told of yet, because they are not on disk yet.
     untold: BTreeSet<Slot>,
     /// Old proofs, and proofs whose write is to be tried again. They go to the store one at a time,
     /// because blocks wait in the same queue, and each proof costs two syncs.
@@ -79,9 +96,9 @@ pub(crate) struct Equivocations {
     /// The unpaired halves that each peer has sent, and when each arrived.
     halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
     old_proofs: RateLimiter,
-    /// When an old proof against each leader was last adopted; at most one entry for each
-    /// validator.
-    last_convicted: BTreeMap<ValidatorIndex, Time>,
+    /// When an old proof against each leader was last adopted, if that was within
+    /// [`REPEAT_OFFENDER_PERIOD`]. The ration bounds the map.
+    last_convicted: BTreeMap<PublicKey, Time>,
 }
 
 impl Equivocations {
@@ -98,91 +115,77 @@ impl Equivocations {
         self.proven.range(from..).take(PROOF_SLOTS_PER_MESSAGE).map(|(&slot, _)| slot).collect()
     }
 
-    /// The slots, latest first, that have a proof here and are missing from a peer's `page` (E3). A
-    /// full page says nothing about the slots after its end.
-    pub(crate) fn absent_from(&self, from: Slot, page: &[Slot]) -> impl Iterator<Item = Slot> {
+    /// A few slots that have a proof here and are missing from a peer's `page` (E3). A full page says
+    /// nothing about the slots after its end. The latest proofs are the urgent ones, but the peer may be
+    /// unable to check them, so half of the places go to a random draw. The work does not grow with the
+    /// number of proofs.
+    pub(crate) fn offer(&self, out: &mut Outputs, from: Slot, mut page: Vec<Slot>) -> Vec<Slot> {
         let end =
             page.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(u64::MAX), |&end| end.max(from));
-        self.proven
-            .range(from..=end)
-            .rev()
-            .map(|(&slot, _)| slot)
-            .filter(|slot| !page.contains(slot))
-    }
+        page.sort_unstable();
+        let searched = Cell::new(0);
+        let is_absent = |slot: &Slot| {
+            searched.set(searched.get() + 1);
+            page.binary_search(slot).is_err()
+        };
+        let absent = |slots| self.proven.range(slots).map(|(&slot, _)| slot).filter(is_absent);
 
-    /// Sends a few peers a shred from the last set of a block that has just been completed (E4).
-    ///
-    /// A leader can keep two versions apart by sending them outside the trees, and this makes the
-    /// versions meet. The slot's age does not matter, since the leader also chooses when its
-    /// versions complete.
-    pub(crate) fn show_completed(&self, env: &Env, out: &mut Outputs, last: &Shred) {
-        let slot = last.signed_header().slot;
-        if !self.has(slot) {
-            for peer in some_peers(env, out, COMPARE_WITH) {
-                out.send(env, peer, Body::Shred(Route::Evidence, last.clone()));
-            }
+        let mut rest = absent(from..=end);
+        let mut offered = Vec::from_iter(rest.by_ref().rev().take(PROOFS_PER_STATUS / 2));
+        let recent = rest.by_ref().rev().take(DRAWN_FROM);
+        offered.extend(out.rng.choose_multiple(recent, PROOFS_PER_STATUS / 2));
+        if let Some((first, last)) = rest.next().map(|it| (it, rest.next_back().unwrap_or(it))) {
+            offered.pop();
+            offered.extend(absent(Slot(out.rng.u64(first.0..=last.0))..=last).next());
         }
+        out.count_many(Counter::ProofsSearched, searched.get());
+        offered
     }
 
-    /// Handles half of a proof. Signatures are checked only once two halves from one peer conflict.
-    pub(crate) fn handle_half(
+    /// Keeps half of a proof, or returns the proof if `from` has sent its other half.
+    pub(crate) fn pair(
         &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        signatures: &mut SignatureBudget,
+        now: Time,
         from: ValidatorIndex,
         half: Shred,
-    ) -> Result<(), DropReason> {
-        let slot = half.signed_header().slot;
-        if env.now < env.schedule().live(slot).start {
-            return Err(DropReason::Early);
-        }
-        if self.has(slot) {
-            return Ok(());
-        }
+    ) -> Option<EquivocationProof> {
         let waiting = self.halves.entry(from).or_default();
         let paired =
             |(other, _): &(Shred, Time)| EquivocationProof::new(other.clone(), half.clone());
-        if let Some(proof) = waiting.iter().find_map(paired) {
-            return self.consider(env, out, signatures, from, proof);
+        let proof = waiting.iter().find_map(paired);
+        if proof.is_none() {
+            waiting.drain(..waiting.len().saturating_sub(HALVES_PER_PEER - 1));
+            waiting.push((half, now));
         }
-        if waiting.len() == HALVES_PER_PEER {
-            waiting.remove(0);
-        }
-        waiting.push((half, env.now));
-        Ok(())
+        proof
     }
 
-    /// Adopts a proof if both its signatures are good (E2), and then stores it and pushes it on
-    /// (E1). A bad signature is charged to `from`, who sent at least one of the two shreds.
-    pub(crate) fn consider(
+    /// Adopts a proof against its slot's leader if both its signatures are good (E2), and then stores it
+    /// and pushes it on (E1).
+    pub(crate) fn adopt(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         signatures: &mut SignatureBudget,
-        from: ValidatorIndex,
+        source: Source,
         proof: EquivocationProof,
+        is_rationed: bool,
     ) -> Result<(), DropReason> {
-        if self.has(proof.slot()) {
+        let (slot, leader) = (proof.slot(), proof.signer());
+        if self.has(slot) {
             return Ok(());
         }
-        if proof.slot() < env.first_known_slot {
-            return Err(DropReason::NoEpoch);
-        }
-        if env.signer(proof.slot())? != proof.signer() {
-            return Err(DropReason::NotLeader);
-        }
-        let is_old = env.now >= env.schedule().live(proof.slot()).end + OLD_AFTER;
-        let leader = env.cluster.leader(proof.slot());
-        let must_wait = is_old || self.voiding.contains(&proof.slot());
+        let must_wait = is_rationed || self.voiding.contains(&slot);
         if must_wait && !self.has_room_for_old_proof(env.now, leader) {
             return Err(DropReason::OverBudget);
         }
-        for shred in proof.shreds() {
-            signatures.verify_header(env, out, from, shred.signed_header())?;
+        if let Source::Peer(from) = source {
+            for shred in proof.shreds() {
+                signatures.verify_header(env, out, from, shred.signed_header())?;
+            }
         }
-        self.proven.insert(proof.slot(), proof.signer());
-        self.untold.insert(proof.slot());
+        self.proven.insert(slot, leader);
+        self.untold.insert(slot);
         push(env, out, &proof);
         if must_wait {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
@@ -196,10 +199,8 @@ impl Equivocations {
         Ok(())
     }
 
-    fn has_room_for_old_proof(&self, now: Time, leader: ValidatorIndex) -> bool {
-        let is_new_offender =
-            self.last_convicted.get(&leader).is_none_or(|&at| now >= at + REPEAT_OFFENDER_PERIOD);
-        let bursts = if is_new_offender { 2 } else { 1 };
+    fn has_room_for_old_proof(&self, now: Time, leader: PublicKey) -> bool {
+        let bursts = if self.last_convicted.contains_key(&leader) { 1 } else { 2 };
         self.old_proofs.backlog(now) <= OLD_PROOF_BURST * bursts
             && self.unsaved() < MAX_UNSAVED / 2 * bursts as usize
     }
@@ -217,8 +218,7 @@ impl Equivocations {
         }
     }
 
-    /// Tells the client of the proof, even if the write failed: the proof is valid whether or not
-    /// it is on disk.
+    /// Tells the client of a proof once it is durable. A write that failed is tried again.
     pub(crate) fn handle_write_result(
         &mut self,
         out: &mut Outputs,
@@ -229,30 +229,47 @@ impl Equivocations {
             // The proof was voided while it was being written.
             return;
         }
-        if self.untold.remove(&proof.slot()) {
-            out.emit(Event::Equivocation(proof.clone()));
-        }
         self.writing.take_if(|slot| *slot == proof.slot());
         match result {
-            Ok(()) => {}
+            _ if !self.untold.contains(&proof.slot()) => {}
+            Ok(()) => {
+                self.untold.remove(&proof.slot());
+                out.emit(Event::Equivocation(proof));
+            }
             Err(_) if self.unsaved() < MAX_UNSAVED => self.failed.push(proof),
             // There is no room to keep the proof. Peers will offer it again.
-            Err(_) => drop(self.proven.remove(&proof.slot())),
+            Err(_) => {
+                self.untold.remove(&proof.slot());
+                self.proven.remove(&proof.slot());
+            }
         }
         self.write_next(out);
     }
 
-    /// Forgets the proofs of these slots that are not against their leaders, and returns their slots.
-    pub(crate) fn void(&mut self, env: &Env, slots: RangeInclusive<Slot>) -> Vec<Slot> {
-        let voided = self.proven.extract_if(slots, |&slot, signer| env.is_usurper(slot, *signer));
-        let voided = Vec::from_iter(voided.map(|(slot, _)| slot));
+    /// Forgets a stored proof that the store has found damaged, so that it is adopted again (E3).
+    pub(crate) fn forget_damaged(&mut self, slot: Slot) {
+        if !self.untold.contains(&slot) {
+            self.proven.remove(&slot);
+        }
+    }
+
+    /// The slots of this range that have a proof, each with its signer.
+    pub(crate) fn in_slots(
+        &self,
+        slots: RangeInclusive<Slot>,
+    ) -> impl Iterator<Item = (Slot, PublicKey)> {
+        self.proven.range(slots).map(|(&slot, &signer)| (slot, signer))
+    }
+
+    /// Forgets the proofs of these slots, which are not against their leaders.
+    pub(crate) fn void(&mut self, voided: &[Slot]) {
+        voided.iter().for_each(|slot| _ = self.proven.remove(slot));
         self.waiting.retain(|proof| !voided.contains(&proof.slot()));
         self.failed.retain(|proof| !voided.contains(&proof.slot()));
         self.untold.retain(|slot| !voided.contains(slot));
         // The result of a voided proof's write is ignored, so nothing may wait for it.
         self.writing.take_if(|slot| voided.contains(slot));
-        self.voiding.extend(&voided);
-        voided
+        self.voiding.extend(voided);
     }
 
     /// Notes that the store has dropped a voided proof of `slot`.
@@ -265,7 +282,6 @@ impl Equivocations {
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.halves.remove(&peer);
-        self.last_convicted.remove(&peer);
     }
 
     /// Tries the failed writes again, and drops the halves whose second half never came.
@@ -273,6 +289,7 @@ impl Equivocations {
         debug_assert!(self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.has(it)));
         self.waiting.extend(self.failed.drain(..));
         self.write_next(out);
+        self.last_convicted.retain(|_, at| env.now < *at + REPEAT_OFFENDER_PERIOD);
         self.halves.retain(|_, waiting| {
             waiting.retain(|(_, came)| env.now < *came + HALF_LIFETIME);
             !waiting.is_empty()

@@ -2,7 +2,8 @@
 //!
 //! Everything is keyed by set id, so versions of a slot are never combined (I3). A set's shreds are
 //! kept only until the set is rebuilt. After that its bytes live in the store, and one shred stays
-//! here as a *witness*, to make a proof with if a conflicting version appears. The caller decides
+//! here as a *witness*, to make a proof with if a conflicting version appears. When a slot is
+//! forgotten, the store is given the witnesses of the versions that became no block. The caller decides
 //! which sets may enter, and so bounds the memory.
 
 use std::cmp::Reverse;
@@ -38,6 +39,9 @@ const FEWEST_LEFTOVER_SHREDS: usize = 8192;
 /// the garblers. A leader that codes every set badly would otherwise cost each node several slots
 /// of CPU time.
 const MOST_QUICK_SEARCHES: usize = 8;
+
+/// The most sets that stand for the versions of one slot. Two are enough for a proof.
+const WITNESSES_PER_SLOT: usize = 8;
 
 /// How far a set has got.
 pub(crate) enum Stage {
@@ -173,6 +177,21 @@ impl SlotState {
         self.places.iter().flatten()
     }
 
+    /// The sets that stand for the slot's versions: each signer's highest, and those that have a rival.
+    fn witnesses(&self) -> Vec<&SetState> {
+        let mut kept = Vec::<&SetState>::new();
+        for versions in self.places.iter().rev() {
+            for set in versions {
+                let highest = kept.iter().find(|it| it.header.signer == set.header.signer);
+                let is_another = highest.is_none_or(|it| it.header.conflict(&set.header).is_some());
+                if kept.len() < WITNESSES_PER_SLOT && (is_another || versions.len() > 1) {
+                    kept.push(set);
+                }
+            }
+        }
+        kept
+    }
+
     fn partial_sets(&mut self) -> impl Iterator<Item = &mut PartialSet> {
         self.places.iter_mut().flatten().filter_map(|set| match &mut set.stage {
             Stage::PartialSet(partial) => Some(partial),
@@ -261,6 +280,12 @@ impl Assembly {
     pub(crate) fn conflict(&self, header: &Header) -> Option<&VerifiedShred> {
         let mut sets = self.sets(header.slot);
         sets.find(|set| set.header.conflict(header).is_some()).map(|set| &set.witness)
+    }
+
+    /// A shred of each version of `slot` that is in memory.
+    pub(crate) fn witnesses(&self, slot: Slot) -> Vec<Shred> {
+        let sets = self.slots.get(&slot).map(SlotState::witnesses).unwrap_or_default();
+        sets.into_iter().map(|set| set.witness.clone().into()).collect()
     }
 
     /// The known sets of `slot`, in order.
@@ -512,9 +537,7 @@ impl Assembly {
 
     /// Forgets the slots that `doomed` picks, and has the store drop what no block claimed.
     pub(crate) fn forget(&mut self, out: &mut Outputs, doomed: impl Fn(Slot) -> bool) {
-        for (slot, state) in self.slots.extract_if(.., |&slot, _| doomed(slot)) {
-            discard(out, slot, &state);
-        }
+        discard(out, self.slots.extract_if(.., |&slot, _| doomed(slot)));
     }
 
     /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
@@ -538,9 +561,7 @@ impl Assembly {
                 && !state.sets().any(is_writing);
             is_over && (now > state.touched + UNFINISHED_BLOCK_TIMEOUT || finished())
         };
-        for (slot, state) in self.slots.extract_if(.., over) {
-            discard(out, slot, &state);
-        }
+        discard(out, self.slots.extract_if(.., over));
         self.limit_leftovers(env);
     }
 
@@ -564,8 +585,15 @@ impl Assembly {
     }
 }
 
-fn discard(out: &mut Outputs, slot: Slot, state: &SlotState) {
-    if state.sets().any(|set| !set.claimed) {
+/// Has the store drop the sets of these slots that no block claimed, and keep witnesses in their place.
+fn discard(out: &mut Outputs, slots: impl Iterator<Item = (Slot, SlotState)>) {
+    let mut witnesses = Vec::new();
+    for (slot, state) in slots.filter(|(_, state)| state.sets().any(|set| !set.claimed)) {
+        let unclaimed = state.witnesses().into_iter().filter(|set| !set.claimed);
+        witnesses.extend(unclaimed.map(|set| Shred::from(set.witness.clone())));
         out.write(Write::Discard(slot));
+    }
+    if !witnesses.is_empty() {
+        out.write(Write::Witnesses(witnesses));
     }
 }

@@ -108,6 +108,8 @@ pub enum Counter {
     RepairTimeouts,
     /// Repair requests served.
     RepairsServed,
+    /// Proofs that were looked at in search of those that peers lack.
+    ProofsSearched,
     /// Packets that were taken from followers.
     FollowerPackets,
     /// Shreds pushed to followers.

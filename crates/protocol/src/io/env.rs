@@ -33,7 +33,7 @@ pub(crate) struct Env {
     /// The validator file, with the epochs that are kept.
     pub(crate) cluster: Arc<Cluster>,
     /// The node has forgotten the epochs of the slots before this one, or may lack them because it joined
-    /// late. So it takes no proofs of those slots.
+    /// late. So it does not go by its epochs for who led those slots.
     pub(crate) first_known_slot: Slot,
     /// This node's key.
     pub(crate) public_key: PublicKey,

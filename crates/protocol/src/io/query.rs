@@ -1,9 +1,10 @@
 //! Work that reads the store, and so is done off the packet path.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use kestrel_shred::{
-    BlockRef, CodedSet, EquivocationProof, Header, SetId, Shred, SignedHeader, Slot,
+    BlockRef, CodedSet, EquivocationProof, Header, PublicKey, SetId, Shred, SignedHeader, Slot,
 };
 
 use crate::cluster::epoch::ValidatorIndex;
@@ -46,8 +47,10 @@ pub(crate) enum Lookup {
         slot: Slot,
     },
     Proof(Slot),
-    /// Whether this shred, whose signature is unchecked, conflicts with a stored block (E1).
+    /// Whether this shred, whose signature is unchecked, conflicts with a stored version (E1).
     Conflict(Shred),
+    /// How the stored versions of a slot, and these verified shreds of it, compare with each other (E1).
+    Versions(Slot, Vec<Shred>),
     /// A shred of any stored version of this block's slot, other than this block (E4).
     Rival(BlockRef),
     /// Every set of a block, for this node to send in the ancestor wave of its own slot `of` (L4).
@@ -79,15 +82,33 @@ pub struct Answer {
 #[derive(Debug)]
 pub(crate) enum Found {
     Reply(Vec<Body>),
-    /// A conflict with a stored block, if there is one. The new shred's signature is still
-    /// unchecked.
-    Conflict(Option<EquivocationProof>),
+    /// A conflict with a stored version, if there is one, and the signer of the slot's rooted block.
+    /// The new shred's signature is still unchecked.
+    Conflict(Option<(EquivocationProof, Option<PublicKey>)>),
+    Versions(Comparison),
     /// The sets for a slot's ancestor wave, the last one first, as far as they could be read.
     Ancestor(Slot, Vec<Arc<CodedSet>>),
 }
 
+/// How the versions of a slot compare. Only those of one signer can conflict.
+#[derive(Debug)]
+pub(crate) struct Comparison {
+    pub(crate) slot: Slot,
+    pub(crate) rooted_signer: Option<PublicKey>,
+    /// One for each key that signed twice.
+    pub(crate) proofs: Vec<EquivocationProof>,
+    /// A shred of the highest set of each other key. Only these may be shown to peers, who take two
+    /// shreds that conflict for the sender's word that their signer led the slot (E2).
+    pub(crate) unrivalled: Vec<Shred>,
+}
+
 impl Query {
-    /// The slot whose blocks the query reads first; `None` if it reads no block.
+    /// A comparison that the node makes for itself, so that its answer goes to no peer.
+    pub(crate) fn versions(slot: Slot, in_memory: Vec<Shred>) -> Self {
+        Self { peer: ValidatorIndex(u32::MAX), lookup: Lookup::Versions(slot, in_memory) }
+    }
+
+    /// The slot whose blocks the query reads first; `None` if it has no use for an archived block.
     pub fn block_slot(&self) -> Option<Slot> {
         match &self.lookup {
             Lookup::Shreds { slot, .. }
@@ -95,7 +116,7 @@ impl Query {
             | Lookup::Tail { slot, .. } => Some(*slot),
             Lookup::Conflict(shred) => Some(shred.signed_header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
-            Lookup::Proof(_) => None,
+            Lookup::Proof(_) | Lookup::Versions(..) => None,
         }
     }
 
@@ -138,11 +159,16 @@ impl Query {
                     |it: &SignedHeader| compute.encode(&reader.store.set(slot, it.id())?).ok();
                 Found::Ancestor(of, headers.iter().map_while(code).collect())
             }
-            Lookup::Conflict(shred) => Found::Conflict(reader.conflict(shred)),
-            Lookup::Rival(BlockRef { slot, id }) => {
-                let rival = reader.store.blocks(slot).into_iter().find(|&stored| stored != id);
-                let shred = rival.and_then(|rival| reader.any_shred(slot, rival.into()));
-                Found::Reply(Vec::from_iter(shred.map(|it| Body::Shred(Route::Evidence, it))))
+            Lookup::Conflict(shred) => {
+                let slot = shred.signed_header().slot;
+                let proof = reader.conflict(&shred);
+                Found::Conflict(proof.map(|proof| (proof, reader.store.rooted_signer(slot))))
+            }
+            Lookup::Versions(slot, in_memory) => Found::Versions(reader.compare(slot, in_memory)),
+            Lookup::Rival(block) => {
+                let mut shreds = reader.compare(block.slot, Vec::new()).unrivalled.into_iter();
+                let rival = shreds.find(|shred| shred.signed_header().block() != Some(block));
+                Found::Reply(Vec::from_iter(rival.map(|it| Body::Shred(Route::Evidence, it))))
             }
         };
         Answer { peer: self.peer, found, extra_reads }
@@ -187,12 +213,39 @@ impl Reader<'_> {
         })
     }
 
-    fn conflict(&mut self, shred: Shred) -> Option<EquivocationProof> {
+    /// A proof of `shred` and a stored version. The witnesses are read last, here and below, so that a
+    /// block which is dropped meanwhile is not missed.
+    fn conflict(&mut self, shred: &Shred) -> Option<EquivocationProof> {
         let slot = shred.signed_header().slot;
-        let stored = self.store.blocks(slot).into_iter().find_map(|block| {
+        let pair = |stored| EquivocationProof::new(stored, shred.clone());
+        let in_block = self.store.blocks(slot).into_iter().find_map(|block| {
             let mut chain = self.chain(slot, block.into(), slot, 1);
             chain.find(|header| header.conflict(shred.signed_header()).is_some())
-        })?;
-        EquivocationProof::new(self.any_shred(slot, stored.id())?, shred)
+        });
+        let proof = in_block.and_then(|header| self.any_shred(slot, header.id())).and_then(pair);
+        proof.or_else(|| self.store.witnesses(slot).into_iter().find_map(pair))
+    }
+
+    fn compare(&mut self, slot: Slot, in_memory: Vec<Shred>) -> Comparison {
+        let mut shreds = in_memory.clone();
+        for block in self.store.blocks(slot) {
+            shreds.extend(self.any_shred(slot, block.into()));
+        }
+        shreds.extend(self.store.witnesses(slot));
+
+        let signer = |shred: &Shred| shred.signed_header().signer;
+        shreds.sort_by_key(|shred| (signer(shred), Reverse(shred.signed_header().number)));
+        let (mut proofs, mut unrivalled) = (Vec::new(), Vec::new());
+        for of_one_key in shreds.chunk_by(|one, next| signer(one) == signer(next)) {
+            let proof = of_one_key.iter().find_map(|shred| {
+                let pair = |other: &Shred| EquivocationProof::new(other.clone(), shred.clone());
+                in_memory.iter().find_map(pair).or_else(|| self.conflict(shred))
+            });
+            match proof {
+                Some(proof) => proofs.push(proof),
+                None => unrivalled.push(of_one_key[0].clone()),
+            }
+        }
+        Comparison { slot, rooted_signer: self.store.rooted_signer(slot), proofs, unrivalled }
     }
 }

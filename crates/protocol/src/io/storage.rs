@@ -2,7 +2,7 @@
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
 };
 
 use crate::cluster::epoch::{EpochDigest, EpochSpec};
@@ -67,6 +67,10 @@ impl Dropped {
     }
 }
 
+/// How many *witnesses* a store keeps: those of the latest slots. A witness is a signed shred of a version
+/// that is not held as a block, because it was dropped, invalid or never finished (E1).
+pub const KEPT_WITNESSES: usize = 1024;
+
 /// One change to the store. Every write except `Set` and `Discard` must be durable before it is
 /// acknowledged. Any write may be repeated, and a write that fails must leave everything else as it
 /// was.
@@ -88,10 +92,13 @@ pub enum Write {
     Extend(BlockRef),
     /// Remove these blocks and proofs, having first recorded each with the slot of the root. What
     /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
-    /// nothing. If it fails otherwise, some of them may be gone.
+    /// nothing. If it fails otherwise, some of them may be gone. A shred of each block's last set
+    /// stays as a witness.
     Drop(Vec<Dropped>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
+    /// Keep these shreds as witnesses, one for each set. If the write fails, they may be kept all the same.
+    Witnesses(Vec<Shred>),
     /// Keep the proof for its slot, in place of any other, for ever unless it is voided.
     Proof(EquivocationProof),
     /// Remember that this node may have signed this slot.
@@ -123,6 +130,8 @@ pub struct Recovered {
     pub blocks: Vec<BlockInfo>,
     /// The slots that have a proof, in order, each with the proof's signer.
     pub proofs: Vec<(Slot, PublicKey)>,
+    /// The slots that have a witness, in order and each once.
+    pub witnessed: Vec<Slot>,
     /// The latest [`Dropped::KEPT`] entries given to [`Write::Drop`], oldest first and each once,
     /// without those that are held again.
     pub dropped: Vec<Dropped>,
@@ -155,6 +164,12 @@ pub trait StoreReader {
 
     /// The completed blocks of a slot.
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId>;
+
+    /// The signer of the rooted chain's block in this slot.
+    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey>;
+
+    /// The witnesses of a slot. A block that is being dropped has its witness before it is gone.
+    fn witnesses(&mut self, slot: Slot) -> Vec<Shred>;
 
     /// The proof for a slot.
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof>;

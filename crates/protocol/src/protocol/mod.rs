@@ -3,11 +3,13 @@
 //!
 //! This file has the calls for publishing and for reading the node's state. [`on_packet`] follows a
 //! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
-//! those that say who leads a slot, [`on_follow`] those for followers, [`on_peers`] the reuse of a peer's
+//! those that say who leads a slot, [`on_evidence`] two versions on their way to a proof,
+//! [`on_follow`] those for followers, [`on_peers`] the reuse of a peer's
 //! index, and [`on_clock`] a step of the wall clock. [`timers`] lists what happens as time passes, and
 //! [`view`] gathers what an operator is told of the peers.
 
 mod on_clock;
+mod on_evidence;
 mod on_follow;
 mod on_leaders;
 mod on_message;
@@ -34,6 +36,8 @@ use crate::cluster::Cluster;
 use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
+use crate::equivocation::versions::Versions;
+use crate::equivocation::vouches::Vouches;
 use crate::feedback::Feedback;
 use crate::follow::{Following, Secrets};
 use crate::ingest::Ingest;
@@ -106,6 +110,8 @@ pub struct Protocol {
     /// Whether the store is extending the chain backwards by a block that it holds.
     is_extending: bool,
     equivocations: Equivocations,
+    versions: Versions,
+    vouches: Vouches,
     repair: Repair,
     server: Server,
     status_poller: StatusPoller,
@@ -165,6 +171,8 @@ impl Protocol {
             records: Records::new(recovered.instructions),
             is_extending: false,
             equivocations: Equivocations::new(recovered.proofs),
+            versions: Versions::new(recovered.witnessed),
+            vouches: Vouches::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, holds_blocks),
@@ -185,8 +193,9 @@ impl Protocol {
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         self.forget_old_epochs();
+        self.note_first_known_slot();
         // No block is voided here: one that the schedule rules out was stored under a named root (I8).
-        self.void_proofs(Slot(0)..=Slot(u64::MAX));
+        self.judge_versions(Slot(0)..=Slot(u64::MAX));
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
             // Only a clock that has been set back can refuse the start, and the client then names

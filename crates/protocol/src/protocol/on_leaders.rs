@@ -195,13 +195,7 @@ impl Protocol {
             }
         }
         self.records.add_voided(blocks.into_iter().map(Dropped::Voided));
-        self.void_proofs(slots);
-    }
-
-    /// Drops the proofs of these slots against someone who is known not to lead them.
-    pub(super) fn void_proofs(&mut self, slots: RangeInclusive<Slot>) {
-        let proofs = self.equivocations.void(&self.env, slots);
-        self.records.add_voided(proofs.into_iter().map(Dropped::ProofVoided));
+        self.judge_versions(slots);
         self.records.write_next(&mut self.out);
     }
 }

@@ -4,6 +4,7 @@ use kestrel_shred::BlockRef;
 
 use crate::chain::forks::Trace;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::Source;
 use crate::ingest::Ingest;
 use crate::ingest::parked::Awaited;
 use crate::io::errors::NotReady;
@@ -135,13 +136,13 @@ impl Protocol {
     /// Whether the store may hold another version of `block`'s slot, for which there is no proof.
     fn may_hold_rival_of(&self, block: BlockRef) -> bool {
         let is_held = self.forks.holds(block) || self.forks.root() == Some(block);
-        !is_held && self.is_stored(block.slot) && !self.equivocations.has(block.slot)
+        !is_held && self.has_stored_version(block.slot) && !self.equivocations.has(block.slot)
     }
 
     /// Handles the answer to an [`Action::Query`](crate::Action::Query).
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
         self.advance_to(now);
-        if !matches!(answer.found, Found::Ancestor(..)) {
+        if !matches!(answer.found, Found::Ancestor(..) | Found::Versions(_)) {
             self.server.handle_answer(&answer);
         }
         match answer.found {
@@ -150,16 +151,11 @@ impl Protocol {
                 bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
-            Found::Conflict(Some(proof)) => {
-                _ = self.equivocations.consider(
-                    &self.env,
-                    &mut self.out,
-                    &mut self.signatures,
-                    answer.peer,
-                    proof,
-                )
+            Found::Conflict(Some((proof, rooted_signer))) => {
+                _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer)
             }
             Found::Conflict(None) => {}
+            Found::Versions(comparison) => self.handle_comparison(comparison),
         }
     }
 }

@@ -6,9 +6,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kestrel_shred::{
-    BlockRef, CodedSet, EquivocationProof, Shred, SignedHeader, Slot, Unhashed, VerifiedShred,
-};
+use kestrel_shred::{BlockRef, CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::ingest::Standing;
@@ -18,6 +16,7 @@ use crate::ingest::partial_set::InsertOutcome;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::outcome::{Accepted, DropReason};
+use crate::io::storage::Write;
 use crate::policy::WAVES_END_AFTER;
 use crate::protocol::Protocol;
 use crate::relay::UnknownMap;
@@ -88,8 +87,11 @@ impl Protocol {
         }
         let is_follower = from.is_guest() && !self.following.upstreams.has(from);
         self.out.count_many(Counter::FollowerPackets, is_follower.into());
-        let Some(slot) = broadcast_slot(&packet.body).filter(|&it| self.env.awaits_opening(it))
-        else {
+        // Evidence does not wait for the opening of a slot that the root has reached, which may never come.
+        let is_evidence = matches!(packet.body, Body::Shred(Route::Evidence, _));
+        let must_wait =
+            |&it: &Slot| self.env.awaits_opening(it) && !(is_evidence && self.forks.is_final(it));
+        let Some(slot) = broadcast_slot(&packet.body).filter(must_wait) else {
             return self.handle_authentic(from, packet);
         };
         if is_follower {
@@ -329,6 +331,7 @@ impl Protocol {
         self.repair.got_set(&self.env, header);
         // A set that only an id vouches for says nothing about the slot's leader.
         if self.env.signer(header.slot) == Ok(header.signer) && self.deadlines.settle(header.slot) {
+            self.out.write(Write::Witnesses(self.ingest.assembly.witnesses(header.slot)));
             self.out.emit(Event::Invalid(header.slot));
         }
     }
@@ -349,11 +352,12 @@ impl Protocol {
         let (slot, cover) = (header.slot, self.repair.cover(header.id()));
         if cover.is_none() && self.env.now < self.env.schedule().live(slot).start {
             return Err(DropReason::Early);
-        } else if !Cover::admits(cover, &self.env, header) {
+        }
+        // A set that does not count can still convict its signer, so look for a conflict first.
+        let has_rival = self.look_for_conflict(from, shred);
+        if !Cover::admits(cover, &self.env, header) {
             return Err(self.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
-        // A set outside the rule can still convict its leader, so look for a conflict first.
-        let has_rival = self.look_for_conflict(from, shred);
         let is_fetched = (is_wanted || self.repair.is_fetching(header))
             && self.ingest.assembly.versions(slot, header.number) < MAX_VERSIONS;
         let is_expected = cover.is_some() || is_fetched || self.repair.needs(header);
@@ -390,51 +394,6 @@ impl Protocol {
     /// Whether the store may hold a block of `slot`.
     pub(super) fn is_stored(&self, slot: Slot) -> bool {
         self.forks.is_final(slot) || self.forks.versions(slot) > 0
-    }
-
-    /// Compares the shred of an unknown set with those in memory, or else has it compared with the
-    /// store. Returns whether it conflicts with one in memory.
-    fn look_for_conflict(
-        &mut self,
-        from: ValidatorIndex,
-        shred: &Shred,
-    ) -> Result<bool, DropReason> {
-        let header = shred.signed_header();
-        if self.env.signer(header.slot) != Ok(header.signer) {
-            return Ok(false);
-        }
-        let rival = self.ingest.assembly.conflict(header).cloned();
-        if let Some(proof) =
-            rival.and_then(|rival| EquivocationProof::new(rival.into(), shred.clone()))
-        {
-            return self
-                .equivocations
-                .consider(&self.env, &mut self.out, &mut self.signatures, from, proof)
-                .map(|()| true);
-        }
-        if self.is_stored(header.slot) && !self.equivocations.has(header.slot) {
-            self.server.compare_with_store(&self.env, &mut self.out, from, shred);
-        }
-        Ok(false)
-    }
-
-    /// Handles half of a proof, or a shred of a block that a peer completed. If either conflicts
-    /// with what this node holds, that one shred is enough for a proof.
-    fn handle_evidence(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), DropReason> {
-        if self.ingest.assembly.header_of(&shred).is_some()
-            || self.look_for_conflict(from, &shred)?
-        {
-            return Ok(());
-        }
-        // A listed leader could sign twice in every slot of a gap (E2). If the store has an older block
-        // of the slot than the forks remember, the comparison with that block makes the proof.
-        let slot = shred.signed_header().slot;
-        let is_rooted = self.forks.first_rooted_from(slot).is_some_and(|it| it.block.slot == slot);
-        let has_block = is_rooted || self.forks.versions(slot) > 0;
-        if !has_block && self.env.schedule().may_be_gap(slot, self.env.now) {
-            return Err(DropReason::Unsolicited);
-        }
-        self.equivocations.handle_half(&self.env, &mut self.out, &mut self.signatures, from, shred)
     }
 }
 

@@ -83,6 +83,7 @@ impl Protocol {
         self.ingest.forget_peer(peer);
         self.feedback.forget_peer(peer);
         self.equivocations.forget_peer(peer);
+        self.vouches.forget_peer(peer);
         self.repair.forget_peer(peer);
         self.finality.inquiry.iter_mut().for_each(|inquiry| inquiry.forget_peer(peer));
         self.server.forget_peer(peer);

@@ -109,6 +109,10 @@ impl Protocol {
         let (now, root) = (self.env.now, self.forks.root().map(|root| root.slot));
         let named = self.finality.latest_waiting();
         self.env.change_openings(|openings| openings.follow_roots(now, root, named));
+        self.note_first_known_slot();
+    }
+
+    pub(super) fn note_first_known_slot(&mut self) {
         // Filling in moves the chain's first block back, but brings no epochs.
         let start = self.records.instructions.start.map_or(Slot(0), |start| start.slot);
         self.env.first_known_slot = start.max(self.start_slot()).max(self.env.cluster.kept_from());
@@ -124,6 +128,7 @@ impl Protocol {
             self.repair.schedule_round(self.env.now);
         }
         self.follow_roots();
+        path.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
         self.feedback.probing.note_slot(&self.env, root);
         self.update_readiness();
         self.fill_next();
@@ -141,6 +146,7 @@ impl Protocol {
         let losers = self.forks.extend_backwards(parent);
         self.finality.prune(&self.env, &mut self.out, &self.forks, losers);
         self.follow_roots();
+        self.judge_versions(parent.block.slot..=parent.block.slot);
         self.fill_next();
     }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use kestrel_shred::{BlockRef, CodedSet, Header, Slot};
 
 use crate::chain::forks::Trace;
+use crate::equivocation::versions::SHOWN_TO;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::storage::{BlockInfo, Dropped, Write, WriteFailed};
@@ -91,8 +92,13 @@ impl Protocol {
                 self.finality.handle_prune_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
                     self.repair.cancel_want(block);
-                    out.emit(Event::Pruned(block));
+                    self.out.emit(Event::Pruned(block));
+                    self.compare_witnessed(block.slot, SHOWN_TO);
                 }
+            }
+            // The store keeps trying to save the witnesses of a write that failed.
+            (Write::Witnesses(shreds), _) => {
+                shreds.iter().for_each(|it| self.compare_witnessed(it.signed_header().slot, 0))
             }
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
@@ -127,6 +133,7 @@ impl Protocol {
         let blocks = dropped.iter().filter_map(Dropped::block);
         for slot in BTreeSet::from_iter(blocks.map(|block| block.slot)) {
             self.deadlines.note_voided(&self.env, &mut self.out, &self.forks, slot);
+            self.compare_witnessed(slot, 0);
         }
         for dropped in dropped {
             match dropped {
@@ -171,9 +178,6 @@ impl Protocol {
         {
             self.deadlines.note_broadcast(env, out, &self.forks, block.slot);
         }
-        if let Some(last) = self.ingest.assembly.find(block.slot, None, block.id.into()) {
-            self.equivocations.show_completed(env, out, &last.witness);
-        }
         let repaired = self.ingest.assembly.was_repaired(block);
         if repaired {
             self.readiness.note_repair(env.now);
@@ -185,15 +189,16 @@ impl Protocol {
         self.following.upstreams.note_block(env, out, block.slot);
         self.leader.note_block(&self.env, info.block.slot, info.len as usize);
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
+        self.compare_completed(block);
 
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
         match self.repair.want_chain(&self.forks, block, inherited) {
             // The way to a root, and a gap on a crowded disk, are fetched forwards.
             Trace::Connected if self.finality.latest_waiting().is_none() && !is_crowded => {}
-            Trace::Connected | Trace::Lacks(_) => self.repair.schedule_round(env.now),
-            Trace::Lost => self.finality.refuse_lost(out, &self.forks),
+            Trace::Connected | Trace::Lacks(_) => self.repair.schedule_round(self.env.now),
+            Trace::Lost => self.finality.refuse_lost(&mut self.out, &self.forks),
         }
-        self.finality.write_next(out, &self.forks);
+        self.finality.write_next(&mut self.out, &self.forks);
         self.update_readiness();
     }
 

@@ -108,7 +108,7 @@ impl Protocol {
             Timer::AnswersToGuests => out.send_to_guests(env),
             Timer::Feeds => self.following.leases.send(env, out),
             Timer::StatusPoll => {
-                self.status_poller.tick(env, out, &self.equivocations);
+                self.status_poller.tick(env, out, &self.equivocations, self.forks.start_slot());
                 self.update_readiness();
             }
             Timer::Readiness => self.update_readiness(),
@@ -214,6 +214,7 @@ impl Protocol {
             |block| self.forks.lacks(block),
         );
         self.equivocations.sweep(&self.env, &mut self.out);
+        self.sweep_versions();
         self.server.sweep(&self.env);
         for guest in
             self.following.sweep(&self.env, &mut self.out, self.repair.search().sought(now))

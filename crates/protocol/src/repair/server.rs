@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, Shred, Slot};
+use kestrel_shred::{BlockRef, Header, Shred};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
@@ -69,9 +69,6 @@ const HEADER_READ_COST: usize = 4 << 10;
 /// answer to `Request::Headers` covers fewer slots, so the asker is slowed down and never shut out.
 const MAX_EXTRA_READS: usize = 128;
 
-/// The most proofs that are sent in answer to one status request.
-const PROOFS_PER_STATUS: usize = 4;
-
 /// How many places out of order a peer's requests may arrive, once they are over a second old.
 const NONCES_PER_PEER: usize = 64;
 
@@ -113,7 +110,7 @@ struct Asker {
     /// The peer's queries that the store has not answered yet.
     open_queries: usize,
     /// The sets from this peer that were last compared with the store, by the first bytes of their
-    /// ids. Further shreds of those sets are not compared again.
+    /// ids. Further shreds of those sets are not compared again until the next sweep.
     compared: [u64; REMEMBERED_COMPARISONS],
 }
 
@@ -240,28 +237,12 @@ impl Server {
                     peer,
                     &Message::Tip(nonce, tip, is_ready, env.cluster.digests(tip)),
                 );
-                return self.offer_proofs(env, out, peer, equivocations.absent_from(from, &proofs));
+                let mut offered = equivocations.offer(out, from, proofs).into_iter();
+                return offered.try_for_each(|it| self.serve(env, out, peer, Lookup::Proof(it), 0));
             }
         };
         self.serve(env, out, peer, lookup, bytes)
             .inspect_err(|_| out.send_message(env, peer, &Message::Nothing(nonce)))
-    }
-
-    /// Sends a peer a few of the proofs that it lacks, whose slots come latest first. The latest are the
-    /// urgent ones, but the peer may be unable to check them, so half of the places go to a random draw.
-    fn offer_proofs(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        peer: ValidatorIndex,
-        mut absent: impl Iterator<Item = Slot>,
-    ) -> Result<(), DropReason> {
-        let mut serve =
-            |out: &mut Outputs, slot| self.serve(env, out, peer, Lookup::Proof(slot), 0);
-        absent.by_ref().take(PROOFS_PER_STATUS / 2).try_for_each(|slot| serve(out, slot))?;
-        // The draw looks at every proof, so it is made only for a request that the budgets have allowed.
-        let drawn = out.rng.choose_multiple(absent, PROOFS_PER_STATUS / 2);
-        drawn.into_iter().try_for_each(|slot| serve(out, slot))
     }
 
     /// Answers with shreds of a set that this node has not rebuilt either. When the trees leave
@@ -337,7 +318,7 @@ impl Server {
         Ok(())
     }
 
-    /// Has the store look for a completed block that conflicts with a shred from `peer`.
+    /// Has the store look for a version that conflicts with a shred from `peer`.
     pub(crate) fn compare_with_store(
         &mut self,
         env: &Env,
@@ -404,6 +385,7 @@ impl Server {
             self.askers.values().map(|it| it.open_queries).sum::<usize>()
         );
         self.askers.retain(|_, asker| {
+            asker.compared = Default::default();
             let budgets = [asker.spent, asker.favoured, asker.comparisons];
             // A nonce may be ahead of the clock by `FRESHNESS`, and stays fresh for as long again.
             env.now <= asker.heard_at + 2 * FRESHNESS
@@ -424,40 +406,4 @@ fn peer_rate(env: &Env) -> Rate {
 
 fn common_rate(env: &Env) -> Rate {
     env.link_rate.times(LINK_SHARE).min(MAX_RATE)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use kestrel_shred::{ClusterId, SecretKey};
-
-    use super::*;
-    use crate::peers::Peers;
-    use crate::{Authenticator, Cluster, Uncached, Validator, ValidatorFile};
-
-    #[test]
-    fn a_flood_of_status_requests_does_not_make_a_node_go_through_its_proofs_for_each() {
-        const PROOFS: u64 = 1000;
-        let (key, now) = (SecretKey::from_seed([1; 32]), Time::from_unix_ms(1000));
-        let address = ([127, 0, 0, 1], 1000).into();
-        let validators = vec![Validator {
-            key: key.public(),
-            stake: 1,
-            address,
-            link_mbit: 100,
-            transport_key: None,
-        }];
-        let cluster = Cluster::new(ValidatorFile::new(ClusterId([2; 32]), 0, validators)).unwrap();
-        let peers = Peers::new([3; 16].into(), &cluster, now);
-        let mut out = Outputs::new(now, Authenticator::new(&cluster, key.clone()), peers, 0);
-        let env = Env::new(now, Arc::new(cluster), key.public(), Arc::new(Uncached));
-
-        let (mut server, mut looked_at) = (Server::default(), 0);
-        for _ in 0..1000 {
-            let absent = (0..PROOFS).rev().map(Slot).inspect(|_| looked_at += 1);
-            _ = server.offer_proofs(&env, &mut out, ValidatorIndex(0), absent);
-        }
-        assert!((PROOFS..10 * PROOFS).contains(&looked_at), "{looked_at}");
-    }
 }

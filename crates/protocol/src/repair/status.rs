@@ -61,9 +61,16 @@ impl StatusPoller {
         self.wake_at
     }
 
-    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, equivocations: &Equivocations) {
+    /// Polls a peer, and asks for the proofs from `start` on.
+    pub(crate) fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        equivocations: &Equivocations,
+        start: Slot,
+    ) {
         self.wake_at = env.now + PERIOD;
-        let from = self.page_from.max(env.first_known_slot);
+        let from = self.page_from.max(start);
         let proofs = equivocations.page(from);
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         // Half the polls go to a peer drawn by stake, so that a crowd of silent small validators

@@ -173,11 +173,10 @@ impl Schedule {
         })
     }
 
-    /// Whether `slot` may be a mere gap in the numbering, being neither live nor opened. The clock leaves
+    /// Whether `slot` may be a mere gap in the numbering, since it has not been opened. The clock leaves
     /// no gaps.
-    pub(crate) fn may_be_gap(&self, slot: Slot, now: Time) -> bool {
-        let is_gap = |it: &Openings| it.leader(slot).is_none() && !it.live(slot).contains(&now);
-        self.openings.as_deref().is_some_and(is_gap)
+    pub(crate) fn may_be_gap(&self, slot: Slot) -> bool {
+        self.openings.as_ref().is_some_and(|it| it.leader(slot).is_none())
     }
 
     /// The earliest slot that may still be running when a block of `slot` is rooted.

@@ -114,19 +114,24 @@ fn an_engine_that_replays_from_genesis_succeeds_and_changes_nothing() {
 }
 
 #[test]
-fn proofs_of_forgotten_slots_are_kept_and_served_but_no_more_are_adopted() {
+fn proofs_of_forgotten_slots_are_kept_and_served_and_accuse_only_the_signers_of_rooted_blocks() {
     let mut net = four_validators();
     grow(&mut net, 1..4);
     show_proof(&mut net, 1, 2);
     grow(&mut net, 4..ROOT + 1);
-    [(1, 3), (3, 0)].into_iter().for_each(|(signer, slot)| show_proof(&mut net, signer, slot));
+    [(2, 3), (1, 3), (2, 4), (3, 0)]
+        .into_iter()
+        .for_each(|(signer, slot)| show_proof(&mut net, signer, slot));
     // The first epoch, under which the proof would be void, must not come back even if damage has
     // taken the store's note of what was forgotten.
     let disk = net.nodes[0].disk.clone();
     let recovered = Recovered { epochs_kept_from: Slot(0), ..disk.recovered() };
     net.nodes[0] = net.boot_from(0, recovered, disk);
     net.run(100);
-    assert_eq!(net.nodes[0].disk.recovered().proofs, [(Slot(2), key(1).public())]);
+    assert_eq!(
+        net.nodes[0].disk.recovered().proofs,
+        [2, 3].map(|slot| (Slot(slot), key(1).public()))
+    );
 
     net.nodes[1].linked = false;
     net.restart(2, Disk::default());

@@ -9,7 +9,8 @@ use kestrel_protocol::{
     Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, Header, Set, SetId, SignedHeader, Slot,
+    BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
+    SignedHeader, Slot,
 };
 
 use crate::net::{Disk, Net, bytes, file, id_of, ms, with_links};
@@ -298,6 +299,14 @@ impl StoreReader for CountingDisk<'_> {
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
         self.1.insert(slot);
         self.0.blocks(slot)
+    }
+
+    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
+        self.0.rooted_signer(slot)
+    }
+
+    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+        self.0.witnesses(slot)
     }
 
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {

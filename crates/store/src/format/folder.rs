@@ -22,6 +22,7 @@ pub const CHAIN: &str = "chain";
 pub const EARLIER_CHAIN: &str = "earlier-chain";
 pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
+pub const WITNESSES: &str = "witnesses";
 pub const DROPPED: &str = "dropped";
 pub const EPOCHS: &str = "epochs";
 pub const EPOCH_LIST: &str = "epoch-list";

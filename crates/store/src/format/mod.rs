@@ -11,3 +11,4 @@ pub(crate) mod folder;
 pub(crate) mod manifest;
 pub(crate) mod signing;
 pub(crate) mod state;
+pub(crate) mod witnesses;

@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use kestrel_protocol::StoreReader;
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
+};
 
 use crate::error::{Error, Result};
 use crate::format::archive_record::ArchiveRecord;
@@ -238,6 +240,14 @@ impl StoreReader for WithArchived {
         let mut blocks = self.local.blocks(slot);
         blocks.extend(self.archived(slot).map(|headers| headers.info().block.id));
         blocks
+    }
+
+    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
+        self.local.rooted_signer(slot)
+    }
+
+    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+        self.local.witnesses(slot)
     }
 
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {

@@ -18,6 +18,7 @@ use crate::format::chain::Chain;
 use crate::format::dropped::DropLog;
 use crate::format::folder::Folder;
 use crate::format::manifest::{Entry, Manifest};
+use crate::format::witnesses::Witnesses;
 use crate::io::disk::Access;
 use crate::io::page::Pages;
 use crate::read::archive_link::ArchiveLink;
@@ -159,6 +160,9 @@ pub struct Index {
     damaged: Mutex<BTreeSet<BlockRef>>,
     /// The log of what was dropped. It is locked before `tables`.
     pub dropped: Mutex<DropLog>,
+    /// The slots whose proofs were found damaged, up to [`MAX_DAMAGED`].
+    damaged_proofs: Mutex<BTreeSet<Slot>>,
+    pub witnesses: Mutex<Witnesses>,
     pub recent_sets: Mutex<RecentSets>,
     pub archive: OnceLock<Arc<ArchiveLink>>,
     /// Whether the store still has the folder's lock. The archiver holds this while it changes the
@@ -170,8 +174,20 @@ impl Index {
     pub fn new(folder: Folder, access: Access, chain: Chain) -> Self {
         let tables = Mutex::new(Tables { chain: Arc::new(chain), ..Tables::default() });
         let (damaged, dropped, recent_sets, archive) = Default::default();
+        let (damaged_proofs, witnesses) = Default::default();
         let is_open = Mutex::new(access == Access::Write);
-        Self { folder, access, tables, damaged, dropped, recent_sets, archive, is_open }
+        Self {
+            folder,
+            access,
+            tables,
+            damaged,
+            dropped,
+            damaged_proofs,
+            witnesses,
+            recent_sets,
+            archive,
+            is_open,
+        }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Tables> {
@@ -285,6 +301,17 @@ impl Index {
             damaged.insert(block);
         }
         Error::Damaged(block)
+    }
+
+    pub fn report_proof(&self, slot: Slot) {
+        let mut damaged = self.damaged_proofs.lock();
+        if damaged.len() < MAX_DAMAGED {
+            damaged.insert(slot);
+        }
+    }
+
+    pub fn take_damaged_proofs(&self) -> Vec<Slot> {
+        Vec::from_iter(std::mem::take(&mut *self.damaged_proofs.lock()))
     }
 
     pub fn take_damaged(&self) -> Vec<BlockRef> {

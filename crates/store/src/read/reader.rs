@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, StoreReader};
 use kestrel_shred::{
-    BlockId, BlockRef, ClusterId, EquivocationProof, Set, SetId, SignedHeader, Slot,
+    BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
+    Slot,
 };
 
 use crate::error::{At, Error, Result, if_found};
@@ -142,8 +143,8 @@ impl Reader {
         self.index.set(slot, id).ok()?
     }
 
-    /// Reads the proof for a slot. `None` if there is none, or it is damaged. A read that the disk
-    /// refuses is an error, since that may pass.
+    /// Reads the proof for a slot. `None` if there is none, or it is damaged, which is
+    /// [reported](Self::take_damaged_proofs). A read that the disk refuses is an error, since that may pass.
     pub fn read_proof(&self, slot: Slot) -> Result<Option<EquivocationProof>> {
         let folder = &self.index.folder;
         let Some(signer) = self.index.lock().proofs.get(&slot).copied() else { return Ok(None) };
@@ -152,7 +153,11 @@ impl Reader {
             bytes => bytes?,
         };
         let proof = bytes.and_then(|bytes| EquivocationProof::from_bytes(&bytes).ok());
-        Ok(proof.filter(|proof| proof.slot() == slot && proof.signer() == signer))
+        let proof = proof.filter(|proof| proof.slot() == slot && proof.signer() == signer);
+        if proof.is_none() {
+            self.index.report_proof(slot);
+        }
+        Ok(proof)
     }
 
     /// The slots that have a proof, in order.
@@ -187,6 +192,11 @@ impl Reader {
     /// can fetch them again. This never waits for the disk.
     pub fn take_damaged(&self) -> Vec<BlockRef> {
         self.index.take_damaged()
+    }
+
+    /// The same for the slots whose proofs have been found damaged.
+    pub fn take_damaged_proofs(&self) -> Vec<Slot> {
+        self.index.take_damaged_proofs()
     }
 
     /// The file that holds a block, and the ranges of it that are the block's bytes, in order.
@@ -235,6 +245,14 @@ impl StoreReader for Reader {
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
         let manifest = self.index.manifest(slot).unwrap_or_default();
         manifest.blocks().map(|(info, _)| info.block.id).collect()
+    }
+
+    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
+        Some(self.rooted(slot).ok()??.signer)
+    }
+
+    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+        self.index.witnesses.lock().of_slot(slot)
     }
 
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {

@@ -14,6 +14,7 @@ use crate::format::dropped::DropLog;
 use crate::format::epochs::EpochList;
 use crate::format::folder::{Folder, Listing};
 use crate::format::state::State;
+use crate::format::witnesses::Witnesses;
 use crate::io::disk::Access;
 use crate::read::index::Index;
 
@@ -42,6 +43,7 @@ impl FolderScan {
         index.lock().archived = ArchiveRecord::load(&index.folder)?;
         index.lock().proofs = index.folder.proofs()?.into_iter().collect();
         *index.dropped.lock() = DropLog::load(&index.folder)?;
+        *index.witnesses.lock() = Witnesses::load(&index.folder)?;
         let mut slots = Vec::new();
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;
@@ -72,6 +74,7 @@ impl FolderScan {
             recently_rooted,
             blocks: tables.forks.values().copied().collect(),
             proofs: tables.proofs.iter().map(|(&slot, &signer)| (slot, signer)).collect(),
+            witnessed: self.index.witnesses.lock().slots(),
             dropped,
             led: self.state.signing.led.clone(),
             instructions: self.state.instructions(),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use kestrel_protocol::BlockInfo;
+use kestrel_shred::Slot;
 
 use crate::error::Error;
 use crate::io::page::PAGE;
@@ -12,7 +13,8 @@ use crate::read::reader::Reader;
 /// root backwards.
 ///
 /// Damaged blocks are reported through [`Reader::take_damaged`]. Damaged pages of the chain file
-/// are rebuilt on the way. Blocks that have moved to the archive are left out.
+/// are rebuilt on the way. Blocks that have moved to the archive are left out. Each step also checks
+/// one proof.
 #[derive(Debug)]
 pub struct Scrubber {
     reader: Reader,
@@ -21,17 +23,20 @@ pub struct Scrubber {
     queue: Vec<BlockInfo>,
     /// The pages of the chain that this round has yet to queue.
     pages_left: Range<i64>,
+    /// The slot of the proof that was checked last.
+    proof: Slot,
 }
 
 impl Scrubber {
     /// Starts with the newest blocks, which are the likeliest to be asked for.
     pub fn new(reader: Reader) -> Self {
-        Self { reader: reader.prompt(), queue: Vec::new(), pages_left: 0..0 }
+        Self { reader: reader.prompt(), queue: Vec::new(), pages_left: 0..0, proof: Slot(0) }
     }
 
     /// Checks one block. Returns about how many bytes that read, and never 0, so that the caller
     /// can pace the scrub.
     pub fn step(&mut self) -> u64 {
+        self.check_next_proof();
         if self.queue.is_empty() {
             self.refill();
         }
@@ -44,6 +49,15 @@ impl Scrubber {
             Err(_) => {}
         }
         u64::from(info.len) + PAGE as u64
+    }
+
+    fn check_next_proof(&mut self) {
+        let tables = self.reader.index.lock();
+        let earlier = tables.proofs.range(..self.proof).next_back();
+        let Some((&slot, _)) = earlier.or(tables.proofs.last_key_value()) else { return };
+        drop(tables);
+        self.proof = slot;
+        let _ = self.reader.read_proof(slot);
     }
 
     fn refill(&mut self) {

@@ -7,3 +7,4 @@ pub(crate) mod recovery;
 pub(crate) mod slot_writer;
 pub(crate) mod store;
 pub(crate) mod tally;
+pub(crate) mod witness_writer;

@@ -10,7 +10,7 @@ use kestrel_shred::Slot;
 
 use crate::error::{At, Error, Result};
 use crate::format::archive_record::ARCHIVE_RECORD;
-use crate::format::folder::{DROPPED, EPOCHS, PROOFS};
+use crate::format::folder::{DROPPED, EPOCHS, PROOFS, WITNESSES};
 use crate::format::manifest::Manifest;
 use crate::format::state::STATE_FILES;
 use crate::io::disk::Access;
@@ -92,7 +92,7 @@ impl FolderScan {
         slots: impl Iterator<Item = &'a (Slot, u64)>,
     ) -> impl Iterator<Item = PathBuf> {
         let folder = &self.index.folder;
-        let names = STATE_FILES.into_iter().chain([DROPPED, ARCHIVE_RECORD]);
+        let names = STATE_FILES.into_iter().chain([DROPPED, WITNESSES, ARCHIVE_RECORD]);
         names.map(|name| folder.path.join(name)).chain(slots.map(|it| folder.slot_file(it.0)))
     }
 

@@ -27,6 +27,7 @@ use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
 use crate::write::recovery::CachedFiles;
 use crate::write::slot_writer::SlotWriter;
+use crate::write::witness_writer::WitnessWriter;
 
 /// The most blocks in one commit. Each holds a file open until the commit ends, and is reread by
 /// recovery if a crash follows.
@@ -38,6 +39,7 @@ pub struct Store {
     index: Arc<Index>,
     slots: SlotWriter,
     drops: DropWriter,
+    witnesses: WitnessWriter,
     /// What opening could not make durable, because the disk took no writes.
     cached: CachedFiles,
     /// The state as it was last saved.
@@ -86,9 +88,11 @@ impl Store {
             epochs::remove_before(&scan.index.folder, &mut slots.files, recovered.epochs_kept_from);
         let FolderScan { index, state, commit, .. } = scan;
         let drops = DropWriter::new(index.clone());
-        let mut store = Self { index, slots, drops, cached, state, commit, _lock: lock };
+        let witnesses = WitnessWriter::new(index.clone());
+        let mut store = Self { index, slots, drops, witnesses, cached, state, commit, _lock: lock };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
+        store.witnesses.reserve(&mut store.slots.files);
         if commit == 0 {
             let _ = store.create_initial_files();
         }
@@ -159,7 +163,9 @@ impl Store {
                 Write::Drop(entries) => vec![self.drop_all(entries)],
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::Proof(proof) => vec![self.write_proof(proof)],
-
+                Write::Witnesses(shreds) => {
+                    vec![self.witnesses.keep(&mut self.slots.files, shreds.clone())]
+                }
                 Write::Epoch(spec) => vec![self.write_epoch(spec)],
                 Write::ForgetEpochs(slot) => {
                     vec![epochs::forget_before(&self.index.folder, &mut self.slots.files, *slot)]
@@ -264,6 +270,7 @@ impl Store {
         let saved = self.save(state);
         if saved.is_ok() {
             self.tidy_behind_root();
+            let _ = self.witnesses.save(&mut self.slots.files);
         }
         checked.into_iter().map(|result| result.and(saved.clone())).collect()
     }
@@ -366,6 +373,7 @@ impl Store {
                 self.remove_proofs(|proven| proven == slot)?;
             }
         }
+        self.witnesses.keep_blocks(&mut self.slots.files, &forks)?;
         // This also makes the removals above durable.
         self.prune(forks).map(|()| self.drops.confirm(entries))
     }

@@ -134,7 +134,7 @@ fn a_block_whose_drop_failed_and_which_was_then_rooted_is_not_listed_as_dropped(
 fn a_prune_that_failed_after_it_took_effect_is_listed_from_any_later_root() {
     let (blocks, loser) = (chain(0..4, None, 100), Block::new(1, None, 50));
     let mut were_removed = 0;
-    for step in 0..10 {
+    for step in 0..20 {
         let (disk, mut store, _) = open(Image::default());
         apply(&mut store, &loser.writes());
         store_rooted(&mut store, &blocks[..2]);

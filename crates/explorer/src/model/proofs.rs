@@ -1,0 +1,40 @@
+//! The proofs of equivocation that every node owes its client once the faults are over.
+
+use std::collections::BTreeSet;
+
+use kestrel_shred::Slot;
+
+use crate::model::ledger::Ledger;
+use crate::model::node::NodeModel;
+use crate::story::{Checked, require};
+
+impl NodeModel {
+    /// Whether the node can tell who led `slot`: from its rooted block, or else from the clock's schedule.
+    fn knows_leader(&self, ledger: &Ledger, slot: Slot) -> bool {
+        let plan = &ledger.plan;
+        let is_scheduled = plan.is_clock()
+            && slot >= self.stored.highest_start
+            && self.told_leader(plan, slot) == Some(plan.leader(slot));
+        is_scheduled || ledger.chain.get(&slot).is_some_and(|&it| self.has_rooted(ledger, it))
+    }
+
+    /// The slots for which this node has a true proof, or has completed two versions by their leader.
+    pub fn equivocations(&self, ledger: &Ledger) -> BTreeSet<Slot> {
+        let (stored, plan) = (&self.stored, &ledger.plan);
+        let completed = stored.completed.iter().filter(|&&block| ledger.is_rightful(block));
+        let completed = Vec::from_iter(completed.map(|block| block.slot));
+        let twice = completed.windows(2).filter(|it| it[0] == it[1] && !stored.is_damaged);
+        let proven = stored.proofs.difference(&stored.damaged_proofs);
+        let slots = twice.map(|it| it[0]).chain(proven.copied());
+        slots
+            .filter(|&it| plan.leader(it) == plan.rogue() && self.knows_leader(ledger, it))
+            .collect()
+    }
+
+    /// Checks that the node has reported each of these slots whose leader it can tell.
+    pub fn check_reported(&self, ledger: &Ledger, slots: &BTreeSet<Slot>) -> Checked {
+        let owed = slots.difference(&self.stored.proofs).find(|&&it| self.knows_leader(ledger, it));
+        require!(owed.is_none(), "never reports an equivocation", "slot {}", owed.unwrap());
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! Making the versions of a slot meet, wherever and whenever the leader has sent them (E1, E4).
+//!
+//! Every version that a node has taken is in memory, is a stored block, or has a witness in the store.
+//! They are *compared* whenever one of them changes its place, and when their leader becomes known. No
+//! peer can ask for such a comparison, so none is refused: they wait their turn, one for each slot.
+//!
+//! Versions that different nodes have meet by being *shown*: a node sends a shred to a few peers when
+//! it completes a block, when it prunes one, and when it is shown a recent block that it lacks. It also
+//! shows its witnesses in turn, for as long as it has them, so no loss or partition is final.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kestrel_shred::{BlockRef, Shred, Slot};
+
+use crate::equivocation::some_peers;
+use crate::ingest::assembly::Assembly;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::io::query::Query;
+use crate::io::storage::{KEPT_WITNESSES, Write};
+use crate::time::ms;
+use crate::wire::packet::{Body, Route};
+
+/// How many peers a version is shown to. One that every node shows on reaches 98% of them.
+pub(crate) const SHOWN_TO: usize = 4;
+
+/// A block that a peer shows is shown on until its slot has not been live for this long. The trees
+/// cannot complete a block any later.
+const SHOWN_ON_FOR: Duration = ms(15_000);
+
+/// The most slots that wait to be compared. Beyond that the earliest is dropped, and is compared when
+/// it is pruned, or when its witness has its turn.
+const MAX_DUE: usize = 4 * KEPT_WITNESSES;
+
+#[derive(Default)]
+pub(crate) struct Versions {
+    /// The latest [`KEPT_WITNESSES`] slots that have a witness in the store, without those in which
+    /// the witnesses are known to agree with a rooted block.
+    witnessed: BTreeSet<Slot>,
+    /// The slot whose witnesses have last had their turn.
+    turn: Slot,
+    /// A verified last shred that a peer has shown, for each recent slot that is no gap.
+    shown: BTreeMap<Slot, Shred>,
+    /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
+    due: BTreeMap<Slot, usize>,
+    /// That number for the comparison that the store is making.
+    comparing: Option<usize>,
+}
+
+impl Versions {
+    pub(crate) fn new(witnessed: Vec<Slot>) -> Self {
+        Self { witnessed: witnessed.into_iter().collect(), ..Self::default() }
+    }
+
+    pub(crate) fn is_witnessed(&self, slot: Slot) -> bool {
+        self.witnessed.contains(&slot)
+    }
+
+    pub(crate) fn witnessed(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
+        self.witnessed.range(slots).copied()
+    }
+
+    pub(crate) fn note_witness(&mut self, slot: Slot) {
+        self.witnessed.insert(slot);
+        if self.witnessed.len() > KEPT_WITNESSES {
+            self.witnessed.pop_first();
+        }
+    }
+
+    pub(crate) fn retire_witnesses(&mut self, slot: Slot) {
+        self.witnessed.remove(&slot);
+    }
+
+    /// The witnessed slot whose turn it is, going backwards and round again.
+    pub(crate) fn next_turn(&mut self, is_proven: impl Fn(Slot) -> bool) -> Option<Slot> {
+        let (earlier, later) =
+            (self.witnessed.range(..self.turn), self.witnessed.range(self.turn..));
+        self.turn = *earlier.rev().chain(later.rev()).find(|&&slot| !is_proven(slot))?;
+        Some(self.turn)
+    }
+
+    pub(crate) fn shown(&self, slot: Slot) -> Option<&Shred> {
+        self.shown.get(&slot)
+    }
+
+    /// Whether a block of `slot` that a peer shows now would be kept and shown on.
+    pub(crate) fn takes_shown(&self, env: &Env, slot: Slot) -> bool {
+        is_recent(env, slot) && !env.schedule().may_be_gap(slot) && self.shown(slot).is_none()
+    }
+
+    pub(crate) fn keep_shown(&mut self, last: Shred) {
+        self.shown.insert(last.signed_header().slot, last);
+    }
+
+    /// A shred of each version of `slot` that is in memory.
+    pub(crate) fn in_memory(&self, assembly: &Assembly, slot: Slot) -> Vec<Shred> {
+        let mut shreds = assembly.witnesses(slot);
+        shreds.extend(self.shown(slot).filter(|it| assembly.header_of(it).is_none()).cloned());
+        shreds
+    }
+
+    /// Has `slot` compared, and then shown to this many `peers` if that makes no proof.
+    pub(crate) fn compare(&mut self, slot: Slot, peers: usize) {
+        let due = self.due.entry(slot).or_default();
+        *due = peers.max(*due);
+        if self.due.len() > MAX_DUE {
+            self.due.pop_first();
+        }
+    }
+
+    /// Gives the store the latest slot that is due, unless it has one already.
+    pub(crate) fn compare_next(&mut self, out: &mut Outputs, assembly: &Assembly) {
+        if self.comparing.is_none()
+            && let Some((slot, peers)) = self.due.pop_last()
+        {
+            self.comparing = Some(peers);
+            out.query(Query::versions(slot, self.in_memory(assembly, slot)));
+        }
+    }
+
+    /// Ends the comparison that the store was making, and returns how many peers are to be shown the slot.
+    pub(crate) fn end_comparison(&mut self) -> usize {
+        self.comparing.take().unwrap_or_default()
+    }
+
+    /// Gives the store the shown shreds of slots that are no longer recent, unless it `has_held` their blocks.
+    pub(crate) fn sweep(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        has_held: impl Fn(BlockRef) -> bool,
+    ) {
+        let old = self.shown.extract_if(.., |&slot, _| !is_recent(env, slot)).map(|(_, it)| it);
+        let witnesses =
+            Vec::from_iter(old.filter(|it| !it.signed_header().block().is_some_and(&has_held)));
+        if !witnesses.is_empty() {
+            out.write(Write::Witnesses(witnesses));
+        }
+    }
+}
+
+fn is_recent(env: &Env, slot: Slot) -> bool {
+    let live = env.schedule().live(slot);
+    (live.start..live.end + SHOWN_ON_FOR).contains(&env.now)
+}
+
+/// Sends `shred` to this many random peers, to be compared with what they have (E4).
+pub(crate) fn show(env: &Env, out: &mut Outputs, shred: &Shred, peers: usize) {
+    for peer in some_peers(env, out, peers) {
+        out.send(env, peer, Body::Shred(Route::Evidence, shred.clone()));
+    }
+}

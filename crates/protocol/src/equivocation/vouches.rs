@@ -1,0 +1,68 @@
+//! Counting the peers that *vouch* for a proof, by sending both its halves (E2).
+//!
+//! A node that was away while consensus skipped a slot never learns whether that slot was opened, nor for
+//! whom. An honest peer sends both halves only if it has adopted the proof, so the word of over a third
+//! of the stake stands in for the opening.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use kestrel_shred::{EquivocationProof, PublicKey, Slot};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::env::Env;
+
+/// How many of its latest vouches count for each peer. Every answer to a status request has the two
+/// latest proofs that the asker lacks, so those are never pushed out by an honest peer.
+const VOUCHES_PER_PEER: usize = 8;
+
+type Accusation = (Slot, PublicKey);
+
+#[derive(Default)]
+pub(crate) struct Vouches {
+    /// For members with stake only, oldest first.
+    by_peer: BTreeMap<ValidatorIndex, VecDeque<Accusation>>,
+    /// The same, the other way round.
+    vouchers: BTreeMap<Accusation, BTreeSet<ValidatorIndex>>,
+}
+
+impl Vouches {
+    /// Notes that `peer` has sent `proof`, and returns whether over a third of the stake has.
+    pub(crate) fn add(
+        &mut self,
+        env: &Env,
+        peer: ValidatorIndex,
+        proof: &EquivocationProof,
+    ) -> bool {
+        let (epoch, accusation) = (env.cluster.epoch_at(env.now), (proof.slot(), proof.signer()));
+        let stake =
+            |&peer: &ValidatorIndex| epoch.member(peer).map_or(0, |it| u128::from(it.stake));
+        if stake(&peer) == 0 {
+            return false;
+        }
+        let latest = self.by_peer.entry(peer).or_default();
+        latest.retain(|&it| it != accusation);
+        latest.push_back(accusation);
+        if latest.len() > VOUCHES_PER_PEER
+            && let Some(oldest) = latest.pop_front()
+        {
+            self.withdraw(peer, oldest);
+        }
+        let vouchers = self.vouchers.entry(accusation).or_default();
+        vouchers.insert(peer);
+        3 * vouchers.iter().map(stake).sum::<u128>() > epoch.total_stake()
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        for accusation in self.by_peer.remove(&peer).unwrap_or_default() {
+            self.withdraw(peer, accusation);
+        }
+    }
+
+    fn withdraw(&mut self, peer: ValidatorIndex, accusation: Accusation) {
+        let vouchers = self.vouchers.entry(accusation).or_default();
+        vouchers.remove(&peer);
+        if vouchers.is_empty() {
+            self.vouchers.remove(&accusation);
+        }
+    }
+}

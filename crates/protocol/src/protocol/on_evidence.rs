@@ -1,0 +1,246 @@
+//! From two versions of a slot to a proof: when versions are compared, and whom a proof may accuse
+//! (E1, E2, E4).
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, Slot};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::versions::{SHOWN_TO, show};
+use crate::equivocation::{OLD_AFTER, Source};
+use crate::io::outcome::DropReason;
+use crate::io::query::Comparison;
+use crate::io::storage::Dropped;
+use crate::protocol::Protocol;
+use crate::time::Time;
+
+/// Whom a proof may accuse.
+impl Protocol {
+    /// The key that led `slot`, if the node can tell without its store. A rooted block says more than an
+    /// epoch or an opening, which the node may lack, or have forgotten.
+    fn accused(&self, slot: Slot) -> Option<PublicKey> {
+        let leader = || self.env.signer(slot).ok().filter(|_| slot >= self.env.first_known_slot);
+        self.forks.rooted_at(slot).map(|info| info.signer).or_else(leader)
+    }
+
+    /// Adopts a proof if it accuses its slot's leader. `rooted_signer` is the store's word on that.
+    pub(super) fn consider(
+        &mut self,
+        source: Source,
+        proof: EquivocationProof,
+        rooted_signer: Option<PublicKey>,
+    ) -> Result<(), DropReason> {
+        let (slot, schedule) = (proof.slot(), self.env.schedule());
+        if rooted_signer.or(self.accused(slot)).ok_or(DropReason::NoEpoch)? != proof.signer() {
+            return Err(DropReason::NotLeader);
+        }
+        let is_rooted = rooted_signer.is_some() || self.forks.rooted_at(slot).is_some();
+        let is_old = self.env.now >= schedule.live(slot).end + OLD_AFTER;
+        let is_rationed =
+            (is_old && source != Source::Own) || (schedule.may_be_gap(slot) && !is_rooted);
+        let Self { env, out, signatures, equivocations, .. } = self;
+        equivocations.adopt(env, out, signatures, source, proof, is_rationed)
+    }
+
+    /// Handles a proof of which a peer has sent both halves.
+    fn handle_proof(
+        &mut self,
+        from: ValidatorIndex,
+        proof: EquivocationProof,
+    ) -> Result<(), DropReason> {
+        let (slot, signer, cluster) = (proof.slot(), proof.signer(), &self.env.cluster);
+        // A listed leader could sign twice in every slot of a gap, and any validator in a slot whose
+        // leader is not known. An upstream is believed on the first point, since the proof is true.
+        let is_real = !cluster.schedule().may_be_gap(slot)
+            || cluster.schedule().live(slot).contains(&self.env.now)
+            || self.forks.versions(slot) > 0
+            || self.following.upstreams.has(from);
+        if self.forks.rooted_at(slot).is_some() || (is_real && self.accused(slot).is_some()) {
+            return self.consider(Source::Peer(from), proof, None);
+        }
+        let is_passed = self.forks.is_final(slot) && slot >= self.forks.start_slot();
+        let may_have_led = cluster.may_lead(slot, &signer) || slot < cluster.kept_from();
+        if !(is_passed && may_have_led && self.vouches.add(&self.env, from, &proof)) {
+            return Err(self.env.signer(slot).err().unwrap_or(DropReason::Unsolicited));
+        }
+        let Self { env, out, signatures, equivocations, .. } = self;
+        equivocations.adopt(env, out, signatures, Source::Peer(from), proof, true)
+    }
+
+    /// Voids the proofs of these slots that are known not to accuse their leaders (I8).
+    fn void_proofs(&mut self, slots: RangeInclusive<Slot>) {
+        let is_false = |&(slot, signer): &(Slot, PublicKey)| match self.forks.rooted_at(slot) {
+            Some(rooted) => rooted.signer != signer,
+            // The store named the signer, and the epoch may be the wrong one.
+            None if slot < self.env.first_known_slot && self.forks.is_long_final(slot) => false,
+            None => self.env.is_usurper(slot, signer),
+        };
+        let voided = self.equivocations.in_slots(slots).filter(is_false);
+        let voided = Vec::from_iter(voided.map(|(slot, _)| slot));
+        if !voided.is_empty() {
+            self.equivocations.void(&voided);
+            self.records.add_voided(voided.into_iter().map(Dropped::ProofVoided));
+            self.records.write_next(&mut self.out);
+        }
+    }
+
+    /// Adopts the proof of `slot` again, from a peer or from the versions that are held, since the store
+    /// has found it damaged. The client is then told of it again, since a replay has had to leave it out.
+    pub fn handle_damaged_proof(&mut self, now: Time, slot: Slot) {
+        self.advance_to(now);
+        self.equivocations.forget_damaged(slot);
+        self.compare(slot, 0);
+    }
+}
+
+/// Comparing the shreds that peers send.
+impl Protocol {
+    /// Compares the shred of an unknown set with those in memory, or else has it compared with the
+    /// store. Returns whether it conflicts with a set in memory.
+    pub(super) fn look_for_conflict(
+        &mut self,
+        from: ValidatorIndex,
+        shred: &Shred,
+    ) -> Result<bool, DropReason> {
+        let header = shred.signed_header();
+        let (slot, accused) = (header.slot, self.accused(header.slot));
+        let pair = |other: Shred| EquivocationProof::new(other, shred.clone());
+        if accused == Some(header.signer) {
+            let rival = self.ingest.assembly.conflict(header).cloned();
+            if let Some(proof) = rival.map(Shred::from).and_then(pair) {
+                return self.consider(Source::Peer(from), proof, None).map(|()| true);
+            } else if let Some(proof) = self.versions.shown(slot).cloned().and_then(pair) {
+                return self.consider(Source::Peer(from), proof, None).map(|()| false);
+            }
+        }
+        let may_have_led = accused.map_or(self.forks.is_long_final(slot), |it| it == header.signer);
+        if may_have_led && self.has_stored_version(slot) && !self.equivocations.has(slot) {
+            self.server.compare_with_store(&self.env, &mut self.out, from, shred);
+        }
+        Ok(false)
+    }
+
+    /// Handles half of a proof, or a shred of a version that a peer shows. If either conflicts
+    /// with what this node holds, that one shred is enough for a proof.
+    pub(super) fn handle_evidence(
+        &mut self,
+        from: ValidatorIndex,
+        shred: Shred,
+    ) -> Result<(), DropReason> {
+        let (header, assembly) = (shred.signed_header(), &self.ingest.assembly);
+        let is_known = assembly.header_of(&shred).is_some() && assembly.conflict(header).is_none();
+        if is_known || self.look_for_conflict(from, &shred)? || self.equivocations.has(header.slot)
+        {
+            return Ok(());
+        } else if self.env.now < self.env.schedule().live(header.slot).start {
+            return Err(DropReason::Early);
+        }
+        match self.equivocations.pair(self.env.now, from, shred.clone()) {
+            Some(proof) => self.handle_proof(from, proof),
+            None => self.show_on(from, shred),
+        }
+    }
+
+    /// Keeps the last shred of a recent block that only others have, and shows it on. Otherwise two
+    /// versions that one node each was given would hardly ever meet.
+    fn show_on(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), DropReason> {
+        let header = *shred.signed_header();
+        if header.block().is_some_and(|block| !self.forks.has_held(block))
+            && self.versions.takes_shown(&self.env, header.slot)
+            && self.accused(header.slot) == Some(header.signer)
+        {
+            self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
+            show(&self.env, &mut self.out, &shred, SHOWN_TO);
+            self.versions.keep_shown(shred);
+            if self.has_stored_version(header.slot) {
+                self.compare(header.slot, 0);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the store may hold a block or a witness of `slot`.
+    pub(super) fn has_stored_version(&self, slot: Slot) -> bool {
+        self.is_stored(slot) || self.versions.is_witnessed(slot)
+    }
+}
+
+/// Comparing the versions that this node has.
+impl Protocol {
+    /// Compares a block that has just been completed with any other version, and shows it to a few peers
+    /// unless it has been shown on already. The slot's age does not matter, since the leader also chooses when its versions complete.
+    pub(super) fn compare_completed(&mut self, block: BlockRef) {
+        if self.may_have_rivals(block.slot) {
+            self.compare(block.slot, SHOWN_TO);
+        } else if !self.equivocations.has(block.slot)
+            && self.versions.shown(block.slot).is_none()
+            && let Some(last) = self.ingest.assembly.find(block.slot, None, block.id.into())
+        {
+            show(&self.env, &mut self.out, &last.witness, SHOWN_TO);
+        }
+    }
+
+    /// Compares a slot that the store has a new witness of, and then shows it to this many `peers`.
+    pub(super) fn compare_witnessed(&mut self, slot: Slot, peers: usize) {
+        self.versions.note_witness(slot);
+        self.compare(slot, peers);
+    }
+
+    /// Judges the proofs and the versions of these slots again, since their leaders may have become known.
+    pub(super) fn judge_versions(&mut self, slots: RangeInclusive<Slot>) {
+        self.void_proofs(slots.clone());
+        let held = self.forks.in_slots(slots.clone()).map(|info| info.block.slot);
+        let in_memory = self.ingest.assembly.slots().filter(|slot| slots.contains(slot));
+        let witnessed = self.versions.witnessed(slots.clone());
+        for slot in BTreeSet::from_iter(held.chain(in_memory).chain(witnessed)) {
+            if self.may_have_rivals(slot) {
+                self.compare(slot, 0);
+            }
+        }
+    }
+
+    /// Writes down the versions that were only shown, and gives one witness its turn.
+    pub(super) fn sweep_versions(&mut self) {
+        self.versions.sweep(&self.env, &mut self.out, |block| self.forks.has_held(block));
+        if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
+            self.compare(slot, 1);
+        }
+    }
+
+    /// Whether the node may have seen more than one version of `slot`.
+    fn may_have_rivals(&self, slot: Slot) -> bool {
+        let in_memory = self.versions.in_memory(&self.ingest.assembly, slot);
+        let is_held =
+            |it: &&Shred| it.signed_header().block().is_some_and(|it| self.forks.has_held(it));
+        let stored = self.forks.versions(slot) + usize::from(self.forks.rooted_at(slot).is_some());
+        self.versions.is_witnessed(slot)
+            || stored + in_memory.iter().filter(|it| !is_held(it)).count() > 1
+    }
+
+    fn compare(&mut self, slot: Slot, peers: usize) {
+        if !self.equivocations.has(slot) {
+            self.versions.compare(slot, peers);
+            self.versions.compare_next(&mut self.out, &self.ingest.assembly);
+        }
+    }
+
+    pub(super) fn handle_comparison(&mut self, comparison: Comparison) {
+        let Comparison { slot, rooted_signer, proofs, unrivalled } = comparison;
+        if rooted_signer.is_some_and(|signer| proofs.iter().all(|it| it.signer() != signer)) {
+            // Whatever conflicts with those witnesses conflicts with the rooted block too.
+            self.versions.retire_witnesses(slot);
+        }
+        for proof in proofs {
+            // A proof that is refused now is made again when its witness has its turn.
+            _ = self.consider(Source::Own, proof, rooted_signer);
+        }
+        let (peers, accused) =
+            (self.versions.end_comparison(), rooted_signer.or(self.accused(slot)));
+        let may_have_led = |it: &&Shred| accused.is_none_or(|key| key == it.signed_header().signer);
+        for shred in unrivalled.iter().filter(may_have_led).filter(|_| peers > 0) {
+            show(&self.env, &mut self.out, shred, peers);
+        }
+        self.versions.compare_next(&mut self.out, &self.ingest.assembly);
+    }
+}

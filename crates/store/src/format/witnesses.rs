@@ -1,0 +1,104 @@
+//! The witnesses: a signed shred of each version that is not held as a block.
+//!
+//! The file has one page for each, so a torn write costs only the witness that was being replaced. It
+//! grows up to [`KEPT_WITNESSES`] pages. After that, or if the disk is full, a new witness takes the place of
+//! the earliest slot's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::{Buf, BufMut};
+use kestrel_protocol::KEPT_WITNESSES;
+use kestrel_shred::{SetId, Shred, Slot};
+
+use crate::error::{At, Result};
+use crate::format::folder::{Folder, WITNESSES};
+use crate::io::page::{PAGE, PageReader, Pages, Salt};
+
+/// The file grows by this many pages at a time.
+const GROWTH_PAGES: usize = 8;
+
+/// The contents of the file.
+#[derive(Debug, Default)]
+pub struct Witnesses {
+    /// Each witness, and the number of its page.
+    held: BTreeMap<(Slot, SetId), (Shred, usize)>,
+    /// The pages that have no witness.
+    free: BTreeSet<usize>,
+}
+
+impl Witnesses {
+    /// Reads the file. A page that is damaged, or cannot be read, counts as free.
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let (mut this, path) = (Self::default(), folder.path.join(WITNESSES));
+        let Some(file) = folder.file(&path)? else { return Ok(this) };
+        let pages = (file.size().at(&path)? as usize / PAGE).min(KEPT_WITNESSES);
+        this.free.extend(0..pages);
+        let bytes = Pages::read(&*file, 0, pages * PAGE).or_else(|_| {
+            folder.check_drive().map(|()| PageReader::new(&*file).read(0, pages * PAGE))
+        })?;
+        for (number, page) in bytes.chunks(PAGE).enumerate() {
+            if let Some(shred) = decode(folder.salt.at(number as u64), page) {
+                this.free.remove(&number);
+                // A failed write can leave a witness in two pages.
+                this.free.extend(this.held.insert(key(&shred), (shred, number)).map(|it| it.1));
+            }
+        }
+        Ok(this)
+    }
+
+    /// The pages that the file should grow by, because none is free.
+    pub fn growth(&self) -> Range<usize> {
+        let pages = self.held.len();
+        if self.free.is_empty() { pages..(pages + GROWTH_PAGES).min(KEPT_WITNESSES) } else { 0..0 }
+    }
+
+    pub fn grow(&mut self, pages: Range<usize>) {
+        self.free.extend(pages);
+    }
+
+    /// Adds a witness, unless no page is free and its slot is the earliest. Returns the number of its page,
+    /// and the witness of that set that is kept.
+    pub fn add(&mut self, shred: Shred) -> Option<(usize, Shred)> {
+        if let Some((held, number)) = self.held.get(&key(&shred)) {
+            return Some((*number, held.clone()));
+        }
+        let number = self.free.pop_first().or_else(|| {
+            let earliest = self.held.first_entry().filter(|it| *it.key() < key(&shred))?;
+            Some(earliest.remove().1)
+        })?;
+        self.held.insert(key(&shred), (shred.clone(), number));
+        Some((number, shred))
+    }
+
+    pub fn of_slot(&self, slot: Slot) -> Vec<Shred> {
+        let from_slot = self.held.range((slot, SetId::default())..);
+        from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, (it, _))| it.clone()).collect()
+    }
+
+    /// The slots that have a witness, in order and each once.
+    pub fn slots(&self) -> Vec<Slot> {
+        let mut slots = Vec::from_iter(self.held.keys().map(|&(slot, _)| slot));
+        slots.dedup();
+        slots
+    }
+}
+
+fn key(shred: &Shred) -> (Slot, SetId) {
+    (shred.signed_header().slot, shred.signed_header().id())
+}
+
+/// The page with this number, if it holds `shred`.
+pub fn encode(salt: Salt, number: usize, shred: &Shred) -> Pages {
+    let (mut bytes, mut page) = (Vec::new(), Pages::default());
+    bytes.put_u16_le(shred.as_bytes().len() as u16);
+    bytes.put_slice(shred.as_bytes());
+    page.push(&salt.at(number as u64).seal(bytes, PAGE));
+    page
+}
+
+fn decode(salt: Salt, page: &[u8]) -> Option<Shred> {
+    let mut bytes = salt.unseal(page)?;
+    let len = bytes.get_u16_le().into();
+    Shred::parse(bytes.get(..len)?).ok()
+}

@@ -1,0 +1,78 @@
+//! Writing the witnesses. Readers have one at once, and a page whose write failed is written with the next.
+//!
+//! A witness goes only into a page that the file already has, so a full disk can still be pruned.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_shred::{BlockRef, CodedSet, Shred};
+
+use crate::error::{At, Result};
+use crate::format::folder::WITNESSES;
+use crate::format::witnesses::encode;
+use crate::io::files::Files;
+use crate::io::page::{PAGE, Pages};
+use crate::read::index::{Found, Index};
+
+pub struct WitnessWriter {
+    index: Arc<Index>,
+    /// What is still to be written, by the number of its page.
+    unsaved: BTreeMap<usize, Shred>,
+}
+
+impl WitnessWriter {
+    pub fn new(index: Arc<Index>) -> Self {
+        Self { index, unsaved: BTreeMap::new() }
+    }
+
+    /// Durably keeps these shreds. One that is kept already is written again, since the process that
+    /// wrote it may have died before its sync.
+    pub fn keep(&mut self, files: &mut Files, shreds: Vec<Shred>) -> Result<()> {
+        for shred in shreds {
+            self.reserve(files);
+            self.unsaved.extend(self.index.witnesses.lock().add(shred));
+        }
+        self.save(files)
+    }
+
+    /// Makes the file grow if it has no free page. If that fails, the earliest witness will give way.
+    pub fn reserve(&mut self, files: &mut Files) {
+        let growth = self.index.witnesses.lock().growth();
+        if !growth.is_empty() {
+            let (mut zeros, path) = (Pages::default(), self.index.folder.path.join(WITNESSES));
+            zeros.push(&vec![0; growth.len() * PAGE]);
+            if files.overwrite(&path, &zeros, (growth.start * PAGE) as u64).is_ok() {
+                self.index.witnesses.lock().grow(growth);
+            }
+        }
+    }
+
+    /// Durably keeps a shred of the last intact set of each of these blocks.
+    pub fn keep_blocks(&mut self, files: &mut Files, blocks: &[BlockRef]) -> Result<()> {
+        self.keep(files, blocks.iter().filter_map(|&block| self.shred_of(block)).collect())
+    }
+
+    fn shred_of(&self, block: BlockRef) -> Option<Shred> {
+        let manifest = self.index.manifest(block.slot).ok()?;
+        manifest.block(block)?.1.iter().rev().find_map(|entry| {
+            let Ok(Found::Intact(set)) = self.index.find(block.slot, entry.header.id()) else {
+                return None;
+            };
+            Some(CodedSet::encode(&set).ok()?.shred(0).into())
+        })
+    }
+
+    /// Writes the pages that are not durable yet.
+    pub fn save(&mut self, files: &mut Files) -> Result<()> {
+        if self.unsaved.is_empty() {
+            return Ok(());
+        }
+        let (salt, path) = (self.index.folder.salt, self.index.folder.path.join(WITNESSES));
+        let file = files.open(&path)?;
+        for (&number, shred) in &self.unsaved {
+            file.write_at(&encode(salt, number, shred), (number * PAGE) as u64).at(&path)?;
+        }
+        file.sync().at(&path)?;
+        files.sync_names().map(|()| self.unsaved.clear())
+    }
+}

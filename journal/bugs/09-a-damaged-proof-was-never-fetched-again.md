@@ -1,0 +1,26 @@
+# 9. A damaged proof was never fetched again
+
+## How it showed
+
+With both copies in its file zeroed, a proof was never reported again, although three peers had it.
+
+## Cause
+
+The file's name counted as a held proof, so the node listed the slot in its status requests and no peer offered it.
+
+## Fix
+
+A read that finds a proof damaged reports that, as for a block, and each step of the scrub reads one proof. The protocol then forgets the
+proof, so peers offer it, and the new copy replaces the file. Nothing is deleted first.
+
+## Tests
+
+`a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it`, in the node's `faults.rs`.
+
+## Cost
+
+One small read in each step of the scrub. A client hears of a mended proof again, since a replay has had to leave it out.
+
+## Failed tries
+
+None.

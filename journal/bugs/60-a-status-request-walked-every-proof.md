@@ -1,0 +1,27 @@
+# 60. Each status request walked every proof
+
+## How it showed
+
+With 500,000 proofs, one status request kept the packet thread busy for 24 ms or more.
+
+## Cause
+
+Two of the proofs on offer were drawn from all that the asker lacked, and each was looked for in the asker's list.
+
+## Fix
+
+They are drawn from the latest 128 that it lacks. If there are more, one is the first after a random slot. The asker's list is searched by bisection.
+
+## Tests
+
+`a_status_request_costs_about_the_same_however_many_proofs_a_node_has`, in `costly_datagrams.rs`. It compared times, and allowed 50 times as much
+for 500,000 proofs as for 200. It now counts the proofs that the worst of 1,000 requests looks at, and allows twice as many. It replaces a unit test of the
+server, which asserted that the draw looks at every proof.
+
+## Cost
+
+One more counter, `ProofsSearched`.
+
+## Failed tries
+
+None.
