@@ -43,7 +43,6 @@ async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
     world.sleep_ms(1000..=1000).await;
     for client in clients(world) {
         client.spawn(async |client| watch_limit(&client).await);
-        client.spawn(async |client| grow_disk_if_stuck(&client).await);
     }
     if world.is_halted.get() {
         until_all(world, |client| {
@@ -143,33 +142,6 @@ fn is_filled_by_forks(client: &Client, limit_bytes: u64) -> bool {
     let forks = connected.filter(|slot| !ledger.chain.contains_key(slot)).collect();
     machine.slot_files().into_iter().all(|slot| Some(slot) >= model.root_slot())
         && machine.block_bytes() - machine.bytes_of(forks) <= limit_bytes
-}
-
-/// Grows a disk that has filled while the root stood still, as the operator must if the node can free
-/// nothing: no block before its root can go, and it lacks the next one. Blocks that do not connect must
-/// stay within the limit, so they are no excuse.
-async fn grow_disk_if_stuck(client: &Client) {
-    let Some(archiving) = client.world.plan.archiving[client.me] else { return };
-    loop {
-        client.world.sleep_ms(2000..=2000).await;
-        let (model, ledger) = (client.model(), client.ledger());
-        let machine = client.world.nodes[client.me].machine.borrow();
-        let next = ledger.chain.values().find(|&&block| Some(block) > model.stored.root);
-        let loose = model.stored.forks.difference(&model.running.connected).map(|it| it.slot);
-        // Taking a rival version out of a slot's file needs free space too.
-        let must_stay =
-            |slot| Some(slot) >= model.root_slot() || ledger.versions_at(slot).count() > 1;
-        if machine.is_nearly_full()
-            && machine.slot_files().into_iter().all(must_stay)
-            && next.is_none_or(|next| !model.stored.forks.contains(next))
-            && machine.bytes_of(loose.collect()) <= archiving.limit_bytes
-        {
-            client.world.note(client.me, Weight::Fault, "has its full disk grown".into());
-            client.world.counts().grown_disks += 1;
-            machine.disk.machine().capacity = None;
-            return;
-        }
-    }
 }
 
 /// Reads every rooted block back, through the API and then with its signatures.

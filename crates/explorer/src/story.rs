@@ -62,8 +62,6 @@ pub struct Counts {
     pub starts: u64,
     /// The local copies that were removed in favour of an archive.
     pub moves: u64,
-    /// The disks that had to be grown, since blocks that could not be rooted had filled them.
-    pub grown_disks: u64,
 }
 
 impl AddAssign for Counts {
@@ -75,7 +73,6 @@ impl AddAssign for Counts {
         self.delivered += other.delivered;
         self.starts += other.starts;
         self.moves += other.moves;
-        self.grown_disks += other.grown_disks;
     }
 }
 

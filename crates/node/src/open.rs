@@ -54,6 +54,7 @@ pub(crate) fn open(
         tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
     }
 
+    store.keep_reserve(protocol.cluster().largest_block_bytes());
     protocol.declare_link(config.link_mbit);
     protocol.set_feed_policy(config.feed.clone());
     if let Some((needed_mbit, link_mbit)) = protocol.feeds_exceed_link() {

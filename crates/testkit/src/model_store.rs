@@ -49,6 +49,7 @@ impl ModelStore {
         match write {
             Write::Drop(entries) => self.drop_all(&entries)?,
             Write::Discard(slot) => self.discard(slot),
+            Write::UseReserve(_) => {}
 
             _ if self.full => return Err(WriteFailed),
             Write::Set(set) => self.put(set),

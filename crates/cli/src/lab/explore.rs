@@ -53,13 +53,12 @@ pub fn run(Args { seeds, seed, full, threads }: Args) -> Outcome {
         seeds.sort();
         println!("{:>6}  {kind}: {:?}", seeds.len(), &seeds[..seeds.len().min(LISTED_SEEDS)]);
     }
-    let Counts { finalized, answers, blocks_read, events, delivered, starts, moves, .. } = counts;
+    let Counts { finalized, answers, blocks_read, events, delivered, starts, moves } = counts;
     println!(
         "{finalized} blocks were finalized, {moves} were archived, and nodes started {starts} times"
     );
     println!("{answers} calls were answered, {blocks_read} of them with a block");
     println!("nodes reported {events} events, and subscribers were given {delivered}");
-    println!("{} full disks had to be grown", counts.grown_disks);
     println!("{failed} of {ran} seeds failed, from seed {seed} on");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -225,10 +225,14 @@ impl Watch {
         let (free_bytes, total) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
         let time_left = self.trend.time_left(Instant::now(), free_bytes);
         let is_filling = is_filling(free_bytes, total, time_left);
-        update(&self.stats, |stats| {
+        let stats = update(&self.stats, |stats| {
             (stats.disk_free_bytes, stats.disk_filling) = (free_bytes, is_filling);
             stats.archived_before = self.reader.archived_before();
         });
+        if let (Some((_, reporter)), Some(limit_bytes)) = (&self.gauge, stats.limit_bytes) {
+            // A tenth of a large disk that is shared with others may be plenty.
+            reporter.report(DiskResult::Low(free_bytes < limit_bytes.min(total / LOW_SHARE)));
+        }
         if self.filling.is_due(is_filling) {
             let hours_left = time_left.map(|time| time.as_secs() / 3600);
             tracing::warn!(free_bytes, hours_left, "the disk is filling up");

@@ -21,6 +21,8 @@ pub(crate) enum DiskResult {
     DamagedProof(Slot),
     /// The room on a disk with a limit has been measured.
     Room(DiskRoom),
+    /// Whether the disk itself is nearly full.
+    Low(bool),
     /// A thread has ended, perhaps by a panic. The node cannot go on without it.
     ThreadEnded,
 }

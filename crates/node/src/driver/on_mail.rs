@@ -192,6 +192,7 @@ impl<H: Host> Core<H> {
                 }
             }
             DiskResult::Room(room) => self.protocol.set_disk_room(self.now, room),
+            DiskResult::Low(is_low) => self.protocol.set_disk_low(is_low),
             DiskResult::Answered(answer) => self.protocol.handle_answer(self.now, answer),
             DiskResult::Scrubbed { bytes } => self.stats.disk.scrubbed_bytes += bytes,
             DiskResult::Damaged(block) => {
@@ -225,7 +226,9 @@ impl<H: Host> Core<H> {
         took: Duration,
     ) {
         let disk = &mut self.stats.disk;
-        let synced = writes.iter().any(|write| !matches!(write, Write::Set(_) | Write::Discard(_)));
+        let synced = writes.iter().any(|write| {
+            !matches!(write, Write::Set(_) | Write::Discard(_) | Write::UseReserve(_))
+        });
         if synced { &mut disk.sync_time } else { &mut disk.write_time }.record(took);
         for (write, result) in writes.into_iter().zip(results) {
             if let Err(error) = &result {

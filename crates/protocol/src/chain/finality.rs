@@ -46,6 +46,9 @@ pub(crate) struct Finality {
     broadcast_at: Time,
     /// The root that the store is writing. Only one is written at a time.
     writing: Option<BlockRef>,
+    /// The most blocks that one write may root, if a root has lately failed. A long path takes more
+    /// space, which on a full disk only the pruning after a short one can make.
+    longest_path: Option<usize>,
     /// The slot of a root that was refused because the clock says that it has not started. Either
     /// the clock is slow or the client erred, and the next root that is accepted settles which.
     premature: Option<Slot>,
@@ -68,6 +71,11 @@ impl Finality {
     /// The slot of the latest root that the client has named and that is not durable yet.
     pub(crate) fn latest_waiting(&self) -> Option<Slot> {
         self.waiting.keys().next_back().map(|root| root.slot)
+    }
+
+    /// Whether the node is more than `bytes` behind a chain that has not been seen to move on.
+    pub(crate) fn is_far_behind_a_halt(&self, bytes: u64) -> bool {
+        self.waiting.len() == 1 && self.trail.traced_bytes() > bytes
     }
 
     /// The named roots, the `vouched` blocks, and those that are known to be ancestors of either.
@@ -174,7 +182,10 @@ impl Finality {
         let rootable = self.rootable(forks);
         let Some(earliest) = rootable.first() else { return };
         let mut paths = rootable.iter().rev().map(|&root| forks.path_to(root));
-        if let Some(path) = paths.find(|path| path.contains(earliest)) {
+        if let Some(mut path) = paths.find(|path| path.contains(earliest)) {
+            let longest = self.longest_path.filter(|&longest| longest < path.len());
+            path.truncate(longest.unwrap_or(path.len()));
+            self.longest_path = longest.map(|longest| 2 * longest);
             self.writing = path.last().copied();
             out.write(Write::Root(path));
         }
@@ -270,7 +281,13 @@ impl Finality {
 
     /// Notes that the store failed to write the root. The next sweep tries again.
     pub(crate) fn root_failed(&mut self) {
-        self.writing = None;
+        (self.writing, self.longest_path) = (None, Some(1));
+    }
+
+    /// Whether nothing that is held can be rooted, and no rival is left on the rooted chain. Only the
+    /// next block can then free more of the disk, and all that it takes can later move to an archive.
+    pub(crate) fn waits_only_for_blocks(&self, forks: &Forks) -> bool {
+        self.promised(forks).is_none() && self.pruning.has_passed(forks.root().map(|it| it.slot))
     }
 
     /// When the next batch of losers is due to be pruned.

@@ -5,6 +5,7 @@ pub(crate) mod deadlines;
 pub(crate) mod finality;
 pub(crate) mod forks;
 mod inquiry;
+mod patience;
 mod pruning;
 pub(crate) mod records;
 pub(crate) mod trail;

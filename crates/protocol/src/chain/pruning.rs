@@ -5,10 +5,10 @@
 //! pause several times as long as the batch took. An idle disk finishes at once, and a busy disk
 //! spends most of its time on other writes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -37,6 +37,11 @@ impl Pruning {
         self.tick(env, out);
     }
 
+    /// Whether no batch is with the store, and no loser of `slot` or an earlier one waits.
+    pub(crate) fn has_passed(&self, slot: Option<Slot>) -> bool {
+        self.began.is_none() && self.losers.iter().all(|loser| Some(loser.slot) > slot)
+    }
+
     pub(crate) fn wake_at(&self) -> Time {
         if self.losers.is_empty() || self.began.is_some() { Time::NEVER } else { self.rest_until }
     }
@@ -44,8 +49,12 @@ impl Pruning {
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
         if env.now >= self.wake_at() {
             self.began = Some(env.now);
-            let batch = self.losers.drain(..self.losers.len().div_ceil(BATCHES));
-            out.write(Write::Drop(batch.map(Dropped::Pruned).collect()));
+            // A slot's losers go together, since the store copies whatever stays in their file.
+            let first = self.losers.iter().take(self.losers.len().div_ceil(BATCHES));
+            let slots = BTreeSet::from_iter(first.map(|loser| loser.slot));
+            let (batch, rest) = self.losers.iter().partition(|it| slots.contains(&it.slot));
+            self.losers = rest;
+            out.write(Write::Drop(batch.into_iter().map(Dropped::Pruned).collect()));
         }
     }
 

@@ -56,8 +56,8 @@ pub(crate) struct Frontier {
 #[derive(Default)]
 pub(crate) struct Trail {
     blocks: BTreeMap<BlockRef, Entry>,
-    /// The slots of the blocks that the latest frontier had to fetch.
-    next_slots: Vec<Slot>,
+    /// The blocks that the latest frontier had to fetch.
+    next: Vec<BlockRef>,
     /// The named roots that have turned out not to descend from the root, until they are taken.
     lost: Vec<BlockRef>,
     /// A named root that has turned out not to descend from the awaited start, until it is taken.
@@ -88,6 +88,11 @@ impl Trail {
         self.blocks.keys().copied()
     }
 
+    /// The bytes of the blocks that have been traced.
+    pub(crate) fn traced_bytes(&self) -> u64 {
+        self.blocks.values().filter_map(|entry| entry.traced).map(|traced| traced.bytes).sum()
+    }
+
     /// The oldest blocks, which are the ones being worked on.
     pub(crate) fn window(&self) -> impl Iterator<Item = BlockRef> {
         self.blocks().take(WINDOW_BLOCKS)
@@ -96,13 +101,18 @@ impl Trail {
     /// Whether `slot` has one of the oldest blocks, and that is known to lead on from the root. A named
     /// root that is still being traced may be any distance away.
     pub(crate) fn is_next(&self, slot: Slot) -> bool {
-        self.next_slots.contains(&slot)
+        self.next.iter().any(|block| block.slot == slot)
+    }
+
+    /// The oldest block that the latest frontier had to fetch.
+    pub(crate) fn next_block(&self) -> Option<BlockRef> {
+        self.next.first().copied()
     }
 
     /// Follows the links that are known, and returns what it takes to go further.
     pub(crate) fn frontier(&mut self, forks: &Forks) -> Frontier {
         let frontier = self.find_frontier(forks);
-        self.next_slots = frontier.to_fetch.iter().map(|(block, ..)| block.slot).collect();
+        self.next = frontier.to_fetch.iter().map(|&(block, ..)| block).collect();
         frontier
     }
 

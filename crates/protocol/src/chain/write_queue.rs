@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
-use kestrel_shred::Set;
+use kestrel_shred::{Set, SetId};
 
+use crate::chain::patience::Patience;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -65,11 +66,17 @@ impl Crowding {
 pub(crate) struct WriteQueue {
     /// The room as it was last measured, less what has been queued; `None` if there is no limit.
     room: Option<DiskRoom>,
+    patience: Patience,
+    /// Whether the disk itself is nearly full, whatever its limit.
+    pub(crate) is_disk_low: bool,
     queued_bytes: usize,
     /// When the latest write failed; `None` unless there is a disk fault.
     failed_at: Option<Time>,
     /// Whether a write that takes space has succeeded since then.
     has_written_since: bool,
+    /// The sets of the one block that may take the store's reserve, and when a write of it last failed.
+    reserved_for: Vec<SetId>,
+    reserve_failed_at: Option<Time>,
 }
 
 impl WriteQueue {
@@ -85,11 +92,30 @@ impl WriteQueue {
     /// Whether repair should fetch more. It stops at a quarter of the queue's limit, to leave room
     /// for the blocks that the trees bring.
     pub(crate) fn has_room(&self, now: Time) -> bool {
-        self.queued_bytes < MAX_QUEUED_BYTES / 4
-            && self.failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
+        self.has_room_after(self.failed_at, now)
     }
 
-    pub(crate) fn set_room(&mut self, room: DiskRoom) {
+    /// The same for the next finalized block during a disk fault. On a full disk the writes of other
+    /// blocks never stop failing, so only its own failures hold it back.
+    pub(crate) fn may_use_reserve(&self, now: Time) -> bool {
+        self.has_fault() && self.has_room_after(self.reserve_failed_at, now)
+    }
+
+    fn has_room_after(&self, failed_at: Option<Time>, now: Time) -> bool {
+        self.queued_bytes < MAX_QUEUED_BYTES / 4
+            && failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
+    }
+
+    /// Lets the block of these sets take the space that the store has set aside.
+    pub(crate) fn use_reserve(&mut self, out: &mut Outputs, sets: Vec<SetId>) {
+        if sets != self.reserved_for {
+            self.reserved_for.clone_from(&sets);
+            out.write(Write::UseReserve(sets));
+        }
+    }
+
+    pub(crate) fn set_room(&mut self, env: &Env, room: DiskRoom) {
+        self.patience.pass_time(env, self.is_short(env));
         let free_bytes = room.free_bytes.saturating_sub(self.queued_bytes as u64);
         self.room = Some(DiskRoom { free_bytes, ..room });
     }
@@ -109,6 +135,25 @@ impl WriteQueue {
         let Some(DiskRoom { free_bytes, is_freeing, .. }) = self.room else { return u64::MAX };
         let largest_block = largest_block(env);
         free_bytes.saturating_sub(largest_block).max(if is_freeing { 0 } else { largest_block })
+    }
+
+    /// Whether old blocks have to wait for room.
+    fn is_short(&self, env: &Env) -> bool {
+        self.is_at_limit(env) || self.catch_up_bytes(env) < largest_block(env)
+    }
+
+    /// How many old blocks may be fetched although they do not fit the limit (D8). That must not fill the
+    /// disk itself. But if it has filled, only the next block can free it.
+    pub(crate) fn overdue_blocks(&mut self, env: &Env) -> usize {
+        let is_short = self.is_short(env);
+        self.patience.pass_time(env, is_short);
+        let may_exceed = is_short && (!self.is_disk_low || self.has_fault());
+        if may_exceed { self.patience.overdue_blocks(env) } else { 0 }
+    }
+
+    /// Notes that repair has brought a block.
+    pub(crate) fn note_fetched(&mut self, env: &Env) {
+        self.patience.note_fetched(env);
     }
 
     /// Hands a set to the store, unless the store is too far behind. Returns whether it did.
@@ -141,8 +186,19 @@ impl WriteQueue {
             // Rooted blocks can move to the archive, although the last measurement knew of none.
             room.is_freeing = true;
         }
-        let took_space = !matches!(write, Write::Drop(_) | Write::Discard(_) | Write::Witnesses(_));
+        let took_space = !matches!(
+            write,
+            Write::Drop(_) | Write::Discard(_) | Write::Witnesses(_) | Write::UseReserve(_)
+        );
         if result.is_err() {
+            let set = match write {
+                Write::Set(set) => Some(set.header().id()),
+                Write::Block(info, _) => Some(info.block.id.into()),
+                _ => None,
+            };
+            if set.is_some_and(|set| self.reserved_for.contains(&set)) {
+                self.reserve_failed_at = Some(env.now);
+            }
             self.has_written_since = false;
             if self.failed_at.replace(env.now).is_none() {
                 out.emit(Event::DiskFault);

@@ -71,9 +71,9 @@ impl Dropped {
 /// that is not held as a block, because it was dropped, invalid or never finished (E1).
 pub const KEPT_WITNESSES: usize = 1024;
 
-/// One change to the store. Every write except `Set` and `Discard` must be durable before it is
-/// acknowledged. Any write may be repeated, and a write that fails must leave everything else as it
-/// was.
+/// One change to the store. Every write except `Set`, `Discard` and `UseReserve` must be durable
+/// before it is acknowledged. Any write may be repeated, and a write that fails must leave everything
+/// else as it was.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Write {
     /// Keep a verified set, and make it readable at once. It replaces a damaged copy. Until a block
@@ -97,6 +97,9 @@ pub enum Write {
     Drop(Vec<Dropped>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
+    /// Let these sets, in place of any named before, and their block take the space that the store has
+    /// set aside. They are of the next finalized block, without which a full disk cannot be freed.
+    UseReserve(Vec<SetId>),
     /// Keep these shreds as witnesses, one for each set. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
     /// Keep the proof for its slot, in place of any other, for ever unless it is voided.

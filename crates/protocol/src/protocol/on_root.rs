@@ -87,11 +87,17 @@ impl Protocol {
     /// is no limit.
     pub fn set_disk_room(&mut self, now: Time, room: DiskRoom) {
         self.advance_to(now);
-        self.write_queue.set_room(room);
+        self.write_queue.set_room(&self.env, room);
         self.fill_next();
         if self.finality.latest_waiting().is_some() {
             self.repair.schedule_round(now);
         }
+    }
+
+    /// Tells the protocol whether the disk itself is nearly full. While it is, old blocks wait for room
+    /// within the limit however long that takes.
+    pub fn set_disk_low(&mut self, is_low: bool) {
+        self.write_queue.is_disk_low = is_low;
     }
 
     /// The first block of the rooted chain; `None` if the node has the chain from genesis.
@@ -166,6 +172,14 @@ impl Protocol {
             self.ingest.assembly.forget(&mut self.out, |slot| slot == parent.slot);
             self.repair.schedule_round(self.env.now);
         }
+    }
+
+    /// How many old blocks may be fetched although they do not fit the limit (D8). That is for keeping up
+    /// with the chain, and not for a history that is larger than the whole limit.
+    pub(super) fn overdue_blocks(&mut self) -> usize {
+        let overdue = self.write_queue.overdue_blocks(&self.env);
+        let limit = self.write_queue.limit_bytes().filter(|_| overdue > 0);
+        if limit.is_some_and(|it| self.finality.is_far_behind_a_halt(it)) { 0 } else { overdue }
     }
 
     /// How much of a disk with a limit is taken by blocks that do not connect to the root (D8). That

@@ -124,6 +124,7 @@ impl Protocol {
             }
             // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
+            (Write::UseReserve(_), _) => {}
         }
     }
 
@@ -181,6 +182,7 @@ impl Protocol {
         let repaired = self.ingest.assembly.was_repaired(block);
         if repaired {
             self.readiness.note_repair(env.now);
+            self.write_queue.note_fetched(env);
         } else {
             self.finality.note_broadcast(env.now);
         }

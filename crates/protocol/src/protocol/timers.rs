@@ -155,6 +155,9 @@ impl Protocol {
         if self.env.cluster.settings().repair {
             let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
             self.repair.set_guests(self.following.stand_ins.all());
+            let overdue_blocks = self.overdue_blocks();
+            let may_use_reserve = self.write_queue.may_use_reserve(self.env.now)
+                && self.finality.waits_only_for_blocks(&self.forks);
             let held = Holdings {
                 assembly: &self.ingest.assembly,
                 forks: &self.forks,
@@ -163,12 +166,18 @@ impl Protocol {
                 feed: &self.following.upstreams.reception,
                 long_over: self.status_poller.reached_by(self.env.now - delay),
                 may_fetch: self.write_queue.has_room(self.env.now),
+                may_use_reserve,
+                overdue_blocks,
                 catch_up_bytes: self.write_queue.catch_up_bytes(&self.env),
                 crowding: self.crowding(0),
-                is_at_limit: self.write_queue.is_at_limit(&self.env),
+                is_at_limit: self.write_queue.is_at_limit(&self.env) && overdue_blocks == 0,
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
             };
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
+            if let Some(next) = self.finality.trail.next_block().filter(|_| may_use_reserve) {
+                let sets = self.repair.sets_of(&self.ingest.assembly, next);
+                self.write_queue.use_reserve(&mut self.out, sets);
+            }
             let has_lost_roots = self.finality.refuse_traced_as_lost(&mut self.out);
             let has_upstreams = self.following.upstreams.are_named();
             if self.finality.refuse_denied(&self.env, &mut self.out, &self.forks, has_upstreams)

@@ -24,6 +24,7 @@ use kestrel_shred::{BlockRef, Header, SetId, SignedHeader};
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::trail::Trail;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::ingest::assembly::Assembly;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
@@ -94,6 +95,17 @@ impl Repair {
     /// How an id that the client gave vouches for this unseen set, if one does.
     pub(crate) fn cover(&self, set: SetId) -> Option<Cover> {
         self.covered.get(&set).copied()
+    }
+
+    /// The sets of `block`, last first, as far as the known headers lead.
+    pub(crate) fn sets_of(&self, assembly: &Assembly, block: BlockRef) -> Vec<SetId> {
+        let earlier = |&(number, set): &(Option<u16>, SetId)| {
+            let known = assembly.find(block.slot, number, set).map(|known| **known.header);
+            let header = known.or(self.catalogue.get(&set).copied())?;
+            Some((Some(header.number.checked_sub(1)?), header.previous))
+        };
+        let sets = std::iter::successors(Some((None, block.id.into())), earlier);
+        sets.take(u16::MAX.into()).map(|(_, set)| set).collect()
     }
 
     /// Takes the sets that the last round covered, and that the one before did not cover as well.
@@ -254,8 +266,9 @@ impl Repair {
         (self.wake_at, self.latest_round) = (wake_at.max(env.now + ROUND_DELAY), env.now);
         if !held.may_fetch {
             self.wake_at = self.wake_at.min(env.now + SKIPPED_ROUND_DELAY);
-            self.newly_covered.clear();
-            return;
+        }
+        if !held.may_fetch && !held.may_use_reserve {
+            return self.newly_covered.clear();
         }
         let before = std::mem::replace(&mut self.covered, covered);
         let newly_covered = self.covered.iter().filter(|&(set, it)| before.get(set) < Some(it));

@@ -114,10 +114,14 @@ pub(crate) struct Holdings<'a> {
     pub(crate) long_over: Option<Slot>,
     /// Whether the store can take more sets. If not, a round only traces, which needs no disk.
     pub(crate) may_fetch: bool,
+    /// Whether the next block of the trail is fetched all the same, to free a disk that may be full.
+    pub(crate) may_use_reserve: bool,
     /// How many bytes of finalized blocks the disk has room for.
     pub(crate) catch_up_bytes: u64,
+    /// How many of those blocks have waited too long for room, and are fetched without it.
+    pub(crate) overdue_blocks: usize,
     pub(crate) crowding: Crowding,
-    /// Whether another block could take the disk over its limit.
+    /// Whether another block could take the disk over its limit, and none is overdue.
     pub(crate) is_at_limit: bool,
     /// On a disk with a limit, the blocks up to this slot are fetched only along the trail.
     pub(crate) left_to_trail: Option<Slot>,
@@ -213,7 +217,7 @@ impl<'a> Round<'a> {
     /// ids cover.
     pub(super) fn run(mut self, trail: &mut Trail) -> (Time, BTreeMap<SetId, Cover>) {
         if !self.held.may_fetch {
-            self.trace_trail(trail);
+            self.follow(trail, self.held.may_use_reserve.into());
             return (self.wake_at, self.covered);
         }
         let mending = self.wants.iter().filter(|&(_, reason)| reason >= Reason::Fill);
@@ -221,7 +225,7 @@ impl<'a> Round<'a> {
         let (old, recent): (Vec<_>, Vec<_>) =
             mending.map(|(block, _)| block).partition(|block| Some(block.slot) < root);
         self.mend(recent);
-        self.follow(trail);
+        self.follow(trail, usize::MAX);
         self.priority = Priority::Asked(Cover::Asked);
         let awaited = self.wants.awaited().map(|block| (block, None));
         let asked = self.wants.iter().filter(|&(_, reason)| reason == Reason::Asked);
@@ -262,15 +266,16 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Traces the trail, and fetches its oldest blocks (D8).
-    fn follow(&mut self, trail: &mut Trail) {
+    /// Traces the trail, and fetches at most so many of its oldest blocks (D8).
+    fn follow(&mut self, trail: &mut Trail, most: usize) {
         let frontier = self.trace_trail(trail);
         self.priority = Priority::Asked(Cover::Final);
         let mut room = self.held.catch_up_bytes;
         let largest = self.env.cluster.largest_block_bytes() as u64;
-        for (block, since, bytes) in frontier.to_fetch {
+        for (place, &(block, since, bytes)) in frontier.to_fetch.iter().take(most).enumerate() {
             // A block from an epoch that this node lacks may be larger than room is ever made for.
-            if room < bytes.min(largest) + BLOCK_OVERHEAD_BYTES || self.window == 0 {
+            let fits = room >= bytes.min(largest) + BLOCK_OVERHEAD_BYTES;
+            if !(fits || place < self.held.overdue_blocks) || self.window == 0 {
                 break;
             }
             room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
@@ -442,7 +447,7 @@ impl<'a> Round<'a> {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
             let is_passing = !self.has_room_for(block.slot);
             if is_passing && self.held.is_at_limit {
-                // No more of the gap fits until the client has rooted what is connected.
+                // The rest of the gap waits a while for the client to root what is connected.
                 self.walk(Step::last_set_of(block), block.slot, |_, _| false);
                 return;
             }

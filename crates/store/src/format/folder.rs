@@ -24,6 +24,7 @@ pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
 pub const WITNESSES: &str = "witnesses";
 pub const DROPPED: &str = "dropped";
+pub const RESERVE: &str = "reserve";
 pub const EPOCHS: &str = "epochs";
 pub const EPOCH_LIST: &str = "epoch-list";
 

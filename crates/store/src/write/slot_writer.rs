@@ -21,6 +21,7 @@ use crate::io::disk::DiskFile;
 use crate::io::files::Files;
 use crate::io::page::{self, Pages};
 use crate::read::index::{Found, Index, OpenSlot, SetLocation};
+use crate::write::reserve::Reserve;
 
 /// The most set data that is buffered in memory. Sets are buffered because each write has a fixed
 /// cost that is greater than that of one set's bytes.
@@ -41,6 +42,7 @@ pub struct Sealed {
 pub struct SlotWriter {
     pub index: Arc<Index>,
     pub files: Files,
+    pub reserve: Reserve,
     /// The sets that are buffered and not yet written. Between calls they total less than
     /// [`WRITE_BYTES`].
     waiting: Vec<Set>,
@@ -52,7 +54,18 @@ pub struct SlotWriter {
 
 impl SlotWriter {
     pub fn new(index: Arc<Index>, files: Files) -> Self {
-        Self { index, files, waiting: Vec::new(), buffer: Pages::contiguous(), failing: false }
+        let (reserve, buffer) = (Reserve::new(&index), Pages::contiguous());
+        Self { index, files, reserve, waiting: Vec::new(), buffer, failing: false }
+    }
+
+    /// Runs a write that may take its space from the reserve.
+    pub fn with_reserve<T>(&mut self, mut write: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
+        loop {
+            let result = write(self);
+            if !self.reserve.spend_on(&result, &mut self.files) {
+                return result;
+            }
+        }
     }
 
     /// Opens a slot for writing, unless it is open already. A manifest in doubt is looked for again.
@@ -92,6 +105,15 @@ impl SlotWriter {
         // fails the set is stored all the same, and its block's sync tries again.
         let _ = self.files.sync_names();
         Ok(())
+    }
+
+    /// Writes a set of an open slot at once, and leaves the buffered sets of other slots as they are.
+    pub fn put_alone(&mut self, set: &Set) -> Result<()> {
+        let slot = set.header().slot;
+        self.waiting.push(set.clone());
+        let staged = self.stage(slot);
+        self.waiting.pop();
+        self.append(slot, staged).map(drop)
     }
 
     /// Makes a set that the slot's manifest lists loose as well, as if it had been written again.
@@ -268,7 +290,7 @@ impl SlotWriter {
             return Ok(());
         }
         if is_wasteful(&self.slot(slot)) {
-            self.rewrite(slot, &[])?;
+            self.with_reserve(|slots| slots.rewrite(slot, &[]))?;
         }
         self.remove_stray(slot)?;
         if !self.may_hide_block(slot) {
@@ -301,7 +323,7 @@ impl SlotWriter {
     /// Drops some forks of one slot. That is durable after the next [`Files::sync_names`].
     pub fn prune(&mut self, slot: Slot, forks: &[BlockRef]) -> Result<()> {
         self.open(slot)?;
-        self.rewrite(slot, forks)?;
+        self.with_reserve(|slots| slots.rewrite(slot, forks))?;
         self.tidy(slot)
     }
 

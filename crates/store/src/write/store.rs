@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Write};
-use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, Slot};
+use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, SetId, Slot};
 
 use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
@@ -26,7 +26,7 @@ use crate::read::scan::FolderScan;
 use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
 use crate::write::recovery::CachedFiles;
-use crate::write::slot_writer::SlotWriter;
+use crate::write::slot_writer::{Sealed, SlotWriter};
 use crate::write::witness_writer::WitnessWriter;
 
 /// The most blocks in one commit. Each holds a file open until the commit ends, and is reread by
@@ -47,6 +47,8 @@ pub struct Store {
     /// The number of the current commit. Each commit is fully synced before the next starts, so a
     /// crash can tear only the latest.
     commit: u64,
+    /// The sets of the block that may take its space from the reserve.
+    next_block: Vec<SetId>,
     _lock: Box<dyn Send + Sync>,
 }
 
@@ -89,7 +91,17 @@ impl Store {
         let FolderScan { index, state, commit, .. } = scan;
         let drops = DropWriter::new(index.clone());
         let witnesses = WitnessWriter::new(index.clone());
-        let mut store = Self { index, slots, drops, witnesses, cached, state, commit, _lock: lock };
+        let mut store = Self {
+            index,
+            slots,
+            drops,
+            witnesses,
+            cached,
+            state,
+            commit,
+            next_block: Vec::new(),
+            _lock: lock,
+        };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
         store.witnesses.reserve(&mut store.slots.files);
@@ -110,6 +122,13 @@ impl Store {
     /// 0.
     pub fn set_cache_bytes(&mut self, bytes: usize) {
         self.index.recent_sets.lock().limit = bytes;
+    }
+
+    /// Has the store set aside the space that it takes to free a full disk, if blocks have at most
+    /// this size or that of a later epoch. By default it sets nothing aside.
+    pub fn keep_reserve(&mut self, largest_block_bytes: usize) {
+        self.slots.reserve.allow_for(largest_block_bytes);
+        self.slots.reserve.follow_forks(&self.index);
     }
 
     /// Gives the store its archive, and returns the archiver that keeps the local blocks within
@@ -166,6 +185,10 @@ impl Store {
                 Write::Witnesses(shreds) => {
                     vec![self.witnesses.keep(&mut self.slots.files, shreds.clone())]
                 }
+                Write::UseReserve(sets) => {
+                    self.next_block.clone_from(sets);
+                    vec![Ok(())]
+                }
                 Write::Epoch(spec) => vec![self.write_epoch(spec)],
                 Write::ForgetEpochs(slot) => {
                     vec![epochs::forget_before(&self.index.folder, &mut self.slots.files, *slot)]
@@ -192,14 +215,16 @@ impl Store {
                 Write::Set(set) if may_join(set.header().slot) => self.put(set).map(|()| None),
                 Write::Block(info, ids) if may_join(info.block.slot) => {
                     sealed.push(info.block.slot);
-                    let opened = self.end_commits().and_then(|()| self.open_slot(info.block.slot));
-                    opened.and_then(|()| self.slots.seal(*info, ids, self.commit)).map(Some)
+                    self.seal(*info, ids).map(Some)
                 }
                 _ => break,
             });
         }
         let sync = |block: Result<Option<_>>| block?.map_or(Ok(()), |block| self.slots.sync(block));
         let synced = Vec::from_iter(written.into_iter().map(sync));
+        if !sealed.is_empty() {
+            self.slots.reserve.follow_forks(&self.index);
+        }
         let linked = synced.into_iter().zip(writes).map(|(result, write)| match write {
             Write::Block(info, _) => result.and_then(|()| self.extend_chain_backwards(*info)),
             _ => result,
@@ -233,9 +258,29 @@ impl Store {
             self.slots.retain(slot, id);
             return Ok(());
         }
-        self.slots.put(set)?;
+        if self.next_block.contains(&id) {
+            self.slots.with_reserve(|slots| slots.put_alone(set))?;
+        } else {
+            self.refill_reserve()?;
+            self.slots.put(set)?;
+        }
         self.index.recent_sets.lock().keep(self.index.folder.disk.now(), set);
         Ok(())
+    }
+
+    fn seal(&mut self, info: BlockInfo, ids: &[SetId]) -> Result<Sealed> {
+        self.end_commits()?;
+        self.open_slot(info.block.slot)?;
+        let commit = self.commit;
+        if self.next_block.contains(&info.block.id.into()) {
+            return self.slots.with_reserve(|slots| slots.seal(info, ids, commit));
+        }
+        self.refill_reserve()?;
+        self.slots.seal(info, ids, commit)
+    }
+
+    fn refill_reserve(&mut self) -> Result<()> {
+        self.slots.reserve.refill(&mut self.slots.files)
     }
 
     /// Whether recovery would scan the slot's file after a restart. Only such a file may be written
@@ -326,8 +371,10 @@ impl Store {
         self.commit += 1;
         self.drops.erase(&mut self.slots.files, &newly_rooted)?;
         self.drops.carry_over(&mut self.slots.files, root.unwrap_or_default())?;
-        state.chain.spill(&self.index.folder, &mut self.slots.files)?;
-        state.save(&self.index.folder, &mut self.slots.files)?;
+        self.slots.with_reserve(|slots| {
+            state.chain.spill(&self.index.folder, &mut slots.files)?;
+            state.save(&self.index.folder, &mut slots.files)
+        })?;
 
         let mut tables = self.index.lock();
         tables.forks.retain(|block, _| !rooted.contains(block));
@@ -390,6 +437,7 @@ impl Store {
 
     fn write_proof(&mut self, proof: &EquivocationProof) -> Result<()> {
         let (slot, signer) = (proof.slot(), proof.signer());
+        self.refill_reserve()?;
         if self.index.lock().proofs.get(&slot).is_some_and(|&held| held != signer) {
             // The old proof goes first, so that a crash never leaves a slot with two.
             self.remove_proofs(|proven| proven == slot)?;
@@ -412,6 +460,9 @@ impl Store {
     }
 
     fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
+        if self.slots.reserve.is_kept() {
+            self.slots.reserve.allow_for(spec.max_block_bytes.unwrap_or(0));
+        }
         let json = serde_json::to_vec(spec).expect("an epoch is plain data");
         self.write_document(&self.index.folder.numbered(EPOCHS, spec.first_slot), &json)?;
         epochs::enlist(&self.index.folder, &mut self.slots.files, std::slice::from_ref(spec))

@@ -1,0 +1,47 @@
+//! How long old blocks wait for room within a disk's limit (D8).
+//!
+//! A node that catches up waits for its archive, so that it stays within its limit. But the archive
+//! may be down, hang or have a backlog, or the root may stand still, and nothing tells those apart
+//! from a room that is about to come. So the wait is bounded: blocks are fetched at twice the pace of
+//! the chain at least, with room or without. An archive that is faster than that is never overtaken.
+
+use std::time::Duration;
+
+use crate::io::env::Env;
+use crate::time::{Time, ms};
+
+/// No block is overdue until room has been short for this long.
+const GRACE: Duration = ms(2000);
+
+/// The blocks that are overdue at once stand for at most this much waiting. That covers a round trip.
+const LONGEST_ARREARS: Duration = ms(500);
+
+#[derive(Default)]
+pub(crate) struct Patience {
+    /// For how much longer room has been short than not, less half a slot for each fetched block.
+    waited: Duration,
+    counted_until: Option<Time>,
+}
+
+impl Patience {
+    /// Counts the time since the last call, during which room was short or was not.
+    pub(crate) fn pass_time(&mut self, env: &Env, was_short: bool) {
+        let time = env.now - self.counted_until.replace(env.now).unwrap_or(env.now);
+        self.waited = match was_short {
+            true => (self.waited + time).min(GRACE + LONGEST_ARREARS.max(4 * half_slot(env))),
+            false => self.waited.saturating_sub(time),
+        };
+    }
+
+    pub(crate) fn note_fetched(&mut self, env: &Env) {
+        self.waited = self.waited.saturating_sub(half_slot(env));
+    }
+
+    pub(crate) fn overdue_blocks(&self, env: &Env) -> usize {
+        self.waited.saturating_sub(GRACE).div_duration_f64(half_slot(env)) as usize
+    }
+}
+
+fn half_slot(env: &Env) -> Duration {
+    env.schedule().pace() / 2
+}

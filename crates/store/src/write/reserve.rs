@@ -1,0 +1,125 @@
+//! Space that is set aside, so that a full disk can be freed.
+//!
+//! Freeing a disk takes space first: for the next finalized block, for the pages of the chain that
+//! root it, and for the copy that takes a rival out of a file. Only those writes may take space from
+//! the reserve. New blocks and proofs are refused until it has been given back.
+//!
+//! The reserve is a file whose contents mean nothing, so no crash or damage can harm it. It is no
+//! larger than the blocks above the root have ever been, since only those can need it to be freed.
+
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+use std::path::PathBuf;
+
+use kestrel_protocol::BLOCK_OVERHEAD_BYTES;
+
+use crate::error::{At, Error, Result};
+use crate::format::folder::RESERVE;
+use crate::io::files::Files;
+use crate::io::page::{self, PAGE, Pages};
+use crate::read::index::Index;
+
+/// The reserve holds the next block, a copy of it without its rivals, and the root, which cannot
+/// move to an archive until that block has taken its place.
+const RESERVED_BLOCKS: u64 = 3;
+
+/// The file grows and shrinks by this much at a time.
+const STEP_BYTES: u64 = 1 << 20;
+
+#[derive(Debug)]
+pub struct Reserve {
+    path: PathBuf,
+    /// The size that the largest blocks call for.
+    most_bytes: u64,
+    /// The size that the file should have now.
+    wanted_bytes: u64,
+    /// Whether it is known to have that size.
+    is_whole: bool,
+}
+
+impl Reserve {
+    pub fn new(index: &Index) -> Self {
+        let path = index.folder.path.join(RESERVE);
+        Self { path, most_bytes: 0, wanted_bytes: 0, is_whole: true }
+    }
+
+    /// Lets the reserve grow to suit blocks of this size.
+    pub fn allow_for(&mut self, block_bytes: usize) {
+        // Each set is padded to whole pages.
+        let on_disk = page::padded(block_bytes + block_bytes / 8) + BLOCK_OVERHEAD_BYTES;
+        self.most_bytes = self.most_bytes.max(RESERVED_BLOCKS * on_disk);
+    }
+
+    /// Whether blocks of any size have been allowed for.
+    pub fn is_kept(&self) -> bool {
+        self.most_bytes > 0
+    }
+
+    /// Raises the size that the file should have to that of the blocks above the root.
+    pub fn follow_forks(&mut self, index: &Index) {
+        let tables = index.lock();
+        let mut sizes = tables.forks.values().map(|info| page::padded(info.len as usize));
+        let mut bytes = 0;
+        while self.wanted_bytes < self.most_bytes
+            && let Some(size) = sizes.next()
+        {
+            bytes += size + BLOCK_OVERHEAD_BYTES;
+            if bytes > self.wanted_bytes {
+                (self.wanted_bytes, self.is_whole) = (bytes.min(self.most_bytes), false);
+            }
+        }
+    }
+
+    /// Takes whatever space the reserve lacks. This fails only if the disk is full: any other trouble
+    /// with the file is no reason to refuse a block.
+    pub fn refill(&mut self, files: &mut Files) -> Result<()> {
+        if self.is_whole {
+            return Ok(());
+        }
+        let grown = self.grow(files);
+        self.is_whole = grown.is_ok();
+        if is_full(&grown) { grown } else { Ok(()) }
+    }
+
+    fn grow(&self, files: &mut Files) -> Result<()> {
+        let file = files.open(&self.path)?;
+        let size = whole_pages(file.size().at(&self.path)?);
+        let (mut noise, mut pages) = ([0; PAGE], Pages::default());
+        // A file system that compresses would give zeros no space.
+        let mut source = blake3::Hasher::new().update(&size.to_le_bytes()).finalize_xof();
+        for offset in (size..self.wanted_bytes).step_by(STEP_BYTES as usize) {
+            pages.clear();
+            while (pages.len() as u64) < STEP_BYTES.min(self.wanted_bytes - offset) {
+                source.fill(&mut noise);
+                pages.push(&noise);
+            }
+            file.write_at(&pages, offset).at(&self.path)?;
+        }
+        Ok(())
+    }
+
+    /// Gives up some of the reserve if `result` failed for want of space. Returns whether it did, so
+    /// that the write is worth another try.
+    pub fn spend_on<T>(&mut self, result: &Result<T>, files: &mut Files) -> bool {
+        self.is_kept() && is_full(result) && self.shrink(files).unwrap_or(false)
+    }
+
+    fn shrink(&mut self, files: &mut Files) -> Result<bool> {
+        let file = files.open(&self.path)?;
+        let size = file.size().at(&self.path)?;
+        if size > 0 {
+            self.is_whole = false;
+            file.truncate(whole_pages(size.saturating_sub(STEP_BYTES))).at(&self.path)?;
+            // Some file systems hand out the space again only once its release is durable.
+            file.sync().at(&self.path)?;
+        }
+        Ok(size > 0)
+    }
+}
+
+fn whole_pages(bytes: u64) -> u64 {
+    bytes - bytes % PAGE as u64
+}
+
+fn is_full<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(Error::Io { cause, .. }) if matches!(cause.kind(), StorageFull | QuotaExceeded))
+}

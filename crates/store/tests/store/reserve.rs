@@ -1,0 +1,85 @@
+//! Freeing a disk that has filled, with the space that the store sets aside.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use kestrel_protocol::Write;
+use kestrel_store::Store;
+use kestrel_testkit::FrailDisk;
+
+use crate::blocks::*;
+
+const LARGEST: usize = 3 * SET;
+
+fn open_with_reserve(disk: &FrailDisk) -> Store {
+    let (mut store, _) =
+        Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap();
+    store.keep_reserve(LARGEST);
+    store
+}
+
+fn used_bytes(disk: &FrailDisk) -> usize {
+    disk.machine().image.bytes_under(Path::new("/"))
+}
+
+/// A store that holds these blocks, on a disk without a free byte.
+fn filled_with(blocks: &[Block]) -> (FrailDisk, Store) {
+    let disk = FrailDisk::default();
+    let mut store = open_with_reserve(&disk);
+    blocks.iter().for_each(|block| apply(&mut store, &block.writes()));
+    let used = used_bytes(&disk);
+    disk.machine().capacity = Some(used);
+    (disk, store)
+}
+
+fn is_refused(store: &mut Store, block: &Block) -> bool {
+    store.apply(&block.writes()).last().unwrap().is_err()
+}
+
+#[test]
+fn a_full_disk_takes_a_rival_out_of_a_file() {
+    let blocks = chain(0..6, None, LARGEST);
+    let rival = Block::of(0, None, vec![1; LARGEST]);
+    let (disk, mut store) = filled_with(&[&blocks[..], std::slice::from_ref(&rival)].concat());
+    apply(&mut store, &[root(&blocks[..1]), prune([&rival])]);
+    apply(&mut store, &Block::new(6, blocks.last(), 1000).writes());
+    assert!(used_bytes(&disk) < disk.machine().capacity.unwrap());
+}
+
+#[test]
+fn a_full_disk_takes_the_new_pages_of_the_chain() {
+    let blocks = chain(0..200, None, 100);
+    let (_, mut store) = filled_with(&blocks);
+    apply(&mut store, &[root(&blocks)]);
+}
+
+#[test]
+fn only_the_next_finalized_block_takes_the_reserve_even_after_a_restart() {
+    let losers = chain(1..7, None, LARGEST);
+    let (disk, mut store) = filled_with(&losers);
+    let next = Block::new(7, None, LARGEST);
+    let (rival, later) = (Block::of(7, None, vec![1; SET]), Block::new(8, Some(&next), 1000));
+    assert!(is_refused(&mut store, &next));
+
+    let favour = Write::UseReserve(next.sets.iter().map(|set| set.header().id()).collect());
+    apply(&mut store, &[favour.clone(), next.set_writes().remove(0)]);
+    assert!(is_refused(&mut store, &rival) && is_refused(&mut store, &later));
+    drop(store);
+    let mut store = open_with_reserve(&disk);
+    apply(&mut store, &[vec![favour], next.writes()].concat());
+    drop(store);
+    let mut store = open_with_reserve(&disk);
+    assert!(is_refused(&mut store, &later));
+    assert!(store.apply(&[Write::Proof(proof(7))])[0].is_err());
+
+    apply(&mut store, &[root([&next]), prune(&losers)]);
+    apply(&mut store, &later.writes());
+}
+
+#[test]
+fn the_reserve_is_no_larger_than_the_blocks_above_the_root_have_been() {
+    let disk = FrailDisk::default();
+    let mut store = open_with_reserve(&disk);
+    chain(0..50, None, 100).chunks(2).for_each(|blocks| store_rooted(&mut store, blocks));
+    assert_eq!(disk.machine().image.files()[Path::new("/data/reserve")], 2 * 3 * 4096);
+}

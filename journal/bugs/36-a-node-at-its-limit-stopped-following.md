@@ -1,0 +1,38 @@
+# 36: a node at its disk limit stopped following the chain
+
+## How it showed
+
+A node that was at its limit missed one block while its archive was down, or had a backlog. Its root and its tip then stood still until the archive
+had freed room, however much of the real disk was free. The guide's steps for adding an archive caused that.
+
+## Cause
+
+The ancestors of a named root waited for room whenever any block *could* move to the archive, whether or not one did. That wait had no end. It was
+the fix for a node that is far behind and fills its disk.
+
+## Fix
+
+The wait is bounded (`chain/patience.rs`, D8). Once room has been short for 2 s, the next blocks are fetched without it, two in each slot's time.
+Every fetched block counts against that pace, so an archive that is faster is never overtaken, and the node stays within its limit. The rule does not
+ask why there is no room, so it also covers an archive that hangs or is slow. It is off while the disk itself is nearly full, and while the node
+lacks more than its whole limit and its client has named no further root.
+
+## Tests
+
+- `a_node_that_misses_one_block_while_its_archive_is_down_keeps_up_with_the_new_ones`
+- `a_node_that_misses_more_than_its_limit_while_its_archive_is_down_keeps_up_too`
+- `a_node_that_is_given_an_archive_keeps_up_while_its_old_blocks_move`
+- `ancestors_that_wait_in_vain_come_at_twice_the_pace_of_slots_unless_the_disk_itself_is_low`
+- `a_node_that_is_far_behind_stays_within_its_limit_while_its_archive_works` guards the earlier fix.
+
+## Cost
+
+Without room, a gap takes about as long to close as it took to open. A node that is far behind now goes over its limit if its archive takes fewer than two
+blocks in a slot's time.
+
+## Failed tries
+
+The pace alone failed `a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit`, in which a new node waits out an outage of its archive
+while the chain stands still. Hence the second exception.
+
+Two other rules were not built. Exempting only short gaps would have left a node stuck after a longer one. Going by the archive's fault would have missed a hang and a backlog.
