@@ -23,8 +23,7 @@ the parts are from `heaptrack`, at each node's peak.
 The price is that repair must fetch what was dropped. In `half-capacity` with 20 nodes, on seeds 1, 2, 3 and 231, the slowed nodes caught up
 in 4.2 to 6.1 s before, and in 6.2 to 7.9 s after. The test of that scenario allows 10 s.
 
-## What remains
+## What remained
 
 A node that leads *every* slot, and cannot send its blocks as fast as its client gives them, holds up to seven unsigned blocks until each is too
-late. In two such runs it reached 170 and 191 MB. A leader could refuse to begin a block while it is that far behind, but that changes what
-`Publish` promises, and has not been tried.
+late. In two such runs it reached 170 and 191 MB. A leader [now refuses](bugs/48-memory-went-over-160-mb.md) to begin a block while it is that far behind.

@@ -64,6 +64,7 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::Signer(..)
         | PublishError::DiskFault
         | PublishError::DiskCrowded
+        | PublishError::Backlog
         | PublishError::NotStored(_) => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,
         _ => Code::Internal,

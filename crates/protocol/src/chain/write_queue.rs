@@ -14,7 +14,11 @@ use crate::time::{Time, ms};
 
 /// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
 /// later.
-const MAX_QUEUED_BYTES: usize = 64 << 20;
+const MAX_QUEUED_BYTES: usize = 40 << 20;
+
+/// Repair asks for no more while this many wait. The rest of the queue is for the sets that it has
+/// asked for already, and for the blocks that the trees bring.
+const MAX_QUEUED_FOR_REPAIR: usize = 16 << 20;
 
 /// After a failed write, repair fetches nothing for this long. The disk fault lasts at least as long, so
 /// that a nearly full disk does not make it come and go with every write.
@@ -89,8 +93,7 @@ impl WriteQueue {
         !self.has_written_since && self.failed_at.is_some_and(|at| now > at + IDLE_AFTER_FAILURE)
     }
 
-    /// Whether repair should fetch more. It stops at a quarter of the queue's limit, to leave room
-    /// for the blocks that the trees bring.
+    /// Whether repair should fetch more.
     pub(crate) fn has_room(&self, now: Time) -> bool {
         self.has_room_after(self.failed_at, now)
     }
@@ -102,7 +105,7 @@ impl WriteQueue {
     }
 
     fn has_room_after(&self, failed_at: Option<Time>, now: Time) -> bool {
-        self.queued_bytes < MAX_QUEUED_BYTES / 4
+        self.queued_bytes < MAX_QUEUED_FOR_REPAIR
             && failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
     }
 

@@ -52,6 +52,10 @@ pub enum PublishError {
         "the parent does not connect to the root yet, and the disk has no room for more blocks that do not"
     )]
     DiskCrowded,
+    #[error(
+        "this node has yet to send the blocks of earlier slots; its link or its signer is too slow"
+    )]
+    Backlog,
     #[error("the block is larger than its epoch's limit of {0} bytes")]
     TooLarge(usize),
     #[error("no block is open for slot {0}")]

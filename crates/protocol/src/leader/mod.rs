@@ -59,6 +59,10 @@ const _: () = assert!(BEGIN_BY.as_millis() + WAVES_END_AFTER.as_millis() < SEND_
 const SIGNER_PATIENCE: Duration = ms(1250);
 const _: () = assert!(BEGIN_BY.as_millis() + SIGNER_PATIENCE.as_millis() < SEND_BY.as_millis());
 
+/// No block is begun while those of ended slots have this many bytes unsent, or a largest block's if
+/// that is more. It would be late too, and each such block stays in memory until it is given up.
+const BACKLOG_BYTES: usize = 8_000_000;
+
 /// What one tick of the leader has produced for the rest of the node.
 #[derive(Default)]
 pub(crate) struct Led {
@@ -126,6 +130,8 @@ impl Leader {
             return Err(PublishError::TooLate(slot));
         } else if schedule.had_started_by(slot, env.started) {
             return Err(PublishError::BeforeStart(slot));
+        } else if self.overdue_bytes(env) > BACKLOG_BYTES.max(env.cluster.max_block_bytes(slot)) {
+            return Err(PublishError::Backlog);
         }
 
         let rule = env.cluster.settings().coding;
@@ -133,6 +139,13 @@ impl Leader {
         self.publications.insert(slot, Publication::new(shredder));
         out.write(Write::Lead(slot));
         Ok(())
+    }
+
+    /// The bytes that no first wave has taken, although their slots have ended.
+    fn overdue_bytes(&self, env: &Env) -> usize {
+        let ended = self.publications.iter().filter(|(it, _)| env.schedule().end(**it) <= env.now);
+        let sets: usize = ended.map(|(_, publication)| publication.waiting_sets(env)).sum();
+        sets * env.cluster.settings().coding.set_bytes()
     }
 
     fn open(&mut self, env: &Env, slot: Slot) -> Result<&mut Publication, PublishError> {

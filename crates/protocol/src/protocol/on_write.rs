@@ -18,13 +18,9 @@ impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
         let header = coded.header();
-        if !self.has_room_for(header) {
+        if !self.has_room_for(header) || !self.write_queue.offer(&mut self.out, coded.set()) {
             self.out.count(Counter::UnstoredSets);
             return self.ingest.assembly.decline_set(header.slot, header.number, header.id());
-        }
-        if !self.write_queue.offer(&mut self.out, coded.set()) {
-            self.out.count(Counter::UnstoredSets);
-            return self.ingest.assembly.reset_set(header.slot, header.number, header.id());
         }
         self.store_blocks(header.slot);
     }

@@ -1,0 +1,31 @@
+# 48: memory went over 160 MB
+
+## How it showed
+
+With blocks of 8 MB, the protocol of a leader of every slot held 170 MB while its signer was silent. A node whose sync stalled reached 189 to 199 MB.
+
+## Cause
+
+- A leader bounded each block, but not the eleven that can be open at once.
+- 64 MiB could wait for the disk, in a node that holds about 100 MB without them. A set that did not fit was started afresh, and then collected the rest of its
+  wave: shreds that were too few to rebuild it.
+
+## Fix
+
+- A leader begins no block while slots that have ended have more than a largest block unsent, and at least 8 MB. The test's leader then holds 94 MB with a silent
+  signer, and 104 MB with a slow link.
+- 40 MiB may wait for the disk. A set that does not fit takes only the shreds that repair asks for.
+
+## Tests
+
+- `a_leader_of_every_slot_stays_within_its_memory_while_its_link_is_slow_or_its_signer_silent`
+- `a_node_whose_disk_stalls_queues_40_mib_and_keeps_nothing_of_the_sets_that_it_drops`
+
+## Cost
+
+A leader that is a whole block behind refuses `Publish` with `UNAVAILABLE`, where it used to send the block late or fail it. With full blocks, a disk that stalls
+for over 2.1 s makes the node fetch blocks again, where it took 3.4 s.
+
+## Failed tries
+
+Dropping the spare shreds alone left a peak of 169 MB while a sync stalled.
