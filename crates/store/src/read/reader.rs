@@ -248,7 +248,7 @@ impl StoreReader for Reader {
     }
 
     fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
-        Some(self.rooted(slot).ok()??.signer)
+        Some(self.prompt().rooted(slot).ok()??.signer)
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
