@@ -14,7 +14,8 @@ With blocks of 8 MB, the protocol of a leader of every slot held 170 MB while it
 
 - A leader begins no block while slots that have ended have more than a largest block unsent, and at least 8 MB. The test's leader then holds 94 MB with a silent
   signer, and 104 MB with a slow link.
-- 40 MiB may wait for the disk. A set that does not fit takes only the shreds that repair asks for.
+- 40 MiB may wait for the disk. A set that does not fit takes only the shreds that repair asks for. With real processes on a busy machine, a node whose sync
+  stalled for 40 s then peaked at 153 MB, and nodes with loss, an archive and readers at 158 MB. That leaves little to spare.
 
 ## Tests
 
