@@ -13,13 +13,15 @@ node had the slot's epoch.
 ## Fix
 
 If a known epoch governs the slot, such a block must keep its limit and have a signer with stake in it. Only a named root overrides an epoch.
+An epoch that comes after such a block voids it.
 
 The judge of the `protocol` fuzz target was mended with this. It forgets what was relayed when an epoch is given, and not when it is
 written, since an epoch is in force at once. It also knows that a named root, and nothing else, lifts the epoch's limit.
 
 ## Tests
 
-`a_block_over_its_epochs_limit_is_not_completed_for_being_awaited` and `a_block_that_no_validator_signed_is_not_completed_for_being_awaited`.
+`a_block_over_its_epochs_limit_is_not_completed_for_being_awaited` and `a_block_that_no_validator_signed_is_not_completed_for_being_awaited`,
+and `an_epoch_that_comes_after_an_awaited_block_voids_it_for_its_length_or_its_signer`.
 
 ## Cost
 

@@ -48,6 +48,9 @@ impl ModelStore {
     pub fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
         match write {
             Write::Drop(entries) => self.drop_all(&entries)?,
+            Write::Restore(blocks) => {
+                self.dropped.retain(|(_, it)| it.block().is_none_or(|it| !blocks.contains(&it)));
+            }
             Write::Discard(slot) => self.discard(slot),
             Write::UseReserve(_) => {}
 
@@ -106,6 +109,7 @@ impl ModelStore {
             self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
             match entry {
                 Dropped::Pruned(block) | Dropped::Voided(block) => self.remove(block),
+                Dropped::SetAside(_) => {}
                 Dropped::ProofVoided(slot) => _ = self.proofs.remove(&slot),
             }
         }
@@ -183,6 +187,11 @@ impl ModelStore {
         self.blocks.contains_key(&block)
     }
 
+    /// Whether the block is marked as set aside, so that no restart would count it.
+    pub fn is_set_aside(&self, block: BlockRef) -> bool {
+        !self.is_rooted(block) && self.dropped.iter().any(|&(_, it)| it == Dropped::SetAside(block))
+    }
+
     /// A block's bytes, or `None` if the block is absent or damaged.
     pub fn read(&self, block: BlockRef) -> Option<Vec<u8>> {
         Some(Vec::from_iter(self.parts(block)?.iter().map(|part| &part[..])).concat())
@@ -197,6 +206,7 @@ impl ModelStore {
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
         let is_held = |entry: &Dropped| match *entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.holds(block),
+            Dropped::SetAside(block) => self.is_rooted(block),
             Dropped::ProofVoided(slot) => self.proofs.contains_key(&slot),
         };
         let since =
@@ -207,13 +217,16 @@ impl ModelStore {
     /// What a new process would find in the store.
     pub fn recovered(&self) -> Recovered {
         let infos = self.blocks.values().map(|&(info, _)| info);
-        let (mut rooted, blocks): (Vec<_>, _) = infos.partition(|info| self.is_rooted(info.block));
+        let (mut rooted, blocks): (Vec<_>, Vec<_>) =
+            infos.partition(|info| self.is_rooted(info.block));
+        let (set_aside, blocks) = blocks.into_iter().partition(|it| self.is_set_aside(it.block));
         rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
         Recovered {
             root: self.root(),
             start: self.start(),
             recently_rooted: rooted,
             blocks,
+            set_aside,
             proofs: self.proofs.iter().map(|(&slot, proof)| (slot, proof.signer())).collect(),
             witnessed: Vec::from_iter(BTreeSet::from_iter(self.witnesses.keys().map(|it| it.0))),
             dropped: self.dropped_since(Slot(0)),

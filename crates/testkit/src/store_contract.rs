@@ -71,6 +71,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         a_rooted_block_is_never_dropped,
         what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time,
         what_is_held_again_is_not_listed_as_dropped,
+        a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
         only_the_latest_drops_are_remembered,
         a_proof_replaces_that_of_another_signer,
         a_dropped_block_leaves_a_witness_of_its_last_set,
@@ -215,6 +216,21 @@ fn what_is_held_again_is_not_listed_as_dropped(store: &mut dyn Subject) {
     assert_eq!((store.dropped_since(Slot(0)), store.reopen().dropped), (vec![], vec![]));
     apply(store, [Write::Root(vec![block.id()])]);
     assert_eq!((store.dropped_since(Slot(0)), store.reopen().dropped), (vec![], vec![]));
+}
+
+fn a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned(
+    store: &mut dyn Subject,
+) {
+    let block = Block::new(3, None, b"end");
+    let mark = Dropped::SetAside(block.id());
+    let counts = |it: Recovered| (it.blocks.len(), it.set_aside.len(), it.dropped);
+    apply(store, [block.writes(), vec![Write::Drop(vec![mark])]].concat());
+    assert_eq!(counts(store.reopen()), (0, 1, vec![mark]));
+    apply(store, [Write::Restore(vec![block.id()])]);
+    assert_eq!(counts(store.reopen()), (1, 0, vec![]));
+    let pruned = Dropped::Pruned(block.id());
+    apply(store, [mark, pruned].map(|entry| Write::Drop(vec![entry])));
+    assert_eq!(counts(store.reopen()), (0, 0, vec![mark, pruned]));
 }
 
 fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {

@@ -16,7 +16,8 @@ impl NodeModel {
     /// keep more than it confirmed, so the model then takes on what the node has.
     pub fn restart(&mut self, ledger: &Ledger, node: &Protocol, store: &Reader) -> Checked {
         let plan = &ledger.plan;
-        let forks = BTreeSet::from_iter(store.forks().iter().map(|info| info.block));
+        let mut forks = BTreeSet::from_iter(store.forks().iter().map(|info| info.block));
+        forks.retain(|block| !node.voided_blocks(block.slot).contains(block));
         let epochs = node.cluster().epochs()[1..].iter();
         let epochs = BTreeSet::from_iter(epochs.map(|it| plan.epoch_of(it.spec().first_slot)));
         let first = node.start().map(|start| start.block);

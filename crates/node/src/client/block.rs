@@ -2,7 +2,7 @@
 //! checksum before it is returned. A block that has moved to the archive is read from there.
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, Dropped, Protocol, Time};
+use kestrel_protocol::{BlockInfo, Protocol, Time};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Set, Slot};
 use kestrel_store::{BlockSets, Error as StoreError, Reader};
 
@@ -22,7 +22,7 @@ pub(crate) struct Standing {
 
 impl Standing {
     pub(crate) fn of(protocol: &Protocol, now: Time, slot: Slot, id: Option<BlockId>) -> Self {
-        let voided = protocol.voided().iter().filter_map(Dropped::block).collect();
+        let voided = protocol.voided_blocks(slot);
         let signer = protocol.required_signer(slot, id);
         Self { can_deny: protocol.can_deny(now, slot, id), voided, signer }
     }

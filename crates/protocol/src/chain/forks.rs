@@ -42,6 +42,9 @@ pub(crate) struct Forks {
     root: Option<BlockRef>,
     /// In slot order, so every parent comes before its children.
     blocks: BTreeMap<BlockRef, Entry>,
+    /// The blocks that an epoch has voided, and whose bytes the store keeps until the root decides. They
+    /// count as not held.
+    pub(crate) set_aside: BTreeMap<BlockRef, BlockInfo>,
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
     /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
@@ -65,6 +68,7 @@ impl Forks {
         let mut forks = Self {
             root: recovered.root,
             blocks: recovered.blocks.iter().map(entry).collect(),
+            set_aside: recovered.set_aside.iter().map(|&info| (info.block, info)).collect(),
             losers: recovered.dropped.iter().filter_map(loser).collect(),
             rooted: recovered.recently_rooted.iter().copied().collect(),
             start: recovered.start,
@@ -333,7 +337,11 @@ impl Forks {
         let Some(root) = self.root else { return Vec::new() };
         let early = self.blocks.extract_if(..first_of(self.first_slot()), |_, _| true);
         self.before_start.extend(early.map(|(block, entry)| (block, entry.info)));
-        let mut pruned = Vec::new();
+        self.before_start
+            .extend(self.set_aside.extract_if(..first_of(self.first_slot()), |_, _| true));
+        let passed = self.set_aside.extract_if(.., |block, _| block.slot <= root.slot);
+        let mut pruned = Vec::from_iter(passed.map(|(block, _)| block));
+        self.losers.extend(&pruned);
         self.blocks.retain(|&block, entry| {
             let viable =
                 |parent: BlockRef| parent.slot > root.slot && !self.losers.contains(&parent);

@@ -4,7 +4,7 @@
 //! A change is in force at once, and is confirmed to the client only when it is durable. A write
 //! that fails is tried again until it succeeds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_shred::{BlockRef, Slot};
 
@@ -20,6 +20,8 @@ pub(crate) struct Records {
     saved: Option<Instructions>,
     /// What has been voided and is still on disk. It is no more than the node held.
     voided: Vec<Dropped>,
+    /// The blocks that the store is to stop marking as set aside. It is no more than the node held.
+    restored: BTreeSet<BlockRef>,
     /// At most [`MAX_WAITING_EPOCHS`], in the order in which they were given.
     epochs: VecDeque<EpochSpec>,
     /// The store is still to forget the epochs that begin before this slot.
@@ -31,7 +33,15 @@ pub(crate) struct Records {
 impl Records {
     pub(crate) fn new(instructions: Instructions) -> Self {
         let (saved, voided, epochs) = (Some(instructions), Vec::new(), VecDeque::new());
-        Self { instructions, saved, voided, epochs, forget_before: None, is_writing: false }
+        Self {
+            instructions,
+            saved,
+            voided,
+            restored: BTreeSet::new(),
+            epochs,
+            forget_before: None,
+            is_writing: false,
+        }
     }
 
     pub(crate) fn has_saved_instructions(&self) -> bool {
@@ -73,7 +83,11 @@ impl Records {
     }
 
     pub(crate) fn is_voiding(&self, block: BlockRef) -> bool {
-        self.voided.contains(&Dropped::Voided(block))
+        self.voided.iter().any(|dropped| dropped.block() == Some(block))
+    }
+
+    pub(crate) fn add_restored(&mut self, blocks: impl IntoIterator<Item = BlockRef>) {
+        self.restored.extend(blocks);
     }
 
     /// Makes the next write, unless one is under way. Voiding goes first, so that the client hears
@@ -90,6 +104,8 @@ impl Records {
             Write::ForgetEpochs(slot)
         } else if let Some(epoch) = self.epochs.front() {
             Write::Epoch(epoch.clone())
+        } else if !self.restored.is_empty() {
+            Write::Restore(self.restored.iter().copied().collect())
         } else {
             return;
         };
@@ -110,6 +126,7 @@ impl Records {
             Write::Drop(dropped) => {
                 self.voided.drain(..dropped.len()).for_each(|dropped| out.emit(dropped.into()));
             }
+            Write::Restore(blocks) => blocks.iter().for_each(|it| _ = self.restored.remove(it)),
             Write::Instructions(instructions) => self.saved = Some(instructions),
             Write::Epoch(epoch) => {
                 self.epochs.pop_front();

@@ -93,6 +93,10 @@ impl Trail {
         self.blocks.values().filter_map(|entry| entry.traced).map(|traced| traced.bytes).sum()
     }
 
+    pub(crate) fn contains(&self, block: BlockRef) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
     /// The oldest blocks, which are the ones being worked on.
     pub(crate) fn window(&self) -> impl Iterator<Item = BlockRef> {
         self.blocks().take(WINDOW_BLOCKS)

@@ -191,7 +191,11 @@ impl WriteQueue {
         }
         let took_space = !matches!(
             write,
-            Write::Drop(_) | Write::Discard(_) | Write::Witnesses(_) | Write::UseReserve(_)
+            Write::Drop(_)
+                | Write::Restore(_)
+                | Write::Discard(_)
+                | Write::Witnesses(_)
+                | Write::UseReserve(_)
         );
         if result.is_err() {
             let set = match write {

@@ -11,6 +11,7 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
 use crate::io::compute::Compute;
 use crate::io::outcome::DropReason;
+use crate::io::storage::BlockInfo;
 use crate::rate_limiter::Rate;
 use crate::schedule::Schedule;
 use crate::schedule::openings::Openings;
@@ -113,6 +114,13 @@ impl Env {
     /// Whether `slot` is known to have another leader than `signer`.
     pub(crate) fn is_usurper(&self, slot: Slot, signer: PublicKey) -> bool {
         self.signer(slot).is_ok_and(|leader| leader != signer)
+    }
+
+    /// Whether what is known of the block's slot rules out its signer or its length.
+    pub(crate) fn rules_out(&self, info: &BlockInfo) -> bool {
+        let (cluster, slot) = (&self.cluster, info.block.slot);
+        let fits = || info.len as usize <= cluster.max_block_bytes(slot);
+        cluster.governs(slot) && !(cluster.may_lead(slot, &info.signer) && fits())
     }
 
     /// Whether the running epoch lists this node.

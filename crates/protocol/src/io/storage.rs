@@ -39,6 +39,9 @@ pub enum Dropped {
     Pruned(BlockRef),
     /// A block whose signer does not lead its slot.
     Voided(BlockRef),
+    /// A block that an epoch has voided. A later epoch may show it to be right, so the store only marks
+    /// it, and keeps its bytes until it is [restored](Write::Restore), rooted or pruned.
+    SetAside(BlockRef),
     /// The proof for this slot, whose signer does not lead it.
     ProofVoided(Slot),
 }
@@ -50,7 +53,7 @@ impl Dropped {
     /// The block, unless this is a proof.
     pub fn block(&self) -> Option<BlockRef> {
         match *self {
-            Self::Pruned(block) | Self::Voided(block) => Some(block),
+            Self::Pruned(block) | Self::Voided(block) | Self::SetAside(block) => Some(block),
             Self::ProofVoided(_) => None,
         }
     }
@@ -95,6 +98,8 @@ pub enum Write {
     /// nothing. If it fails otherwise, some of them may be gone. A shred of each block's last set
     /// stays as a witness.
     Drop(Vec<Dropped>),
+    /// Erase the record that these blocks were dropped or [set aside](Dropped::SetAside).
+    Restore(Vec<BlockRef>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
     /// Let these sets, in place of any named before, and their block take the space that the store has
@@ -129,14 +134,16 @@ pub struct Recovered {
     /// The latest [`RECENTLY_ROOTED`](Self::RECENTLY_ROOTED) blocks of the rooted chain, oldest
     /// first. Damage can make the list begin later, but it has no gap and ends with the root.
     pub recently_rooted: Vec<BlockInfo>,
-    /// Every completed block that is not on the rooted chain, whatever its slot.
+    /// Every completed block that is not on the rooted chain, whatever its slot, unless it is set aside.
     pub blocks: Vec<BlockInfo>,
+    /// The held blocks that are [set aside](Dropped::SetAside).
+    pub set_aside: Vec<BlockInfo>,
     /// The slots that have a proof, in order, each with the proof's signer.
     pub proofs: Vec<(Slot, PublicKey)>,
     /// The slots that have a witness, in order and each once.
     pub witnessed: Vec<Slot>,
     /// The latest [`Dropped::KEPT`] entries given to [`Write::Drop`], oldest first and each once,
-    /// without those that are held again.
+    /// without those that were removed and are held again.
     pub dropped: Vec<Dropped>,
     /// The slots given to [`Write::Lead`]. If damage may have taken the latest, this is empty.
     pub led: LedSlots,

@@ -29,7 +29,7 @@ use kestrel_shred::{
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
-use crate::chain::forks::{Forks, Trace};
+use crate::chain::forks::{Forks, Trace, first_of};
 use crate::chain::records::Records;
 use crate::chain::write_queue::WriteQueue;
 use crate::cluster::Cluster;
@@ -196,6 +196,7 @@ impl Protocol {
         self.note_first_known_slot();
         // No block is voided here: one that the schedule rules out was stored under a named root (I8).
         self.judge_versions(Slot(0)..=Slot(u64::MAX));
+        self.restore_allowed_blocks();
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
             // Only a clock that has been set back can refuse the start, and the client then names
@@ -420,7 +421,14 @@ impl Protocol {
         held.all(|it| it.signer == leader).then_some(leader)
     }
 
-    /// What has been voided and no longer counts, although the store still has it.
+    /// The blocks of `slot` that have been voided and no longer count, although the store still has them.
+    pub fn voided_blocks(&self, slot: Slot) -> Vec<BlockRef> {
+        let set_aside = self.forks.set_aside.range(first_of(slot)..).map(|(&block, _)| block);
+        let voiding = self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot);
+        set_aside.take_while(|block| block.slot == slot).chain(voiding).collect()
+    }
+
+    /// What has been voided and no longer counts, although the store has not confirmed that yet.
     pub fn voided(&self) -> &[Dropped] {
         self.records.voided()
     }

@@ -1,8 +1,11 @@
 //! The calls that say who leads a slot: adding an epoch, and opening a slot (S1, S2).
 //!
 //! Either may come late, when the node already holds blocks and proofs that somebody else signed.
-//! Every header names its signer, so those are simply found and *voided* (I8).
+//! Every header names its signer, so those are simply found and *voided* (I8). The node cannot know
+//! that no other epoch follows the one that it is given, so an epoch only *sets aside* the blocks that it
+//! voids: their bytes stay until the root decides, and a later epoch or a named root *restores* them.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +15,9 @@ use kestrel_shred::{BlockRef, PublicKey, Slot};
 use crate::cluster::epoch::EpochSpec;
 use crate::cluster::{BadCluster, Cluster};
 use crate::io::errors::OpenError;
-use crate::io::storage::{BlockInfo, Dropped};
+use crate::io::storage::{BlockInfo, Dropped, Write};
 use crate::protocol::Protocol;
+use crate::repair::wants::Reason;
 use crate::schedule::openings::nearby;
 use crate::time::Time;
 
@@ -81,7 +85,8 @@ impl Protocol {
         self.forget_waves(|slot| slot >= first);
         self.leader.reschedule(&self.env, &mut self.out, first);
         self.feedback.probing.reschedule(&self.env);
-        self.void_usurpers(first..=Slot(u64::MAX), vouched);
+        self.void_usurpers(first..=Slot(u64::MAX), vouched, Dropped::SetAside);
+        self.restore_allowed_blocks();
         self.repair.schedule_round(self.env.now);
         if self.env.now >= self.env.schedule().start(first) {
             self.readiness.note_late_epoch(&mut self.out);
@@ -128,7 +133,7 @@ impl Protocol {
         let is_new = self.env.change_openings(|it| it.open(now, slot, leader)) == Some(true);
         self.follow_running_epoch();
         if known.is_none() {
-            self.void_usurpers(slot..=slot, &[]);
+            self.void_usurpers(slot..=slot, &[], Dropped::Voided);
         }
         if is_new {
             self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot);
@@ -150,53 +155,105 @@ impl Protocol {
         }
     }
 
-    /// The blocks that are held although another key seems to lead their slots. Only a named root lets
+    /// The blocks that are held although their epochs seem to rule them out. Only a named root lets
     /// such a block in or keeps it, so it is final even if a restart has forgotten that root.
     pub(super) fn vouched_blocks(&self) -> Vec<BlockRef> {
         let held = self.forks.iter().map(|(info, _)| info);
-        let vouched = held.filter(|it| self.env.is_usurper(it.block.slot, it.signer));
+        let vouched = held.filter(|info| self.env.rules_out(info));
         vouched.map(|info| info.block).collect()
     }
 
-    /// Drops whatever was signed for these slots by someone who is known not to lead them, except for the
-    /// blocks that a named root covers, now or when they were [`vouched`](Self::vouched_blocks) for.
-    pub(super) fn void_usurpers(&mut self, slots: RangeInclusive<Slot>, vouched: &[BlockRef]) {
-        let env = &self.env;
+    /// Voids whatever the node has of these slots that is ruled out, except for the blocks that a named root
+    /// covers, now or when they were [`vouched`](Self::vouched_blocks) for. `fate` is that of the sound
+    /// blocks that the client has been told of. The others are removed.
+    pub(super) fn void_usurpers(
+        &mut self,
+        slots: RangeInclusive<Slot>,
+        vouched: &[BlockRef],
+        fate: fn(BlockRef) -> Dropped,
+    ) {
+        let (env, assembly) = (&self.env, &self.ingest.assembly);
         // A block on its way to the disk must be gone before the epoch is there, since a restart voids none.
-        let coming = self.ingest.assembly.blocks_being_written(|block| {
-            slots.contains(&block.slot)
-                && self.forks.lacks(block)
-                && !self.records.is_voiding(block)
-        });
-        let usurped = coming
-            .chain(self.forks.in_slots(slots.clone()))
-            .filter(|it| env.is_usurper(it.block.slot, it.signer));
-        let mut blocks = Vec::from_iter(usurped.map(|info| info.block));
-
-        let is_usurped = |slot| {
-            self.ingest.assembly.sets(slot).any(|set| env.is_usurper(slot, set.header.signer))
-        };
-        let unfinished = Vec::from_iter(
-            self.ingest.assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot)),
-        );
-        self.ingest.assembly.forget(&mut self.out, |slot| unfinished.contains(&slot));
-
+        let coming = assembly
+            .blocks_being_written(|block| slots.contains(&block.slot) && self.forks.lacks(block));
+        let all = coming.chain(self.forks.in_slots(slots.clone()));
+        let mut blocks = Vec::from_iter(all.filter(|info| env.rules_out(info)));
         if !blocks.is_empty() {
             let covered = self.finality.covered(&self.forks, vouched);
-            blocks.retain(|block| !covered.contains(block));
-            self.forks.void(&blocks);
-            self.finality.trail.retrace();
-            blocks.iter().for_each(|&block| _ = self.repair.cancel_want(block));
-            self.want_lacking_parents();
+            blocks.retain(|info| !covered.contains(&info.block));
         }
-        for slot in unfinished.into_iter().chain(blocks.iter().map(|block| block.slot)) {
+        let is_usurped =
+            |slot| assembly.sets(slot).any(|set| env.is_usurper(slot, set.header.signer));
+        let unfinished = assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot));
+        let emptied = BTreeSet::from_iter(unfinished.chain(blocks.iter().map(|it| it.block.slot)));
+
+        self.ingest.assembly.forget(&mut self.out, |slot| emptied.contains(&slot));
+        if !blocks.is_empty() {
+            self.void_blocks(&blocks, fate);
+        }
+        for slot in emptied {
             if self.forks.versions(slot) == 0 && !self.forks.is_final(slot) {
                 self.deadlines.unsettle(slot);
             }
         }
-        self.records.add_voided(blocks.into_iter().map(Dropped::Voided));
         self.judge_versions(slots);
         self.records.write_next(&mut self.out);
+    }
+
+    fn void_blocks(&mut self, blocks: &[BlockInfo], fate: fn(BlockRef) -> Dropped) {
+        for &info @ BlockInfo { block, .. } in blocks {
+            let is_damaged = self.repair.cancel_want(block) == Some(Reason::Damaged);
+            let is_sound = self.forks.holds(block) && !is_damaged;
+            let dropped = if is_sound { fate(block) } else { Dropped::Voided(block) };
+            match dropped {
+                Dropped::SetAside(_) => self.forks.set_aside.insert(block, info),
+                _ => self.forks.set_aside.remove(&block),
+            };
+            if !self.records.voided().contains(&dropped) {
+                self.records.add_voided([dropped]);
+            }
+        }
+        self.forks.void(&Vec::from_iter(blocks.iter().map(|info| info.block)));
+        self.finality.trail.retrace();
+        self.want_lacking_parents();
+    }
+
+    /// Whether a block that was set aside counts again, by its epoch or because a named root covers it.
+    fn is_restorable(&self, info: &BlockInfo) -> bool {
+        self.finality.trail.contains(info.block)
+            || (self.env.cluster.governs(info.block.slot) && !self.env.rules_out(info))
+    }
+
+    /// Restores the blocks that were set aside, and that the epochs now allow.
+    pub(super) fn restore_allowed_blocks(&mut self) {
+        let allowed = self.forks.set_aside.values().filter(|info| self.is_restorable(info));
+        self.records.add_restored(Vec::from_iter(allowed.map(|info| info.block)));
+        self.records.write_next(&mut self.out);
+    }
+
+    /// Restores the blocks that were set aside, and that are next on the way to a named root.
+    pub(super) fn restore_final_blocks(&mut self) {
+        let is_aside = |block: &BlockRef| self.forks.set_aside.contains_key(block);
+        let blocks = Vec::from_iter(self.finality.trail.window().filter(is_aside));
+        if !blocks.is_empty() && !self.write_queue.has_fault() {
+            self.records.add_restored(blocks);
+            self.records.write_next(&mut self.out);
+        }
+    }
+
+    /// Tells the client of the blocks that the store no longer marks as set aside. One that has been ruled
+    /// out again meanwhile is marked again, before any other epoch is written.
+    pub(super) fn restored(&mut self, blocks: Vec<BlockRef>) {
+        for block in &blocks {
+            let Some(&info) = self.forks.set_aside.get(block) else { continue };
+            if self.is_restorable(&info) && !self.records.is_voiding(*block) {
+                self.forks.set_aside.remove(block);
+                self.completed(info);
+            } else if !self.records.is_voiding(*block) {
+                self.records.add_voided([Dropped::SetAside(*block)]);
+            }
+        }
+        self.records.handle_write_result(&mut self.out, Write::Restore(blocks), Ok(()));
     }
 }
 

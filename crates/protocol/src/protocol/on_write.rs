@@ -109,8 +109,10 @@ impl Protocol {
                 }
             }
             (Write::Drop(dropped), Ok(())) => self.voiding_done(dropped),
+            (Write::Restore(blocks), Ok(())) => self.restored(blocks),
             (
                 record @ (Write::Drop(_)
+                | Write::Restore(_)
                 | Write::Instructions(_)
                 | Write::Epoch(_)
                 | Write::ForgetEpochs(_)),
@@ -127,6 +129,7 @@ impl Protocol {
     /// Tells the client what the store has voided, and stores what had to wait for that.
     fn voiding_done(&mut self, dropped: Vec<Dropped>) {
         self.records.handle_write_result(&mut self.out, Write::Drop(dropped.clone()), Ok(()));
+        self.restore_allowed_blocks();
         let blocks = dropped.iter().filter_map(Dropped::block);
         for slot in BTreeSet::from_iter(blocks.map(|block| block.slot)) {
             self.deadlines.note_voided(&self.env, &mut self.out, &self.forks, slot);
@@ -135,16 +138,23 @@ impl Protocol {
         for dropped in dropped {
             match dropped {
                 Dropped::ProofVoided(slot) => self.equivocations.voiding_done(&mut self.out, slot),
-                Dropped::Voided(block) | Dropped::Pruned(block) => self.store_blocks(block.slot),
+                Dropped::Voided(block) | Dropped::SetAside(block) | Dropped::Pruned(block) => {
+                    self.store_blocks(block.slot)
+                }
             }
         }
     }
 
     /// Adds a block that the store has made durable to the forks, and tells the client.
-    fn completed(&mut self, info: BlockInfo) {
+    pub(super) fn completed(&mut self, info: BlockInfo) {
         if self.records.is_voiding(info.block) {
             // The voiding follows this write, and removes the block again.
             return;
+        }
+        if self.forks.set_aside.remove(&info.block).is_some() {
+            // The client has asked for the block, and it has been fetched again.
+            self.records.add_restored([info.block]);
+            self.records.write_next(&mut self.out);
         }
         let reason = self.repair.cancel_want(info.block);
         if self.forks.parent_of_start() == Some(info.block) {
@@ -161,13 +171,15 @@ impl Protocol {
             // The block lost to the root while a damaged copy of it was being fetched again.
             return self.finality.prune(env, out, &self.forks, vec![block]);
         }
-        if env.is_usurper(block.slot, info.signer)
-            && !self.finality.trail.blocks().any(|it| it == block)
-        {
+        if env.rules_out(&info) && !self.finality.trail.contains(block) {
             // While the block was being written, the root that covered it was given up. Its sets must be
             // forgotten too, or it could never be fetched again.
             self.records.add_voided([Dropped::Voided(block)]);
-            return self.void_usurpers(block.slot..=block.slot, &self.vouched_blocks());
+            return self.void_usurpers(
+                block.slot..=block.slot,
+                &self.vouched_blocks(),
+                Dropped::Voided,
+            );
         }
         self.deadlines.settle(block.slot);
         if !self.ingest.assembly.was_repaired(block)

@@ -187,6 +187,7 @@ impl Protocol {
                 self.update_readiness();
             }
             self.replace_false_start();
+            self.restore_final_blocks();
             self.finality.write_next(&mut self.out, &self.forks);
             self.use_covered_sets();
         } else {

@@ -127,10 +127,22 @@ fn a_former_leader_cannot_leave_blocks_or_proofs_in_an_honest_leaders_slots() {
             [Event::Voided(block), Event::ProofVoided(Slot(1003)), Event::EpochAdded(Slot(2))];
         let events = Vec::from_iter(net.nodes[1].events.iter().map(|(_, event)| event.clone()));
         assert!(events.ends_with(&told));
-        assert!(holds_nothing(&mut net, 1003));
-        net.restart(1, net.nodes[1].disk.clone());
-        assert!(holds_nothing(&mut net, 1003));
+        for _ in 0..2 {
+            let node = &mut net.nodes[1];
+            assert_eq!((node.protocol.forks().count(), node.disk.proof(Slot(1003))), (0, None));
+            assert_eq!(node.protocol.voided_blocks(block.slot), [block]);
+            net.restart(1, net.nodes[1].disk.clone());
+        }
         assert_eq!(net.nodes[1].protocol.cluster().signer(Slot(1002)), Some(&key(2).public()));
+
+        // The bytes go once the root has decided the slot.
+        let validators = Vec::from_iter((1..4).map(|node| validator(node, 1)));
+        add(&mut net, 2, EpochSpec { validators, ..epoch(2, 2) }).unwrap();
+        net.run_to_slot(1010);
+        let root = net.publish(1010, None, b"by the new leader");
+        net.set_root(1, root);
+        net.run(3000);
+        assert!(net.nodes[1].disk.blocks.keys().eq([&root]));
     }
 }
 

@@ -111,6 +111,7 @@ impl Cell {
             Dropped::Pruned(block) => (1, block.slot, block.id),
             Dropped::Voided(block) => (2, block.slot, block.id),
             Dropped::ProofVoided(slot) => (3, slot, BlockId::default()),
+            Dropped::SetAside(block) => (4, block.slot, block.id),
         };
         let mut bytes = vec![kind];
         [self.sequence, self.root.0, slot.0].into_iter().for_each(|it| bytes.put_u64_le(it));
@@ -128,6 +129,7 @@ impl Cell {
             1 => Dropped::Pruned(block),
             2 => Dropped::Voided(block),
             3 => Dropped::ProofVoided(block.slot),
+            4 => Dropped::SetAside(block),
             _ => return None,
         };
         Some(Self { sequence, root: Slot(root), entry })

@@ -209,6 +209,7 @@ impl Index {
         let (mut dropped, tables) = (log.since(root), self.lock());
         dropped.retain(|entry| match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => !tables.forks.contains_key(block),
+            Dropped::SetAside(_) => true,
             Dropped::ProofVoided(slot) => !tables.proofs.contains_key(slot),
         });
         dropped

@@ -2,9 +2,10 @@
 //!
 //! The work depends on how many slots are unsettled, never on the length of the rooted chain.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kestrel_protocol::Recovered;
+use kestrel_protocol::{BlockInfo, Dropped, Recovered};
 use kestrel_shred::Slot;
 
 use crate::error::{Error, Result};
@@ -68,11 +69,15 @@ impl FolderScan {
         let epochs = list.held(folder)?;
         let dropped = self.index.dropped_since(Slot(0));
         let tables = self.index.lock();
+        let marked = BTreeSet::from_iter(&dropped);
+        let is_set_aside = |info: &BlockInfo| marked.contains(&Dropped::SetAside(info.block));
+        let (set_aside, blocks) = tables.forks.values().copied().partition(is_set_aside);
         Ok(Recovered {
             root: self.state.chain.root(),
             start: self.state.chain.start,
             recently_rooted,
-            blocks: tables.forks.values().copied().collect(),
+            blocks,
+            set_aside,
             proofs: tables.proofs.iter().map(|(&slot, &signer)| (slot, signer)).collect(),
             witnessed: self.index.witnesses.lock().slots(),
             dropped,

@@ -63,7 +63,7 @@ impl DropWriter {
         self.record(files, root, &Vec::from_iter(self.unconfirmed.iter().copied()))
     }
 
-    /// Durably erases the entries of blocks that are about to be rooted. Readers can then tell
+    /// Durably erases the entries of blocks that are restored, or about to be rooted. Readers can then tell
     /// whether a dropped block is held again without searching the rooted chain.
     pub fn erase(&mut self, files: &mut Files, blocks: &BTreeSet<BlockRef>) -> Result<()> {
         if blocks.is_empty() {

@@ -180,6 +180,9 @@ impl Store {
                 | Write::Lead(_)
                 | Write::Instructions(_) => self.commit_state(writes),
                 Write::Drop(entries) => vec![self.drop_all(entries)],
+                Write::Restore(blocks) => {
+                    vec![self.drops.erase(&mut self.slots.files, &blocks.iter().copied().collect())]
+                }
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::Proof(proof) => vec![self.write_proof(proof)],
                 Write::Witnesses(shreds) => {
@@ -397,9 +400,10 @@ impl Store {
     /// Records the entries, and then removes what they name.
     fn drop_all(&mut self, entries: &[Dropped]) -> Result<()> {
         let mut forks = Vec::new();
-        for block in entries.iter().filter_map(Dropped::block) {
+        for entry in entries {
+            let Some(block) = entry.block() else { continue };
             if self.index.lock().forks.contains_key(&block) {
-                forks.push(block);
+                forks.extend(Some(block).filter(|_| *entry != Dropped::SetAside(block)));
             } else if self.index.is_rooted(block)? {
                 return Err(Error::Rooted(block));
             } else if self

@@ -92,6 +92,7 @@ impl Effects {
             Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
             Write::ForgetEpochs(slot) => self.epochs_kept_from = *slot,
+            Write::Restore(_) => unreachable!("the ledger sets nothing aside"),
         }
     }
 
@@ -100,6 +101,7 @@ impl Effects {
         match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.pruned.insert(block),
             Dropped::ProofVoided(slot) => self.voided_proofs.insert(slot),
+            Dropped::SetAside(_) => unreachable!("the ledger sets nothing aside"),
         };
     }
 }
@@ -190,6 +192,7 @@ impl Ledger {
         let (mut least, mut most) = (BTreeSet::new(), BTreeSet::new());
         for &entry in &self.asked.dropped {
             let (was_held, is_held) = match entry {
+                Dropped::SetAside(_) => unreachable!("the ledger sets nothing aside"),
                 Dropped::Pruned(block) | Dropped::Voided(block) => {
                     (self.acknowledged.blocks.contains(&block), held.contains(&block))
                 }
