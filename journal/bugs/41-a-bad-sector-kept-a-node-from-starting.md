@@ -11,16 +11,17 @@ Both copies were read in one call, whose failure was the answer.
 ## Fix
 
 After a failed read each page is read by itself, and one that fails is passed over for the other copy. Two unreadable pages in a state file are
-still an error, since they may be both copies of the latest save, which the next save would overwrite.
+still an error, since they may be both copies of the latest save, which the next save would overwrite. Opening also replaces `identity`,
+an epoch, `epoch-list` or `archive/before` if it has only one sound copy left.
 
 ## Tests
 
-`a_store_opens_with_a_bad_sector_in_a_set_or_in_one_of_two_copies`, `a_store_opens_whichever_page_is_unreadable_and_deletes_nothing_for_it`, and
-`a_state_file_that_cannot_be_read_at_all_is_not_taken_for_a_lost_one`.
+`a_store_opens_with_a_bad_sector_in_a_set_or_in_one_of_two_copies`, `a_store_opens_whichever_page_is_unreadable_and_deletes_nothing_for_it`,
+`an_unreadable_copy_is_mended_before_the_other_fails`, and `a_state_file_that_cannot_be_read_at_all_is_not_taken_for_a_lost_one`.
 
 ## Cost
 
-None while reads succeed.
+A start reads the epochs' files twice.
 
 ## Failed tries
 

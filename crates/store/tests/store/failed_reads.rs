@@ -8,7 +8,7 @@ use kestrel_shred::Slot;
 use kestrel_store::{Error, Scrubber, Store};
 use kestrel_testkit::{FrailDisk, Image};
 
-use crate::blocks::{Block, CLUSTER, SET, apply, prune, root, store_rooted};
+use crate::blocks::{Block, CLUSTER, SET, apply, epoch, prune, root, store_rooted};
 use crate::ledger::{Ledger, Script};
 
 const PAGE: usize = 4096;
@@ -94,6 +94,23 @@ fn a_store_opens_whichever_page_is_unreadable_and_deletes_nothing_for_it() {
                 ledger.check(&script, &store, &recovered);
             }
         }
+    }
+}
+
+#[test]
+fn an_unreadable_copy_is_mended_before_the_other_fails() {
+    let (disk, mut store, _) = open(Image::default());
+    apply(&mut store, &[Write::Epoch(epoch(100))]);
+    for name in ["identity", "epoch-list", "epochs/100", "state-a", "state-b"] {
+        let (path, mut image) = (Path::new("/data").join(name), disk.machine().image.clone());
+        for offset in (0..image.files()[&path]).step_by(PAGE) {
+            image.spoil(&path, offset);
+            let (disk, mut store, recovered) = open(image);
+            assert_eq!(recovered.epochs, [epoch(100)]);
+            [1, 2].into_iter().for_each(|slot| apply(&mut store, &[Write::Lead(Slot(slot))]));
+            image = disk.machine().image.after_power_cut(0);
+        }
+        assert_eq!(image.heal(), 0, "{name}");
     }
 }
 
