@@ -22,14 +22,29 @@ enum Fault {
     Halt,
     SlowDisk,
     FailingDisk,
+    FailedRead,
     Damage,
     Archive,
 }
 
 /// The kinds, with the commoner ones repeated.
-const FAULTS: [Fault; 12] = {
+const FAULTS: [Fault; 13] = {
     use Fault::*;
-    [Crash, Crash, Crash, Crash, Loss, Pause, Halt, SlowDisk, FailingDisk, Damage, Archive, Archive]
+    [
+        Crash,
+        Crash,
+        Crash,
+        Crash,
+        Loss,
+        Pause,
+        Halt,
+        SlowDisk,
+        FailingDisk,
+        FailedRead,
+        Damage,
+        Archive,
+        Archive,
+    ]
 };
 
 /// Draws faults until the calm begins.
@@ -73,15 +88,27 @@ async fn inflict(world: Rc<World>, node: usize, fault: Fault) {
         }
         Fault::FailingDisk => {
             let disk = machine.borrow().disk.clone();
-            machine.borrow_mut().has_stale_cache = true;
             let first = disk.machine().steps + world.draw(0..=10) as usize;
             disk.machine().failing = first..first + world.pick([1, 3, 20, 1 << 30]).unwrap();
+            if world.chance(0.3) {
+                // If that is a kill, the page cache goes on showing what a failed sync has lost.
+                restart::crash_soon(&world, node, 20);
+            }
             last_on_disk(&world, node, "has a failing disk").await;
             disk.machine().failing = 0..0;
         }
+        Fault::FailedRead => fail_one_read(&world, node),
         Fault::Damage => restart::damage(&world, node),
         Fault::Archive => archive::inflict(&world, node).await,
     }
+}
+
+/// Has one of the disk's next reads fail. That excuses nothing.
+fn fail_one_read(world: &World, node: usize) {
+    let disk = world.nodes[node].machine.borrow().disk.clone();
+    let read = disk.machine().reads + world.draw(0..=30) as usize;
+    disk.machine().failing_reads = read..read + 1;
+    world.note(node, Weight::Fault, "is going to fail one read".into());
 }
 
 /// How long a fault lasts: usually a moment, and sometimes long enough to fall far behind.

@@ -8,7 +8,7 @@ use kestrel_node::Start;
 use kestrel_shred::Slot;
 use kestrel_testkit::Image;
 
-use super::{draw_end, wait_until};
+use super::{draw_end, fail_one_read, wait_until};
 use crate::clients::client::Client;
 use crate::clients::engine;
 use crate::model::node::Stored;
@@ -47,8 +47,7 @@ pub fn crash(world: &Rc<World>, node: usize) {
 }
 
 fn stop(world: &World, node: usize) {
-    let has_stale_cache = world.nodes[node].machine.borrow().has_stale_cache;
-    let power_cut = (has_stale_cache || world.chance(0.6)).then(|| world.draw(0..=1000));
+    let power_cut = world.chance(0.6).then(|| world.draw(0..=1000));
     world.note(node, Weight::Fault, power_cut.map_or("is killed", |_| "loses power").into());
     world.tasks.end(|owner| owner == Some(node));
     world.nodes[node].machine.borrow_mut().crash(power_cut);
@@ -122,7 +121,7 @@ pub fn back_up(world: &World, node: usize) {
     world.note(node, Weight::Fault, "has a backup taken".into());
 }
 
-/// Changes a byte of one of the node's files, cuts the file short, or removes it.
+/// Changes a sector of one of the node's files or makes it unreadable, cuts the file short, or removes it.
 pub fn damage(world: &World, node: usize) {
     let machine = world.nodes[node].machine.borrow();
     let model = &mut *world.nodes[node].model.borrow_mut();
@@ -137,7 +136,7 @@ pub fn damage(world: &World, node: usize) {
     let Some((path, size)) = world.pick(files).filter(|_| node != KEEPER) else { return };
     let at = world.draw(0..=size as u64 - 1) as usize;
     let mut is_one_sector = false;
-    let how = match world.draw(0..=2) {
+    let how = match world.draw(0..=3) {
         0 if machine.process.is_none() => {
             image.lose(&path);
             "loses"
@@ -145,6 +144,11 @@ pub fn damage(world: &World, node: usize) {
         1 if machine.process.is_none() => {
             image.edit(&path, |bytes| bytes.truncate(at / 4096 * 4096));
             "loses the end of"
+        }
+        3 => {
+            image.spoil(&path, at);
+            is_one_sector = true;
+            "cannot read a sector of"
         }
         _ => {
             let page = at / 4096 * 4096;
@@ -155,8 +159,10 @@ pub fn damage(world: &World, node: usize) {
         }
     };
     let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
+    let was_damaged = model.stored.is_damaged;
     model.note_damage(slot.filter(|_| is_block(&path)));
     let stored = &mut model.stored;
+    stored.is_damage_one_sector = is_one_sector && !was_damaged;
     if is_state(&path) && machine.process.is_none() {
         // The request to fill in may have been in the save that is lost.
         stored.fill_from = None;
@@ -189,6 +195,9 @@ pub async fn boot(world: &Rc<World>, node: usize) {
         if world.mishap(0.1) {
             crash_soon(world, node, 10);
         }
+        if world.mishap(0.2) {
+            fail_one_read(world, node);
+        }
         let (start, now) = (configured_start(world, node), world.now());
         world.network.borrow_mut().receive(now, node);
         world.set_disk_clock(node);
@@ -205,13 +214,10 @@ pub async fn boot(world: &Rc<World>, node: usize) {
         }
         let Err(error) = started else { return check_start(world, node, start) };
         world.note(node, Weight::Fault, format!("does not start: {error}"));
-        if member.machine.borrow().has_stale_cache {
-            stop(world, node);
-        }
         let (is_damaged, is_excused) = {
             let model = member.model.borrow();
             (
-                model.stored.is_damaged,
+                model.stored.is_damaged && !model.stored.is_damage_one_sector,
                 now < model.disk_excused_until.max(model.archive_excused_until),
             )
         };

@@ -48,6 +48,8 @@ pub struct Stored {
     pub moved: BTreeSet<BlockRef>,
     /// Whether a file or an archived object has been damaged, so that anything may be lacking.
     pub is_damaged: bool,
+    /// Whether all that damage is one sector, which must not keep the node from starting.
+    pub is_damage_one_sector: bool,
     /// Whether a state file has been damaged. Only that can lose a signing floor, or a start.
     pub is_state_damaged: bool,
     /// Whether a file that indexes the rooted chain has been damaged.
@@ -104,7 +106,7 @@ pub struct NodeModel {
 impl Stored {
     /// Notes that a file or an archived object has been damaged, with its slot if it held blocks.
     pub fn note_damage(&mut self, slot: Option<Slot>) {
-        self.is_damaged = true;
+        (self.is_damaged, self.is_damage_one_sector) = (true, false);
         self.damaged_slots.extend(slot);
     }
 

@@ -41,10 +41,6 @@ pub struct Machine {
     pub process: Option<Process>,
     pub latency: Latency,
     pub is_paused: bool,
-    /// Whether a sync may have failed since the last power cut. A page cache then shows bytes that
-    /// will never reach the disk, and no later process can know that. The store's direct I/O has no
-    /// such cache, so the next crash must empty it.
-    pub has_stale_cache: bool,
 }
 
 impl Machine {
@@ -56,14 +52,7 @@ impl Machine {
         disk.machine().random = rng.fork();
         let home = archiving.map(|it| archives[it.archive].clone());
         let mount = home.map(|home| Arc::new(Mount { home, impostor: None.into() }));
-        Self {
-            disk,
-            mount,
-            process: None,
-            latency: Latency::HEALTHY,
-            is_paused: false,
-            has_stale_cache: false,
-        }
+        Self { disk, mount, process: None, latency: Latency::HEALTHY, is_paused: false }
     }
 
     pub fn start(
@@ -103,7 +92,6 @@ impl Machine {
         let mut disk = self.disk.machine();
         disk.image = power_cut.map(|seed| image.after_power_cut(seed)).unwrap_or(image);
         (disk.crash_at, disk.crashed) = (None, None);
-        self.has_stale_cache = disk.failing.end > disk.steps;
     }
 
     pub fn image(&self) -> Image {
