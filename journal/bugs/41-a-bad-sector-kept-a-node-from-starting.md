@@ -27,3 +27,7 @@ A start reads the epochs' files twice.
 
 The first version passed over a page of `dropped` after two failed reads in a row, and a test showed that a short outage then lost its entries.
 The drive must now read `identity` in between.
+
+The explorer, once it had these faults, found three more. One read that failed beside a bad sector looked like a second one, so each page now has two tries.
+And a proof with one unreadable and one damaged copy ended every subscription, while such an `epoch-list` failed every `AddEpoch`. Both now
+count as damaged, and are fetched or made again.

@@ -29,10 +29,7 @@ pub struct EpochList {
 
 impl EpochList {
     pub fn load(folder: &Folder) -> Result<Self> {
-        let json = match folder.document(&folder.path.join(EPOCH_LIST)) {
-            Err(Error::DamagedFile(_)) => None,
-            json => json?,
-        };
+        let json = folder.replaceable_document(&folder.path.join(EPOCH_LIST))?;
         Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
     }
 

@@ -207,6 +207,16 @@ impl Folder {
         page::last_record(&*file, Salt::default(), 0..file.size().at(&path)?).map(drop).at(&path)
     }
 
+    /// Reads a [document](Self::document) that can be made or fetched again. Returns `None` too if
+    /// each copy is damaged, or cannot be read although the drive works.
+    pub fn replaceable_document(&self, path: &Path) -> Result<Option<Bytes>> {
+        let Some(file) = self.file(path)? else { return Ok(None) };
+        let size = file.size().at(path)?;
+        let read = || page::last_record(&*file, self.salt, 0..size);
+        let record = read().or_else(|_| self.check_drive().map(|()| read().unwrap_or(None)))?;
+        Ok(record.map(|record| record.payload))
+    }
+
     /// Reads a *document*, which is a file that holds two copies of one record. Returns `None` if
     /// the file does not exist.
     pub fn document(&self, path: &Path) -> Result<Option<Bytes>> {

@@ -228,14 +228,15 @@ impl<'a> PageReader<'a> {
         Self { file, unreadable: BTreeMap::new() }
     }
 
-    /// Like [`Pages::read`]. If that fails, each page is tried again by itself. Pages beyond the end
+    /// Like [`Pages::read`]. If that fails, each page is tried twice by itself. Pages beyond the end
     /// of the file are zeros too, and are not noted.
     pub fn read(&mut self, offset: u64, len: usize) -> Bytes {
         Pages::read(self.file, offset, len).unwrap_or_else(|_| {
             let (mut bytes, mut buffer) = (vec![0; padded(len) as usize], Pages::default());
             for (page, offset) in bytes.chunks_mut(PAGE).zip((offset..).step_by(PAGE)) {
-                match buffer.fill(self.file, offset, PAGE) {
-                    Ok(read) => page.copy_from_slice(read),
+                let mut read = || buffer.fill(self.file, offset, PAGE).map(drop);
+                match read().or_else(|_| read()) {
+                    Ok(()) => page.copy_from_slice(&buffer),
                     Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
                     Err(error) => _ = self.unreadable.insert(offset, error),
                 }

@@ -144,14 +144,11 @@ impl Reader {
     }
 
     /// Reads the proof for a slot. `None` if there is none, or it is damaged, which is
-    /// [reported](Self::take_damaged_proofs). A read that the disk refuses is an error, since that may pass.
+    /// [reported](Self::take_damaged_proofs). A drive that reads nothing is an error, since that may pass.
     pub fn read_proof(&self, slot: Slot) -> Result<Option<EquivocationProof>> {
         let folder = &self.index.folder;
         let Some(signer) = self.index.lock().proofs.get(&slot).copied() else { return Ok(None) };
-        let bytes = match folder.document(&folder.proof_file(slot, signer)) {
-            Err(Error::DamagedFile(_)) => None,
-            bytes => bytes?,
-        };
+        let bytes = folder.replaceable_document(&folder.proof_file(slot, signer))?;
         let proof = bytes.and_then(|bytes| EquivocationProof::from_bytes(&bytes).ok());
         let proof = proof.filter(|proof| proof.slot() == slot && proof.signer() == signer);
         if proof.is_none() {

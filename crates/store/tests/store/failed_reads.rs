@@ -8,7 +8,7 @@ use kestrel_shred::Slot;
 use kestrel_store::{Error, Scrubber, Store};
 use kestrel_testkit::{FrailDisk, Image};
 
-use crate::blocks::{Block, CLUSTER, SET, apply, epoch, prune, root, store_rooted};
+use crate::blocks::{Block, CLUSTER, SET, apply, epoch, proof, prune, root, store_rooted};
 use crate::ledger::{Ledger, Script};
 
 const PAGE: usize = 4096;
@@ -112,6 +112,44 @@ fn an_unreadable_copy_is_mended_before_the_other_fails() {
         }
         assert_eq!(image.heal(), 0, "{name}");
     }
+}
+
+#[test]
+fn a_read_that_fails_once_beside_an_unreadable_page_does_not_keep_a_store_from_opening() {
+    let mut image = open(Image::default()).0.machine().image.clone();
+    ["/data/dropped", "/data/state-a"].iter().for_each(|path| image.spoil(path.as_ref(), 0));
+    let reads = open(image.clone()).0.machine().reads;
+    for read in 0..reads {
+        let disk = FrailDisk::new(image.clone());
+        disk.machine().failing_reads = read..read + 1;
+        try_open(&disk).unwrap();
+    }
+}
+
+#[test]
+fn a_proof_that_cannot_be_read_is_damaged_unless_the_whole_drive_is_down() {
+    let (disk, mut store, _) = open(Image::default());
+    apply(&mut store, &[Write::Proof(proof(2))]);
+    let (reader, path) = (store.reader(), format!("/data/proofs/2-{}", proof(2).signer()));
+    disk.machine().failing_reads = 0..usize::MAX;
+    assert!(reader.read_proof(Slot(2)).is_err() && reader.take_damaged_proofs().is_empty());
+    disk.machine().failing_reads = 0..0;
+    let size = disk.machine().image.files()[Path::new(&path)];
+    [0, size - 1].into_iter().for_each(|at| disk.machine().image.spoil(path.as_ref(), at));
+    assert_eq!(reader.read_proof(Slot(2)).unwrap(), None);
+    assert_eq!(reader.take_damaged_proofs(), [Slot(2)]);
+}
+
+#[test]
+fn a_list_of_epochs_that_cannot_be_read_is_made_again() {
+    let (disk, mut store, _) = open(Image::default());
+    apply(&mut store, &[Write::Epoch(epoch(100))]);
+    [0, PAGE]
+        .into_iter()
+        .for_each(|at| disk.machine().image.spoil("/data/epoch-list".as_ref(), at));
+    assert_eq!(open(disk.machine().image.clone()).2.epochs, [epoch(100)]);
+    apply(&mut store, &[Write::Epoch(epoch(200))]);
+    assert_eq!(disk.machine().image.heal(), 0);
 }
 
 #[test]
