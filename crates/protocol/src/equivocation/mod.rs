@@ -95,6 +95,8 @@ pub(crate) struct Equivocations {
     failed: Vec<EquivocationProof>,
     /// The unpaired halves that each peer has sent, and when each arrived.
     halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
+    /// The slot whose proof has last been sent unasked.
+    turn: Slot,
     old_proofs: RateLimiter,
     /// When an old proof against each leader was last adopted, if that was within
     /// [`REPEAT_OFFENDER_PERIOD`]. The ration bounds the map.
@@ -140,6 +142,13 @@ impl Equivocations {
         }
         out.count_many(Counter::ProofsSearched, searched.get());
         offered
+    }
+
+    /// The slot whose proof is the next to be sent unasked, going backwards and round again.
+    pub(crate) fn next_turn(&mut self) -> Option<Slot> {
+        let earlier = self.proven.range(..self.turn).next_back();
+        self.turn = *earlier.or(self.proven.last_key_value())?.0;
+        Some(self.turn)
     }
 
     /// Keeps half of a proof, or returns the proof if `from` has sent its other half.

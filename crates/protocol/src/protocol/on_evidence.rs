@@ -208,6 +208,18 @@ impl Protocol {
         }
     }
 
+    /// Sends one proof in turn to a peer, if this node has no stake. Nobody polls such a node for the
+    /// proofs that it alone has (E3).
+    pub(super) fn pass_up_proof(&mut self) {
+        let member = self.env.me.and_then(|me| self.env.cluster.epoch_at(self.env.now).member(me));
+        if member.is_none_or(|it| it.stake == 0)
+            && let Some(slot) = self.equivocations.next_turn()
+            && let Some(peer) = self.out.any_peer(&self.env)
+        {
+            self.server.send_proof(&mut self.out, peer, slot);
+        }
+    }
+
     /// Whether the node may have seen more than one version of `slot`.
     fn may_have_rivals(&self, slot: Slot) -> bool {
         let in_memory = self.versions.in_memory(&self.ingest.assembly, slot);

@@ -225,6 +225,7 @@ impl Protocol {
         );
         self.equivocations.sweep(&self.env, &mut self.out);
         self.sweep_versions();
+        self.pass_up_proof();
         self.server.sweep(&self.env);
         for guest in
             self.following.sweep(&self.env, &mut self.out, self.repair.search().sought(now))

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, Shred};
+use kestrel_shred::{BlockRef, Header, Shred, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
@@ -346,6 +346,13 @@ impl Server {
         // Each call follows a status request of this node's own, which bounds their rate.
         if self.open_queries < MAX_OPEN_QUERIES {
             self.query(out, peer, Lookup::Rival(tip));
+        }
+    }
+
+    /// Sends `peer` the proof of `slot`, unasked.
+    pub(crate) fn send_proof(&mut self, out: &mut Outputs, peer: ValidatorIndex, slot: Slot) {
+        if self.open_queries < MAX_OPEN_QUERIES {
+            self.query(out, peer, Lookup::Proof(slot));
         }
     }
 
