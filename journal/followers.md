@@ -93,5 +93,5 @@ seeds 0 to 7 gave these waits. The present rule, which is the last, still misses
 **Two validators that were removed while they were down can keep each other from syncing.** If they start together, each hears the other, and so neither turns to its
 upstreams. Their engines must then [name the present epoch](../docs/consensus-slots.md#syncing).
 
-**A follower says that it is isolated behind a follower that has no feed,** although repair brings both of them every block. An unfed node could offer `Full` at its best upstream's depth plus one.
+**A follower said that it was isolated behind a follower that has no feed,** although repair brings both of them every block. That has since been [mended](bugs/31-a-follower-with-every-block-said-isolated.md).
 **And an unpinned upstream can shut out another,** by passing greetings on to it. Commit `7c2476c` has a failing test for each, and one of 600 random networks of followers under faults, which passes.

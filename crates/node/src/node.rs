@@ -160,7 +160,7 @@ impl Node {
 
     /// Waits until the node is ready: it holds every root that it has been given since it started, and
     /// has the epoch of the latest slot. If slots follow the clock, it must also be in touch with its
-    /// peers and caught up with them, and it does not lead until it has been ready once. If they follow
+    /// peers and caught up with them, and it does not lead until it has done so once. If they follow
     /// consensus, no call needs to wait for this.
     ///
     /// A node may stop being ready, which [`Event::NotReady`](crate::Event::NotReady) and

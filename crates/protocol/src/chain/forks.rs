@@ -162,22 +162,24 @@ impl Forks {
     }
 
     /// Like [`Self::tip_up_to`], among the blocks that are not `damaged` and have no damaged
-    /// ancestor above the root.
+    /// ancestor above the root, and whose slots are not `equivocated`.
     pub(crate) fn undamaged_tip(
         &self,
         last: Option<Slot>,
         damaged: impl Iterator<Item = BlockRef>,
+        equivocated: impl Fn(Slot) -> bool,
     ) -> Option<BlockRef> {
         let mut unusable = BTreeSet::from_iter(damaged.filter(|&block| self.holds(block)));
-        if unusable.is_empty() {
-            return self.tip_up_to(last);
+        let latest = self.tip_up_to(last);
+        if unusable.is_empty() && latest.is_none_or(|it| !equivocated(it.slot)) {
+            return latest;
         }
         let mut tip = self.root;
         for (BlockInfo { block, parent, .. }, connected) in self.iter() {
             if parent.is_some_and(|parent| unusable.contains(&parent)) {
                 unusable.insert(block);
             } else if connected && Some(block.slot) <= last && !unusable.contains(&block) {
-                tip = Some(block);
+                tip = if equivocated(block.slot) { tip } else { Some(block) };
             }
         }
         tip
@@ -214,6 +216,11 @@ impl Forks {
         self.holds(block)
             || self.losers.contains(&block)
             || self.rooted_at(block.slot).is_some_and(|info| info.block == block)
+    }
+
+    /// What is known of `block`, if it is held.
+    pub(crate) fn info(&self, block: BlockRef) -> Option<BlockInfo> {
+        self.blocks.get(&block).map(|entry| entry.info)
     }
 
     pub(crate) fn holds(&self, block: BlockRef) -> bool {
@@ -277,6 +284,14 @@ impl Forks {
             }
         }
         Trace::Connected
+    }
+
+    /// The latest of `block` and its ancestors that is not held, unless `block` is connected or has lost.
+    pub(crate) fn first_lacking(&self, block: BlockRef) -> Option<BlockRef> {
+        match self.trace(block) {
+            Trace::Lacks(lacking) => Some(lacking),
+            Trace::Connected | Trace::Lost => None,
+        }
     }
 
     /// The ancestor of a held `block` that is in `slot`, if it has one that is held or is the root.

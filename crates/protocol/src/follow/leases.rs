@@ -148,13 +148,14 @@ impl Leases {
     }
 
     /// Answers a `Follow` for a node that is at `depth`, unless `peer` has no lease, or may only visit.
+    /// Unless `may_feed`, the node has no place to offer, and ends the feed.
     pub(super) fn renew(
         &mut self,
         env: &Env,
         secrets: &Secrets,
         peer: ValidatorIndex,
         follow: Follow,
-        depth: Option<u8>,
+        (depth, may_feed): (Option<u8>, bool),
     ) -> Option<Offer> {
         let now = env.now;
         self.end_lapsed_feeds(now);
@@ -162,8 +163,9 @@ impl Leases {
         if is_visitor && !self.may_follow(&key) {
             return None;
         }
-        let has_room =
-            depth.is_some() && (is_listed || self.fed().count() < self.policy.anyone_up_to);
+        let has_room = may_feed
+            && depth.is_some()
+            && (is_listed || self.fed().count() < self.policy.anyone_up_to);
         let lease = self.leases.get_mut(&peer)?;
         lease.is_visitor = false;
         if follow.echo == lease.challenge {
@@ -173,7 +175,7 @@ impl Leases {
         lease.feed.delivery_percent = follow.delivery_percent;
         let may_begin = has_room && now < lease.feed_ends;
         lease.fed_since =
-            lease.fed_since.or(may_begin.then_some(now)).filter(|_| follow.wants_feed);
+            lease.fed_since.or(may_begin.then_some(now)).filter(|_| follow.wants_feed && may_feed);
         let place = match lease.fed_since {
             Some(_) => FeedPlace::Held,
             None if has_room => FeedPlace::Free,

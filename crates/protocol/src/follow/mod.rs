@@ -141,13 +141,15 @@ impl Following {
         out: &mut Outputs,
         from: ValidatorIndex,
         (nonce, follow): (Nonce, Follow),
-        is_isolated: bool,
+        is_source: bool,
     ) -> Result<(), DropReason> {
-        // A member is a source of blocks only while it is in touch with the others.
-        let is_cut_off = is_isolated || out.is_following();
-        let depth = if is_cut_off { self.upstreams.depth(env.now) } else { self.depth(env) };
-        let depth = depth.filter(|&depth| depth < MAX_DEPTH);
-        let offer = self.leases.renew(env, &self.secrets, from, follow, depth);
+        // A node is a way to the validators only while it keeps up with them. A member that follows is
+        // as far from them as any follower.
+        let fed = if out.is_following() { self.upstreams.depth(env.now) } else { self.depth(env) };
+        let by_repair = self.upstreams.depth_by_repair(env.now);
+        let depth = fed.or(by_repair).filter(|&depth| is_source && depth < MAX_DEPTH);
+        let may_feed = by_repair.is_none();
+        let offer = self.leases.renew(env, &self.secrets, from, follow, (depth, may_feed));
         out.offer(env, from, nonce, offer.ok_or(DropReason::Unsolicited)?);
         out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
         Ok(())

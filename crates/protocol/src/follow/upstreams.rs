@@ -42,6 +42,13 @@ const LONGEST_PERIOD: Duration = ms(2000);
 /// For this long, an upstream that has withheld its feed, or ended it, is chosen only if no other offers one.
 const AVOIDANCE: Duration = ms(30_000);
 
+/// An upstream's depth shows a way to the validators once it has not grown for this long. The depths of
+/// followers that are cut off together keep growing, since each counts from another's.
+const DEPTH_SETTLES_AFTER: Duration = ms(1500);
+
+/// A follower that has had no feed for this long is not just changing feeders, and goes on by repair.
+const LONGEST_FAILOVER: Duration = ms(1000);
+
 /// The most addresses of one name that are greeted.
 const MAX_ADDRESSES: usize = 4;
 
@@ -65,6 +72,9 @@ struct Upstream {
     /// The least round trip lately: a longer sample raises it only slowly, since queues add to it.
     round_trip: Option<Duration>,
     avoided_until: Time,
+    /// The last depth that it offered, and from when that shows a way to the validators.
+    last_depth: Option<u8>,
+    settles_at: Time,
 }
 
 /// How undesirable an upstream's feed is, the weightiest reason first.
@@ -137,8 +147,10 @@ pub(crate) struct Upstreams {
     /// With the time at which it was chosen.
     successor: Option<(usize, Time)>,
     pub(crate) reception: Reception,
-    /// When an upstream last offered a feed, whether or not it had room, or the node last needed none.
+    /// When an upstream last offered a settled depth, whether or not it had room, or the node last needed none.
     offered_at: Time,
+    /// When the node last had a live feed, or needed none.
+    fed_at: Time,
     /// When a member of the running epoch was last known to be alive.
     member_heard_at: Time,
     wake_at: Option<Time>,
@@ -194,6 +206,18 @@ impl Upstreams {
     /// This node's depth, if it has a live feed.
     pub(super) fn depth(&self, now: Time) -> Option<u8> {
         Some(self.named[self.feeder?].live_offer(now)?.depth? + 1)
+    }
+
+    /// This node's depth, if it has long had no feed, and gets its blocks by repair.
+    pub(super) fn depth_by_repair(&self, now: Time) -> Option<u8> {
+        let is_unfed = self.depth(now).is_none() && now >= self.fed_at + LONGEST_FAILOVER;
+        let settled = self.named.iter().filter(|it| is_unfed && now >= it.settles_at);
+        Some(settled.filter_map(|it| it.live_offer(now)?.depth).min()? + 1)
+    }
+
+    /// The depth that `peer` offers, if it is an upstream.
+    pub(crate) fn offered_depth(&self, now: Time, peer: ValidatorIndex) -> Option<u8> {
+        self.named.iter().find(|it| it.peer() == Some(peer))?.live_offer(now)?.depth
     }
 
     /// The share of its feed that reaches this node, if it has a feed and has measured that.
@@ -280,8 +304,12 @@ impl Upstreams {
         (upstream.offer, upstream.answered, upstream.awaited_since) = (Some(offer), nonce, None);
         let round_trip = upstream.round_trip.map_or(sample, |it| sample.min((it * 7 + sample) / 8));
         (upstream.round_trip, upstream.heard_at) = (Some(round_trip), Some(now));
-        if offer.depth.is_some() {
-            self.offered_at = now;
+        if let Some(depth) = offer.depth {
+            if upstream.last_depth.replace(depth).is_some_and(|last| depth > last) {
+                upstream.settles_at = now + DEPTH_SETTLES_AFTER;
+            } else if now >= upstream.settles_at {
+                self.offered_at = now;
+            }
         }
         if offer.place != FeedPlace::Held {
             // Each new feed is judged afresh, so a withholder could otherwise hide by ending its own.
@@ -340,6 +368,9 @@ impl Upstreams {
     ) {
         let now = env.now;
         let mut wake_at = now + PERIOD;
+        if self.depth(now).is_some() || !self.are_needed(env) {
+            self.fed_at = now;
+        }
         if !self.are_needed(env) {
             (self.feeder, self.successor, self.offered_at) = (None, None, now);
             self.named.iter_mut().for_each(|it| (it.offer, it.awaited_since) = (None, None));

@@ -218,7 +218,7 @@ impl Protocol {
         let tip = self.forks.tip_up_to(self.env.schedule().latest_possible(self.env.now));
         let tip = tip.map(|block| block.slot);
         let lacks_root = self.finality.lacks_root(&self.forks);
-        let silences = self.status_poller.silences(self.env.now);
+        let unanswered_at = self.status_poller.unanswered_at(self.env.now);
         // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
         // A member with the wrong key follows too, because it hears no other, but it cannot lead.
         let me = self.env.me.filter(|_| self.env.is_member() || !self.out.is_following());
@@ -226,7 +226,9 @@ impl Protocol {
         let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
         let lacks_source =
             self.out.is_following() && self.following.upstreams.offer_nothing(&self.env);
-        let observed = Observed { tip, lacks_root, silences, has_wrong_key, lacks_source };
+        let forks = &self.forks;
+        let observed =
+            Observed { forks, tip, lacks_root, unanswered_at, has_wrong_key, lacks_source };
         self.readiness.update(&self.env, &mut self.out, observed);
     }
 
@@ -384,8 +386,9 @@ impl Protocol {
     /// Whether the node is ready at `now`, or else why not.
     ///
     /// It takes the time so that the answer is right even straight after a pause, before the next
-    /// [`tick`](Self::tick). A node does not lead until it has been ready once. After that it leads
-    /// whether it is ready or not, since refusing would turn a network's bad moment into a halt.
+    /// [`tick`](Self::tick). A node does not lead until it has been ready once, or has lacked only a root.
+    /// After that it leads whether it is ready or not, since refusing would turn a network's bad moment
+    /// into a halt.
     pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
         self.readiness.state(now)
     }

@@ -2,12 +2,10 @@
 
 use kestrel_shred::BlockRef;
 
-use crate::chain::forks::Trace;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Source;
 use crate::ingest::Ingest;
 use crate::ingest::parked::Awaited;
-use crate::io::errors::NotReady;
 use crate::io::outcome::DropReason;
 use crate::io::query::{Answer, Found};
 use crate::protocol::Protocol;
@@ -67,8 +65,8 @@ impl Protocol {
             }
             Message::Follow(nonce, follow) => {
                 self.server.admit_probe(env, from, nonce)?;
-                let is_isolated = self.readiness.state(env.now) == Err(NotReady::Isolated);
-                self.following.handle_follow(env, out, from, (nonce, follow), is_isolated)?;
+                let is_source = self.readiness.is_source();
+                self.following.handle_follow(env, out, from, (nonce, follow), is_source)?;
             }
             Message::Offer(nonce, offer) => {
                 self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?
@@ -100,16 +98,18 @@ impl Protocol {
         let own = self.forks.tip_up_to(schedule.latest_possible(now));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
-        let has_lost = tip.is_some_and(|tip| self.forks.trace(tip) == Trace::Lost);
-        let tip_slot = if has_lost { tip_slot.min(own_slot) } else { tip_slot };
-        if self.status_poller.answered(now, from, nonce, tip_slot) {
+        let lacking = tip.and_then(|tip| self.forks.first_lacking(tip));
+        let tip_slot = if lacking.is_none() { tip_slot.min(own_slot) } else { tip_slot };
+        let depth = self.following.upstreams.offered_depth(now, from);
+        let answer = survey::Answer { lacking, is_ready, depth };
+        let is_polled = self.status_poller.answered(now, from, nonce, tip_slot);
+        if is_polled {
             self.readiness.note_digests(&self.env, &mut self.out, from, digests);
-            self.readiness.note_poll(&mut self.out, now, tip_slot, own_slot);
+            self.readiness.note_poll(&mut self.out, now, tip, answer);
             self.repair.timed(from, now - nonce.time());
         } else {
-            let answer = survey::Answer { tip: tip_slot, is_ready };
-            let is_first = self.readiness.note_answer(from, nonce, answer);
-            if !is_first.ok_or(DropReason::Unsolicited)? {
+            let is_awaited = self.readiness.note_answer(now, (from, nonce), tip, answer);
+            if !is_awaited.ok_or(DropReason::Unsolicited)? {
                 return Ok(());
             }
             self.readiness.note_digests(&self.env, &mut self.out, from, digests);
@@ -124,9 +124,10 @@ impl Protocol {
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
             self.server.show_rival(&mut self.out, from, tip);
         }
-        let ahead = |tip: &BlockRef| own.is_none_or(|own| tip.slot > own.slot);
+        // A survey waits for the peer's tip, even if this node holds a later block of another fork.
+        let is_wanted = tip_slot > own_slot || (!is_polled && lacking.is_some());
         let can_check = |slot| now >= schedule.live(slot).start && self.env.signer(slot).is_ok();
-        if let Some(tip) = tip.filter(|tip| ahead(tip) && can_check(tip.slot)) {
+        if let Some(tip) = tip.filter(|tip| is_wanted && can_check(tip.slot)) {
             self.repair.want_chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
             self.repair.schedule_round(now);
         }

@@ -216,6 +216,7 @@ impl Protocol {
         }
         if route == Route::Repair && is_useful {
             self.repair.got_shred(&self.env, &self.out, from, header);
+            self.readiness.note_repair(self.env.now, header.slot);
             return self.act_on(outcome).map(|_| Accepted::ShredRepaired);
         }
         self.act_on(outcome)

@@ -189,7 +189,6 @@ impl Protocol {
         }
         let repaired = self.ingest.assembly.was_repaired(block);
         if repaired {
-            self.readiness.note_repair(env.now);
             self.write_queue.note_fetched(env);
         } else {
             self.finality.note_broadcast(env.now);

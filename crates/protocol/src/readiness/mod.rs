@@ -16,23 +16,29 @@
 //! ```
 //!
 //! The evidence is a [`Survey`], which asks a sample of the validators for their tips and weighs
-//! the answers by stake. A node that is not ready surveys continuously. A ready node surveys
-//! only when its ordinary status polls go unanswered, or name a tip that it does not reach.
+//! the answers by stake. A peer counts as level only once the very block that it has named is
+//! connected here. A node that is not ready surveys continuously, and keeps the [`claims`] of those
+//! that are ahead. A ready node surveys only when its blocks stop coming, or an ordinary status poll
+//! gives it cause.
 //! Requirements D4 to D6 and D10 of `docs/protocol.md` state the rules.
 
 mod agreement;
+mod claims;
 pub(crate) mod survey;
 
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{BlockRef, Slot};
 
+use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::errors::NotReady;
 use crate::io::outputs::Outputs;
+use crate::policy::PROMISED_WITHIN;
 use crate::readiness::agreement::{Agreement, Difference};
+use crate::readiness::claims::Claims;
 use crate::readiness::survey::{Answer, Survey, Tally};
 use crate::time::{Time, ms};
 use crate::wire::message::Digests;
@@ -53,9 +59,6 @@ const SURVEY_DURATION: Duration = ms(3000);
 /// Otherwise the nearest peers could decide it.
 const SLOW_PEER_TIMEOUT: Duration = ms(1000);
 
-/// A ready node surveys when this many of its last eight status polls are unanswered.
-const SUSPICIOUS_SILENCES: usize = 4;
-
 /// A ready node surveys when it has not reached a polled peer's tip after this long.
 const LAG_TIMEOUT: Duration = ms(1000);
 
@@ -64,21 +67,16 @@ const LAG_TIMEOUT: Duration = ms(1000);
 /// second.
 const REST_PER_PEER: Duration = ms(60);
 
-/// When no ready peer can vouch for it, a node tries to fetch even a tip that only a small minority
-/// reports. It gives up when repair has completed no block for `STALL_TIMEOUT`, and in any case
-/// after `MINORITY_TIP_TIMEOUT`, because a dishonest leader can go on supplying old blocks.
-const STALL_TIMEOUT: Duration = ms(3000);
-const MINORITY_TIP_TIMEOUT: Duration = ms(60_000);
-
 /// What the rest of the protocol knows that bears on readiness.
 #[derive(Clone, Copy)]
-pub(crate) struct Observed {
+pub(crate) struct Observed<'a> {
+    pub(crate) forks: &'a Forks,
     /// The slot of this node's latest connected block, among the slots that have become live.
     pub(crate) tip: Option<Slot>,
     /// Whether the client has named a root that is not connected.
     pub(crate) lacks_root: bool,
-    /// How many of the last eight status polls are unanswered.
-    pub(crate) silences: usize,
+    /// When the latest status poll was sent that has gone unanswered.
+    pub(crate) unanswered_at: Option<Time>,
     /// Whether the node's entry lists another transport key than the one that it holds.
     pub(crate) has_wrong_key: bool,
     /// Whether the node follows, and no upstream has lately offered it a way to the validators.
@@ -106,12 +104,13 @@ pub(crate) struct Readiness {
     survey: Option<Survey>,
     /// When the last survey ended; `None` while one is running.
     resting_since: Option<Time>,
-    /// A tip that a polled peer reported and that this node has not reached, and when.
-    unreached: Option<(Slot, Time)>,
-    /// Since when only a minority's tip has kept this node from being ready.
-    chasing_since: Option<Time>,
-    /// When repair last completed a block.
-    repaired_at: Time,
+    /// A block that this node lacks of a polled peer's chain, and since when.
+    unreached: Option<(BlockRef, Time)>,
+    /// Whether a polled upstream has said that it is not ready, since the last survey.
+    doubts_upstream: bool,
+    /// When the block after the tip is overdue.
+    stalls_at: Time,
+    claims: Claims,
 }
 
 impl Readiness {
@@ -137,9 +136,9 @@ impl Readiness {
             survey: None,
             resting_since: awaits_first_poll.then_some(genesis),
             unreached: None,
-            chasing_since: None,
-
-            repaired_at: env.now,
+            doubts_upstream: false,
+            stalls_at: Time::NEVER,
+            claims: Claims::default(),
         }
     }
 
@@ -156,10 +155,10 @@ impl Readiness {
         }
     }
 
-    /// Enters `state`, and discards what peers have said so far.
+    /// Enters `state`, and discards the survey's answers.
     fn start_over(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
-        (self.survey, self.resting_since, self.chasing_since) = (None, None, None);
-
+        (self.survey, self.resting_since) = (None, None);
+        self.claims.restart_wait();
         self.enter(out, state);
     }
 
@@ -168,7 +167,15 @@ impl Readiness {
         if self.state.is_ok() && self.was_paused(now) { Err(NotReady::Paused) } else { self.told }
     }
 
-    /// Whether the node started before genesis, or has been ready at any time since it started.
+    /// Whether the node is one to take blocks from: it has not found that it is cut off or falls behind.
+    /// Without surveys it cannot tell.
+    pub(crate) fn is_source(&self) -> bool {
+        use NotReady::{Behind, Isolated, NoEpoch};
+        !self.uses_surveys || !matches!(self.state, Err(Behind | Isolated | NoEpoch))
+    }
+
+    /// Whether the node started before genesis, or has at any time since it started been ready, or lacked
+    /// only a root.
     pub(crate) fn may_lead(&self) -> bool {
         self.may_lead
     }
@@ -176,8 +183,9 @@ impl Readiness {
     /// When [`Self::update`] is next needed, besides the status poller's two ticks a second.
     pub(crate) fn wake_at(&self) -> Time {
         match (&self.survey, self.resting_since) {
+            (_, Some(_)) if self.uses_surveys && self.updated_at < self.stalls_at => self.stalls_at,
             (_, Some(_)) => Time::NEVER,
-            (Some(survey), None) => survey.ask_at,
+            (Some(survey), None) => survey.ask_at.min(survey.started + SURVEY_DURATION),
             (None, None) => self.updated_at,
         }
     }
@@ -187,15 +195,14 @@ impl Readiness {
         &mut self,
         out: &mut Outputs,
         now: Time,
-        tip: Option<Slot>,
-        own: Option<Slot>,
+        tip: Option<BlockRef>,
+        answer: Answer,
     ) {
         if std::mem::take(&mut self.awaits_first_poll) && tip.is_none() {
             self.enter(out, Ok(()));
         }
-        if self.unreached.is_none() && tip > own {
-            self.unreached = tip.map(|tip| (tip, now));
-        }
+        self.unreached = self.unreached.or(answer.lacking.map(|block| (block, now)));
+        self.doubts_upstream |= out.is_following() && !answer.is_ready;
     }
 
     /// Notes the digests in the answer to a poll or a survey.
@@ -211,20 +218,25 @@ impl Readiness {
         self.enter(out, self.state);
     }
 
-    /// Notes that repair has completed a block.
-    pub(crate) fn note_repair(&mut self, now: Time) {
-        self.repaired_at = now;
+    /// Notes that repair has brought a verified shred of `slot`.
+    pub(crate) fn note_repair(&mut self, now: Time, slot: Slot) {
+        self.claims.note_shred(now, slot);
     }
 
-    /// Takes an answer to the survey. Returns whether it is the peer's first, or `None` if the
-    /// survey did not ask for it.
+    /// Takes an answer to the survey. Returns whether it was awaited, or `None` if the survey did not
+    /// ask for it.
     pub(crate) fn note_answer(
         &mut self,
-        from: ValidatorIndex,
-        nonce: Nonce,
+        now: Time,
+        (from, nonce): (ValidatorIndex, Nonce),
+        tip: Option<BlockRef>,
         answer: Answer,
     ) -> Option<bool> {
-        self.survey.as_mut()?.record(from, nonce, answer)
+        let is_awaited = self.survey.as_mut()?.record(from, nonce, answer)?;
+        if is_awaited && self.resting_since.is_none() {
+            self.claims.note(now, from, answer.lacking.and(tip));
+        }
+        Some(is_awaited)
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
@@ -243,46 +255,61 @@ impl Readiness {
         self.difference = self.agreement.judge(env, out.is_following());
         let is_early = now < env.schedule().genesis();
         self.awaits_first_poll &= is_early && self.resting_since.is_some() && !own.lacks_root;
-        self.unreached.take_if(|&mut (tip, _)| Some(tip) <= own.tip);
+        self.unreached =
+            self.unreached.and_then(|(block, at)| Some((own.forks.first_lacking(block)?, at)));
+        let next = own.tip.map(Slot::next);
+        self.stalls_at = next.map_or(Time::NEVER, |it| env.schedule().end(it) + PROMISED_WITHIN);
 
-        if env.schedule().running(now).is_some_and(|slot| !env.cluster.governs(slot)) {
-            // The node refuses every new block, so no answer from a peer could make it ready.
-            self.resting_since = Some(now);
-            return self.enter(out, Err(NotReady::NoEpoch));
+        match self.state_without_survey(env, own) {
+            Some(state) => {
+                self.resting_since = Some(now);
+                self.claims.restart_wait();
+                self.enter(out, state);
+            }
+            None => self.go_by_survey(env, out, own),
         }
-        if own.has_wrong_key {
+    }
+
+    /// The node's state, if no survey could change it.
+    fn state_without_survey(&self, env: &Env, own: Observed) -> Option<Result<(), NotReady>> {
+        if env.schedule().running(env.now).is_some_and(|slot| !env.cluster.governs(slot)) {
+            // The node refuses every new block.
+            Some(Err(NotReady::NoEpoch))
+        } else if own.has_wrong_key {
             // No peer hears the node, and it hears none.
-            self.resting_since = Some(now);
-            return self.enter(out, Err(NotReady::WrongTransportKey));
-        }
-        if !self.uses_surveys {
-            self.resting_since = Some(now);
-            return self.enter(out, Ok(()));
-        }
-        if own.lacks_source {
+            Some(Err(NotReady::WrongTransportKey))
+        } else if !self.uses_surveys {
+            Some(Ok(()))
+        } else {
             // Nodes that are cut off together would otherwise vouch for each other for ever.
-            self.resting_since = Some(now);
-            return self.enter(out, Err(NotReady::Isolated));
+            own.lacks_source.then_some(Err(NotReady::Isolated))
         }
+    }
+
+    fn go_by_survey(&mut self, env: &Env, out: &mut Outputs, own: Observed) {
         self.enter(out, self.state);
         if self.is_survey_due(env, out, own) {
-            (self.survey, self.resting_since) = (Some(Survey::draw(env, out)), None);
+            self.survey = Some(Survey::draw(env, out, self.state.is_ok()));
+            self.resting_since = None;
         }
-        let (Some(survey), None) = (&self.survey, self.resting_since) else { return };
-        let (tally, age) = (survey.tally(own.tip), now - survey.started);
+        let (Some(survey), None) = (&mut self.survey, self.resting_since) else { return };
+        survey.advance(own.forks);
+        self.claims.advance(env, own.forks);
+        let (tally, age) = (survey.tally(), env.now - survey.started);
         let verdict = match self.state {
-            _ if out.is_following() => judge_follower(&tally, age),
+            _ if out.is_following() => self.judge_follower(env, own, &tally, age),
             Ok(()) => judge_ready_node(&tally, age),
-            Err(_) => self.judge_unready_node(now, &tally, age),
+            Err(_) => self.judge_unready_node(env, own, &tally, age),
         };
         if let Some(state) = verdict {
             self.enter(out, state);
         }
-        if verdict.is_some() && self.state.is_ok() {
-            (self.resting_since, self.unreached, self.chasing_since) = (Some(now), None, None);
+        if verdict == Some(Ok(())) {
+            (self.resting_since, self.unreached) = (Some(env.now), None);
+            (self.doubts_upstream, self.claims) = Default::default();
         } else if let Some(survey) = &mut self.survey {
             if age >= SURVEY_DURATION {
-                *survey = Survey::draw(env, out);
+                *survey = Survey::draw(env, out, false);
             }
             survey.ask(env, out);
         }
@@ -302,15 +329,22 @@ impl Readiness {
             // The clock says that genesis is still to come, but a peer already has a chain.
             return true;
         }
-        let is_suspicious = is_lagging || own.silences >= SUSPICIOUS_SILENCES;
+        let surveyed_at = self.survey.as_ref().map_or(env.started, |survey| survey.started);
+        let is_suspicious =
+            is_lagging || self.doubts_upstream || own.unanswered_at > Some(surveyed_at);
         let has_rested = env.now >= since + REST_PER_PEER * Survey::usual_size(env);
-        (self.state.is_err() && !self.awaits_first_poll) || (is_suspicious && has_rested)
+        // This needs no rest, since it happens once for each gap in the chain.
+        let has_stalled = surveyed_at < self.stalls_at && self.stalls_at <= env.now;
+        (self.state.is_err() && !self.awaits_first_poll)
+            || (is_suspicious && has_rested)
+            || has_stalled
     }
 
     /// The state that a survey puts an unready node in; `None` if it is too early to say.
     fn judge_unready_node(
         &mut self,
-        now: Time,
+        env: &Env,
+        own: Observed,
         tally: &Tally,
         age: Duration,
     ) -> Option<Result<(), NotReady>> {
@@ -321,27 +355,56 @@ impl Readiness {
             return None;
         }
         // Liars hold less than a third, so any greater share includes an honest peer.
-        let third = tally.answering / 3.0;
-        if tally.hears_majority() && tally.ahead > third {
-            self.chasing_since = None;
-            return Some(Err(NotReady::Behind));
+        let (third, has_ended) = (tally.answering / 3.0, age >= SURVEY_DURATION);
+        let verdict = if tally.hears_majority() && tally.ahead > third {
+            Some(Err(NotReady::Behind))
+        } else if tally.hears_majority() && tally.vouching > third {
+            Some(Ok(()))
+        } else if tally.hears_two_thirds() {
+            // Nobody who can be believed is ready, as when the whole cluster has restarted. Then the
+            // node must hear nearly everyone, and fetch every chain that any of them has.
+            return Some(self.judge_claims(env, own));
+        } else {
+            has_ended.then_some(Err(NotReady::Isolated))
+        };
+        if has_ended {
+            self.claims.restart_wait();
         }
-        if tally.hears_majority() && tally.vouching > third {
-            return Some(Ok(()));
+        verdict
+    }
+
+    /// The state that a survey of its upstreams puts a follower in; `None` if it is too early to say.
+    ///
+    /// One upstream that vouches is enough, since the operator chose them all. But followers can fall behind
+    /// together, so it does not outweigh a nearer one that is ahead, unless new blocks keep connecting.
+    fn judge_follower(
+        &mut self,
+        env: &Env,
+        own: Observed,
+        tally: &Tally,
+        age: Duration,
+    ) -> Option<Result<(), NotReady>> {
+        let has_ended = age >= SURVEY_DURATION;
+        let is_current = own.tip.is_some() && env.now < self.stalls_at;
+        let any_will_do = has_ended && is_current;
+        if !(tally.nearest_vouches || (any_will_do && tally.vouching > 0.0)) {
+            let why = if tally.ahead > 0.0 { NotReady::Behind } else { NotReady::Isolated };
+            return has_ended.then_some(Err(why));
         }
-        // Nobody who can be believed is ready, as when the whole cluster has restarted. Then the
-        // node must hear nearly everyone, and fetch the best chain that any of them has.
-        if !tally.hears_two_thirds() {
-            return (age >= SURVEY_DURATION).then_some(Err(NotReady::Isolated));
+        if !tally.is_complete && age < SLOW_PEER_TIMEOUT {
+            None
+        } else if self.state.is_err() {
+            Some(self.judge_claims(env, own))
+        } else if tally.ahead > 0.0 && self.claims.is_any_proven(env) {
+            has_ended.then_some(Err(NotReady::Behind))
+        } else {
+            (has_ended || tally.ahead == 0.0).then_some(Ok(()))
         }
-        if tally.ahead > 0.0 {
-            let since = *self.chasing_since.get_or_insert(now);
-            let is_stalled = now - self.repaired_at.max(since) >= STALL_TIMEOUT;
-            if !is_stalled && now - since < MINORITY_TIP_TIMEOUT {
-                return Some(Err(NotReady::Behind));
-            }
-        }
-        Some(Ok(()))
+    }
+
+    fn judge_claims(&mut self, env: &Env, own: Observed) -> Result<(), NotReady> {
+        let is_behind = self.claims.is_any_awaited(env, own.tip.is_some());
+        if is_behind { Err(NotReady::Behind) } else { Ok(()) }
     }
 
     fn enter(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
@@ -351,22 +414,12 @@ impl Readiness {
         let is_vouched_for = self.uses_surveys && state.is_ok();
         let difference = self.difference.filter(|it| !it.is_premature || is_vouched_for);
         let state = difference.map_or(state, |it| Err(it.reason));
-        let state = state.and(if self.lacks_root { Err(NotReady::Behind) } else { Ok(()) });
+        // A node whose roots come before their blocks always lacks one, however well it keeps up.
         self.may_lead |= state.is_ok();
+        let state = state.and(if self.lacks_root { Err(NotReady::Behind) } else { Ok(()) });
         if std::mem::replace(&mut self.told, state) != state {
             out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }
-    }
-}
-
-/// The state that a survey of its upstreams puts a follower in; `None` if it is too early to say. One
-/// upstream that is ready and not ahead is enough, since the operator chose them all.
-fn judge_follower(tally: &Tally, age: Duration) -> Option<Result<(), NotReady>> {
-    let why_not = if tally.ahead > 0.0 { NotReady::Behind } else { NotReady::Isolated };
-    if tally.vouching > 0.0 {
-        Some(Ok(()))
-    } else {
-        (age >= SURVEY_DURATION).then_some(Err(why_not))
     }
 }
 

@@ -5,14 +5,16 @@
 //! are still represented when all the large ones are down. A peer that was drawn with chance `p`
 //! stands for `1 / p` peers like it, so the sums estimate the whole cluster's stake and head count.
 //!
-//! A follower asks its upstreams instead, and weighs them alike.
+//! A node that is not ready also asks some members without stake. They have no weight, but may hold the
+//! only copy of the chain. A follower asks its upstreams instead, and weighs them alike.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{BlockRef, Slot};
 
+use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -29,11 +31,17 @@ const DRAWN_BY_HEAD: u32 = 32;
 const RETRY_PER_PEER: Duration = ms(3);
 const MIN_RETRY_PERIOD: Duration = ms(100);
 
+/// A page of proofs that starts after every slot asks for none, which marks a request as a survey's.
+pub(crate) const NO_PROOFS: Slot = Slot(u64::MAX);
+
 /// What a peer says of itself.
 #[derive(Clone, Copy)]
 pub(crate) struct Answer {
-    pub(crate) tip: Option<Slot>,
+    /// The latest block that this node lacks of the chain that ends in the peer's tip.
+    pub(crate) lacking: Option<BlockRef>,
     pub(crate) is_ready: bool,
+    /// The depth that the peer offers, if it is an upstream.
+    pub(crate) depth: Option<u8>,
 }
 
 /// A peer in the sample, with the stake and the number of validators that it stands for.
@@ -43,6 +51,18 @@ struct Sampled {
     answer: Option<Answer>,
 }
 
+impl Sampled {
+    fn new(stake: f64, heads: f64) -> Self {
+        Self { stake, heads, answer: None }
+    }
+
+    /// Whether the peer is to be asked, or asked again. An upstream that is not ready may only lack its
+    /// latest root for a moment, and a follower may have no other to vouch for it.
+    fn is_awaited(&self, is_upstream: bool) -> bool {
+        self.answer.is_none_or(|it| is_upstream && !it.is_ready && it.lacking.is_none())
+    }
+}
+
 pub(crate) struct Survey {
     pub(crate) started: Time,
     /// When the silent peers are next asked.
@@ -50,7 +70,7 @@ pub(crate) struct Survey {
     /// Whether the node was following when it drew the sample.
     pub(crate) is_of_upstreams: bool,
     own_stake: f64,
-    /// About 128 peers at most.
+    /// About 160 peers at most.
     peers: BTreeMap<ValidatorIndex, Sampled>,
     /// The nonces of the first and the latest request. An answer to an earlier survey is ignored.
     nonces: RangeInclusive<Nonce>,
@@ -63,10 +83,12 @@ pub(crate) struct Tally {
     /// The peers that have answered, and this node. Its own stake counts for at most a third of
     /// the sum, or a very large validator with an empty disk would outweigh all who correct it.
     pub(crate) answering: f64,
-    /// The peers whose tips are later than this node's, whether or not they are ready.
+    /// The peers whose tips this node has not connected, whether or not they are ready.
     pub(crate) ahead: f64,
-    /// The peers that are ready, and whose tips this node has reached.
+    /// The peers that are ready, and are not ahead.
     pub(crate) vouching: f64,
+    /// Whether an upstream vouches that is at least as near to the validators as all that are ahead.
+    pub(crate) nearest_vouches: bool,
     /// Whether every peer in the sample has answered.
     pub(crate) is_complete: bool,
     /// The share of the cluster that has answered, this node included: by stake or by head count,
@@ -92,8 +114,9 @@ impl Survey {
     }
 
     /// Draws a sample from the running epoch. Nobody is asked until [`Self::ask`].
-    pub(crate) fn draw(env: &Env, out: &mut Outputs) -> Self {
-        let staked = env.cluster.epoch_at(env.now).staked();
+    pub(crate) fn draw(env: &Env, out: &mut Outputs, is_ready: bool) -> Self {
+        let epoch = env.cluster.epoch_at(env.now);
+        let staked = epoch.staked();
         let total: f64 = staked.iter().map(|member| member.stake as f64).sum();
         let floor = f64::from(DRAWN_BY_HEAD) / staked.len() as f64;
         let (mut own_stake, mut peers) = (0.0, BTreeMap::new());
@@ -104,8 +127,14 @@ impl Survey {
             if Some(member.index) == env.me {
                 own_stake = stake;
             } else if out.rng.f64() < chance {
-                let peer = Sampled { stake: stake / chance, heads: 1.0 / chance, answer: None };
-                peers.insert(member.index, peer);
+                peers.insert(member.index, Sampled::new(stake / chance, 1.0 / chance));
+            }
+        }
+        let unstaked = epoch.members().len() - staked.len();
+        let members = if is_of_upstreams || is_ready { &[] } else { epoch.members() };
+        for member in members.iter().filter(|it| it.stake == 0 && Some(it.index) != env.me) {
+            if out.rng.usize(..unstaked) < DRAWN_BY_HEAD as usize {
+                peers.insert(member.index, Sampled::new(0.0, 0.0));
             }
         }
         let (now, first) = (env.now, out.nonce(env));
@@ -118,22 +147,20 @@ impl Survey {
             return;
         }
         for &upstream in out.upstreams.iter().flatten() {
-            self.peers.entry(upstream).or_insert(Sampled { stake: 1.0, heads: 1.0, answer: None });
+            self.peers.entry(upstream).or_insert(Sampled::new(1.0, 1.0));
         }
         let (nonce, mut silent) = (out.nonce(env), 0);
         self.nonces = *self.nonces.start()..=nonce;
-        // A page of proofs that starts after every slot asks for none.
-        let request = Request::Status { from: Slot(u64::MAX), proofs: Vec::new() };
+        let request = Request::Status { from: NO_PROOFS, proofs: Vec::new() };
         let request = Message::Request(nonce, request);
-        for (&index, _) in self.peers.iter().filter(|(_, peer)| peer.answer.is_none()) {
+        for (&index, _) in self.peers.iter().filter(|(_, it)| it.is_awaited(self.is_of_upstreams)) {
             out.send_message(env, index, &request);
             silent += 1;
         }
         self.ask_at = env.now + (RETRY_PER_PEER * silent).max(MIN_RETRY_PERIOD);
     }
 
-    /// Keeps a peer's first answer. Returns whether this is its first, or `None` if it was not
-    /// asked for.
+    /// Keeps an answer that was awaited. Returns whether it was, or `None` if it was not asked for.
     pub(crate) fn record(
         &mut self,
         from: ValidatorIndex,
@@ -141,37 +168,44 @@ impl Survey {
         answer: Answer,
     ) -> Option<bool> {
         let peer = self.peers.get_mut(&from).filter(|_| self.nonces.contains(&nonce))?;
-        let is_first = peer.answer.is_none();
-        peer.answer.get_or_insert(answer);
-        Some(is_first)
+        let is_awaited = peer.is_awaited(self.is_of_upstreams);
+        if is_awaited {
+            peer.answer = Some(answer);
+        }
+        Some(is_awaited)
     }
 
+    /// Forgets what `peer` has said. It stays in the sample, or its silence would count for nothing.
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.peers.remove(&peer);
+        self.peers.entry(peer).and_modify(|peer| peer.answer = None);
     }
 
-    /// Adds up the answers, for a node whose own tip is in the slot `own_tip`.
-    pub(crate) fn tally(&self, own_tip: Option<Slot>) -> Tally {
+    /// Allows for the blocks that have come, and for the forks that have lost.
+    pub(crate) fn advance(&mut self, forks: &Forks) {
+        for answer in self.peers.values_mut().filter_map(|peer| peer.answer.as_mut()) {
+            answer.lacking = answer.lacking.and_then(|block| forks.first_lacking(block));
+        }
+    }
+
+    /// Adds up the answers.
+    pub(crate) fn tally(&self) -> Tally {
         let own_heads = if self.own_stake > 0.0 { 1.0 } else { 0.0 };
         let (mut sampled, mut sampled_heads) = (self.own_stake, own_heads);
         let (mut heard, mut heard_heads, mut ahead, mut vouching) = (0.0, 0.0, 0.0, 0.0);
-        let mut is_complete = true;
         for peer in self.peers.values() {
             sampled += peer.stake;
             sampled_heads += peer.heads;
-            let Some(answer) = peer.answer else {
-                is_complete = false;
-                continue;
-            };
+            let Some(answer) = peer.answer else { continue };
             heard += peer.stake;
             heard_heads += peer.heads;
-            if answer.tip > own_tip {
+            if answer.lacking.is_some() {
                 ahead += peer.stake;
             } else if answer.is_ready {
                 vouching += peer.stake;
             }
         }
-        let heard_share = if is_complete {
+        let is_complete = self.peers.values().all(|peer| peer.answer.is_some());
+        let heard_share = if self.peers.values().all(|it| it.answer.is_some() || it.stake == 0.0) {
             1.0
         } else if heard > 0.0 {
             ((heard + self.own_stake) / sampled).max((heard_heads + own_heads) / sampled_heads)
@@ -179,6 +213,14 @@ impl Survey {
             0.0
         };
         let answering = heard + self.own_stake.min(heard / 2.0);
-        Tally { sampled, answering, ahead, vouching, is_complete, heard_share }
+        let nearest_vouches = self.nearest_vouches();
+        Tally { sampled, answering, ahead, vouching, nearest_vouches, is_complete, heard_share }
+    }
+
+    fn nearest_vouches(&self) -> bool {
+        let answers = self.peers.values().filter_map(|peer| peer.answer);
+        let telling = answers.filter(|it| it.is_ready || it.lacking.is_some());
+        let nearest = telling.min_by_key(|it| (it.depth.unwrap_or(u8::MAX), it.lacking.is_some()));
+        nearest.is_some_and(|it| it.lacking.is_none())
     }
 }

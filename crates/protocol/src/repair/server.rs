@@ -20,6 +20,7 @@ use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
 use crate::rate_limiter::{Rate, RateLimiter};
+use crate::readiness::survey;
 use crate::relay::maps::RelayMaps;
 use crate::repair::wants::Wants;
 use crate::time::{Time, ms};
@@ -229,9 +230,11 @@ impl Server {
             }
             Request::Status { from, proofs } => {
                 // A starting peer waits until it has this tip, so do not name a block that cannot
-                // be served.
-                let tip =
-                    forks.undamaged_tip(env.schedule().latest_possible(env.now), wants.damaged());
+                // be served. Nor, in answer to a survey, a version of an equivocated slot, of which there
+                // can be more than the peer will fetch.
+                let last = env.schedule().latest_possible(env.now);
+                let is_unfit = |slot| from == survey::NO_PROOFS && equivocations.has(slot);
+                let tip = forks.undamaged_tip(last, wants.damaged(), is_unfit);
                 out.send_message(
                     env,
                     peer,

@@ -316,20 +316,25 @@ fn a_node_that_has_lost_the_running_epoch_is_not_ready_until_it_is_given_again()
 
 #[test]
 fn a_node_whose_tip_a_late_epoch_voids_is_not_ready_until_it_has_the_true_chain() {
-    let mut net = Net::of(3);
-    [0, 2].into_iter().for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
-    net.run_to_slot(3);
-    send_stale_block(&mut net, 5, None);
-    let missed = net.publish(4, None, b"by the new leader");
-    net.run(10_000);
-    assert!(is_ready(&net, 1), "it cannot know better yet");
+    // It takes a survey to find that the peers' tip is not on the node's chain.
+    for (late_ms, is_ready_before) in [(2000, true), (10_000, false)] {
+        let mut net = Net::of(3);
+        [0, 2].into_iter().for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
+        net.run_to_slot(3);
+        send_stale_block(&mut net, 5, None);
+        let missed = net.publish(4, None, b"by the new leader");
+        net.run(late_ms);
+        assert_eq!(is_ready(&net, 1), is_ready_before, "after {late_ms} ms");
 
-    add(&mut net, 1, epoch(2, 2)).unwrap();
-    assert!(!is_ready(&net, 1));
-    net.nodes[1].events.clear();
-    net.run(2000);
-    let connected = net.nodes[1].when(|event| *event == Event::Connected(missed));
-    assert!(connected.is_some() && connected <= net.nodes[1].when(|event| *event == Event::Ready));
+        add(&mut net, 1, epoch(2, 2)).unwrap();
+        assert!(!is_ready(&net, 1));
+        net.nodes[1].events.clear();
+        net.run(2000);
+        let connected = net.nodes[1].when(|event| *event == Event::Connected(missed));
+        assert!(
+            connected.is_some() && connected <= net.nodes[1].when(|event| *event == Event::Ready)
+        );
+    }
 }
 
 #[test]

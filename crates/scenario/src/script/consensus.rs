@@ -13,7 +13,7 @@ use kestrel_shred::{BlockRef, Slot};
 use super::{ANSWER_TIME, Cheat, ON_TIME, Script, ScriptedFault, ScriptedSlot};
 use crate::rng;
 use crate::scenario::{Fault, FaultKind, Finalize};
-use crate::time::{MILLI, Micros, NEVER, SECOND, Span};
+use crate::time::{Micros, NEVER, SECOND, Span};
 
 /// The rate at which the script assumes that a node catches up. This is less than the 320 Mbit/s
 /// that the protocol allows it.
@@ -22,9 +22,6 @@ const CATCH_UP_MBIT: u32 = 200;
 /// After most nodes have restarted together, few may hold any one block, and a node has to search for
 /// each. The script allows it this long for each block.
 const SEARCH_TIME: Micros = SECOND;
-
-/// How many hops a shred takes from the leader to most nodes.
-const TREE_HOPS: Micros = 3;
 
 /// The link of a leader that jams, unless it has a larger one.
 const JAMMER_LINK_MBIT: u32 = 10_000;
@@ -198,24 +195,11 @@ fn has_recovered(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) ->
     // A restarted node does not lead until it has heard from enough of the others. Once will do.
     let will_lead = || {
         !script.is_barred(slot, Span::new(fault.span.until, reach.until))
-            && !do_roots_outrun_blocks(script, slot.leader)
             && [recovering, just_back].iter().any(|&it| could_hear(script, slot.leader, fault, it))
     };
     script.settings.repair
         && reach.until <= recovering.from
         && (!fault.kind.is_crash() || will_lead())
-}
-
-/// Whether each root is replaced by the next before a tree can bring its block to `node`. The node
-/// then always lacks its root, so it is never ready (D4), and on the clock it does not lead after a
-/// restart (D5).
-fn do_roots_outrun_blocks(script: &Script, node: usize) -> bool {
-    let (scenario, nodes) = (&script.scenario, script.world.validators());
-    let others = (0..nodes).filter(|&it| it != node);
-    let hop = others.map(|it| script.world.one_way(it, node)).sum::<Micros>() / (nodes as i64 - 1);
-    let slot_len = Micros::from(scenario.slot_ms) * MILLI;
-    let replaced_after = (scenario.blocks.finalize_after as Micros + 1) * slot_len;
-    scenario.consensus.is_none() && replaced_after <= TREE_HOPS * hop
 }
 
 /// How long the leader of `slot` is given, after `fault`, to fetch what it missed.

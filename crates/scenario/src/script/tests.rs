@@ -324,7 +324,7 @@ fn a_leader_is_not_relied_on_if_those_who_could_vouch_for_it_were_isolated_while
 }
 
 #[test]
-fn a_restarted_leader_is_not_relied_on_if_each_root_is_replaced_before_its_block_can_arrive() {
+fn a_restarted_leader_is_relied_on_although_each_root_is_replaced_before_its_block_can_arrive() {
     let leads_again = |latency: &str, finalize_after: u64| {
         let script = script(&format!(
             "validators = {{ count = 4, stake = 'equal' }}
@@ -334,7 +334,7 @@ fn a_restarted_leader_is_not_relied_on_if_each_root_is_replaced_before_its_block
         ));
         script.chain.iter().any(|block| script.slot(block.slot).unwrap().leader == 0)
     };
-    assert!(!leads_again("150ms", 0));
+    assert!(leads_again("150ms", 0));
     assert!(leads_again("150ms", 1));
     assert!(leads_again("130ms", 0));
 }
