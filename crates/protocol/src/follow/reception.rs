@@ -7,6 +7,7 @@ use std::time::Duration;
 use kestrel_shred::{Header, Slot};
 
 use crate::io::env::Env;
+use crate::policy::WAVES_END_AFTER;
 use crate::time::{Time, ms};
 use crate::wire::shred_bitmap::ShredBitmap;
 
@@ -102,18 +103,28 @@ impl Reception {
         arrivals.highest = arrivals.highest.max(index);
     }
 
-    /// Notes that a shred of `slot` was needed, and whether the feeder sent it.
-    pub(crate) fn note_useful(&mut self, env: &Env, slot: Slot, is_from_feeder: bool) {
-        if env.schedule().live(slot).contains(&env.now) {
-            let sources = self.sources.entry(slot).or_default();
-            *if is_from_feeder { &mut sources.feeder } else { &mut sources.others } += 1;
+    /// Notes that a shred of `slot` was needed, and whether the feeder sent it. Returns whether that shows the
+    /// feeder to withhold: another has just supplied the first of a block that is overdue.
+    pub(super) fn note_useful(&mut self, env: &Env, slot: Slot, is_from_feeder: bool) -> bool {
+        if !env.schedule().live(slot).contains(&env.now) {
+            return false;
         }
+        let is_overdue = env.now >= env.schedule().end(slot) + WAVES_END_AFTER;
+        let is_feeders = self.is_feeders(env, slot);
+        let sources = self.sources.entry(slot).or_default();
+        *if is_from_feeder { &mut sources.feeder } else { &mut sources.others } += 1;
+        is_feeders && is_overdue && (sources.feeder, sources.others) == (0, 1)
+    }
+
+    /// Whether the present feeder has had all of `slot` to send.
+    fn is_feeders(&self, env: &Env, slot: Slot) -> bool {
+        self.moved_at.is_some_and(|at| at <= env.schedule().start(slot))
     }
 
     /// Judges a block that has just been completed. The feeder withholds if others sent most of it. Less is
     /// ordinary: sets reach a validator out of order, so a follower sometimes asks for one that is about to come.
     pub(super) fn shows_withholding(&mut self, env: &Env, slot: Slot) -> bool {
-        let is_feeders = self.moved_at.is_some_and(|at| at <= env.schedule().start(slot));
+        let is_feeders = self.is_feeders(env, slot);
         self.sources.remove(&slot).is_some_and(|it| is_feeders && it.others > it.feeder)
     }
 

@@ -327,7 +327,27 @@ impl Upstreams {
 
     /// Notes that a block of `slot` is complete, and avoids a feeder that has been withholding.
     pub(crate) fn note_block(&mut self, env: &Env, out: &mut Outputs, slot: Slot) {
-        if let Some(feeder) = self.feeder.filter(|_| self.reception.shows_withholding(env, slot)) {
+        if self.feeder.is_some() && self.reception.shows_withholding(env, slot) {
+            self.avoid_feeder(env, out);
+        }
+    }
+
+    /// Notes that a shred of `slot` was needed, and avoids a feeder that has sent none of an overdue block.
+    pub(crate) fn note_useful(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        slot: Slot,
+        is_from_feeder: bool,
+    ) {
+        if self.reception.note_useful(env, slot, is_from_feeder) {
+            self.avoid_feeder(env, out);
+        }
+    }
+
+    fn avoid_feeder(&mut self, env: &Env, out: &mut Outputs) {
+        if let Some(feeder) = self.feeder {
+            self.wake_at = Some(env.now);
             self.named[feeder].avoided_until = env.now + AVOIDANCE;
             out.count(Counter::FeedsWithheld);
         }

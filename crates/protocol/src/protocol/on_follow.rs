@@ -129,7 +129,7 @@ impl Protocol {
             upstreams.reception.note_fed(&self.env, header, shred.index());
         }
         if is_useful {
-            upstreams.reception.note_useful(&self.env, header.slot, is_from_feeder);
+            upstreams.note_useful(&self.env, &mut self.out, header.slot, is_from_feeder);
         }
     }
 
