@@ -14,6 +14,9 @@ Each change of key or address began the member's allowance afresh.
 A new transport key leaves the address as it is, since a challenge proves an address and not a key. A new address starts with what the member's
 earlier addresses used and never answered for. Only a new holder of the index starts afresh.
 
+Each move also restarted the quick retries of probes, so a member that swapped ports drew 26 probes a second from each node instead of 3.
+A peer that has never answered now keeps its backoff when it moves.
+
 ## Tests
 
 In `moved_addresses`:

@@ -183,7 +183,10 @@ impl Peers {
                     unanswered_bytes,
                     challenged_ms: if has_allowance { 0 } else { address.challenged_ms },
                 };
-                self.watched.remove(&peer);
+                // A peer that has been silent all along is not probed any faster for having moved.
+                if self.round_trip(peer).is_some() {
+                    self.watched.remove(&peer);
+                }
             }
         }
     }
