@@ -29,4 +29,5 @@ A node whose last epoch runs on beyond its true end can no longer `Fetch` the bl
 
 ## Failed tries
 
-None.
+At first the fix made `Node::await_proposal` wait for ever for a block over the limit, since it never completed. `a_proposal_does_not_count_if_it_is_larger_than_its_epoch_allows`
+showed that. The call now answers `None` as soon as the block's last header has come.

@@ -304,10 +304,11 @@ impl Node {
         id: BlockId,
     ) -> Result<Option<BlockReader>, Error> {
         self.open_slot(slot, leader).await?;
-        if id.slot() != slot {
+        let wait = |reply| Command::AwaitProposal(id.into(), reply);
+        if id.slot() != slot || !self.mailer().call(wait).await? {
             return Ok(None);
         }
-        let block = self.await_block(id).await?;
+        let block = self.block_by_id(id).await?;
         let (info, cluster) = (block.info(), self.cluster().await?);
         // The limit of a forgotten epoch is not known, but its slots are long final.
         let fits = slot < cluster.kept_from() || info.len as usize <= cluster.max_block_bytes(slot);

@@ -48,12 +48,18 @@ struct Publishing {
 #[derive(Default)]
 pub(crate) struct Waiters {
     calls: Vec<(Awaited, Replier<()>)>,
+    /// These wait like [`Awaited::Block`], but are answered `false` if the block is outside the rule.
+    proposals: Vec<(BlockRef, Replier<bool>)>,
     blocks: BTreeMap<Slot, Publishing>,
 }
 
 impl Waiters {
     pub(crate) fn add(&mut self, awaited: Awaited, replier: Replier<()>) {
         self.calls.push((awaited, replier));
+    }
+
+    pub(crate) fn add_proposal(&mut self, block: BlockRef, replier: Replier<bool>) {
+        self.proposals.push((block, replier));
     }
 
     pub(crate) fn begin_block(&mut self, attempt: Attempt, replier: Replier<BlockRef>) {
@@ -113,6 +119,14 @@ impl Waiters {
             _ => false,
         };
         self.answer(is_over, Ok(()));
+        for (block, replier) in std::mem::take(&mut self.proposals) {
+            let may_count = !protocol.is_outside_rule(block);
+            if !may_count || replier.is_closed() || protocol.await_block(now, block) {
+                let _ = replier.send(Ok(may_count));
+            } else {
+                self.proposals.push((block, replier));
+            }
+        }
         if protocol.has_disk_fault() {
             self.fail_for_disk();
         }

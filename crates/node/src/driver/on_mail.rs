@@ -89,6 +89,7 @@ impl<H: Host> Core<H> {
                 self.protocol.allow_signing_from(lowest);
                 self.waiters.add(Awaited::InstructionsSaved, reply);
             }
+            Command::AwaitProposal(block, reply) => self.waiters.add_proposal(block, reply),
             Command::AwaitBlock(block, reply) => self.waiters.add(Awaited::Block(block), reply),
             Command::AwaitMending(block, reply) => {
                 // The read thread's own report of the damage may still be on its way.

@@ -75,6 +75,12 @@ impl Protocol {
         !is_lacking
     }
 
+    /// Whether an awaited block has turned out to be larger than its epoch allows. Only a named root, or
+    /// another epoch, would let it complete.
+    pub fn is_outside_rule(&self, block: BlockRef) -> bool {
+        self.repair.is_outside_rule(&self.env, block)
+    }
+
     /// Fetches the rooted blocks from `slot` on that are before this node's start, newest first.
     pub fn fill_from(&mut self, now: Time, slot: Slot) {
         self.advance_to(now);

@@ -97,6 +97,13 @@ impl Repair {
         self.covered.get(&set).copied()
     }
 
+    /// Whether the last header of `block` has come, and shows that the block is larger than its epoch allows,
+    /// or otherwise against the coding rule.
+    pub(crate) fn is_outside_rule(&self, env: &Env, block: BlockRef) -> bool {
+        let last = self.catalogue.get(&block.id.into());
+        last.is_some_and(|header| !Cover::is_within_rule(Some(Cover::Asked), env, header))
+    }
+
     /// The sets of `block`, last first, as far as the known headers lead.
     pub(crate) fn sets_of(&self, assembly: &Assembly, block: BlockRef) -> Vec<SetId> {
         let earlier = |&(number, set): &(Option<u16>, SetId)| {
