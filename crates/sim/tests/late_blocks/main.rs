@@ -11,50 +11,58 @@ fn assert_on_time(scenario: &str) {
     assert!(report.passed() && report.worst_block_on_time >= 0.99, "a block was late:\n{report}");
 }
 
+// Bug 65.
 #[test]
-#[should_panic(expected = "a block was late")] // Bug 65.
+#[should_panic(expected = "a block was late")]
 fn a_leader_whose_clock_is_slow_causes_no_repair() {
     assert_on_time(include_str!("slow-clock-leader.toml"));
 }
 
+// Bug 66.
 #[test]
-#[should_panic(expected = "a block was late")] // Bug 66.
+#[should_panic(expected = "a block was late")]
 fn blocks_are_on_time_on_links_that_the_planner_accepts() {
     assert_on_time(include_str!("tight-links.toml"));
 }
 
+// Bug 66.
 #[test]
-#[should_panic(expected = "a block was late")] // Bug 66.
+#[should_panic(expected = "a block was late")]
 fn slots_in_a_row_are_on_time_on_links_that_the_planner_accepts() {
     assert_on_time(include_str!("tight-links-in-a-row.toml"));
 }
 
+// Bug 67.
 #[test]
-#[should_panic(expected = "a block was late")] // Bug 67.
+#[should_panic(expected = "a block was late")]
 fn blocks_are_on_time_although_most_stakes_are_tiny() {
     assert_on_time(include_str!("steep-stakes.toml"));
 }
 
+// Bug 67.
 #[test]
-#[should_panic(expected = "a block was late")] // Bug 67.
+#[should_panic(expected = "a block was late")]
 fn blocks_are_on_time_although_one_validator_has_most_of_the_stake() {
     assert_on_time(include_str!("one-whale-leads.toml"));
 }
 
+// Bug 69.
 #[test]
-#[should_panic(expected = "a block was late")] // Bug 69.
+#[should_panic(expected = "a block was late")]
 fn a_missed_block_of_a_long_slot_is_answered_for_within_3_s() {
     assert_on_time(include_str!("long-slots.toml"));
 }
 
+// Bug 71.
 #[test]
-#[should_panic(expected = "a block was late")] // Bug 71.
+#[should_panic(expected = "a block was late")]
 fn hostile_slots_together_make_no_honest_block_late() {
     assert_on_time(include_str!("../../../../scenarios/jams-together.toml"));
 }
 
+// Bug 74.
 #[test]
-#[should_panic(expected = "a block was late")] // Bug 74.
+#[should_panic(expected = "a block was late")]
 fn a_node_that_its_leader_does_not_hear_is_on_time_among_garblers() {
     assert_on_time(include_str!("mute-among-garblers.toml"));
 }
