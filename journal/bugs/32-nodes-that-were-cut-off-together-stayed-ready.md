@@ -15,6 +15,10 @@ A ready node surveys once when the slot after its tip has been over for 1 s, wit
 slot that it missed. One unanswered poll is cause for a survey too. A depth counts as a way to the validators only when it has not
 grown for 1.5 s.
 
+One case is still open. A follower that is cut off together with a validator begins to count only once that validator has noticed. On
+processes such a group was ready for up to 6.5 s.
+`a_follower_that_is_cut_off_with_its_validator_stops_being_ready_within_five_seconds` is expected to fail.
+
 ## Tests
 
 `validators_that_are_cut_off_together_stop_being_ready_within_five_seconds` and
