@@ -7,19 +7,8 @@ from harness import wait_for
 from harness.api import pb
 from harness.cluster import each
 from harness.signer import Signer
+from harness.steps import open_slot, publish
 from spec import wire
-
-
-def open_slot(cluster, slot, leader, nodes=None):
-    cluster.name_leader(slot, leader)
-    assert set(each(nodes or cluster.running(), lambda node: node.open_slot(slot).code)) == {"OK"}
-
-
-def publish(cluster, slot, node):
-    open_slot(cluster, slot, node.index)
-    result = node.publish(slot, cluster.root, [[slot, 200_000]])
-    assert result.code == "OK", result
-    return result.block
 
 
 def test_proofs_travel_down_the_feeds_and_outlast_their_epoch(make_cluster):

@@ -1,5 +1,6 @@
 """Where docs/storage.md says that a slot's blocks are, in a data folder and in an archive."""
 
+from contextlib import suppress
 from pathlib import Path
 
 
@@ -25,3 +26,12 @@ def slot_file(data, slot):
 
 def slot_files(data):
     return list(data.glob("blocks/**/[0-9]*"))
+
+
+def bytes_in(files):
+    """A file that has gone since it was listed counts for nothing."""
+    total = 0
+    for file in files:
+        with suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total

@@ -56,6 +56,8 @@ class Rogue:
         while self._listening:
             try:
                 datagram = self._socket.recv(65536)
+                if self._is_hello(datagram):
+                    continue
                 sender = senders[datagram[2:10]]
                 kind, body = self.links[sender].open(datagram)
                 if kind == wire.MESSAGE:
@@ -68,6 +70,11 @@ class Rogue:
             self.heard.append(Heard(sender, kind, body, datagram))
             if kind == wire.MESSAGE:
                 self.answer(sender, *wire.split_message(body))
+
+    def _is_hello(self, datagram):
+        """A node that gets a block from nobody greets the addresses in its epochs (T5)."""
+        hellos = (wire.greeting(wire.HELLO, link.peer, datagram[35:43]) for link in self.links)
+        return len(datagram) == 59 and datagram in hellos
 
     def _read(self, message, word, rest):
         if message == wire.RELAY_MAP:
@@ -128,6 +135,18 @@ class Rogue:
 
     def say(self, to, kind, word, rest=b""):
         self.send(to, [wire.message(kind, word, rest)], wire.MESSAGE)
+
+    def wait_until_read(self, node):
+        """Waits until the node has read all that was sent to it, which a probe behind it shows."""
+        nonces = []
+
+        def answered():
+            if any(self.messages_heard(wire.ALIVE, nonce) for nonce in nonces):
+                return True
+            nonces.append(self.nonce())
+            self.say(node.index, wire.PROBE, nonces[-1], wire.u64(1))
+
+        wait_for(answered, f"node {node.index} to answer a probe")
 
     # Leading
 

@@ -1,0 +1,118 @@
+"""Epochs that end, that hostile validators write their own entries in, and that never stop coming."""
+
+import itertools
+import re
+from pathlib import Path
+
+import pytest
+from nacl.signing import SigningKey
+
+from harness import sleep_until, wait_for
+from harness.api import pb
+from harness.cluster import each
+from harness.layout import bytes_in
+from harness.steps import open_slot, publish
+from spec import wire
+
+
+@pytest.mark.parametrize("schedule", ["clock", "consensus"])
+def test_nothing_is_taken_or_led_after_the_last_slot_until_the_next_epoch(make_cluster, schedule):
+    """The ended epoch has the audit's validator and node 0 lead in turn. The next has only node 1."""
+    options = dict(rogue=True, schedule=schedule, leaders=[2, 0], last_slot=1, coding="32:32")
+    cluster = make_cluster([1000] * 3, **options)
+    rogue, (former, heir), on_the_clock = cluster.rogue, cluster.nodes, schedule == "clock"
+    each(cluster.nodes, lambda node: (node.start("empty"), node.allow_signing_from(0)))
+    slot = max(2, cluster.next_slot(rogue, after=1)) if on_the_clock else 2
+    epoch = cluster.epoch(2, [1000] * 3, leaders=[1])
+
+    version = rogue.sign(slot, None, [[0, 9]], usurped=True)
+    rogue.serve(version)
+    if on_the_clock:
+        sleep_until(cluster.rules.start_of(slot))
+    for node in cluster.nodes:
+        if not on_the_clock:
+            assert node.open_slot(slot, rogue.index).code == "FAILED_PRECONDITION"
+            assert node.open_slot(slot + 1, former.index).code == "FAILED_PRECONDITION"
+        rogue.send(node.index, version.sets[0], wire.LATER_WAVE)
+        rogue.wait_until_read(node)
+        assert node.leaders(slot, 1) == []
+    assert former.publish(slot + 1, None, [[1, 9]]).code in ("FAILED_PRECONDITION", "UNAVAILABLE")
+    for node in cluster.nodes if on_the_clock else ():
+        wait_for(lambda: node.status().not_ready == pb.NOT_READY_NO_EPOCH, "its reason")
+
+    assert {node.add_epoch(epoch, settled=True).code for node in cluster.nodes} == {"OK"}
+    if on_the_clock:
+        cluster.finalize(cluster.publish(heir, None, [[2, 9]]))
+    else:
+        open_slot(cluster, slot, heir.index)
+        cluster.finalize(publish(cluster, slot + 1, heir))
+    assert not any(version.block in node.blocks("complete") for node in cluster.nodes)
+
+
+def test_no_validators_own_entry_has_an_epoch_refused_or_harms_another(make_cluster):
+    stakes = [1000, 100_000, 100_000]
+    cluster = make_cluster(stakes, schedule="consensus", coding="32:32").start()
+    each(cluster.nodes, lambda node: node.allow_signing_from(0))
+    nowhere, victim = cluster.address(50), cluster.key(0)
+    no_point, small_order = (2).to_bytes(32, "little"), (1).to_bytes(32, "little")
+    entries = [
+        dict(address=cluster.address(0)),
+        dict(transport_key=victim),
+        dict(transport_key=victim, address=cluster.address(0)),
+        dict(transport_key=victim[:8] + bytes(24)),
+        dict(key=victim[:8] + bytes(24)),
+        dict(key=victim),
+        *(dict(key=key) for key in (no_point, small_order, bytes(32), b"\xff" * 32)),
+        *(dict(transport_key=key) for key in (no_point, small_order, bytes(32))),
+        *(dict(address=at) for at in ("0.0.0.0:0", "127.0.0.1:0", "255.255.255.255:1", "[::]:1")),
+        *(dict(address=at) for at in ("224.0.0.1:9", "[ff02::1]:9", "[::ffff:127.0.0.1]:9")),
+        *(dict(link_mbit=link) for link in (1, 2**32 - 1)),
+    ]
+    slots = itertools.count(1)
+
+    def everyone_leads():
+        for node in cluster.nodes:
+            cluster.finalize(publish(cluster, next(slots), node))
+
+    # With stakes of 1 they rank below their victim, and with 1001 above it.
+    for stake in 1, 1001:
+        epoch = cluster.epoch(next(slots), stakes, leaders=[])
+        for entry in entries:
+            usual = dict(key=bytes(SigningKey.generate().verify_key), stake=stake, address=nowhere)
+            epoch.validators.append(pb.Validator(**usual | entry))
+        assert {node.add_epoch(epoch, settled=True).code for node in cluster.nodes} == {"OK"}
+        everyone_leads()
+        cluster.nodes[0].restart_alone()
+        everyone_leads()
+    assert [node.status().stake for node in cluster.nodes] == stakes
+
+
+def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_cluster):
+    """Each epoch has 500 more members without stake. The newcomer is given only the last."""
+    cluster = make_cluster([1000] * 3, schedule="consensus", coding="32:32")
+    leader, peer, newcomer = cluster.nodes
+    cluster.start([leader, peer])
+    leader.allow_signing_from(0)
+    keys = [bytes(SigningKey.generate().verify_key) for _ in range(500)]
+    crowd = [pb.Validator(key=key, address=cluster.address(50)) for key in keys]
+
+    def advance(heights):
+        for slot in heights:
+            epoch = cluster.epoch(slot, [1000 + slot, 1000, 1000], leaders=[], last=slot)
+            epoch.validators.extend(crowd)
+            each([leader, peer], lambda node: node.add_epoch(epoch, settled=True))
+            if slot % 20 == 0:
+                cluster.finalize(publish(cluster, slot, leader, size=9))
+        wait_for(lambda: len(list(peer.data.glob("epochs/[0-9]*"))) <= 65, "epochs to be removed")
+        status = Path(f"/proc/{peer.process.pid}/status").read_text()
+        stored = bytes_in(peer.data.rglob("*"))
+        return epoch, 1024 * int(re.search(r"RssAnon:\s*(\d+)", status)[1]), stored
+
+    _, memory, stored = advance(range(1, 101))
+    epoch, later_memory, later_stored = advance(range(101, 401))
+    # The keys, stakes and addresses of 300 epochs alone take 7 MB.
+    assert later_stored < stored + 1e6 and later_memory < memory + 7e6
+
+    newcomer.start("empty")
+    assert newcomer.add_epoch(epoch, settled=True).code == "OK"
+    assert newcomer.start_from(cluster.root).code == newcomer.fill_from(0).code == "OK"
