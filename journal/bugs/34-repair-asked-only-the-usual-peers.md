@@ -40,3 +40,20 @@ the guests' budget. Each request that only an outsider can meet first waits for 
 
 Fresh probes and requests first counted as hearing a member under both schedules. If slots follow consensus, a replayed one can pass for
 fresh after a silence (S5), and that kept a node from following again.
+
+## Review
+
+An independent review found three ways to keep a stalled node from a peer that had its block. Each has a test in `replaying.rs`, which failed before it was mended.
+
+- A cookie proves no key, and the first address to claim a key kept it. So a stranger that was greeted claimed the keys of the node's peers, whose own answers were then refused.
+  A key now goes to the address with the better standing: a pinned upstream, an upstream, a listed address, and last a mere source address.
+- An upstream that was not pinned took over the key of another, even a pinned one, by answering after it. Two upstreams of equal standing now take turns of 5 s.
+- Any 64 validators could take all the places for guests that only repair. That limit is gone, so a node may keep one guest for each validator. The status no longer counts them as followers.
+
+`a_validator_replays_from_peers_that_it_has_never_heard_of_and_that_feed_nobody` saw by that count that the greetings end. It now counts the greetings.
+`operating::a_node_tells_its_operator_that_no_peer_sends_a_root` is new, and checks `unserved_slot` in the API, the command and the log. The changes to `net.rs` only add
+a fault and the source addresses.
+
+By reading, the review found no way to aim more than the `Hello`s at a third party, since a stand-in and a visiting validator must each repeat a secret that went to their address.
+What is left: an upstream that is not pinned and has several addresses can take all the turns from another that is not pinned, as in bug 55. A stranger's flood can
+use up a node's budget for greetings, or take the turns of other source addresses, and so delay a node that can get its block in no other way.

@@ -116,13 +116,14 @@ impl Ran {
         self.stdout.trim_end().into()
     }
 
+    pub fn mentions(&self, text: &str) -> bool {
+        self.stdout.contains(text) || self.stderr.contains(text)
+    }
+
     #[track_caller]
     pub fn says(self, code: i32, text: &str) {
         assert_eq!(self.code, Some(code), "{self:?}");
-        assert!(
-            self.stdout.contains(text) || self.stderr.contains(text),
-            "no {text:?} in {self:?}"
-        );
+        assert!(self.mentions(text), "no {text:?} in {self:?}");
     }
 }
 

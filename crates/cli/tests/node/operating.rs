@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
 use kestrel_api::{Client, Code};
-use kestrel_node::Slot;
+use kestrel_node::{BlockRef, Slot};
 use rustix::process::Signal;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -89,6 +89,24 @@ async fn a_node_is_live_at_once_and_ready_only_when_it_has_caught_up() {
     eventually(async || (!serving().await).then_some(())).await;
     let says_why = async || http_get(http, "/readyz").contains("too few peers").then_some(());
     eventually(says_why).await;
+}
+
+#[tokio::test]
+async fn a_node_tells_its_operator_that_no_peer_sends_a_root() {
+    let mut net = Devnet::init(2, 0);
+    net.start_logging_to(0, fs::File::create(net.path("unserved.log")).unwrap());
+    let client = net.up(0).await;
+    assert_eq!(client.status().await.unwrap().unserved_slot, None);
+    let root = BlockRef::made_up(Slot(0), 1);
+    // The first slot may not have come yet, and the node goes on fetching after the command has given up.
+    eventually(async || {
+        net.at(0, &format!("set-root --wait 1 {}", root.id));
+        client.status().await.unwrap().unserved_slot.map(|slot| assert_eq!(slot, root.slot))
+    })
+    .await;
+    let complaint = "no peer sends the block of slot 0; check the block's id";
+    eventually(async || net.text("unserved.log").contains(complaint).then_some(())).await;
+    eventually(async || net.at(0, "status").mentions(complaint).then_some(())).await;
 }
 
 #[tokio::test]

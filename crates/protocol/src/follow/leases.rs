@@ -30,9 +30,6 @@ pub(super) const GUEST_LEASE: Duration = ms(5000);
 /// several upstreams, and is fed by only one of them.
 const GUESTS_PER_FEED: usize = 8;
 
-/// Whatever the policy, this many members may be guests at a time, to repair and no more (T5).
-const MAX_VISITORS: usize = 64;
-
 /// A leader sends about as much as this many feeds, when loss makes it send its shreds twice.
 const LEADING_IN_FEEDS: f64 = 2.5;
 
@@ -40,8 +37,6 @@ struct Lease {
     key: PublicKey,
     /// Whether the policy lists the key. Searching the list for each lease would make a `Hello` costly.
     is_listed: bool,
-    /// Whether it was admitted as a member, and the policy has not taken it on as a follower.
-    is_visitor: bool,
     challenge: u64,
     ends: Time,
     feed_ends: Time,
@@ -54,8 +49,11 @@ struct Lease {
 pub(crate) struct Leases {
     policy: FeedPolicy,
     /// At most one entry for each listed key, and [`GUESTS_PER_FEED`] for each feed that
-    /// is open to anyone, besides [`MAX_VISITORS`].
+    /// is open to anyone.
     leases: BTreeMap<ValidatorIndex, Lease>,
+    /// The validators that are guests only to repair, whatever the policy (T5), each with its key and the end of
+    /// its visit. Each could ask as itself, were it not for an epoch that it lacks. So all of them have room.
+    visitors: BTreeMap<ValidatorIndex, (PublicKey, Time)>,
     /// The follower that was sent a shred last.
     last_served: Option<ValidatorIndex>,
     send_at: Option<Time>,
@@ -68,7 +66,7 @@ impl Leases {
     }
 
     pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
-        self.leases.contains_key(&peer)
+        self.leases.contains_key(&peer) || self.visitors.contains_key(&peer)
     }
 
     pub(super) fn len(&self) -> usize {
@@ -104,26 +102,17 @@ impl Leases {
 
     /// Whether `key` may become a guest, or is one.
     pub(super) fn would_admit(&self, env: &Env, key: &PublicKey) -> bool {
-        self.may_follow(key) || self.may_visit(env, key)
-    }
-
-    /// Whether `key` is a member's, and there is room for it. The member could ask as itself, were it not
-    /// for an epoch that it lacks.
-    fn may_visit(&self, env: &Env, key: &PublicKey) -> bool {
-        let others = self.leases.values().filter(|lease| lease.is_visitor && lease.key != *key);
-        env.cluster.hears_key(key, env.now) && others.count() < MAX_VISITORS
+        env.cluster.hears_key(key, env.now) || self.may_follow(key)
     }
 
     /// Whether the policy allows `key`, and has room for it.
     fn may_follow(&self, key: &PublicKey) -> bool {
-        let is_other = |lease: &&Lease| !lease.is_listed && !lease.is_visitor && lease.key != *key;
-        let others = self.leases.values().filter(is_other);
+        let others = self.leases.values().filter(|lease| !lease.is_listed && lease.key != *key);
         self.policy.keys.contains(key)
             || others.count() < self.policy.anyone_up_to.saturating_mul(GUESTS_PER_FEED)
     }
 
-    /// Gives `peer` a lease. If it has one, its address may have changed, and only a challenge that
-    /// went to the new address must count from now on.
+    /// Admits `peer`. A validator only visits until it asks to follow, and so takes no follower's place.
     pub(super) fn open(
         &mut self,
         env: &Env,
@@ -131,12 +120,28 @@ impl Leases {
         peer: ValidatorIndex,
         key: PublicKey,
     ) {
-        let (now, is_visitor) = (env.now, self.may_visit(env, &key));
-        let (challenge, ends) = (secrets.mac(("lease", peer, now)), now + GUEST_LEASE);
+        let ends = env.now + GUEST_LEASE;
+        if env.cluster.hears_key(&key, env.now) && !self.leases.contains_key(&peer) {
+            self.visitors.insert(peer, (key, ends));
+        } else {
+            self.grant(env.now, secrets, peer, (key, ends));
+        }
+    }
+
+    /// Gives `peer` a lease. If it has one, its address may have changed, and only a challenge that
+    /// went to the new address must count from now on.
+    fn grant(
+        &mut self,
+        now: Time,
+        secrets: &Secrets,
+        peer: ValidatorIndex,
+        (key, ends): (PublicKey, Time),
+    ) {
+        self.visitors.remove(&peer);
+        let challenge = secrets.mac(("lease", peer, now));
         let new = || Lease {
             key,
             is_listed: self.policy.keys.contains(&key),
-            is_visitor,
             challenge,
             ends,
             feed_ends: now,
@@ -159,15 +164,14 @@ impl Leases {
     ) -> Option<Offer> {
         let now = env.now;
         self.end_lapsed_feeds(now);
-        let &Lease { key, is_listed, is_visitor, .. } = self.leases.get(&peer)?;
-        if is_visitor && !self.may_follow(&key) {
-            return None;
+        if let Some(&visit) = self.visitors.get(&peer).filter(|(key, _)| self.may_follow(key)) {
+            self.grant(now, secrets, peer, visit);
         }
+        let is_listed = self.leases.get(&peer)?.is_listed;
         let has_room = may_feed
             && depth.is_some()
             && (is_listed || self.fed().count() < self.policy.anyone_up_to);
         let lease = self.leases.get_mut(&peer)?;
-        lease.is_visitor = false;
         if follow.echo == lease.challenge {
             lease.challenge = secrets.mac(("echo", lease.challenge));
             (lease.ends, lease.feed_ends) = (now + GUEST_LEASE, now + FEED_LEASE);
@@ -206,6 +210,7 @@ impl Leases {
     pub(super) fn sweep(&mut self, now: Time) {
         self.end_lapsed_feeds(now);
         self.leases.retain(|_, lease| now < lease.ends);
+        self.visitors.retain(|_, &mut (_, ends)| now < ends);
     }
 
     /// Queues a verified set for every follower that is being fed.

@@ -8,6 +8,9 @@
 //!
 //! Whoever answers is a *stand-in*. It is a guest from which only the answers to requests for headers and
 //! shreds are taken, and those are checked against ids. So anyone may be one.
+//!
+//! A cookie proves nothing of its sender's key, and a key is one guest's at one address. So where two addresses
+//! claim a key, it goes to the one with the higher [`Standing`].
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -31,11 +34,37 @@ use crate::wire::greeting::{Greeting, GreetingStep};
 /// How long a `Hello` waits for its cookie.
 const PATIENCE: Duration = LONGEST_ROUND_TRIP;
 
+/// Why an address is greeted, from the reason that anyone can bring about up to the operator's word.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Caller,
+    Listed,
+    Upstream,
+    PinnedUpstream,
+}
+
+/// A stand-in's claim to its key.
+#[derive(Clone, Copy)]
+struct Claim {
+    standing: Standing,
+    /// When its address was first joined, and when last. It keeps this node as a guest for [`GUEST_LEASE`].
+    since: Time,
+    renewed: Time,
+}
+
+impl Claim {
+    /// Whether another address may take the key. Upstreams are greeted all the time, so they take turns.
+    fn yields_to(self, other: Standing, now: Time) -> bool {
+        let is_turn_over = other >= Standing::Upstream && now >= self.since + GUEST_LEASE;
+        other > self.standing || (other == self.standing && is_turn_over)
+    }
+}
+
 /// A `Hello` that has not been answered.
 struct Hello {
     at: Time,
     address: SocketAddr,
-    is_to_upstream: bool,
+    standing: Standing,
     /// The only key that may answer, if there is one.
     key: Option<PublicKey>,
 }
@@ -46,8 +75,7 @@ struct Hello {
 pub(crate) struct StandIns {
     /// By their challenges.
     hellos: BTreeMap<u64, Hello>,
-    /// The stand-ins, and when each was last joined. It keeps this node as a guest for [`GUEST_LEASE`].
-    joined: BTreeMap<ValidatorIndex, Time>,
+    joined: BTreeMap<ValidatorIndex, Claim>,
     seeks_anyone: bool,
     /// The latest address from which a datagram came, if that is still to be greeted.
     caller: Option<SocketAddr>,
@@ -89,25 +117,28 @@ impl StandIns {
     ) {
         let at = env.now;
         self.hellos.retain(|_, hello| at < hello.at + PATIENCE);
-        self.joined.retain(|_, joined| at < *joined + GUEST_LEASE);
+        self.joined.retain(|_, claim| at < claim.renewed + GUEST_LEASE);
         self.seeks_anyone = sought.anyone;
         // A node that follows has greeted its upstreams already.
         let named = upstreams.addresses().filter(|_| sought.upstreams && !out.is_following());
-        let mut hellos = Vec::from_iter(named.map(|(address, key)| (address, true, key)));
+        let mut hellos = Vec::from_iter(named.map(|(address, key)| {
+            (address, key.map_or(Standing::Upstream, |_| Standing::PinnedUpstream), key)
+        }));
         let source = sought.source.and_then(|peer| out.guests().get(peer));
-        hellos.extend(source.map(|guest| (guest.address, false, Some(guest.key))));
+        hellos.extend(source.map(|guest| (guest.address, Standing::Caller, Some(guest.key))));
         if let (caller, true) = (self.caller.take(), sought.anyone) {
             let others = Vec::from_iter(env.cluster.known().filter(|&peer| Some(peer) != env.me));
             let listed = out.rng.choice(others).map(|peer| env.cluster.address(peer, at));
             let listed = listed.filter(|&address| !self.knows(out, address));
-            hellos.extend(listed.into_iter().chain(caller).map(|address| (address, false, None)));
+            hellos.extend(listed.map(|address| (address, Standing::Listed, None)));
+            hellos.extend(caller.map(|address| (address, Standing::Caller, None)));
         }
-        for (address, is_to_upstream, key) in hellos {
+        for (address, standing, key) in hellos {
             let challenge = secrets.mac(("stand-in", at, address));
             self.hellos.entry(challenge).or_insert_with(|| {
                 let (step, own) = (GreetingStep::Hello, secrets.key.public());
                 out.greet(env, address, Greeting { step, key: own, challenge, cookie: 0, tag: 0 });
-                Hello { at, address, is_to_upstream, key }
+                Hello { at, address, standing, key }
             });
         }
     }
@@ -123,19 +154,27 @@ impl StandIns {
     ) -> Result<(), DropReason> {
         let hello = self.hellos.remove(&challenge).ok_or(DropReason::Unsolicited)?;
         let known = out.guests().with_key(&key);
-        // A cookie proves nothing of its sender's key, so it must not disturb a feed. And only an upstream
-        // may claim the key of a guest that is elsewhere, or a stranger could come between the two.
+        // A feed must not be disturbed. And only an upstream may claim the key of a follower or of another
+        // upstream that is elsewhere, or a stranger could come between the two.
+        let yields = |peer| match self.joined.get(&peer).filter(|_| !leases.has(peer)) {
+            Some(claim) => claim.yields_to(hello.standing, env.now),
+            None => hello.standing >= Standing::Upstream,
+        };
         let is_taken = known.as_ref().is_some_and(|guest| {
             (out.is_following() && upstreams.has(guest.index))
-                || (guest.address != hello.address && !hello.is_to_upstream)
+                || (guest.address != hello.address && !yields(guest.index))
         });
         if is_taken || hello.key.is_some_and(|expected| expected != key) {
             return Err(DropReason::Unauthenticated);
         }
         let pair_key = known.clone().map_or_else(|| secrets.pair_key(env, key), |it| it.pair_key);
+        let has_stayed = known.as_ref().is_some_and(|guest| guest.address == hello.address);
         let proven = known.filter(|guest| leases.has(guest.index)).map(|guest| guest.address);
         let peer = out.guests().admit(key, pair_key.clone(), proven.unwrap_or(hello.address));
-        self.joined.insert(peer, env.now);
+        let earlier = self.joined.get(&peer).filter(|_| has_stayed);
+        let standing = earlier.map_or(hello.standing, |it| it.standing.max(hello.standing));
+        let since = earlier.map_or(env.now, |it| it.since);
+        self.joined.insert(peer, Claim { standing, since, renewed: env.now });
         let (key, step) = (secrets.key.public(), GreetingStep::Join);
         let tag = auth::join_tag(&pair_key, &key, cookie);
         out.greet(env, hello.address, Greeting { step, key, challenge: 0, cookie, tag });
