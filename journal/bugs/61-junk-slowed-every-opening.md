@@ -25,3 +25,10 @@ Two ordered maps in place of a queue: about 100 bytes more for each waiting pack
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review found that the same junk still slowed every block that was fetched by its id, for good: each time an id covered new sets, all 31,248 waiting packets
+were searched for their shreds. Only the packets of those sets' slots are searched now. `shreds_of_slots_that_never_come_do_not_slow_every_later_root` failed before that.
+
+It checked the changed test, which fails if an opening looks at all slots. By reading, no slot outside the three ranges can come.

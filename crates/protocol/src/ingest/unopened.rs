@@ -72,32 +72,33 @@ impl Unopened {
         slots: RangeInclusive<Slot>,
         mut picked: impl FnMut(Slot) -> bool,
     ) -> Vec<(ValidatorIndex, Packet)> {
-        let first = (*slots.start(), ValidatorIndex(0), 0);
-        let last = (*slots.end(), ValidatorIndex(u32::MAX), u64::MAX);
         // Packets come slot by slot, so each slot is judged once.
         let mut judged = None;
-        let released = Vec::from_iter(self.packets.extract_if(first..=last, |&(slot, ..), _| {
-            judged.take_if(|&mut (earlier, _)| earlier != slot);
-            judged.get_or_insert_with(|| (slot, picked(slot))).1
-        }));
+        let released =
+            Vec::from_iter(self.packets.extract_if(of_slots(slots), |&(slot, ..), _| {
+                judged.take_if(|&mut (earlier, _)| earlier != slot);
+                judged.get_or_insert_with(|| (slot, picked(slot))).1
+            }));
         for &((_, sender, _), Waiting { arrival, .. }) in &released {
             self.change_queue(sender, |queue| _ = queue.remove(&arrival));
         }
         in_order(released)
     }
 
-    /// Copies of the shreds of the sets that `picked` picks. The shreds themselves stay, because this
+    /// Copies of the shreds of the sets of `slot` that `picked` picks. The shreds themselves stay, because this
     /// node may owe them to others once their slot is opened.
     pub(crate) fn copy_sets(
         &self,
-        picked: impl Fn(SetId) -> bool,
+        slot: Slot,
+        mut picked: impl FnMut(SetId) -> bool,
     ) -> Vec<(ValidatorIndex, Packet)> {
-        let is_picked = |packet: &Packet| match &packet.body {
+        let mut is_picked = |packet: &Packet| match &packet.body {
             Body::Shred(_, shred) => picked(shred.signed_header().id()),
             Body::Bare(_, shred) => picked(shred.place().set),
             Body::Message(_) => false,
         };
-        let picked = self.packets.iter().filter(|(_, it)| is_picked(&it.packet));
+        let picked =
+            self.packets.range(of_slots(slot..=slot)).filter(|(_, it)| is_picked(&it.packet));
         in_order(picked.map(|(&identity, it)| (identity, it.clone())).collect())
     }
 
@@ -128,6 +129,11 @@ impl Unopened {
         }
         result
     }
+}
+
+/// The identities of all the packets of these slots.
+fn of_slots(slots: RangeInclusive<Slot>) -> RangeInclusive<Identity> {
+    (*slots.start(), ValidatorIndex(0), 0)..=(*slots.end(), ValidatorIndex(u32::MAX), u64::MAX)
 }
 
 /// Puts relay maps first, and each set's whole shreds before its bare ones, so that none has to

@@ -88,7 +88,7 @@ pub enum Counter {
     UnknownMapShreds,
     /// Packets that waited for the client to open their slots, and were dropped as copies or to make room.
     UnopenedPacketsDropped,
-    /// Times that a slot with such packets was checked for having come.
+    /// Times that a slot with such packets was checked for having come, or one of them for being named by an id.
     UnopenedSlotChecks,
     /// Leaders' signatures checked.
     SignatureChecks,

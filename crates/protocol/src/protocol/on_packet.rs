@@ -3,6 +3,7 @@
 //! Most packets bring a bare shred, or a shred of a set that is already rebuilt, and take a short way
 //! that hashes nothing ([`Protocol::handle_unhashed`]). Messages go on to `on_message`.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -128,8 +129,11 @@ impl Protocol {
     /// round too, so it is not tried again while its set stays covered.
     pub(super) fn use_covered_sets(&mut self) {
         let sets = self.repair.take_newly_covered();
-        if !sets.is_empty() {
-            let packets = self.ingest.unopened.copy_sets(|set| sets.contains(&set));
+        for slot in BTreeSet::from_iter(sets.iter().map(|set| set.slot())) {
+            let packets = self.ingest.unopened.copy_sets(slot, |set| {
+                self.out.count(Counter::UnopenedSlotChecks);
+                sets.contains(&set)
+            });
             self.handle_kept(packets);
         }
     }
