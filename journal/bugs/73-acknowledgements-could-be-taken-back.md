@@ -24,3 +24,8 @@ A node that restarts in the middle of a block is not heard until it has all that
 ## Failed tries
 
 An earlier try, which sent a slot behind the newer ones once it had had its share, did not help (1,047 ms).
+
+## Review
+
+An independent review found that the comparison went bit by bit, so one acknowledgement of 10,000 sets cost a leader 29 µs, however often it was replayed. It now goes by bytes, and
+took 2 µs, as long as counting the sets did. No test measures that time. `later_waves::an_acknowledgement_covers_another_exactly_if_it_leaves_out_none_of_its_sets` checks the results.

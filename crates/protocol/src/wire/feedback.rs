@@ -178,11 +178,22 @@ impl Ack {
         usize::from(self.first_lacking) + beyond as usize
     }
 
-    /// Whether every set that `earlier` acknowledges is acknowledged here too.
+    /// Whether every set that `earlier` acknowledges is acknowledged here too. It compares eight at a time,
+    /// since a hostile member can name ten thousand in each datagram.
     pub fn covers(&self, earlier: &Self) -> bool {
-        let first = usize::from(earlier.first_lacking);
+        let numbers = (usize::from(earlier.first_lacking)..).step_by(8);
+        let mut theirs = earlier.beyond.0.iter().zip(numbers);
         self.first_lacking >= earlier.first_lacking
-            && earlier.beyond.iter().all(|offset| self.has(first + offset))
+            && theirs.all(|(&bits, number)| bits & !self.eight_from(number) == 0)
+    }
+
+    /// A bit for each of the eight sets from `number` on, which is 1 if the set is acknowledged.
+    fn eight_from(&self, number: usize) -> u8 {
+        // The bitmap is read as if a byte of ones came before it.
+        let Some(bit) = (number + 8).checked_sub(self.first_lacking.into()) else { return u8::MAX };
+        let stored = |at: usize| self.beyond.0.get(at).copied().unwrap_or(0);
+        let low = (bit / 8).checked_sub(1).map_or(u8::MAX, stored);
+        (u16::from_le_bytes([low, stored(bit / 8)]) >> (bit % 8)) as u8
     }
 
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
