@@ -28,3 +28,8 @@ slots above the root, so `k` such slots may cost about `2k²` blocks instead of 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review showed the cost above with a test: 312 blocks for 12 slots. That breaks the threat model's bound, and is open as [bug 83](83-chained-versions-multiply.md).
+By reading, it found no other way to keep out the parent of a held block.
