@@ -24,3 +24,7 @@ One time is kept for each request.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the order in which wants are dropped, for far, live and reached slots and for wants that pass on to a parent. It found nothing.

@@ -27,3 +27,8 @@ One lookup of the running epoch for each input. An answer that is under way when
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read every way in which an address changes: the clock, a step of it, an opening, a root and a new epoch. It also followed a challenge through the driver,
+which takes the new addresses before it sends a turn's packets. It found nothing.

@@ -28,3 +28,9 @@ What a node keeps for each member grows from 12 bytes to 32, which is 2 GB more 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review looked for a way to prolong a confirmation by replayed or withheld answers, by reading, and found none. `replaying_an_old_answer_does_not_keep_an_address_alive`
+looked only at one slot after 80 s. It now allows no shred from 64 s on, and fails if the lifetime counts from when the answer came. The test of that name
+that `acace3a` removed allowed 4 s, under rules that have gone.

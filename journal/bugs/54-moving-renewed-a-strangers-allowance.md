@@ -33,3 +33,7 @@ sends it nothing until it has answered a challenge there, so it may need repair 
 ## Failed tries
 
 None. Refilling the allowance only after an answer was considered and left, since the member can answer at its own address between two visits to the stranger's.
+
+## Review
+
+An independent review read the allowance through changes of key, address and index, and the way round it as a guest. It found nothing.

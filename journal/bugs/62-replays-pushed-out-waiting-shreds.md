@@ -26,3 +26,8 @@ None beyond that of [bug 61](61-junk-slowed-every-opening.md).
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review checked, by reading, that the MAC covers the route and every byte of a shred, so that an altered packet cannot take a true one's place as its copy.
+The changed flood fills the room as the old one did, and has the same assertions.

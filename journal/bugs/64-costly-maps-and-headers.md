@@ -29,3 +29,8 @@ A map that needs only a small raise now takes about ten passes, where it took a 
 
 None was built for the checks. Refusing a second header for a remembered slot and set number would pass the test. But by reading, a leader can vary the slot until the
 512 remembered headers are pushed out, and a hostile head could have a relay refuse the true header. The bound has to be for each wave and sender.
+
+## Review
+
+An independent review of the relay maps' half checked, by reading, that the caps only grow with the raise and that the last raise is always enough, so the bisection cannot fail.
+The changed test fails if the steps are tried one by one again. It counts only passes that allocate.

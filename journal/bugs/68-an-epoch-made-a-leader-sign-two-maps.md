@@ -25,3 +25,8 @@ That one slot has no zones and no measured rate, so its first wave is larger and
 
 At first the slots were also remembered through a step of the clock. `a_leader_probes_ahead_of_its_slots_again_after_a_step` then failed: after a clock that had been 5 s fast was
 put right, several slots went without a map. Peers refuse a map that comes so early, so such a slot is planned afresh, as before.
+
+## Review
+
+An independent review looked for another way to a second plan, by reading: through a restart, a step of the clock, a slot that is dropped as late, and slots that follow consensus. It found
+none but the step of the clock that is described above.

@@ -27,3 +27,8 @@ An awaited or fetched id can put a block on disk up to 16 slots before the engin
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix for awaited and fetched blocks and their ancestors, and found nothing. It checked the changed test: S4 makes the old test's slot live, so
+that test was wrong. The new one keeps the check of the parent, and has a slot on each side of the limit.
