@@ -32,3 +32,11 @@ A second sync for each slot. `keygen` leaves an empty directory beside every key
 ## Failed tries
 
 None was built. Locking the key file was rejected, since a second signer must be able to replace one that hangs.
+
+## Review
+
+An independent review found a way round the fix. A key that had signed was copied over a new one, as when a machine is set up and its key then
+restored. The new key's empty directory vouched for it, and the signer started as if it had signed nothing. The directory now names its key, and a key that
+lies beside another's is refused: `a_signer_refuses_a_key_that_has_been_put_in_the_place_of_a_new_one`.
+
+The existing tests changed only in their setting up: the guard's tests note a new key, and the audit writes `none` for the key that it makes.

@@ -23,3 +23,7 @@ A few syncs for each new key.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the test, and found nothing. It cut no power.

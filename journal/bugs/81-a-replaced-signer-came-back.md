@@ -23,3 +23,7 @@ Two optional fields in `SignerMessage`. If the replacement's clock is behind by 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the orders in which two signers can connect, and found nothing new. No existing test was changed.

@@ -174,7 +174,7 @@ fn write_node(
     let mut signer = String::new();
     if let Some(key) = &keys.signing {
         write_key_file(&folder.join("signing.key"), key)?;
-        note_new_key(&folder.join("signing.key"))?;
+        note_new_key(&folder.join("signing.key"), key.public())?;
         signer = format!("remote_signer = \"{}\"\n", key.public());
     }
     // A token is written like a key, because it has the same needs: 32 random bytes as text, in a

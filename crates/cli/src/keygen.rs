@@ -23,8 +23,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     if !args.show {
-        write_key_file(&args.file, &generate_key())?;
-        note_new_key(&args.file)?;
+        let key = generate_key();
+        write_key_file(&args.file, &key)?;
+        note_new_key(&args.file, key.public())?;
     }
     println!("{}", read_key_file(&args.file)?.public());
     Ok(ExitCode::SUCCESS)

@@ -181,6 +181,17 @@ async fn a_signer_refuses_a_key_that_has_been_parted_from_its_record() {
 }
 
 #[tokio::test]
+async fn a_signer_refuses_a_key_that_has_been_put_in_the_place_of_a_new_one() {
+    let pair = Pair::launch().await;
+    let _signer = pair.start_signer(0).await;
+    pair.publish(5, 0).await.unwrap();
+    pair.net.run("keygen other.key").ok();
+    pair.net.write("other.key", pair.net.text("node-0/signing.key"));
+    let command = pair.sign_command(0).replace("node-0/signing.key", "other.key");
+    assert_refuses(&pair, &command, "was made for another key").await;
+}
+
+#[tokio::test]
 async fn a_signer_that_leaves_with_a_request_fails_the_block_at_once() {
     let pair = Pair::launch().await;
     let mut requests = pair.clients[0].sign_for(pair.key(0)).await.unwrap();

@@ -86,7 +86,7 @@ mod tests {
     fn folder_with_a_new_key() -> TempDir {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("key"), "").unwrap();
-        note_new_key(&folder.path().join("key")).unwrap();
+        note_new_key(&folder.path().join("key"), KEY).unwrap();
         folder
     }
 
@@ -96,7 +96,7 @@ mod tests {
 
     fn open_with(folder: &TempDir, key: &str, record: &str) -> Result<Guard> {
         let [key, record] = [key, record].map(|name| folder.path().join(name));
-        Ok(Guard::new(Records::open(&key, &record, CLUSTER)?, CLUSTER, KEY))
+        Ok(Guard::new(Records::open(&key, KEY, &record, CLUSTER)?, CLUSTER, KEY))
     }
 
     #[test]
@@ -140,7 +140,7 @@ mod tests {
     fn a_lost_record_is_made_again_from_the_other() {
         let folder = folder_with_a_new_key();
         open(&folder).unwrap().admit(&block(7, 1)[0]).unwrap();
-        for lost in ["record".into(), format!("key.slots/{CLUSTER}"), "record".into()] {
+        for lost in ["record".into(), format!("key.slots/{KEY}/{CLUSTER}"), "record".into()] {
             fs::remove_file(folder.path().join(lost)).unwrap();
             assert!(open(&folder).unwrap().admit(&block(7, 2)[0]).is_err());
         }

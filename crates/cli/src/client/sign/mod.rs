@@ -49,7 +49,7 @@ struct Life {
 pub async fn run(args: Args) -> Outcome {
     let key = read_key_file(&args.key_file)?;
     let record = args.record.clone().unwrap_or(args.key_file.with_added_extension("signed"));
-    let records = Records::open(&args.key_file, &record, args.cluster)?;
+    let records = Records::open(&args.key_file, key.public(), &record, args.cluster)?;
     let mut guard = Guard::new(records, args.cluster, key.public());
     let mut life =
         Life { started: SystemTime::now(), has_connected: false, complaint: String::new() };

@@ -1,9 +1,10 @@
 //! The highest slot that a key has signed, on disk.
 //!
 //! A signer has a *record* of its own, and the key file has one for each cluster in the directory
-//! `KEY_FILE.slots`, which all its signers share. Only `kestrel keygen` and `kestrel init` make that
-//! directory for a key without a record. So a key that has neither was not merely never used: it has
-//! been parted from them, and is refused. So is a record that is not one whole line.
+//! `KEY_FILE.slots/PUBLIC_KEY`, which all its signers share. Only `kestrel keygen` and `kestrel init` make
+//! that directory for a key without a record. So a key that has neither was not merely never used: it has
+//! been parted from them, and is refused. So is a key that lies beside another key's records, and a record
+//! that is not one whole line.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -12,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_node::sync_name;
-use kestrel_shred::{ClusterId, Slot};
+use kestrel_shred::{ClusterId, PublicKey, Slot};
 
 /// Every line is written at this length and lies in one sector, so it is written all or nothing.
 const LINE_BYTES: usize = 21;
@@ -20,14 +21,14 @@ const LINE_BYTES: usize = 21;
 const REMEDY: &str = "write one line there, with the highest slot that the key may have signed, \
                       or `none` if it has never signed";
 
-/// Notes that the key which has just been written to `key_file` has signed nothing.
-pub fn note_new_key(key_file: &Path) -> Result<()> {
-    let dir = shared_dir(key_file);
+/// Notes that `key`, which has just been written to `key_file`, has signed nothing.
+pub fn note_new_key(key_file: &Path, key: PublicKey) -> Result<()> {
+    let dir = slots_dir(key_file).join(key.to_string());
     let made = fs::create_dir_all(&dir).and_then(|()| sync_name(&dir));
     made.with_context(|| dir.display().to_string())
 }
 
-fn shared_dir(key_file: &Path) -> PathBuf {
+fn slots_dir(key_file: &Path) -> PathBuf {
     key_file.canonicalize().unwrap_or(key_file.into()).with_added_extension("slots")
 }
 
@@ -41,8 +42,21 @@ pub(super) struct Records {
 
 impl Records {
     /// Opens both records, makes either from the other if need be, and locks the signer's own.
-    pub(super) fn open(key_file: &Path, own_path: &Path, cluster: ClusterId) -> Result<Self> {
-        let dir = shared_dir(key_file);
+    pub(super) fn open(
+        key_file: &Path,
+        key: PublicKey,
+        own_path: &Path,
+        cluster: ClusterId,
+    ) -> Result<Self> {
+        let slots = slots_dir(key_file);
+        let dir = slots.join(key.to_string());
+        ensure!(
+            dir.is_dir() || !slots.exists(),
+            "{} was made for another key, so what this one has signed is not known: put this key's own in \
+             its place; or remove it, and open {}: {REMEDY}",
+            slots.display(),
+            own_path.display()
+        );
         let shared_path = dir.join(cluster.to_string());
         let (own, shared) = (Record::open(own_path)?, Record::open(&shared_path)?);
         ensure!(
