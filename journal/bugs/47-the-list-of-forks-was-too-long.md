@@ -23,3 +23,8 @@ The client trusts its node with the size of an answer.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review added a test with a real node that holds 36,000 forks:
+`under_a_root_that_stands_still_the_forks_are_listed_and_unread_replays_are_bounded`.

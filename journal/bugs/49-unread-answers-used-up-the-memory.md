@@ -28,3 +28,11 @@ Clients without the token can have only 12 `GetBlock` calls or 32 streams open o
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review found a way round the fix. With 36,000 blocks above the root, unread replays without the token made a node hold 561 MB.
+Each kept a copy of the forks, and also made the events of all of them at once if their slots had not been judged. Now the copy counts among
+the 16 MiB, and forks are replayed a page at a time. The same attack reached 62 MB. The cost is that under such a root only four replays
+without the token fit on a listener. The tests are `under_a_root_that_stands_still_the_forks_are_listed_and_unread_replays_are_bounded` and
+`forks_in_slots_that_were_never_judged_are_replayed_a_page_at_a_time`. The two earlier tests had only lost their marks.

@@ -33,3 +33,8 @@ is charged even if it is refused.
 
 At first a flood of handshakes had new clients closed while they waited in line. A new connection now gets its turns before it can lose its
 place.
+
+## Review
+
+An independent review looked for a wait that is no longer polled, which would stop the line, and found none. That rests on the HTTP/2
+library, which polls an answer's body before it waits for the client's window. The earlier test had only lost its mark.

@@ -26,3 +26,7 @@ Such calls that are made together take a turn each.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found only what bug 49 records. The test had only lost its mark, and runs in virtual time.

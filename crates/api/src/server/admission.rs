@@ -81,7 +81,9 @@ async fn admit(
     if is_trusted {
         return next.run(request).await;
     }
-    let request = request.map(read_ahead);
+    let (mut request, call) = (request.map(read_ahead), Arc::new(call));
+    // The service counts what an answer holds before it has become frames.
+    request.extensions_mut().insert(call.clone());
     connections.take_turn(price.call).await;
     next.run(request).await.map(|answer| meter(answer, connections, call, price))
 }
@@ -119,12 +121,11 @@ impl AsRef<[u8]> for Unsent {
 }
 
 /// Has each frame of `answer` wait for its turn, and counts it until it has been written.
-fn meter(answer: Body, connections: Connections, call: Held, price: Price) -> Body {
+fn meter(answer: Body, connections: Connections, call: Arc<Held>, price: Price) -> Body {
     // A refusal is all in its headers, which must end the stream.
     if answer.is_end_stream() {
         return answer;
     }
-    let call = Arc::new(call);
     let frames = BodyStream::new(answer).and_then(move |frame| {
         let len = frame.data_ref().map_or(0, Bytes::len);
         let turn = connections.take_turn(FRAME_COST + price.byte * len as u32);

@@ -1,11 +1,14 @@
 //! Implements each call of the .proto by calling the node. The service has no state of its own.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kestrel_node::{Node, RootOutcome, SignerFault};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tonic::{Request, Response, Status, Streaming};
 
+use super::connections::Held;
 use super::options::Access;
 use super::refusal::{no_block, refusal};
 use super::remote_signer::RemoteSigner;
@@ -74,12 +77,16 @@ impl Turbine for Service {
         &self,
         request: Request<proto::SubscribeRequest>,
     ) -> Answer<Self::SubscribeStream> {
-        let from = request.into_inner().from_slot.map(Slot);
-        let notices = self.node.subscribe(from).await.map_err(refusal)?;
-        items(stream::try_unfold(notices, async |mut notices| {
+        let notices = self.node.subscribe(request.get_ref().from_slot.map(Slot));
+        let notices = notices.await.map_err(refusal)?;
+        let without_token = request.extensions().get::<Arc<Held>>();
+        let replay = without_token.map(|call| call.hold_unsent(notices.replay_bytes()));
+        items(stream::try_unfold((notices, replay), async |(mut notices, mut replay)| {
             loop {
-                if let Some(event) = events::message(notices.next().await?) {
-                    return Ok(Some((event, notices)));
+                let timed = notices.next().await?;
+                replay = replay.filter(|_| timed.replayed);
+                if let Some(event) = events::message(timed) {
+                    return Ok(Some((event, (notices, replay))));
                 }
             }
         }))

@@ -29,7 +29,7 @@ use crate::error::Error;
 use crate::reply::Reply;
 use crate::status::{Fork, Forks};
 
-/// The most rooted blocks, proofs and judged slots, of each, that are read from the store at a time.
+/// The most rooted blocks, proofs, judged slots and slots with forks, of each, that are read from the store at a time.
 const PAGE: usize = 256;
 
 /// Events that were read from the store, and the first slot that is still unread, if any is.
@@ -118,7 +118,11 @@ impl Snapshot {
         let judged =
             Vec::from_iter(judged.take_while(|slot| self.judged.contains(slot)).take(PAGE + 1));
         let rooted = Vec::from_iter(chain.iter().map(|info| info.block.slot));
-        let next = [&rooted, &proofs, &judged]
+        let forks = self.forks.blocks.chunk_by(|a, b| a.info.block.slot == b.info.block.slot);
+        let forked = forks.map(|forks| forks[0].info.block.slot);
+        let forked =
+            Vec::from_iter(forked.filter(|&slot| slot >= first.max(self.from)).take(PAGE + 1));
+        let next = [&rooted, &proofs, &judged, &forked]
             .into_iter()
             .filter_map(|slots| slots.get(PAGE))
             .min()
@@ -264,6 +268,11 @@ impl Replay {
         }
     }
 
+    /// The memory that its copy of the forks takes.
+    pub(crate) fn fork_bytes(&self) -> usize {
+        self.snapshot.forks.blocks.capacity() * size_of::<Fork>()
+    }
+
     /// The next event, or `None` after the last. After an error, the next call tries the same read
     /// again.
     pub(crate) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
@@ -296,5 +305,44 @@ impl Replay {
                 page => return page,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_protocol::{Cluster, Validator, ValidatorFile};
+    use kestrel_shred::{BlockId, ClusterId, SecretKey};
+    use kestrel_store::Store;
+    use kestrel_testkit::FrailDisk;
+
+    use super::*;
+
+    #[test]
+    fn forks_in_slots_that_were_never_judged_are_replayed_a_page_at_a_time() {
+        let (signer, id) = (SecretKey::from_seed([1; 32]).public(), ClusterId([1; 32]));
+        let validators = vec![Validator::new(signer, 1, ([127, 0, 0, 1], 1000).into())];
+        let cluster = Cluster::new(ValidatorFile::new(id, 0, validators)).unwrap();
+        let blocks = Vec::from_iter((0..4 * PAGE as u64).map(|number| {
+            let block = BlockRef { slot: Slot(number / 2), id: BlockId([number as u8; 32]) };
+            BlockInfo { block, parent: None, len: 0, signer }
+        }));
+        let forks = blocks.iter().map(|&info| Fork { info, connected: false }).collect();
+        let snapshot = Snapshot {
+            from: Slot(0),
+            forks: Forks { root: None, blocks: forks },
+            schedule: cluster.schedule().clone(),
+            judged: Slot(0)..Slot(0),
+            undecided: BTreeSet::new(),
+            remembered: HashSet::new(),
+        };
+        let disk = Arc::new(FrailDisk::default());
+        let (store, _) = Store::open_on(disk, "/node".as_ref(), id).unwrap();
+        let mut unread = Some(Slot(0));
+        for blocks in blocks.chunks(2 * PAGE) {
+            let (page, next) = snapshot.page(&store.reader(), unread.unwrap()).unwrap();
+            assert!(page.into_iter().map(|it| it.event).eq(blocks.iter().copied().map(complete)));
+            unread = next;
+        }
+        assert_eq!(unread, None);
     }
 }

@@ -11,6 +11,12 @@ pub struct Subscription {
 }
 
 impl Subscription {
+    /// The memory that it holds for the forks until its replay has been read. That grows for as long as
+    /// the root stands still, so a server must count it against its clients.
+    pub fn replay_bytes(&self) -> usize {
+        self.replay.as_ref().map_or(0, Replay::fork_bytes)
+    }
+
     /// The next event. If the call is cancelled, no event is lost.
     ///
     /// # Errors
