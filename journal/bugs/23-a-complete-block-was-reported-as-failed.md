@@ -34,3 +34,10 @@ some failures that did make no block. `Publish` has new metadata.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the paths by which a block fails, under both schedules, and found none that has `kestrel-no-block` although
+that call's block can complete. Two sentences of the .proto said too much, and were made exact. A block whose last set an outside signer
+has signed, but which the first wave has not taken, is still given up, and nobody gets that set. And the metadata speaks only of its own
+call: a second call in a slot is refused with it, although the first may have made a block. The assertion that the test gained only adds to it.

@@ -27,3 +27,7 @@ last 1.25 s.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix and its two tests, and found nothing. No existing test was changed.

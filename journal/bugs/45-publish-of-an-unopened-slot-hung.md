@@ -24,3 +24,8 @@ A listed leader cannot hand over its block before it opens the slot.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found nothing. It checked the change of the explorer's model: the condition is the same, and
+`TooEarly` is no longer accepted if slots follow consensus.

@@ -23,3 +23,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the races between `finish` and a failure, and found nothing. No existing test was changed.

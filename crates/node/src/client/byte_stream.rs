@@ -1,16 +1,17 @@
 //! The verified bytes of blocks, in order, before the blocks are complete.
 //!
 //! A set is read from the store when its turn comes, and may be gone or damaged by then. That is no loss
-//! if its version is never finished. So the stream also follows the blocks that complete, and ends with an
-//! error at the first that it has not given whole.
+//! if its version is never finished. So the stream also follows the blocks that complete. It gives what
+//! it has not given of each, and ends with an error at the first that it cannot read.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Event, Time};
-use kestrel_shred::{BlockRef, SetId, Slot};
+use kestrel_shred::{BlockRef, Header, Set, SetId, Slot};
+use kestrel_store::BlockSets;
 
-use crate::client::subscribers::{Feed, TimedEvent};
+use crate::client::subscribers::Feed;
 use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::reply::Reply;
@@ -22,7 +23,7 @@ const REMEMBERED_PIECES: usize = 4096;
 /// The bytes of one set of one version of a slot, as its leader signed them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
-    /// When the node had verified this set and all the sets before it.
+    /// When the node had verified this set and all the sets before it, or else completed the block.
     pub at: Time,
     /// The slot.
     pub slot: Slot,
@@ -47,23 +48,32 @@ pub struct ByteStream {
     feed: Feed,
     reads: Reads,
     set_bytes: usize,
-    /// The read of a set of this slot.
-    reading: Option<(Slot, Reply<Option<Piece>>)>,
+    /// The read that is under way, and the time of the event that it is for.
+    reading: Option<(Time, Reply<Read>)>,
     given: VecDeque<SetId>,
-    /// The slots whose blocks may be left out, because they began to arrive before the stream did.
-    begun_earlier: BTreeSet<Slot>,
     left_out: Option<BlockRef>,
 }
 
+enum Read {
+    /// A set that has arrived, unless it cannot be read.
+    Arrived(Option<Set>),
+    /// A set of a complete block that has not been given whole, and the sets after it.
+    Owed(Set, BlockSets),
+    Lost(BlockRef),
+}
+
+impl Read {
+    fn next_of(mut sets: BlockSets) -> Self {
+        match sets.next() {
+            Some(Ok(set)) => Self::Owed(set, sets),
+            _ => Self::Lost(sets.info().block),
+        }
+    }
+}
+
 impl ByteStream {
-    pub(crate) fn new(
-        feed: Feed,
-        reads: Reads,
-        set_bytes: usize,
-        begun_earlier: BTreeSet<Slot>,
-    ) -> Self {
-        let (reading, given, left_out) = Default::default();
-        Self { feed, reads, set_bytes, reading, given, begun_earlier, left_out }
+    pub(crate) fn new(feed: Feed, reads: Reads, set_bytes: usize) -> Self {
+        Self { feed, reads, set_bytes, reading: None, given: VecDeque::new(), left_out: None }
     }
 
     /// The next piece. It is either the first of a version, or follows a piece that was returned
@@ -77,53 +87,58 @@ impl ByteStream {
             if let Some(block) = self.left_out {
                 return Err(Error::LeftOut(block));
             }
-            let Some((slot, reading)) = &mut self.reading else {
+            let Some((at, reading)) = &mut self.reading else {
                 let timed = self.feed.next().await?;
-                self.observe(timed);
+                self.reading = self.read(timed.event).map(|reading| (timed.at, reading));
                 continue;
             };
-            let (slot, piece) = (*slot, reading.await);
+            let (at, read) = (*at, reading.await);
             self.reading = None;
-            let Some(piece) = piece? else {
-                // The set may be of another version than the one that began before the stream.
-                self.begun_earlier.remove(&slot);
-                continue;
-            };
-            if self.follows(&piece) {
-                if self.given.len() == REMEMBERED_PIECES {
-                    self.given.pop_back();
+            match read? {
+                Read::Arrived(Some(set)) if self.follows(&set) => return Ok(self.give(at, &set)),
+                Read::Arrived(_) => {}
+                Read::Owed(set, rest) => {
+                    if !set.header().last {
+                        self.reading = Some((at, self.reads.start(|_| Ok(Read::next_of(rest)))));
+                    }
+                    if !self.given.contains(&set.header().id()) {
+                        return Ok(self.give(at, &set));
+                    }
                 }
-                self.given.push_front(piece.set);
-                return Ok(piece);
+                Read::Lost(block) => self.left_out = Some(block),
             }
         }
     }
 
-    fn follows(&self, piece: &Piece) -> bool {
-        piece.number == 0 || self.given.contains(&piece.previous)
+    fn follows(&self, set: &Set) -> bool {
+        set.header().number == 0 || self.given.contains(&set.header().previous)
     }
 
-    fn observe(&mut self, TimedEvent { at, event, .. }: TimedEvent) {
+    /// Starts the read that `event` calls for, if any.
+    fn read(&self, event: Event) -> Option<Reply<Read>> {
         match event {
-            Event::SetAvailable { slot, number, set } => {
-                self.reading = Some((slot, self.read(at, slot, number, set)));
+            Event::SetAvailable { slot, set, .. } => {
+                Some(self.reads.start(move |reader| Ok(Read::Arrived(reader.read_set(slot, set)))))
             }
-            Event::Complete { info: BlockInfo { block, .. }, .. } => {
-                let is_owed = !self.begun_earlier.contains(&block.slot);
-                self.left_out =
-                    (is_owed && !self.given.contains(&block.id.into())).then_some(block);
+            Event::Complete { info: BlockInfo { block, .. }, .. }
+                if !self.given.contains(&block.id.into()) =>
+            {
+                Some(self.reads.start(move |reader| {
+                    Ok(reader.block_sets(block).map_or(Read::Lost(block), Read::next_of))
+                }))
             }
-            _ => {}
+            _ => None,
         }
     }
 
-    fn read(&self, at: Time, slot: Slot, number: u16, set: SetId) -> Reply<Option<Piece>> {
-        let offset = u32::from(number) * self.set_bytes as u32;
-        self.reads.start(move |reader| {
-            Ok(reader.read_set(slot, set).map(|stored| {
-                let (previous, last) = (stored.header().previous, stored.header().last);
-                Piece { at, slot, number, set, previous, offset, last, data: stored.data().clone() }
-            }))
-        })
+    fn give(&mut self, at: Time, set: &Set) -> Piece {
+        let (Header { slot, number, previous, last, .. }, data) =
+            (**set.header(), set.data().clone());
+        let (set, offset) = (set.header().id(), u32::from(number) * self.set_bytes as u32);
+        if self.given.len() == REMEMBERED_PIECES {
+            self.given.pop_back();
+        }
+        self.given.push_front(set);
+        Piece { at, slot, number, set, previous, offset, last, data }
     }
 }

@@ -173,13 +173,7 @@ impl<H: Host> Core<H> {
         let set_bytes = self.protocol.cluster().settings().coding.set_bytes();
         // The events that are still queued are about what came before the stream.
         self.drain();
-        let feed = self.subscribers.byte_streams.add()?;
-        Ok(ByteStream::new(
-            feed,
-            self.host.reads(),
-            set_bytes,
-            self.protocol.arriving_slots().collect(),
-        ))
+        Ok(ByteStream::new(self.subscribers.byte_streams.add()?, self.host.reads(), set_bytes))
     }
 
     fn handle_disk_result(&mut self, result: DiskResult) {

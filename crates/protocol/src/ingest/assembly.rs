@@ -489,12 +489,6 @@ impl Assembly {
         last.is_some_and(|last| self.slots[&block.slot].chain(last).any(|set| set.later_wave))
     }
 
-    /// The slots that have a set of which the client has been told.
-    pub(crate) fn slots_with_available_sets(&self) -> impl Iterator<Item = Slot> {
-        self.slots()
-            .filter(|&slot| self.sets(slot).any(|set| matches!(set.stage, Stage::Available)))
-    }
-
     /// Notes that the store has a set, and tells the client how far its version now reaches.
     pub(crate) fn stored(&mut self, out: &mut Outputs, header: &Header, id: SetId) {
         let slot = header.slot;

@@ -475,12 +475,6 @@ impl Protocol {
         self.forks.iter()
     }
 
-    /// The slots of which an [`Event::SetAvailable`](crate::Event::SetAvailable) has told, and of which
-    /// more may come.
-    pub fn arriving_slots(&self) -> impl Iterator<Item = Slot> {
-        self.ingest.assembly.slots_with_available_sets()
-    }
-
     /// The first wave of the latest slot that this node has led, or has rebuilt a set of.
     pub fn latest_first_wave(&self) -> Option<&FirstWaveSummary> {
         self.out.latest_first_wave()
