@@ -27,3 +27,8 @@ One more sync when a block is mended, or a second version is stored. A block tha
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review ran 1,500 random histories of the store in each of seven mixes of failed writes and reads, unreadable sectors, full disks, moves, kills and
+power cuts. Failed reads alone lost nothing. What it found is under bugs 40 and 84. It checked that `FrailDisk` only gained faults.

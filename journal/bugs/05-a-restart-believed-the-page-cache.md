@@ -29,3 +29,14 @@ Without direct I/O, a start writes about 300 kB and the files of up to 16 slots.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review found that writing a file over itself cannot tear it, since every sector gets the bytes that it had, and the random histories of bug 3 crashed in it
+without loss. It found three gaps, each now with a test in `double_faults`:
+
+- While the files were still to be written again, the archiver moved blocks for a root that only the cache had, and a power cut lost them. It now waits.
+- Writing them again could not take space from the reserve, which a file system that copies on write needs.
+- After a state file was lost, a save goes to both. If it failed at the second, the next save began with the first, and a power cut left no state.
+
+It checked that the explorer is stricter than before: a kill no longer has to be a power cut after a failed sync. The cost above leaves out `witnesses`, of up to 4 MiB.

@@ -23,3 +23,7 @@ Opening a block older than the last 32 searches the chain's index once more. A p
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix against a block that is rooted during a read, filling in, and a damaged index, and found nothing. The test's new assertion only adds to it.

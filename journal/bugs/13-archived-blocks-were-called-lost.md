@@ -25,3 +25,7 @@ With an archive, a peer's query about a slot behind the root opens one more file
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix against a wrong archive and one that is down, and moved blocks in the random histories of bug 3. It found bug 84, and nothing in this fix.

@@ -31,3 +31,8 @@ The drive must now read `identity` in between.
 The explorer, once it had these faults, found three more. One read that failed beside a bad sector looked like a second one, so each page now has two tries.
 And a proof with one unreadable and one damaged copy ended every subscription, while such an `epoch-list` failed every `AddEpoch`. Both now
 count as damaged, and are fetched or made again.
+
+## Review
+
+An independent review read the mending of single copies against a crash at each step, and had it run in the random histories of bug 3. It found bug 84. It checked that the
+explorer's model now excuses less: one bad sector must not keep a node from starting.

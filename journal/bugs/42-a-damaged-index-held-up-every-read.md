@@ -31,3 +31,7 @@ A write that needs an archived part of a damaged index shows as a disk fault unt
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the search and its callers for loops without progress, and for calls to the archive on the writer's thread, and found none. The two older tests only lost their marks.

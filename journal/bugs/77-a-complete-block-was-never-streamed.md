@@ -24,3 +24,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found nothing: the directory stays marked as unsynced until a sync of it succeeds, and no block is confirmed before that.

@@ -67,17 +67,21 @@ impl ArchiveRecord {
 
     /// Makes the record durable. Once the file exists this needs no free space, so that a disk which
     /// has filled during an outage of the archive can still be emptied. The two copies are
-    /// overwritten in turn, so a crash tears at most one.
+    /// overwritten in turn, and one that is not sound goes first, so at most one is ever torn.
     pub fn save(&self, folder: &Folder, files: &mut Files) -> Result<()> {
         let (path, payload) = (folder.path.join(ARCHIVE_RECORD), self.encode());
-        if folder.file(&path)?.is_none() {
+        let Some(file) = folder.file(&path)? else {
             return files.replace(&path, &Pages::twice(folder.salt, &payload));
-        }
+        };
+        let page = PAGE as u64;
+        let mut reader = PageReader::new(&*file);
+        let mut offsets = [0, page];
+        offsets.sort_by_cached_key(|&at| reader.last_record(folder.salt, at..at + page).is_some());
         // An earlier process may have been killed before it synced the file's name.
         files.adopt(path.parent().expect("the record has a directory"));
         let mut copy = Pages::default();
         copy.push_record(folder.salt, &payload);
-        [0, PAGE as u64].into_iter().try_for_each(|offset| files.overwrite(&path, &copy, offset))
+        offsets.into_iter().try_for_each(|offset| files.overwrite(&path, &copy, offset))
     }
 
     fn encode(&self) -> Vec<u8> {

@@ -38,7 +38,7 @@ pub struct State {
     /// fork or loose sets. Opening a folder scans only these slots and those after the root.
     pub unsettled: Vec<Slot>,
     /// Which of the two files the next save goes to.
-    turn: usize,
+    pub turn: usize,
 }
 
 impl State {
@@ -71,8 +71,8 @@ impl State {
         let pages = reader.read(0, start);
         let copies = pages.chunks(PAGE).map(|page| &page[..SECTOR]);
         let copies = copies.filter_map(|copy| Signing::decode(folder.salt.at(index as u64), copy));
-        // A save does not truncate its file, so records of an older, longer state may follow the
-        // latest. Every record is therefore read.
+        // After a torn save, records of an older, longer state may follow the latest. Every record
+        // is therefore read.
         let records = reader.records(folder.salt, start as u64..end);
         let states = records.iter().filter_map(|record| Self::decode(record, 1 - index)).collect();
         // Two pages could be both copies of the latest save, which the next save would overwrite.
@@ -100,7 +100,12 @@ impl State {
         (0..SIGNING_PAGES).for_each(|_| pages.push(&signing));
         let payload = self.encode();
         (0..2).for_each(|_| pages.push_record(folder.salt, &payload));
-        files.overwrite(&folder.path.join(STATE_FILES[self.turn]), &pages, 0)?;
+        // The file keeps its space. What is left of a longer state must go, or it would pass for a
+        // sound copy once this one is damaged.
+        let path = folder.path.join(STATE_FILES[self.turn]);
+        let size = folder.file(&path)?.map_or(Ok(0), |file| file.size()).at(&path)?;
+        pages.push(&vec![0; (size as usize).saturating_sub(pages.len())]);
+        files.overwrite(&path, &pages, 0)?;
         self.turn = 1 - self.turn;
         // What is saved after a doubt counts only once both files have a signing record again.
         if std::mem::take(&mut self.is_signing_in_doubt) {

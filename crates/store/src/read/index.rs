@@ -80,6 +80,8 @@ pub struct Tables {
     pub wanted_link: Option<Slot>,
     /// The state files that lacked a state or a signing record when the folder was opened.
     pub damaged_states: Vec<PathBuf>,
+    /// Whether the root that was found on opening may be in the page cache only.
+    pub is_root_in_doubt: bool,
     /// Which archive has the old blocks, and how far they have moved.
     pub archived: ArchiveRecord,
     /// The slots that have been closed since the archiver last measured the files, which it does

@@ -19,6 +19,9 @@ use crate::format::witnesses::Witnesses;
 use crate::io::disk::Access;
 use crate::read::index::Index;
 
+/// More commits than a store makes between two that leave their numbers on the disk.
+const HIDDEN_COMMITS: u64 = 1 << 32;
+
 /// What a folder holds when it is opened.
 pub struct FolderScan {
     pub index: Arc<Index>,
@@ -27,6 +30,8 @@ pub struct FolderScan {
     pub commit: u64,
     /// Each slot that was scanned, with the number of the commit that wrote its manifest.
     pub slots: Vec<(Slot, u64)>,
+    /// Whether a manifest may lie in a page that could not be read.
+    is_in_doubt: bool,
     /// The buckets that an earlier process may have been changing.
     pub buckets: Vec<Bucket>,
 }
@@ -45,7 +50,7 @@ impl FolderScan {
         index.lock().proofs = index.folder.proofs()?.into_iter().collect();
         *index.dropped.lock() = DropLog::load(&index.folder)?;
         *index.witnesses.lock() = Witnesses::load(&index.folder)?;
-        let mut slots = Vec::new();
+        let (mut slots, mut is_in_doubt) = (Vec::new(), false);
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;
             for (info, _) in manifest.blocks() {
@@ -57,9 +62,16 @@ impl FolderScan {
                 }
             }
             slots.push((slot, manifest.commit));
+            is_in_doubt |= manifest.is_in_doubt;
         }
         let commit = slots.iter().map(|&(_, commit)| commit).fold(state.commit, u64::max);
-        Ok(Self { index, state, commit, slots, buckets })
+        Ok(Self { index, state, commit, slots, is_in_doubt, buckets })
+    }
+
+    /// The number after which new commits go on. Recovery checks only the highest commit, so they must
+    /// also follow that of a manifest which cannot be read now.
+    pub fn last_used_commit(&self) -> u64 {
+        self.commit + if self.is_in_doubt { HIDDEN_COMMITS } else { 0 }
     }
 
     pub fn recovered(&self) -> Result<Recovered> {

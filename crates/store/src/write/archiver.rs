@@ -221,7 +221,7 @@ impl Archiver {
     /// A damaged block is passed over and owed. Mending it takes free space, which on a full disk only
     /// the moving of later blocks can make.
     fn move_blocks(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
-        if blocks.is_empty() {
+        if blocks.is_empty() || self.index().lock().is_root_in_doubt {
             return Ok(false);
         }
         let (visit, mut record) = (self.link.visit()?, self.index().archive_record());

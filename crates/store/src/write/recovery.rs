@@ -41,6 +41,7 @@ impl CachedFiles {
             }
             self.0.pop();
         }
+        index.lock().is_root_in_doubt = false;
         Ok(())
     }
 }
@@ -72,7 +73,9 @@ impl FolderScan {
         let latest = self.slots.iter().filter(|&&(_, commit)| commit == self.commit);
         let mut cached = CachedFiles(self.files_with(latest).collect());
         match cached.save(&self.index) {
-            Err(Error::Io { cause, .. }) if is_refusal_to_write(cause.kind()) => {}
+            Err(Error::Io { cause, .. }) if is_refusal_to_write(cause.kind()) => {
+                self.index.lock().is_root_in_doubt = true;
+            }
             saved => saved?,
         }
         for &(slot, commit) in &self.slots {

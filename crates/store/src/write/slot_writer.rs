@@ -203,7 +203,11 @@ impl SlotWriter {
         let slot = info.block.slot;
         self.sync_file(slot, &*file)?;
         let manifest = Arc::new(manifest);
-        self.slot(slot).manifest = manifest.clone();
+        let previous = std::mem::replace(&mut self.slot(slot).manifest, manifest.clone());
+        if previous.is_in_doubt {
+            // What it may have hidden is now hidden for good. If this fails, the scrub finds that.
+            let _ = self.report_hidden(slot);
+        }
         let is_fork = self.index.is_fork(info.block);
         let mut open = self.slot(slot);
         open.loose.retain(|id, place| match place {

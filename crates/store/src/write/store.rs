@@ -88,7 +88,8 @@ impl Store {
         // It may also have come between forgetting epochs and removing their files.
         let _ =
             epochs::remove_before(&scan.index.folder, &mut slots.files, recovered.epochs_kept_from);
-        let FolderScan { index, state, commit, .. } = scan;
+        let commit = scan.last_used_commit();
+        let FolderScan { index, state, .. } = scan;
         let drops = DropWriter::new(index.clone());
         let witnesses = WitnessWriter::new(index.clone());
         let mut store = Self {
@@ -239,7 +240,7 @@ impl Store {
     /// this must succeed before the number of a later one is written.
     fn end_commits(&mut self) -> Result<()> {
         self.slots.remove_strays()?;
-        self.cached.save(&self.index)
+        self.slots.with_reserve(|_| self.cached.save(&self.index))
     }
 
     /// Puts a block that is durable at the front of the rooted chain, if it is the parent of the
@@ -374,10 +375,13 @@ impl Store {
         self.commit += 1;
         self.drops.erase(&mut self.slots.files, &newly_rooted)?;
         self.drops.carry_over(&mut self.slots.files, root.unwrap_or_default())?;
-        self.slots.with_reserve(|slots| {
+        let saved = self.slots.with_reserve(|slots| {
             state.chain.spill(&self.index.folder, &mut slots.files)?;
             state.save(&self.index.folder, &mut slots.files)
-        })?;
+        });
+        // A save that goes to both files may have failed at the second, which is then the torn one.
+        self.state.turn = state.turn;
+        saved?;
 
         let mut tables = self.index.lock();
         tables.forks.retain(|block, _| !rooted.contains(block));
