@@ -8,10 +8,11 @@ pub mod restart;
 use std::rc::Rc;
 
 use kestrel_protocol::Time;
+use kestrel_testkit::{FrailDisk, Image};
 
 use crate::plan::ms;
 use crate::rig::process::Latency;
-use crate::story::Weight;
+use crate::story::{Failure, Weight};
 use crate::world::{RECOVERY_TIME, World};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,12 +24,13 @@ enum Fault {
     SlowDisk,
     FailingDisk,
     FailedRead,
+    SwappedFolder,
     Damage,
     Archive,
 }
 
 /// The kinds, with the commoner ones repeated.
-const FAULTS: [Fault; 13] = {
+const FAULTS: [Fault; 14] = {
     use Fault::*;
     [
         Crash,
@@ -41,6 +43,7 @@ const FAULTS: [Fault; 13] = {
         SlowDisk,
         FailingDisk,
         FailedRead,
+        SwappedFolder,
         Damage,
         Archive,
         Archive,
@@ -98,6 +101,7 @@ async fn inflict(world: Rc<World>, node: usize, fault: Fault) {
             disk.machine().failing = 0..0;
         }
         Fault::FailedRead => fail_one_read(&world, node),
+        Fault::SwappedFolder => swap_folder(&world, node).await,
         Fault::Damage => restart::damage(&world, node),
         Fault::Archive => archive::inflict(&world, node).await,
     }
@@ -109,6 +113,21 @@ fn fail_one_read(world: &World, node: usize) {
     let read = disk.machine().reads + world.draw(0..=30) as usize;
     disk.machine().failing_reads = read..read + 1;
     world.note(node, Weight::Fault, "is going to fail one read".into());
+}
+
+/// Mounts an empty disk, or a copy of the node's own, over its data folder for a while.
+async fn swap_folder(world: &World, node: usize) {
+    let machine = &world.nodes[node].machine;
+    let image = if world.chance(0.5) { machine.borrow().image() } else { Image::default() };
+    let (place, impostor) = (machine.borrow().data_disk.impostor.clone(), FrailDisk::new(image));
+    *place.lock() = Some(impostor.clone());
+    last_on_disk(world, node, "has its data folder swapped").await;
+    *place.lock() = None;
+    let lookups = impostor.machine().lookups;
+    if lookups > 0 {
+        let detail = format!("it looked up {lookups} names there");
+        world.judge(node, Err(Failure { kind: "uses another folder than its own", detail }));
+    }
 }
 
 /// How long a fault lasts: usually a moment, and sometimes long enough to fall far behind.

@@ -12,6 +12,7 @@ use kestrel_shred::{PublicKey, SecretKey, Slot};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use crate::plan::{Plan, SLOT_FILE_BYTES, transport_key};
+use crate::rig::data_disk::DataDisk;
 use crate::rig::mount::Mount;
 use crate::rig::process::{Latency, Process};
 
@@ -37,6 +38,8 @@ impl Signer for OutsideSigner {
 
 pub struct Machine {
     pub disk: FrailDisk,
+    /// The latest process's way to `disk`. A node starts only on its own disk, as `mount_file` ensures.
+    pub data_disk: DataDisk,
     pub mount: Option<Arc<Mount>>,
     pub process: Option<Process>,
     pub latency: Latency,
@@ -52,7 +55,8 @@ impl Machine {
         disk.machine().random = rng.fork();
         let home = archiving.map(|it| archives[it.archive].clone());
         let mount = home.map(|home| Arc::new(Mount { home, impostor: None.into() }));
-        Self { disk, mount, process: None, latency: Latency::HEALTHY, is_paused: false }
+        let data_disk = DataDisk::new(disk.clone());
+        Self { disk, data_disk, mount, process: None, latency: Latency::HEALTHY, is_paused: false }
     }
 
     pub fn start(
@@ -68,7 +72,8 @@ impl Machine {
             let signing_key = std::mem::replace(&mut config.key, transport_key);
             config.signer = Some(Arc::new(OutsideSigner(signing_key)));
         }
-        config.disk = Some(Arc::new(self.disk.clone()));
+        self.data_disk = DataDisk::new(self.disk.clone());
+        config.disk = Some(Arc::new(self.data_disk.clone()));
         config.start = start;
         config.cache_bytes = [0, 30_000][rng.usize(..2)];
         config.history = (self.mount.clone().zip(plan.archiving[node]))

@@ -1,5 +1,6 @@
 //! Stand-ins for time, threads, the network and the machines. Nothing here judges a node.
 
+pub mod data_disk;
 pub mod machine;
 pub mod mount;
 pub mod network;
