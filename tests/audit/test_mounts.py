@@ -81,6 +81,28 @@ def test_a_node_does_not_start_before_its_disk_is_mounted(make_cluster, mounted)
     node.start("empty")
 
 
+def test_a_node_does_not_start_before_a_directory_of_the_same_name_is_mounted(make_cluster):
+    """As when /mnt/ssd/data is mounted on /data: either is `/data` on its own file system."""
+    cluster = make_cluster([1000] * 4)
+    node = cluster.nodes[0]
+    (node.folder / "disk").mkdir(exist_ok=True)
+    cluster.mount_tmpfs(node.folder / "disk", "256m")
+    disk = DataDisk(cluster, node.folder / "disk/data")
+    disk.store /= "data"
+    disk.store.mkdir()
+    disk.mount()
+    cluster.start()
+    with Ledger(cluster, 20_000, quorum=3) as ledger:
+        ledger.wait_for_progress()
+
+    def start_too_early():
+        disk.unmount()
+        assert "mount that disk" in refusal(node)
+        disk.mount()
+
+    node.restart_alone(meanwhile=start_too_early)
+
+
 def test_a_disk_that_is_mounted_over_a_running_node_is_neither_changed_nor_used(make_cluster):
     cluster = make_cluster([1000] * 4, leaders=[1, 2, 3])
     node = cluster.nodes[0]

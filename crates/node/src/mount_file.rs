@@ -2,8 +2,9 @@
 //!
 //! An empty mount point looks like a new disk, and nothing in it can tell the two apart. A node that
 //! started there would confirm blocks and signed slots which the mount then hides. So a file outside
-//! the data folder keeps the folder's *place*: its path from the top of its own file system. That is
-//! the same on a disk that was wiped or replaced, and in any sandbox, but not under the mount point.
+//! the data folder keeps the folder's *place*: its path from the top of its own file system, and the
+//! directory at which the way to it enters that file system. Those are the same on a disk that was
+//! wiped or replaced, and in a sandbox that mounts the folder on itself, but not under the mount point.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Write};
@@ -35,13 +36,14 @@ pub(crate) fn record(file: &Path, data_dir: &Path) -> Result<(), StartError> {
     write().map_err(|cause| StartError::MountFile(file.into(), cause))
 }
 
-/// What `file` should hold and does not: a line with the folder's path, and one with its place.
+/// What `file` should hold and does not: a line with the folder's path, and two with its place.
 fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartError> {
     let lost =
         |cause: io::Error| kestrel_store::Error::Io { path: data_dir.into(), cause: cause.into() };
     let path = normalized(data_dir).map_err(lost)?;
     let line = |path: &Path| [path.as_os_str().as_bytes(), b"\n"].concat();
-    let lines = [line(&path), line(&place(&path).map_err(lost)?)].concat();
+    let [inner, entry] = place(&path).map_err(lost)?;
+    let lines = [line(&path), line(&inner), line(&entry)].concat();
     let recorded = match fs::read(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Some(lines)),
         recorded => recorded.map_err(|cause| StartError::MountFile(file.into(), cause))?,
@@ -67,7 +69,7 @@ fn normalized(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// The place of the absolute `path`, which need not exist yet.
-fn place(path: &Path) -> io::Result<PathBuf> {
+fn place(path: &Path) -> io::Result<[PathBuf; 2]> {
     let found = path.ancestors().find(|it| it.exists()).unwrap_or(path);
     let real = found.canonicalize()?;
     let (point, top) = match listed_mount(&real)? {
@@ -75,7 +77,8 @@ fn place(path: &Path) -> io::Result<PathBuf> {
         None => (top_of_device(&real)?.into(), "/".into()),
     };
     let below = real.iter().skip(point.iter().count());
-    Ok(top.iter().chain(below).chain(path.iter().skip(found.iter().count())).collect())
+    let inner = top.iter().chain(below).chain(path.iter().skip(found.iter().count())).collect();
+    Ok([inner, top_of_device(&point)?.into()])
 }
 
 /// The mount point above `dir`, and which directory of its file system is mounted there. Only Linux
