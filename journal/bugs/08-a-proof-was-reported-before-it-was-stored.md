@@ -23,3 +23,7 @@ A node whose disk is failing reports an equivocation only when the disk works ag
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the paths of a failed, a voided and a repeated write, and found nothing. The explorer's model lost an excuse, and gained none.

@@ -24,3 +24,8 @@ One small read in each step of the scrub. A client hears of a mended proof again
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review took the fix out. The test, which takes 3 s with it, had not ended when it was stopped after 100 s. That a mended proof is told again breaks
+"once for each slot", and is [bug 87](87-a-mended-proof-is-told-again.md).

@@ -38,3 +38,11 @@ crash while it is still only in memory.
 
 At first the file grew as each witness was written, and a prune went on if that failed, so that a full disk could be freed. The store's fault tests showed a
 prune that succeeded although a write had failed. Now the pages are taken ahead, and a block goes only once its witness is durable.
+
+## Review
+
+An independent review read the witnesses' file for a full disk: a witness needs no new page, and a prune goes on if the file has none. Every witness comes from a
+verified header, so the node's own proofs need no second check. The bound of 1,024 breaks promise 2, and is [bug 86](86-a-witness-gives-way-to-later-ones.md).
+
+It checked the changed tests. `a_prune_that_failed_after_it_took_effect_…` fails each of 20 steps and not 10, which includes the old ones. The explorer's model only
+gained a demand, which leaves out skipped slots under consensus. The five breakages were read, and each still takes out the rule that it names.

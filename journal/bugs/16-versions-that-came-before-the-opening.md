@@ -24,3 +24,7 @@ One query of the store, only for a slot with more than one version.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix for other orders of arrival, restarts and replays, and found nothing beyond what [bug 15](15-a-pruned-version-was-forgotten.md) lists.

@@ -24,3 +24,7 @@ At most one signature check and four packets in each slot, at a node that lacks 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix for other orders of arrival, restarts and replays, and found nothing beyond what [bug 15](15-a-pruned-version-was-forgotten.md) lists.

@@ -17,7 +17,9 @@ versions compared, and voids a proof against any other key. Halves do not wait o
 A skipped slot has no rooted block. Its proof is adopted once members with over a third of the stake have each sent both halves
 (`equivocation/vouches.rs`). To make that mean something, a node never shows two conflicting shreds that it has not adopted as a proof.
 
-What is left is bug 80: a skipped slot, with unlisted leaders, whose proof less stake than that can send.
+Their word only admits the proof. Unless the node can tell the leader itself, the proof is stored and told with `leader_unknown`. A follower takes its upstream's word.
+
+What is left is [bug 80](80-the-leader-of-a-skipped-slot-is-unknown.md).
 
 ## Tests
 
@@ -27,10 +29,21 @@ In `unproved_versions.rs`: `a_node_that_restarts_between_two_versions_…`, `a_n
 
 ## Cost
 
-The proof of a skipped slot takes as many polls as reach a third of the stake, which is minutes among 2,000 validators. Over a third of the stake, if hostile,
-can have a node report a key that signed twice in a skipped slot which it did not lead. A node that was away sees the same packets in both cases, so it
-cannot report the one and refuse the other. A key that signed once is never accused.
+The proof of a skipped slot takes as many polls as reach a third of the stake, which is minutes among 2,000 validators. Each such proof costs a query of the store.
+The API's proof has two more fields, and a client must look at `leader_unknown` before it takes the signer for the leader.
 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review found four gaps in the rule for skipped slots. Each has a test in `unproved_versions.rs` that fails with its mend taken out.
+
+- Over a third of the stake could have a key reported as the leader of a slot that it did not lead, although no false proof may be adopted even if every peer is hostile.
+  Hence `leader_unknown`: `with_every_peer_hostile_no_key_is_called_the_leader_…`.
+- They could do so in a slot whose rooted block had left memory, and that barred the proof against its signer. The store is now asked first: `with_every_peer_hostile_no_proof_bars_…`.
+- A late epoch without listed leaders left a proof against a key that has no stake in it: `a_late_epoch_voids_a_proof_whose_leader_is_unknown_…`.
+- A follower whose upstreams have little stake never got such a proof: `a_follower_gets_the_proof_of_a_skipped_slot_…`.
+
+It checked `proofs_of_forgotten_slots_…`. The old test demanded that a true proof be refused, against promise 2. The new one keeps its false proof, and adds two.

@@ -28,3 +28,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix and its tests, which only lost their marks, and found nothing.

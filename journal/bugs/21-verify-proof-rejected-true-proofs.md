@@ -26,3 +26,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the command. Without listed leaders it checks stake and both signatures, and does not call the signer the leader.

@@ -23,3 +23,7 @@ During such a flood, the proof of a slot that a node has yet to open may wait fo
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix and found nothing. Proofs that peers vouch for are rationed by the same rule.

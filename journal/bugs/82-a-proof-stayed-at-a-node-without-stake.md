@@ -23,3 +23,8 @@ Such a node reads two proofs and sends four packets a second, for as long as it 
 ## Failed tries
 
 None.
+
+## Review
+
+The explorer's seeds 103621 and 410007116 had failed with "never reports an equivocation". An independent review saw both fail so with only this fix taken out, and pass with it.
+1,500 fresh seeds, from 7700000 on, passed.

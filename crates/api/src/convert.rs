@@ -142,8 +142,13 @@ impl TryFrom<proto::BlockInfo> for BlockInfo {
 
 impl From<EquivocationProof> for proto::EquivocationProof {
     fn from(proof: EquivocationProof) -> Self {
-        let conflict = proof.conflict().to_string();
-        Self { slot: proof.slot().0, encoded: proof.to_bytes().into(), conflict }
+        Self {
+            slot: proof.slot().0,
+            encoded: proof.to_bytes().into(),
+            conflict: proof.conflict().to_string(),
+            signer: name_bytes(proof.signer().0),
+            leader_unknown: proof.is_leader_unknown(),
+        }
     }
 }
 
@@ -151,7 +156,9 @@ impl TryFrom<proto::EquivocationProof> for EquivocationProof {
     type Error = Status;
 
     fn try_from(proof: proto::EquivocationProof) -> Result<Self, Status> {
-        Self::from_bytes(&proof.encoded).map_err(|why| Status::invalid_argument(why.to_string()))
+        Self::from_bytes(&proof.encoded)
+            .map(|it| it.with_leader_unknown(proof.leader_unknown))
+            .map_err(|why| Status::invalid_argument(why.to_string()))
     }
 }
 

@@ -14,6 +14,7 @@ const FORMAT: u8 = 2;
 pub struct EquivocationProof {
     shreds: [Shred; 2],
     conflict: Conflict,
+    is_leader_unknown: bool,
 }
 
 /// Why some bytes are not an equivocation proof.
@@ -35,7 +36,7 @@ impl EquivocationProof {
     /// Pairs two shreds, if they conflict. Their signatures are not checked.
     pub fn new(first: Shred, second: Shred) -> Option<Self> {
         let conflict = first.signed_header().conflict(second.signed_header())?;
-        Some(Self { shreds: [first, second], conflict })
+        Some(Self { shreds: [first, second], conflict, is_leader_unknown: false })
     }
 
     /// The slot that was signed twice.
@@ -46,6 +47,18 @@ impl EquivocationProof {
     /// Who signed it twice, by the shreds' own account.
     pub fn signer(&self) -> PublicKey {
         self.shreds[0].signed_header().signer
+    }
+
+    /// Whether the node that reports this proof could not tell who led the slot. The signer has then signed
+    /// twice all the same, but only the ledger can say whether it was the leader. This is no part of the
+    /// [encoding](Self::to_bytes).
+    pub fn is_leader_unknown(&self) -> bool {
+        self.is_leader_unknown
+    }
+
+    /// The same proof, with this answer to [`is_leader_unknown`](Self::is_leader_unknown).
+    pub fn with_leader_unknown(self, is_leader_unknown: bool) -> Self {
+        Self { is_leader_unknown, ..self }
     }
 
     /// The two shreds.

@@ -73,6 +73,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         what_is_held_again_is_not_listed_as_dropped,
         a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
         only_the_latest_drops_are_remembered,
+        a_proof_keeps_the_mark_that_its_leader_is_unknown,
         a_proof_replaces_that_of_another_signer,
         a_dropped_block_leaves_a_witness_of_its_last_set,
         only_the_witnesses_of_the_latest_slots_are_kept,
@@ -241,6 +242,13 @@ fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {
         apply(store, [Write::Drop(batch.to_vec()), Write::Drop(batch.to_vec())]);
     }
     assert!(store.reopen().dropped == entries[100..]);
+}
+
+fn a_proof_keeps_the_mark_that_its_leader_is_unknown(store: &mut dyn Subject) {
+    let proofs = [proof(3).with_leader_unknown(true), proof(4)];
+    apply(store, proofs.clone().map(Write::Proof));
+    store.reopen();
+    assert_eq!([3, 4].map(|slot| store.reader().proof(Slot(slot))), proofs.map(Some));
 }
 
 fn a_proof_replaces_that_of_another_signer(store: &mut dyn Subject) {

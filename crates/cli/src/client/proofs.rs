@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use kestrel_shred::Slot;
+use kestrel_shred::{EquivocationProof, Slot};
 
 use super::Connection;
 use crate::Outcome;
@@ -34,7 +34,17 @@ pub async fn run(args: Args) -> Outcome {
             let saved = fs::create_dir_all(dir).and_then(|()| fs::write(&path, proof.to_bytes()));
             saved.with_context(|| path.display().to_string())?;
         }
-        println!("slot {}: {}", proof.slot(), proof.conflict());
+        println!("slot {}: {}", proof.slot(), finding(&proof));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// What a proof shows, for people to read.
+pub fn finding(proof: &EquivocationProof) -> String {
+    let (conflict, signer) = (proof.conflict(), proof.signer());
+    if proof.is_leader_unknown() {
+        format!("{conflict}; signed by {signer}, who is not known to have led the slot")
+    } else {
+        conflict.to_string()
+    }
 }

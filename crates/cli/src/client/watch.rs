@@ -92,7 +92,7 @@ fn as_text(timed: &TimedEvent, clock: Option<SlotClock>) -> String {
             }
             detail + if *repaired { ", repaired" } else { "" }
         }
-        Event::Equivocation(proof) => format!(": {}", proof.conflict()),
+        Event::Equivocation(proof) => format!(": {}", super::proofs::finding(proof)),
         Event::FirstWave(wave) => format!(": {}", first_wave::as_text(wave)),
         Event::PublishFailed(_, reason) => format!(": {reason}"),
         Event::NotReady(why) => why.to_string(),
@@ -113,7 +113,11 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
                 "later_wave": later_wave,
             })
         }
-        Event::Equivocation(proof) => json!({ "proof": hex::encode(proof.to_bytes()) }),
+        Event::Equivocation(proof) => json!({
+            "proof": hex::encode(proof.to_bytes()),
+            "signer": proof.signer(),
+            "leader_unknown": proof.is_leader_unknown(),
+        }),
         Event::FirstWave(wave) => first_wave::as_json(wave),
         Event::PublishFailed(_, reason) => json!({ "reason": reason }),
         Event::NotReady(why) => json!({ "reason": why.to_string() }),

@@ -53,7 +53,8 @@ fn log(event: &Event) {
     match event {
         Event::SetAvailable { .. } => {}
         Event::Equivocation(proof) => {
-            tracing::warn!(slot = proof.slot().0, conflict = %proof.conflict(), "equivocation");
+            let (slot, leader_unknown) = (proof.slot().0, proof.is_leader_unknown());
+            tracing::warn!(slot, conflict = %proof.conflict(), leader_unknown, "equivocation");
         }
         Event::Invalid(slot) => tracing::warn!(slot = slot.0, "a badly coded block"),
         Event::PublishFailed(slot, error) => {

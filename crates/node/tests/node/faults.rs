@@ -209,6 +209,33 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
     }
 }
 
+// Bug 87.
+#[test]
+#[should_panic(expected = "the proof was told twice")]
+fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
+    let rig = Rig::new(2);
+    let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
+    let proof = EquivocationProof::new(one, other).unwrap();
+    (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
+    let (_peer, node, event) = (rig.start(0), rig.start(1), Event::Equivocation(proof));
+    run(async {
+        let mut early = node.subscribe(Some(Slot(0))).await?;
+        until(&mut early, &event).await?;
+        let mut live = node.subscribe(None).await?;
+        let mut files = std::fs::read_dir(rig.config(1).data_dir.join("proofs")).unwrap();
+        std::fs::write(files.next().unwrap().unwrap().path(), [0; 8192]).unwrap();
+        node.proofs(Slot(0), 10).await?;
+        until(&mut live, &event).await?;
+        node.shutdown().await;
+        assert_eq!(
+            until(&mut early, &event).await,
+            Err(Error::Stopped),
+            "the proof was told twice"
+        );
+        Ok(())
+    });
+}
+
 fn flip_a_bit(folder: &Path, block: BlockRef) {
     let (path, ranges) = Reader::open(folder).unwrap().locate(block).unwrap();
     let file = OpenOptions::new().read(true).write(true).open(path).unwrap();

@@ -73,6 +73,9 @@ const DRAWN_FROM: usize = 128;
 pub(crate) enum Source {
     /// This peer sent at least one of the two shreds, and is charged for a bad signature.
     Peer(ValidatorIndex),
+    /// The same, and the node has [reason](vouches) to believe that the signer led the slot, although it
+    /// may not know.
+    Vouched(ValidatorIndex),
     /// The node had taken both versions.
     Own,
 }
@@ -169,7 +172,7 @@ impl Equivocations {
         proof
     }
 
-    /// Adopts a proof against its slot's leader if both its signatures are good (E2), and then stores it
+    /// Adopts a proof if both its signatures are good (E2), and then stores it
     /// and pushes it on (E1).
     pub(crate) fn adopt(
         &mut self,
@@ -188,7 +191,7 @@ impl Equivocations {
         if must_wait && !self.has_room_for_old_proof(env.now, leader) {
             return Err(DropReason::OverBudget);
         }
-        if let Source::Peer(from) = source {
+        if let Source::Peer(from) | Source::Vouched(from) = source {
             for shred in proof.shreds() {
                 signatures.verify_header(env, out, from, shred.signed_header())?;
             }

@@ -2,7 +2,8 @@
 //!
 //! A node that was away while consensus skipped a slot never learns whether that slot was opened, nor for
 //! whom. An honest peer sends both halves only if it has adopted the proof, so the word of over a third
-//! of the stake stands in for the opening.
+//! of the stake shows that the proof is worth keeping. Without that, any validator could fill every gap in
+//! the numbering. Their word never names a leader: the proof is told as one whose leader is unknown.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -49,6 +49,8 @@ pub(crate) enum Lookup {
     Proof(Slot),
     /// Whether this shred, whose signature is unchecked, conflicts with a stored version (E1).
     Conflict(Shred),
+    /// Who signed the rooted block, if there is one, in the slot of this proof that peers vouch for (E2).
+    Vouched(Box<EquivocationProof>),
     /// How the stored versions of a slot, and these verified shreds of it, compare with each other (E1).
     Versions(Slot, Vec<Shred>),
     /// A shred of any stored version of this block's slot, other than this block (E4).
@@ -85,6 +87,8 @@ pub(crate) enum Found {
     /// A conflict with a stored version, if there is one, and the signer of the slot's rooted block.
     /// The new shred's signature is still unchecked.
     Conflict(Option<(EquivocationProof, Option<PublicKey>)>),
+    /// The proof of a [`Lookup::Vouched`], and that signer.
+    Vouched(EquivocationProof, Option<PublicKey>),
     Versions(Comparison),
     /// The sets for a slot's ancestor wave, the last one first, as far as they could be read.
     Ancestor(Slot, Vec<Arc<CodedSet>>),
@@ -116,7 +120,7 @@ impl Query {
             | Lookup::Tail { slot, .. } => Some(*slot),
             Lookup::Conflict(shred) => Some(shred.signed_header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
-            Lookup::Proof(_) | Lookup::Versions(..) => None,
+            Lookup::Proof(_) | Lookup::Vouched(_) | Lookup::Versions(..) => None,
         }
     }
 
@@ -163,6 +167,10 @@ impl Query {
                 let slot = shred.signed_header().slot;
                 let proof = reader.conflict(&shred);
                 Found::Conflict(proof.map(|proof| (proof, reader.store.rooted_signer(slot))))
+            }
+            Lookup::Vouched(proof) => {
+                let rooted_signer = reader.store.rooted_signer(proof.slot());
+                Found::Vouched(*proof, rooted_signer)
             }
             Lookup::Versions(slot, in_memory) => Found::Versions(reader.compare(slot, in_memory)),
             Lookup::Rival(block) => {

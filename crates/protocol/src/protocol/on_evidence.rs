@@ -24,7 +24,8 @@ impl Protocol {
         self.forks.rooted_at(slot).map(|info| info.signer).or_else(leader)
     }
 
-    /// Adopts a proof if it accuses its slot's leader. `rooted_signer` is the store's word on that.
+    /// Adopts a proof if it accuses its slot's leader. `rooted_signer` is the store's word on that. If the
+    /// node cannot tell, it adopts only a proof that peers vouch for, and marks it so.
     pub(super) fn consider(
         &mut self,
         source: Source,
@@ -32,9 +33,13 @@ impl Protocol {
         rooted_signer: Option<PublicKey>,
     ) -> Result<(), DropReason> {
         let (slot, schedule) = (proof.slot(), self.env.schedule());
-        if rooted_signer.or(self.accused(slot)).ok_or(DropReason::NoEpoch)? != proof.signer() {
+        let leader = rooted_signer.or(self.accused(slot));
+        if leader.is_some_and(|leader| leader != proof.signer()) {
             return Err(DropReason::NotLeader);
+        } else if leader.is_none() && !matches!(source, Source::Vouched(_)) {
+            return Err(DropReason::NoEpoch);
         }
+        let proof = proof.with_leader_unknown(leader.is_none());
         let is_rooted = rooted_signer.is_some() || self.forks.rooted_at(slot).is_some();
         let is_old = self.env.now >= schedule.live(slot).end + OLD_AFTER;
         let is_rationed =
@@ -61,11 +66,14 @@ impl Protocol {
         }
         let is_passed = self.forks.is_final(slot) && slot >= self.forks.start_slot();
         let may_have_led = cluster.may_lead(slot, &signer) || slot < cluster.kept_from();
-        if !(is_passed && may_have_led && self.vouches.add(&self.env, from, &proof)) {
-            return Err(self.env.signer(slot).err().unwrap_or(DropReason::Unsolicited));
+        // A follower hears from nobody but its upstreams, whatever stake they have.
+        let is_believed = !self.env.is_member() && self.following.upstreams.has(from);
+        if is_passed && may_have_led && (is_believed || self.vouches.add(&self.env, from, &proof)) {
+            // The slot may have a rooted block that has left memory.
+            self.server.check_vouched(&self.env, &mut self.out, from, proof)
+        } else {
+            Err(self.env.signer(slot).err().unwrap_or(DropReason::Unsolicited))
         }
-        let Self { env, out, signatures, equivocations, .. } = self;
-        equivocations.adopt(env, out, signatures, Source::Peer(from), proof, true)
     }
 
     /// Voids the proofs of these slots that are known not to accuse their leaders (I8).
@@ -74,7 +82,7 @@ impl Protocol {
             Some(rooted) => rooted.signer != signer,
             // The store named the signer, and the epoch may be the wrong one.
             None if slot < self.env.first_known_slot && self.forks.is_long_final(slot) => false,
-            None => self.env.is_usurper(slot, signer),
+            None => self.env.cluster.governs(slot) && !self.env.cluster.may_lead(slot, &signer),
         };
         let voided = self.equivocations.in_slots(slots).filter(is_false);
         let voided = Vec::from_iter(voided.map(|(slot, _)| slot));
@@ -86,7 +94,7 @@ impl Protocol {
     }
 
     /// Adopts the proof of `slot` again, from a peer or from the versions that are held, since the store
-    /// has found it damaged. The client is then told of it again, since a replay has had to leave it out.
+    /// has found it damaged. It is then told again, since a replay may have had to leave it out.
     pub fn handle_damaged_proof(&mut self, now: Time, slot: Slot) {
         self.advance_to(now);
         self.equivocations.forget_damaged(slot);

@@ -156,6 +156,9 @@ impl Protocol {
                 _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer)
             }
             Found::Conflict(None) => {}
+            Found::Vouched(proof, rooted_signer) => {
+                _ = self.consider(Source::Vouched(answer.peer), proof, rooted_signer)
+            }
             Found::Versions(comparison) => self.handle_comparison(comparison),
         }
     }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, Shred, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, Header, Shred, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
@@ -341,6 +341,23 @@ impl Server {
             *last = mark;
             self.query(out, peer, Lookup::Conflict(shred.clone()));
         }
+    }
+
+    /// Has the store name the signer of the rooted block in the slot of a proof that `peer` has sent. A
+    /// proof that is refused here is offered again.
+    pub(crate) fn check_vouched(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        peer: ValidatorIndex,
+        proof: EquivocationProof,
+    ) -> Result<(), DropReason> {
+        let comparisons = &mut self.askers.entry(peer).or_default().comparisons;
+        let is_admitted = self.open_queries < MAX_OPEN_QUERIES / 2
+            && comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST);
+        is_admitted.then_some(()).ok_or(DropReason::OverBudget)?;
+        self.query(out, peer, Lookup::Vouched(Box::new(proof)));
+        Ok(())
     }
 
     /// Sends `peer`, whose tip is `tip`, a shred of any other version of that slot in the store.

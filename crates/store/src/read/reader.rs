@@ -16,6 +16,7 @@ use kestrel_shred::{
 use crate::error::{At, Error, Result, if_found};
 use crate::format::epochs::EpochList;
 use crate::format::folder::Folder;
+use crate::format::proof;
 use crate::io::disk::Access;
 use crate::io::pinned::PinnedDir;
 use crate::read::chain_lookup::Patience;
@@ -149,7 +150,7 @@ impl Reader {
         let folder = &self.index.folder;
         let Some(signer) = self.index.lock().proofs.get(&slot).copied() else { return Ok(None) };
         let bytes = folder.replaceable_document(&folder.proof_file(slot, signer))?;
-        let proof = bytes.and_then(|bytes| EquivocationProof::from_bytes(&bytes).ok());
+        let proof = bytes.and_then(|bytes| proof::decode(&bytes));
         let proof = proof.filter(|proof| proof.slot() == slot && proof.signer() == signer);
         if proof.is_none() {
             self.index.report_proof(slot);

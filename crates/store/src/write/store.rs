@@ -15,6 +15,7 @@ use crate::format::archive_record::ArchiveRecord;
 use crate::format::buckets::Bucket;
 use crate::format::epochs;
 use crate::format::folder::{EPOCHS, Folder};
+use crate::format::proof;
 use crate::format::state::State;
 use crate::io::archive::Archive;
 use crate::io::disk::{Access, Disk, OsDisk};
@@ -451,7 +452,7 @@ impl Store {
             self.remove_proofs(|proven| proven == slot)?;
             self.slots.files.sync_names()?;
         }
-        self.write_document(&self.index.folder.proof_file(slot, signer), &proof.to_bytes())?;
+        self.write_document(&self.index.folder.proof_file(slot, signer), &proof::encode(proof))?;
         self.index.lock().proofs.insert(slot, signer);
         Ok(())
     }
