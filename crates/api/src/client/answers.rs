@@ -220,7 +220,25 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_shred::{CodingRule, SecretKey, Shredder};
+
     use super::*;
+
+    #[test]
+    fn a_proof_names_its_signer_and_says_whether_the_leader_is_unknown() {
+        let key = SecretKey::from_seed([1; 32]);
+        let [one, other] = [b"a", b"b"].map(|data| {
+            let (cluster, rule) = (ClusterId([2; 32]), CodingRule::default());
+            Shredder::new(cluster, key.clone(), rule, Slot(3), None).next_set(data).shred(0).into()
+        });
+        let proof = EquivocationProof::new(one, other).unwrap();
+        for is_unknown in [false, true] {
+            let proof = proof.clone().with_leader_unknown(is_unknown);
+            let sent = proto::EquivocationProof::from(proof.clone());
+            assert_eq!((&sent.signer[..], sent.leader_unknown), (&key.public().0[..], is_unknown));
+            assert_eq!(EquivocationProof::try_from(sent).unwrap(), proof);
+        }
+    }
 
     #[test]
     fn a_newer_nodes_reason_for_not_being_ready_fails_neither_its_status_nor_its_events() {
