@@ -11,22 +11,28 @@ Every start voided the held blocks by the schedule that the node knew. The named
 
 ## Fix
 
-A start voids no block. That step was there for a crash in the middle of a late epoch, so the window is closed instead: an epoch
-also voids the blocks that are still on their way to the disk, and is itself written only after the voiding.
-
-It follows that a held block which the schedule rules out was let in by a named root. So the block on disk is its own record of that,
-and no later epoch voids it or its ancestors.
+Before the node stores, keeps or restores a block that the epochs on its disk may rule out, it saves the last slot that it vouches for: that of the named
+root, or of the block. A start voids nothing up to that slot, and no later epoch voids such a block or its ancestors. Beyond it, a start only sets
+blocks aside. An epoch also voids the blocks that are still on their way to the disk, and is itself written only after the voiding.
 
 ## Tests
 
 `a_restart_voids_no_completed_ancestor_of_a_named_root`, `a_past_epoch_voids_no_completed_ancestor_of_a_root_that_a_restart_has_forgotten`,
 and, for the window, `no_crash_leaves_a_late_epoch_on_disk_beside_a_block_that_it_rules_out`.
+Also `no_crash_voids_a_block_that_a_named_root_or_an_unsaved_epoch_has_let_in` and `a_restart_voids_no_block_that_a_named_root_has_kept_from_an_epoch`.
 
 ## Cost
 
-No format changes. A former leader's block can stay until the root prunes it, in a copy of a folder that was taken during the very
-call that voided it.
+The state may be 8 bytes longer, and older folders still open. A block that the stored epochs rule out, or whose epoch is still being written, waits for one
+more sync: once for each named root, or else for each block.
 
 ## Failed tries
 
-None. Storing the named root was weighed and not built: it costs a sync for each root that must be fetched, and a mistyped root would outlive a restart.
+The first fix voided nothing at a start, and took every held block that the schedule rules out for final. The review below broke that.
+
+## Review
+
+An independent review found two ways for such a block not to be final, and the first fix kept and served it in both: the validator file is corrected, as the
+operations guide advises; or the block's mark in `dropped` is pushed out. `a_corrected_validator_file_voids_the_blocks_of_the_wrong_leader` and
+`a_voided_block_does_not_count_again_when_its_mark_is_lost` failed, and led to the saved slot. The record is a slot and not a list of blocks, so either event
+would still spare a wrong block in the slots before a root by which the node is syncing, until that root prunes it. That was read, and not tested.

@@ -24,11 +24,25 @@ Otherwise it is pruned when the root reaches its slot. A block that is damaged, 
 
 ## Cost
 
-A former leader's blocks stay on disk until the root passes them, and are then reported `pruned` as well. `dropped` has a new kind of entry. If that
-entry is damaged, or 4,096 newer ones push it out, a restart counts the block again until the root prunes it.
+A former leader's blocks stay on disk until the root passes them, and are then reported `pruned` as well. `dropped` has a new kind of entry.
 
 ## Failed tries
 
 None was built for the event. When the first epoch comes, the node holds exactly what it would hold if a former leader had forged those blocks and no other
 epoch followed, and then it must say `voided` before the call returns. Refusing the call would let that leader keep the true epoch out. So the
 client would have to say that an epoch is its latest, which needs a new field in `AddEpoch` that every client sets.
+
+## Review
+
+An independent review crashed the node at each write of two epochs that first allow and then rule out a block
+(`a_block_that_is_ruled_out_again_before_it_is_restored_stays_voided_whenever_the_node_crashes`), which held, and pushed the marks out of `dropped`, which did
+not: see bug 1. A block is now restored only after the epoch that allows it is on disk. It read the replay and the reads, and found nothing.
+
+Of the changed checks:
+- `a_slot_that_is_opened_again_for_another_leader_gets_a_new_verdict` had begun to clear the node's events before the opening. That hid a fault: when an epoch
+  removed the leader that the client had named, the slot was reported `missing` before it had been opened for its true leader, and again afterwards. The node
+  now waits for the opening, and the test clears nothing.
+- `a_former_leader_cannot_leave_blocks_or_proofs_in_an_honest_leaders_slots` demanded the very deletion that was the bug. It still demands that nothing counts,
+  through a restart, and now that the bytes go with the root.
+- The simulator's probe skips a usurper's block only if the store has marked it, and now only if the protocol hides it too.
+- The explorer's model takes a block that is set aside after a restart for a lost one, unless `voided` was reported. That excuses nothing.

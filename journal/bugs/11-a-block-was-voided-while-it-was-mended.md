@@ -25,3 +25,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix together with the later setting aside and restoring of blocks, and found no way round it. Its two tests only lost their marks.

@@ -31,3 +31,10 @@ A node whose last epoch runs on beyond its true end can no longer `Fetch` the bl
 
 At first the fix made `Node::await_proposal` wait for ever for a block over the limit, since it never completed. `a_proposal_does_not_count_if_it_is_larger_than_its_epoch_allows`
 showed that. The call now answers `None` as soon as the block's last header has come.
+
+## Review
+
+An independent review found that `await_proposal` also waited until the root passed for a block that another key had signed, although it promises `None`.
+It now answers as soon as the last header has come: `a_proposal_does_not_count_if_another_key_has_signed_it`. `AwaitBlock` has no such answer, and its
+description now says that a block over the limit never completes. The review read the changes to the fuzz target's judge: it allows a larger set only under
+a named root and up to 32 MiB, as I2 does.

@@ -25,3 +25,8 @@ A joiner asks for the headers of later roots a little sooner.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the tracing towards the start for a way to displace a true start: by a made-up root, a replaced start, what was traced earlier,
+a chain longer than the trail's window, and a start that is set aside. It found none, and added no test.

@@ -264,7 +264,9 @@ impl Client {
             }
             let usurper = script.test_key(usurped.leader).public();
             let proof = store.proof(slot).filter(|it| it.verify(script.cluster, &usurper).is_ok());
-            let counts = |&block: &BlockRef| store.holds(block) && !store.is_set_aside(block);
+            let is_hidden =
+                |it| store.is_set_aside(it) && protocol.voided_blocks(slot).contains(&it);
+            let counts = |&block: &BlockRef| store.holds(block) && !is_hidden(block);
             let kept = usurped.versions.iter().map(|it| it.block).find(counts);
             if proof.is_some() || kept.is_some() {
                 self.found_usurped.insert(slot);

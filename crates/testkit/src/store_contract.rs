@@ -317,7 +317,8 @@ impl History {
 
     fn instructions(&self) -> Instructions {
         let start = Some(self.rooted[0].id());
-        Instructions { signing_floor: Some(Slot(u64::MAX)), start, fill_from: Some(Slot(0)) }
+        let (fill_from, vouched_until) = (Some(Slot(0)), Some(Slot(77)));
+        Instructions { signing_floor: Some(Slot(u64::MAX)), start, fill_from, vouched_until }
     }
 
     fn check(&self, store: &mut dyn Subject) {

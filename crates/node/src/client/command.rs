@@ -49,7 +49,7 @@ pub(crate) enum Command {
     OpenSlot(Slot, PublicKey, Replier<()>),
     /// Answered when the block is complete, or can no longer be rooted.
     AwaitBlock(BlockRef, Replier<()>),
-    /// The answer is `false` if the block turns out to be larger than its epoch allows.
+    /// The answer is `false` if the block turns out to be larger than its epoch allows, or not its leader's.
     AwaitProposal(BlockRef, Replier<bool>),
     /// Answered when a damaged block has been fetched again, or when that has taken too long.
     AwaitMending(BlockRef, Replier<()>),

@@ -69,6 +69,21 @@ fn a_proposal_does_not_count_if_it_is_larger_than_its_epoch_allows() {
 }
 
 #[test]
+fn a_proposal_does_not_count_if_another_key_has_signed_it() {
+    let mut rig = Rig::new(2);
+    rig.file = ValidatorFile::following_consensus(rig.file.cluster, rig.file.validators);
+    let (cluster, rule) = (rig.file.cluster, rig.file.protocol.coding);
+    let set = Shredder::new(cluster, rig.keys[1].clone(), rule, Slot(1), None).next_set(b"usurped");
+    store(&rig, 1, &block_writes(&set));
+    let [voter, _usurper] = [0, 1].map(|index| rig.start(index));
+    run(async {
+        let BlockRef { slot, id } = set.header().block().unwrap();
+        assert!(voter.await_proposal(slot, voter.key(), None, id).await?.is_none());
+        Ok(())
+    });
+}
+
+#[test]
 fn the_rooted_chain_gives_each_block_once_however_far_its_reader_falls_behind() {
     let (_rig, node) = start(0);
     run(async {

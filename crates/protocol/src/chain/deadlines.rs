@@ -100,7 +100,10 @@ impl Deadlines {
     pub(crate) fn note_voided(&self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
         let is_overdue = if env.schedule().is_opened_by_client() {
             let is_waiting = self.opened.iter().any(|&(_, opened)| opened == slot);
-            env.schedule().named_leader(slot).is_some() && !is_waiting
+            // If an epoch has removed the leader that was named, the slot is still to be opened.
+            let is_open =
+                env.schedule().named_leader(slot).is_some() && env.cluster.knows_leader(slot);
+            is_open && !is_waiting
         } else {
             slot < self.next && !self.jumped.contains(&slot)
         };

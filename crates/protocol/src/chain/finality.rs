@@ -118,7 +118,13 @@ impl Finality {
         let is_rooted = forks.root() == Some(asked)
             || forks.first_rooted_from(asked.slot).is_some_and(|it| it.block == asked);
         let status = match promised.or(forks.awaited_start()).or(forks.root()) {
-            _ if is_rooted => return Ok(RootStatus::Rooted),
+            _ if is_rooted => {
+                // During a halt, only this call can start an inquiry into a mistyped root.
+                if forks.root() == Some(asked) {
+                    self.rooted_call = self.calls;
+                }
+                return Ok(RootStatus::Rooted);
+            }
             Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
                 if forks.holds(start) { RootStatus::Writing } else { RootStatus::Fetching }
             }

@@ -14,6 +14,7 @@ use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::readiness::survey::NO_PROOFS;
 use crate::time::{Time, ms};
 use crate::wire::message::{Message, Request};
 use crate::wire::nonce::Nonce;
@@ -21,6 +22,9 @@ use crate::wire::nonce::Nonce;
 /// In each period, at most this many of the peers that have not denied the root are asked.
 const PERIOD: Duration = ms(1000);
 const PEERS_PER_PERIOD: usize = 256;
+/// The slot from which a peer is asked for its proofs. It is too late to have any, and is not that of a
+/// survey, whose answers leave out the blocks of equivocated slots.
+const PROOFS_FROM: Slot = Slot(NO_PROOFS.0 - 1);
 
 /// The latest questions to one peer, and what it has answered so far.
 #[derive(Default)]
@@ -97,7 +101,7 @@ impl Inquiry {
                 nonce
             };
             let header_nonce = send(Request::Headers { slot, set: id.into(), oldest: slot });
-            let tip_nonce = send(Request::Status { from: Slot(u64::MAX), proofs: Vec::new() });
+            let tip_nonce = send(Request::Status { from: PROOFS_FROM, proofs: Vec::new() });
             let witness = self.witnesses.entry(peer).or_default();
             *witness = Witness { asked_at: env.now, header_nonce, tip_nonce, ..*witness };
         }

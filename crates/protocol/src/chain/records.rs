@@ -18,6 +18,8 @@ pub(crate) struct Records {
     pub(crate) instructions: Instructions,
     /// The instructions that the store has; `None` if a failed write has left that in doubt.
     saved: Option<Instructions>,
+    /// The latest [`Instructions::vouched_until`] that the store has confirmed.
+    vouched_on_disk: Option<Slot>,
     /// What has been voided and is still on disk. It is no more than the node held.
     voided: Vec<Dropped>,
     /// The blocks that the store is to stop marking as set aside. It is no more than the node held.
@@ -36,6 +38,7 @@ impl Records {
         Self {
             instructions,
             saved,
+            vouched_on_disk: instructions.vouched_until,
             voided,
             restored: BTreeSet::new(),
             epochs,
@@ -51,6 +54,20 @@ impl Records {
     /// Has the instructions written once more, to find out whether the disk works.
     pub(crate) fn save_again(&mut self) {
         self.saved = None;
+    }
+
+    /// Has the store record that no restart may void the blocks up to `slot`.
+    pub(crate) fn vouch_until(&mut self, slot: Slot) {
+        self.instructions.vouched_until = self.instructions.vouched_until.max(Some(slot));
+    }
+
+    pub(crate) fn is_vouched_on_disk(&self, slot: Slot) -> bool {
+        Some(slot) <= self.vouched_on_disk
+    }
+
+    /// Whether the epoch that begins at `first` is in force, and may not be on disk yet.
+    pub(crate) fn is_saving_epoch(&self, first: Slot) -> bool {
+        self.epochs.iter().any(|epoch| epoch.first_slot == first)
     }
 
     pub(crate) fn has_room_for(&self, epoch: &EpochSpec) -> bool {
@@ -127,7 +144,10 @@ impl Records {
                 self.voided.drain(..dropped.len()).for_each(|dropped| out.emit(dropped.into()));
             }
             Write::Restore(blocks) => blocks.iter().for_each(|it| _ = self.restored.remove(it)),
-            Write::Instructions(instructions) => self.saved = Some(instructions),
+            Write::Instructions(instructions) => {
+                (self.saved, self.vouched_on_disk) =
+                    (Some(instructions), instructions.vouched_until)
+            }
             Write::Epoch(epoch) => {
                 self.epochs.pop_front();
                 out.emit(Event::EpochAdded(epoch.first_slot));

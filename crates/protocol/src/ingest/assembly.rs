@@ -463,12 +463,12 @@ impl Assembly {
         &mut self,
         out: &mut Outputs,
         slot: Slot,
-        welcome: impl Fn(BlockRef) -> bool,
+        mut welcome: impl FnMut(&BlockInfo) -> bool,
     ) {
         let Some(state) = self.slots.get_mut(&slot) else { return };
         let ends = state.sets().filter(|set| set.header.last && !set.claimed);
         for (info, sets) in Vec::from_iter(ends.filter_map(|last| state.block(last))) {
-            if welcome(info.block) {
+            if welcome(&info) {
                 for (number, &id) in (0..).zip(&sets) {
                     state.get_mut(number, id).expect("the block was made of these").claimed = true;
                 }

@@ -30,6 +30,9 @@ pub struct Instructions {
     pub start: Option<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
     pub fill_from: Option<Slot>,
+    /// The last slot that may have a block which counts although the stored epochs rule it out, as one
+    /// that a named root covers does. A restart voids no block up to it (I8).
+    pub vouched_until: Option<Slot>,
 }
 
 /// Something that is taken out of the store, and why.

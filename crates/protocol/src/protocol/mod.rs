@@ -194,9 +194,9 @@ impl Protocol {
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         self.forget_old_epochs();
         self.note_first_known_slot();
-        // No block is voided here: one that the schedule rules out was stored under a named root (I8).
-        self.judge_versions(Slot(0)..=Slot(u64::MAX));
+        // The validator file may have been corrected, or the store may have lost its marks (I8).
         self.restore_allowed_blocks();
+        self.void_usurpers(Slot(0)..=Slot(u64::MAX), &self.vouched_blocks(), Dropped::SetAside);
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
             // Only a clock that has been set back can refuse the start, and the client then names

@@ -155,11 +155,12 @@ impl Protocol {
         }
     }
 
-    /// The blocks that are held although their epochs seem to rule them out. Only a named root lets
-    /// such a block in or keeps it, so it is final even if a restart has forgotten that root.
+    /// The blocks that a named root has let in or kept, although their epochs seem to rule them out. They
+    /// are final even if a restart has forgotten that root.
     pub(super) fn vouched_blocks(&self) -> Vec<BlockRef> {
         let held = self.forks.iter().map(|(info, _)| info);
-        let vouched = held.filter(|info| self.env.rules_out(info));
+        let until = self.records.instructions.vouched_until;
+        let vouched = held.filter(|it| Some(it.block.slot) <= until && self.env.rules_out(it));
         vouched.map(|info| info.block).collect()
     }
 
@@ -173,14 +174,16 @@ impl Protocol {
         fate: fn(BlockRef) -> Dropped,
     ) {
         let (env, assembly) = (&self.env, &self.ingest.assembly);
-        // A block on its way to the disk must be gone before the epoch is there, since a restart voids none.
+        // A block on its way to the disk must be gone before the epoch is there, or it could pass as vouched for.
         let coming = assembly
             .blocks_being_written(|block| slots.contains(&block.slot) && self.forks.lacks(block));
         let all = coming.chain(self.forks.in_slots(slots.clone()));
         let mut blocks = Vec::from_iter(all.filter(|info| env.rules_out(info)));
         if !blocks.is_empty() {
             let covered = self.finality.covered(&self.forks, vouched);
-            blocks.retain(|info| !covered.contains(&info.block));
+            for kept in blocks.extract_if(.., |info| covered.contains(&info.block)) {
+                self.records.vouch_until(kept.block.slot);
+            }
         }
         let is_usurped =
             |slot| assembly.sets(slot).any(|set| env.is_usurper(slot, set.header.signer));
@@ -220,15 +223,15 @@ impl Protocol {
 
     /// Whether a block that was set aside counts again, by its epoch or because a named root covers it.
     fn is_restorable(&self, info: &BlockInfo) -> bool {
-        self.finality.trail.contains(info.block)
+        (self.finality.trail.contains(info.block)
+            && self.records.is_vouched_on_disk(info.block.slot))
             || (self.env.cluster.governs(info.block.slot) && !self.env.rules_out(info))
     }
 
-    /// Restores the blocks that were set aside, and that the epochs now allow.
+    /// Has the blocks restored that were set aside and that the epochs now allow, once those are on disk.
     pub(super) fn restore_allowed_blocks(&mut self) {
         let allowed = self.forks.set_aside.values().filter(|info| self.is_restorable(info));
         self.records.add_restored(Vec::from_iter(allowed.map(|info| info.block)));
-        self.records.write_next(&mut self.out);
     }
 
     /// Restores the blocks that were set aside, and that are next on the way to a named root.
@@ -236,6 +239,7 @@ impl Protocol {
         let is_aside = |block: &BlockRef| self.forks.set_aside.contains_key(block);
         let blocks = Vec::from_iter(self.finality.trail.window().filter(is_aside));
         if !blocks.is_empty() && !self.write_queue.has_fault() {
+            blocks.iter().for_each(|&it| self.records.vouch_until(self.finality.trail.goal(it)));
             self.records.add_restored(blocks);
             self.records.write_next(&mut self.out);
         }

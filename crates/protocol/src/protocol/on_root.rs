@@ -75,8 +75,8 @@ impl Protocol {
         !is_lacking
     }
 
-    /// Whether an awaited block has turned out to be larger than its epoch allows. Only a named root, or
-    /// another epoch, would let it complete.
+    /// Whether an awaited block has turned out to be larger than its epoch allows, or not its leader's. Only a
+    /// named root, or another epoch, would let it complete.
     pub fn is_outside_rule(&self, block: BlockRef) -> bool {
         self.repair.is_outside_rule(&self.env, block)
     }

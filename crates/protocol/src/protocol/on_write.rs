@@ -9,7 +9,7 @@ use crate::chain::forks::Trace;
 use crate::equivocation::versions::SHOWN_TO;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
-use crate::io::storage::{BlockInfo, Dropped, Write, WriteFailed};
+use crate::io::storage::{BlockInfo, Dropped, Instructions, Write, WriteFailed};
 use crate::protocol::Protocol;
 use crate::repair::wants::Reason;
 use crate::time::Time;
@@ -26,13 +26,26 @@ impl Protocol {
     }
 
     /// Stores the blocks of `slot` that are whole. One that is being voided must wait, or the voiding
-    /// would remove its new copy.
+    /// would remove its new copy. So must one that a restart would void, until it is vouched for on disk.
     fn store_blocks(&mut self, slot: Slot) {
-        self.ingest.assembly.commit(&mut self.out, slot, |block| {
+        let mut waits = false;
+        self.ingest.assembly.commit(&mut self.out, slot, |info| {
+            let block = info.block;
             let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
                 || self.repair.wants().reason(block) >= Some(Reason::Fill);
-            is_needed && !self.records.is_voiding(block)
+            let epoch = self.env.cluster.epoch(slot).spec().first_slot;
+            let is_exposed = self.forks.lacks(block)
+                && (self.env.rules_out(info) || self.records.is_saving_epoch(epoch))
+                && !self.records.is_vouched_on_disk(slot);
+            if is_exposed {
+                self.records.vouch_until(self.finality.trail.goal(block));
+                waits = true;
+            }
+            is_needed && !is_exposed && !self.records.is_voiding(block)
         });
+        if waits {
+            self.records.write_next(&mut self.out);
+        }
     }
 
     /// Whether the disk's limit allows a set to be stored. Blocks that may not connect to the root for a
@@ -110,6 +123,7 @@ impl Protocol {
             }
             (Write::Drop(dropped), Ok(())) => self.voiding_done(dropped),
             (Write::Restore(blocks), Ok(())) => self.restored(blocks),
+            (Write::Instructions(saved), Ok(())) => self.instructions_saved(saved),
             (
                 record @ (Write::Drop(_)
                 | Write::Restore(_)
@@ -126,10 +140,19 @@ impl Protocol {
         }
     }
 
+    /// Stores the blocks that had to wait until they were vouched for.
+    fn instructions_saved(&mut self, saved: Instructions) {
+        let vouched = saved.vouched_until.filter(|&it| !self.records.is_vouched_on_disk(it));
+        self.records.handle_write_result(&mut self.out, Write::Instructions(saved), Ok(()));
+        let slots = self.ingest.assembly.slots().filter(|&slot| Some(slot) <= vouched);
+        Vec::from_iter(slots).into_iter().for_each(|slot| self.store_blocks(slot));
+    }
+
     /// Tells the client what the store has voided, and stores what had to wait for that.
     fn voiding_done(&mut self, dropped: Vec<Dropped>) {
         self.records.handle_write_result(&mut self.out, Write::Drop(dropped.clone()), Ok(()));
         self.restore_allowed_blocks();
+        self.records.write_next(&mut self.out);
         let blocks = dropped.iter().filter_map(Dropped::block);
         for slot in BTreeSet::from_iter(blocks.map(|block| block.slot)) {
             self.deadlines.note_voided(&self.env, &mut self.out, &self.forks, slot);

@@ -98,10 +98,13 @@ impl Repair {
     }
 
     /// Whether the last header of `block` has come, and shows that the block is larger than its epoch allows,
-    /// or otherwise against the coding rule.
+    /// is otherwise against the coding rule, or has a signer who does not lead its slot.
     pub(crate) fn is_outside_rule(&self, env: &Env, block: BlockRef) -> bool {
         let last = self.catalogue.get(&block.id.into());
-        last.is_some_and(|header| !Cover::is_within_rule(Some(Cover::Asked), env, header))
+        let cover = Some(Cover::Asked);
+        last.is_some_and(|it| {
+            !Cover::is_within_rule(cover, env, it) || !Cover::admits(cover, env, it)
+        })
     }
 
     /// The sets of `block`, last first, as far as the known headers lead.

@@ -205,6 +205,14 @@ impl Server {
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
             }
             Request::Headers { slot, set, oldest } => {
+                // An asker that lacks the slot's epoch may still take this node for a member, and would take
+                // its refusal as evidence that a final block does not exist (T3).
+                let is_member =
+                    env.me.is_some_and(|me| env.cluster.epoch(slot).member(me).is_some());
+                let may_hold = forks.is_final(slot) || forks.versions(slot) > 0;
+                if oldest == slot && !(is_member || out.is_following() || may_hold) {
+                    return Ok(());
+                }
                 let most = if peer.is_guest() { MAX_EXTRA_READS / 2 } else { MAX_EXTRA_READS };
                 let allowed = most.saturating_sub(self.extra_reads).min(SLOTS_PER_ANSWER - 1);
                 let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;

@@ -1,9 +1,10 @@
 //! Roots and starts that no peer has shown: a mistyped one is given up, and a true one never is (T3, D7).
 
 use kestrel_protocol::{
-    Event, Message, NotReady, Request, RootError, RootStatus, ScheduleKind, ValidatorFile,
+    Body, EpochSpec, Event, Message, NotReady, Request, RootError, RootStatus, Route, ScheduleKind,
+    ValidatorFile,
 };
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Shredder, Slot};
 
 use crate::consensus_slots::{launch, open_at, publish};
 use crate::followers::{follower, open_net};
@@ -86,6 +87,41 @@ fn a_follower_does_not_give_up_a_true_root_on_the_word_of_an_upstream_that_is_cu
     net.with(node, |it, now| it.fetch(now, first));
     net.run(3000);
     assert_outlasts_the_fault(&mut net, node, blocks);
+}
+
+#[test]
+fn a_true_root_in_an_equivocated_slot_is_not_given_up_because_every_peer_is_busy() {
+    let (mut net, blocks @ [first, second]) = two_blocks(&[6]);
+    net.meddler = Box::new(|_, to, body| match message(&body) {
+        Some(Message::Headers(nonce, _)) if to == 6 => Some(Message::Nothing(nonce).encode()),
+        Some(Message::Request(_, Request::Tail(_))) | None if to == 6 => None,
+        _ => Some(body),
+    });
+    let (cluster, rule) = (net.cluster.id(), net.cluster.settings().coding);
+    for data in [b"a", b"b"] {
+        let set = Shredder::new(cluster, key(0), rule, second.slot, Some(first)).next_set(data);
+        let half = set.shred(0);
+        (1..6).for_each(|to| net.inject(0, to, Body::Shred(Route::Evidence, half.clone().into())));
+    }
+    net.run(3000);
+    assert!((0..6).all(|node| !net.nodes[node].disk.recovered().proofs.is_empty()));
+    assert_outlasts_the_fault(&mut net, 6, blocks);
+}
+
+#[test]
+fn a_true_root_is_not_given_up_on_the_word_of_validators_that_have_left() {
+    let mut net = launch(ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 7]) });
+    (0..7).for_each(|node| open_at(&mut net, node, 1, 0));
+    let first = publish(&mut net, 0, 1, None, 1000);
+    net.run(500);
+    // Node 6 has missed the epoch by which nodes 1 to 5 leave, and cannot reach the one that stays.
+    net.meddler = Box::new(|from, to, body| (from != 0 && to != 0).then_some(body));
+    let epoch = EpochSpec::new(Slot(50), vec![validator(0, 100), validator(6, 1)]);
+    (0..6).for_each(|node| net.with(node, |it, now| it.add_epoch(now, epoch.clone())).unwrap());
+    open_at(&mut net, 0, 100, 0);
+    let second = publish(&mut net, 0, 100, Some(first), 1000);
+    net.run(5000);
+    assert_outlasts_the_fault(&mut net, 6, [first, second]);
 }
 
 #[test]

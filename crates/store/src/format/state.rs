@@ -18,6 +18,8 @@ use crate::io::page::{PAGE, PageReader, Pages, SECTOR};
 
 /// Each file starts with this many pages, each of which starts with the signing record.
 const SIGNING_PAGES: usize = 2;
+/// The length of the counts that follow the links of a node that joined late.
+const JOINER_COUNTS_BYTES: usize = 12;
 
 pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
 
@@ -33,6 +35,7 @@ pub struct State {
     /// The client's instructions, apart from the signing floor.
     start: Option<BlockRef>,
     fill_from: Option<Slot>,
+    vouched_until: Option<Slot>,
     pub chain: Chain,
     /// The slots up to the root whose files may hold something besides a rooted block, such as a
     /// fork or loose sets. Opening a folder scans only these slots and those after the root.
@@ -81,12 +84,14 @@ impl State {
     }
 
     pub fn instructions(&self) -> Instructions {
-        let Self { start, fill_from, .. } = *self;
-        Instructions { signing_floor: self.signing.floor, start, fill_from }
+        let Self { start, fill_from, vouched_until, .. } = *self;
+        Instructions { signing_floor: self.signing.floor, start, fill_from, vouched_until }
     }
 
-    pub fn instruct(&mut self, Instructions { signing_floor, start, fill_from }: Instructions) {
-        (self.signing.floor, self.start, self.fill_from) = (signing_floor, start, fill_from);
+    pub fn instruct(&mut self, instructions: Instructions) {
+        let Instructions { signing_floor, start, fill_from, vouched_until } = instructions;
+        (self.signing.floor, self.start) = (signing_floor, start);
+        (self.fill_from, self.vouched_until) = (fill_from, vouched_until);
     }
 
     /// Durably saves the state. If that fails, the next save goes to the same file.
@@ -132,6 +137,7 @@ impl State {
             bytes.put_u16_le(earliest.len() as u16);
             bytes.put_u16_le(start.is_some().into());
         }
+        self.vouched_until.into_iter().for_each(|slot| bytes.put_u64_le(slot.0));
         bytes
     }
 
@@ -146,16 +152,26 @@ impl State {
             .map(|_| bytes.try_get_u64_le().ok().map(Slot))
             .collect::<Option<_>>()?;
         let mut chain = Chain { pages, recent: chain::decode(bytes), ..Chain::default() };
-        // Only a node that joined late has anything after the links.
-        if let mut counts @ [_, ..] = bytes.as_chunks::<{ chain::BLOCK_BYTES }>().1 {
-            chain.earlier_pages = counts.try_get_u64_le().ok()?;
-            let (earliest, has_start) =
-                (counts.try_get_u16_le().ok()?, counts.try_get_u16_le().ok()?);
+        // Both fields after the links are optional, and their lengths tell them apart.
+        let mut rest = bytes.as_chunks::<{ chain::BLOCK_BYTES }>().1;
+        if rest.len() >= JOINER_COUNTS_BYTES {
+            chain.earlier_pages = rest.try_get_u64_le().ok()?;
+            let (earliest, has_start) = (rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?);
             chain.start = chain.recent.pop_if(|_| has_start == 1);
             let recent = chain.recent.len().checked_sub(earliest.into())?;
             chain.earliest = chain.recent.split_off(recent);
         }
         (pages == 0 || chain.root().is_some()).then_some(())?;
-        Some(Self { commit, start, fill_from, chain, unsettled, turn, ..Self::default() })
+        let vouched_until = rest.try_get_u64_le().ok().map(Slot);
+        Some(Self {
+            commit,
+            start,
+            fill_from,
+            vouched_until,
+            chain,
+            unsettled,
+            turn,
+            ..Self::default()
+        })
     }
 }

@@ -60,7 +60,7 @@ impl Script {
 /// Instructions whose every field is in this slot.
 fn instructions(slot: u64) -> Instructions {
     let (slot, start) = (Some(Slot(slot)), Some(BlockRef::made_up(Slot(slot), 0)));
-    Instructions { signing_floor: slot, start, fill_from: slot }
+    Instructions { signing_floor: slot, start, fill_from: slot, vouched_until: slot }
 }
 
 /// What some writes come to.
@@ -167,8 +167,9 @@ impl Ledger {
             assert_eq!(reader.read_proof(*slot).unwrap(), Some(proof(slot.0)));
         }
         self.check_dropped(recovered, &held, &proven);
-        let Instructions { signing_floor, start, fill_from } = recovered.instructions;
-        for slot in [signing_floor, start.map(|start| start.slot), fill_from] {
+        let Instructions { signing_floor, start, fill_from, vouched_until } =
+            recovered.instructions;
+        for slot in [signing_floor, start.map(|start| start.slot), fill_from, vouched_until] {
             assert!((acknowledged.instructed..=asked.instructed).contains(&slot), "{slot:?}");
         }
         let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
