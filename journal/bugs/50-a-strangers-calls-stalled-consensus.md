@@ -38,3 +38,6 @@ place.
 
 An independent review looked for a wait that is no longer polled, which would stop the line, and found none. That rests on the HTTP/2
 library, which polls an answer's body before it waits for the client's window. The earlier test had only lost its mark.
+
+The tests of bugs 49 and 50 that start a node passed thirty times of thirty at a load of about 100 on 32 cores. At that load a trial with blocks of
+8 MB timed out before its first call without the token, and did the same with the program from before the fix.
