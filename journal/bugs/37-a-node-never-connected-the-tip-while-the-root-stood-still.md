@@ -25,3 +25,8 @@ do not connect take half of the limit, such a gap is fetched one block in each r
 ## Failed tries
 
 None was built. Ignoring the limit whenever nothing can move would have let a new node fill its disk at the speed of its link, before its client named a root.
+
+## Review
+
+An independent review found that the tip was still never connected if the node also lacked more than its limit below the root, and its archive was down.
+[Bug 36](36-a-node-at-its-limit-stopped-following.md#review) tells of that and of two other gaps in the shared rule, which are all mended.

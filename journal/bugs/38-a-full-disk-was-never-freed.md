@@ -29,3 +29,14 @@ Up to 27 MB of disk with blocks of 8 MB, which is written once, as the first blo
 ## Failed tries
 
 None was built. Writing pages of `chain` ahead would have left the rivals, and [bug 39](39-forks-filled-a-disk-for-good.md).
+
+## Review
+
+An independent review read every write on the way to a root and a prune, with the witnesses, the blocks that are set aside, and the undoing of failed commits.
+It found that `witnesses` could grow into space that the reserve had lent: see [bug 39](39-forks-filled-a-disk-for-good.md#review).
+
+The three tests of a full disk fail if the reserve lends nothing, and the test of its size fails if it is written whole at once. Rooting in parts and the reserve's
+greatest size had no test, and now have `a_path_whose_root_has_failed_is_rooted_in_parts_that_grow` and `the_reserve_is_no_larger_than_three_blocks_and_their_padding`.
+
+The explorer is stricter than it was. It still grows a small disk with the files that no limit counts, and so would not notice a reserve that is too large, or
+witnesses that take its space. The store's tests cover both. A folder that was written without a reserve, and whose disk is full already, needs room made once.

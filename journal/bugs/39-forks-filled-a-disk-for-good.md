@@ -32,3 +32,11 @@ That of [bug 38](38-a-full-disk-was-never-freed.md). The node's own blocks can s
 
 None was built. Refusing to lead once the blocks above the root pass the limit would not have helped that seed, whose forks were mostly those of others. It could
 also stop every leader in a long stall, which only a new block may be able to end.
+
+## Review
+
+An independent review found that the witnesses of unfinished blocks, which every broadcast leaves on a full disk, took the space that the reserve had lent to the
+next finalized block. With a reserve of under a megabyte that block then never fitted. `witnesses` now grows only while the reserve is whole. Test:
+`witnesses_do_not_take_the_space_that_the_reserve_has_lent`.
+
+The first two tests above fail if the protocol never names the next block, and the third fails if other blocks are not refused.

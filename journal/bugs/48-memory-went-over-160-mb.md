@@ -14,19 +14,29 @@ With blocks of 8 MB, the protocol of a leader of every slot held 170 MB while it
 
 - A leader begins no block while slots that have ended have more than a largest block unsent, and at least 8 MB. The test's leader then holds 94 MB with a silent
   signer, and 104 MB with a slow link.
-- 40 MiB may wait for the disk. A set that does not fit takes only the shreds that repair asks for. With real processes on a busy machine, a node whose sync
+- 32 MiB may wait for the disk, or two of the largest blocks if that is more. A set that does not fit takes only the shreds that repair asks for.
+  The first fix allowed 40 MiB. With real processes on a busy machine, a node whose sync
   stalled for 40 s then peaked at 153 MB, and nodes with loss, an archive and readers at 158 MB. That leaves little to spare.
 
 ## Tests
 
 - `a_leader_of_every_slot_stays_within_its_memory_while_its_link_is_slow_or_its_signer_silent`
-- `a_node_whose_disk_stalls_queues_40_mib_and_keeps_nothing_of_the_sets_that_it_drops`
+- `a_node_whose_disk_stalls_queues_32_mib_and_keeps_nothing_of_the_sets_that_it_drops`
 
 ## Cost
 
 A leader that is a whole block behind refuses `Publish` with `UNAVAILABLE`, where it used to send the block late or fail it. With full blocks, a disk that stalls
-for over 2.1 s makes the node fetch blocks again, where it took 3.4 s.
+for over 1.7 s makes the node fetch blocks again, where it took 3.4 s.
 
 ## Failed tries
 
 Dropping the spare shreds alone left a peak of 169 MB while a sync stalled.
+
+## Review
+
+An independent review cut the queue from 40 to 32 MiB, to leave some slack. On a very busy machine, a node whose sync stalled for 40 s then peaked at 141 MB, and
+nodes with loss, an archive and readers at 148 MB. The queue also no longer had room for two blocks of 32 MiB, which it now has again. Test:
+`a_disk_that_stalls_for_two_blocks_of_the_greatest_size_loses_neither`.
+
+The test of the queue fails with a larger queue, and if a dropped set collects the rest of its wave. By reading, the review found no leader within promise 3 that
+is refused: it takes more than a whole largest block that is unsent after its slot has ended.

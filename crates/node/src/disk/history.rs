@@ -41,6 +41,10 @@ const HEADROOM_BLOCKS: u64 = 4;
 const LOW_SHARE: u64 = 10;
 const NOTICE: Duration = Duration::from_secs(3 * 24 * 3600);
 
+/// Old blocks are fetched beyond the limit only while the disk has space for this many of the largest, or
+/// is not filling. That is several seconds of fetching, so the disk is measured again before it is full.
+const SPARE_BLOCKS: u64 = 20;
+
 /// The forecast uses one sample of the free space from each minute of the last hour, and needs
 /// five minutes of them.
 const SAMPLE_GAP: Duration = Duration::from_secs(60);
@@ -108,6 +112,7 @@ fn rest(signals: &Receiver<()>, time: Duration) -> bool {
 /// Measures the local blocks, for the statistics and for the protocol.
 struct Gauge {
     archiver: Archiver,
+    largest_block: LargestBlock,
     stats: Arc<Mutex<HistoryStats>>,
     /// Both threads measure. They take turns, so that an older figure never replaces a newer one.
     turn: Mutex<()>,
@@ -143,7 +148,6 @@ impl LargestBlock {
 pub(crate) struct Mover {
     gauge: Arc<Gauge>,
     reader: Reader,
-    largest_block: LargestBlock,
     pause: Duration,
     /// How much longer it may rest before it checks the archive.
     until_check: Duration,
@@ -155,15 +159,17 @@ impl Mover {
         let archiver = store.archive_to(history.archive, history.local_limit_bytes);
         let limit_bytes = Some(history.local_limit_bytes);
         let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
-        let gauge = Arc::new(Gauge { archiver, stats, turn: Mutex::default() });
+        let gauge = Arc::new(Gauge { archiver, largest_block, stats, turn: Mutex::default() });
         let (pause, until_check, failing) = Default::default();
-        Self { gauge, reader: store.reader(), largest_block, pause, until_check, failing }
+        Self { gauge, reader: store.reader(), pause, until_check, failing }
     }
 
     /// Reports the room, moves a few blocks if any need to go, and returns how long to rest. There
     /// is no rest after a move, so the room that it frees is reported at once.
     pub(crate) fn step(&mut self, reporter: &Reporter) -> Duration {
-        self.gauge.archiver.set_headroom(HEADROOM_BLOCKS * self.largest_block.0.load(Relaxed));
+        self.gauge
+            .archiver
+            .set_headroom(HEADROOM_BLOCKS * self.gauge.largest_block.0.load(Relaxed));
         self.gauge.measure(reporter);
         let step = self.move_or_check();
         reporter.report_damage(&self.reader);
@@ -225,13 +231,13 @@ impl Watch {
         let (free_bytes, total) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
         let time_left = self.trend.time_left(Instant::now(), free_bytes);
         let is_filling = is_filling(free_bytes, total, time_left);
-        let stats = update(&self.stats, |stats| {
+        update(&self.stats, |stats| {
             (stats.disk_free_bytes, stats.disk_filling) = (free_bytes, is_filling);
             stats.archived_before = self.reader.archived_before();
         });
-        if let (Some((_, reporter)), Some(limit_bytes)) = (&self.gauge, stats.limit_bytes) {
-            // A tenth of a large disk that is shared with others may be plenty.
-            reporter.report(DiskResult::Low(free_bytes < limit_bytes.min(total / LOW_SHARE)));
+        if let Some((gauge, reporter)) = &self.gauge {
+            let largest_block = gauge.largest_block.0.load(Relaxed);
+            reporter.report(DiskResult::Low(is_low(free_bytes, total, largest_block)));
         }
         if self.filling.is_due(is_filling) {
             let hours_left = time_left.map(|time| time.as_secs() / 3600);
@@ -247,6 +253,11 @@ impl Watch {
             tracing::warn!(local_bytes, limit_bytes, "the local blocks are over their limit");
         }
     }
+}
+
+/// Whether the disk is nearly full. A tenth of a large disk is plenty, and may be all that the limit leaves.
+fn is_low(free_bytes: u64, total_bytes: u64, largest_block: u64) -> bool {
+    free_bytes < (SPARE_BLOCKS * largest_block).min(total_bytes / LOW_SHARE)
 }
 
 fn is_filling(free_bytes: u64, total_bytes: u64, time_left: Option<Duration>) -> bool {
@@ -306,6 +317,14 @@ mod tests {
         assert_eq!(hours_of_notice(2 * TERABYTE, full_blocks), 27, "all but its first minutes");
         assert_eq!(hours_of_notice(20 * TERABYTE, full_blocks), 71, "three days");
         assert_eq!(hours_of_notice(TERABYTE, full_blocks / 100), 138, "its last tenth");
+    }
+
+    #[test]
+    fn a_disk_is_low_only_once_it_has_space_for_few_blocks() {
+        assert!(!is_low(TERABYTE / 20, TERABYTE, 8_000_000), "the limit is 95% of the disk");
+        assert!(is_low(100_000_000, TERABYTE, 8_000_000));
+        assert!(!is_low(100_000_000, 320_000_000, 8_000_000), "a third of a small disk is free");
+        assert!(is_low(30_000_000, 320_000_000, 8_000_000));
     }
 
     #[test]

@@ -13,6 +13,10 @@ use crate::time::{Time, ms};
 /// No block is overdue until room has been short for this long.
 const GRACE: Duration = ms(2000);
 
+/// A node that is far behind a chain that stands still waits this long for any room at all. It has more to
+/// lose by going over its limit, but the chain may be waiting for its vote.
+const LONG_GRACE: Duration = ms(30_000);
+
 /// The blocks that are overdue at once stand for at most this much waiting. That covers a round trip.
 const LONGEST_ARREARS: Duration = ms(500);
 
@@ -20,6 +24,8 @@ const LONGEST_ARREARS: Duration = ms(500);
 pub(crate) struct Patience {
     /// For how much longer room has been short than not, less half a slot for each fetched block.
     waited: Duration,
+    /// For how long room has been short without a break.
+    short_for: Duration,
     counted_until: Option<Time>,
 }
 
@@ -27,6 +33,7 @@ impl Patience {
     /// Counts the time since the last call, during which room was short or was not.
     pub(crate) fn pass_time(&mut self, env: &Env, was_short: bool) {
         let time = env.now - self.counted_until.replace(env.now).unwrap_or(env.now);
+        self.short_for = if was_short { self.short_for + time } else { Duration::ZERO };
         self.waited = match was_short {
             true => (self.waited + time).min(GRACE + LONGEST_ARREARS.max(4 * half_slot(env))),
             false => self.waited.saturating_sub(time),
@@ -35,6 +42,10 @@ impl Patience {
 
     pub(crate) fn note_fetched(&mut self, env: &Env) {
         self.waited = self.waited.saturating_sub(half_slot(env));
+    }
+
+    pub(crate) fn has_waited_long(&self) -> bool {
+        self.short_for >= LONG_GRACE
     }
 
     pub(crate) fn overdue_blocks(&self, env: &Env) -> usize {

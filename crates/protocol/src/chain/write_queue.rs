@@ -13,8 +13,8 @@ use crate::io::storage::{Write, WriteFailed};
 use crate::time::{Time, ms};
 
 /// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
-/// later.
-const MAX_QUEUED_BYTES: usize = 40 << 20;
+/// later. If two of the largest blocks are more than this, those may wait.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
 
 /// Repair asks for no more while this many wait. The rest of the queue is for the sets that it has
 /// asked for already, and for the blocks that the trees bring.
@@ -154,14 +154,19 @@ impl WriteQueue {
         if may_exceed { self.patience.overdue_blocks(env) } else { 0 }
     }
 
-    /// Notes that repair has brought a block.
+    /// Whether no room at all has been made for a long time.
+    pub(crate) fn has_waited_long(&self) -> bool {
+        self.patience.has_waited_long()
+    }
+
+    /// Notes that repair has brought the first block of a slot.
     pub(crate) fn note_fetched(&mut self, env: &Env) {
         self.patience.note_fetched(env);
     }
 
     /// Hands a set to the store, unless the store is too far behind. Returns whether it did.
-    pub(crate) fn offer(&mut self, out: &mut Outputs, set: Set) -> bool {
-        let taken = self.queued_bytes < MAX_QUEUED_BYTES;
+    pub(crate) fn offer(&mut self, env: &Env, out: &mut Outputs, set: Set) -> bool {
+        let taken = self.queued_bytes < MAX_QUEUED_BYTES.max(2 * env.cluster.largest_block_bytes());
         if taken {
             self.queued_bytes += set.data().len();
             if let Some(room) = &mut self.room {

@@ -181,10 +181,11 @@ impl Protocol {
     }
 
     /// How many old blocks may be fetched although they do not fit the limit (D8). That is for keeping up
-    /// with the chain, and not for a history that is larger than the whole limit.
+    /// with the chain, so a history that is larger than the whole limit waits longer while the chain stands still.
     pub(super) fn overdue_blocks(&mut self) -> usize {
         let overdue = self.write_queue.overdue_blocks(&self.env);
-        let limit = self.write_queue.limit_bytes().filter(|_| overdue > 0);
+        let may_wait = overdue > 0 && !self.write_queue.has_waited_long();
+        let limit = self.write_queue.limit_bytes().filter(|_| may_wait);
         if limit.is_some_and(|it| self.finality.is_far_behind_a_halt(it)) { 0 } else { overdue }
     }
 

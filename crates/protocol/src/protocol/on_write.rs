@@ -18,7 +18,9 @@ impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
         let header = coded.header();
-        if !self.has_room_for(header) || !self.write_queue.offer(&mut self.out, coded.set()) {
+        if !self.has_room_for(header)
+            || !self.write_queue.offer(&self.env, &mut self.out, coded.set())
+        {
             self.out.count(Counter::UnstoredSets);
             return self.ingest.assembly.decline_set(header.slot, header.number, header.id());
         }
@@ -211,10 +213,11 @@ impl Protocol {
             self.deadlines.note_broadcast(env, out, &self.forks, block.slot);
         }
         let repaired = self.ingest.assembly.was_repaired(block);
-        if repaired {
-            self.write_queue.note_fetched(env);
-        } else {
+        if !repaired {
             self.finality.note_broadcast(env.now);
+        } else if self.forks.versions(block.slot) == 0 {
+            // If every version counted, a leader that signs many could use up the pace of catching up (D8).
+            self.write_queue.note_fetched(env);
         }
         let later_wave = self.ingest.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });

@@ -106,7 +106,7 @@ impl Store {
         };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
-        store.witnesses.reserve(&mut store.slots.files);
+        store.witnesses.reserve(&mut store.slots);
         if commit == 0 {
             let _ = store.create_initial_files();
         }
@@ -188,7 +188,7 @@ impl Store {
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::Proof(proof) => vec![self.write_proof(proof)],
                 Write::Witnesses(shreds) => {
-                    vec![self.witnesses.keep(&mut self.slots.files, shreds.clone())]
+                    vec![self.witnesses.keep(&mut self.slots, shreds.clone())]
                 }
                 Write::UseReserve(sets) => {
                     self.next_block.clone_from(sets);
@@ -429,7 +429,7 @@ impl Store {
                 self.remove_proofs(|proven| proven == slot)?;
             }
         }
-        self.witnesses.keep_blocks(&mut self.slots.files, &forks)?;
+        self.witnesses.keep_blocks(&mut self.slots, &forks)?;
         // This also makes the removals above durable.
         self.prune(forks).map(|()| self.drops.confirm(entries))
     }

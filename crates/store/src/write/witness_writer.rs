@@ -1,6 +1,7 @@
 //! Writing the witnesses. Readers have one at once, and a page whose write failed is written with the next.
 //!
-//! A witness goes only into a page that the file already has, so a full disk can still be pruned.
+//! A witness goes only into a page that the file already has, so a full disk can still be pruned. The file
+//! never shrinks, so it does not grow into space that the reserve has lent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use crate::format::witnesses::encode;
 use crate::io::files::Files;
 use crate::io::page::{PAGE, Pages};
 use crate::read::index::{Found, Index};
+use crate::write::slot_writer::SlotWriter;
 
 pub struct WitnessWriter {
     index: Arc<Index>,
@@ -27,18 +29,18 @@ impl WitnessWriter {
 
     /// Durably keeps these shreds. One that is kept already is written again, since the process that
     /// wrote it may have died before its sync.
-    pub fn keep(&mut self, files: &mut Files, shreds: Vec<Shred>) -> Result<()> {
+    pub fn keep(&mut self, slots: &mut SlotWriter, shreds: Vec<Shred>) -> Result<()> {
         for shred in shreds {
-            self.reserve(files);
+            self.reserve(slots);
             self.unsaved.extend(self.index.witnesses.lock().add(shred));
         }
-        self.save(files)
+        self.save(&mut slots.files)
     }
 
     /// Makes the file grow if it has no free page. If that fails, the earliest witness will give way.
-    pub fn reserve(&mut self, files: &mut Files) {
+    pub fn reserve(&mut self, SlotWriter { files, reserve, .. }: &mut SlotWriter) {
         let growth = self.index.witnesses.lock().growth();
-        if !growth.is_empty() {
+        if !growth.is_empty() && reserve.refill(files).is_ok() {
             let (mut zeros, path) = (Pages::default(), self.index.folder.path.join(WITNESSES));
             zeros.push(&vec![0; growth.len() * PAGE]);
             if files.overwrite(&path, &zeros, (growth.start * PAGE) as u64).is_ok() {
@@ -48,8 +50,8 @@ impl WitnessWriter {
     }
 
     /// Durably keeps a shred of the last intact set of each of these blocks.
-    pub fn keep_blocks(&mut self, files: &mut Files, blocks: &[BlockRef]) -> Result<()> {
-        self.keep(files, blocks.iter().filter_map(|&block| self.shred_of(block)).collect())
+    pub fn keep_blocks(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
+        self.keep(slots, blocks.iter().filter_map(|&block| self.shred_of(block)).collect())
     }
 
     fn shred_of(&self, block: BlockRef) -> Option<Shred> {

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_protocol::Write;
+use kestrel_shred::CodedSet;
 use kestrel_store::Store;
 use kestrel_testkit::FrailDisk;
 
@@ -82,4 +83,27 @@ fn the_reserve_is_no_larger_than_the_blocks_above_the_root_have_been() {
     let mut store = open_with_reserve(&disk);
     chain(0..50, None, 100).chunks(2).for_each(|blocks| store_rooted(&mut store, blocks));
     assert_eq!(disk.machine().image.files()[Path::new("/data/reserve")], 2 * 3 * 4096);
+}
+
+#[test]
+fn the_reserve_is_no_larger_than_three_blocks_and_their_padding() {
+    let (disk, _) = filled_with(&chain(0..20, None, LARGEST));
+    let reserve = disk.machine().image.files()[Path::new("/data/reserve")];
+    assert!((3 * LARGEST..4 * LARGEST).contains(&reserve), "{reserve} bytes");
+}
+
+/// On a full disk every broadcast ends unfinished, and leaves a witness.
+#[test]
+fn witnesses_do_not_take_the_space_that_the_reserve_has_lent() {
+    let losers = chain(1..3, None, LARGEST);
+    let (_, mut store) = filled_with(&losers);
+    let next = Block::new(7, None, LARGEST);
+    let favour = Write::UseReserve(next.sets.iter().map(|set| set.header().id()).collect());
+    apply(&mut store, &[favour, next.set_writes().remove(0)]);
+    for slot in 8..200 {
+        let set = CodedSet::encode(&Block::new(slot, None, 100).sets[0]).unwrap();
+        apply(&mut store, &[Write::Witnesses(vec![set.shred(0).into()])]);
+    }
+    assert!(!is_refused(&mut store, &next));
+    apply(&mut store, &[root([&next]), prune(&losers)]);
 }
