@@ -34,3 +34,9 @@ equivocated and not rooted.
 ## Failed tries
 
 At first no `Tip` named such a block. A version that only one node held then never spread by polls.
+
+## Review
+
+An independent review checked the replaced test. The old one wanted a node ready that had lacked its peers' tip for 10 s, and the new one keeps all its
+other checks. It read the two limits, of equivocated tips and of a hostile block that becomes every peer's tip. In both, the node still needs its
+peers' roots, so it lacks no block that they know to be final.

@@ -28,3 +28,7 @@ A follower cannot begin a feed from an upstream that is catching up. It asks an 
 
 At first a node offered no depth in any state but `Ready`. At a launch a follower then took the feed of whichever upstream was
 ready first, and not of the nearest.
+
+## Review
+
+An independent review read the fix, and found no way round it.

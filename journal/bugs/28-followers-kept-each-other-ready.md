@@ -21,9 +21,15 @@ the survey's end if the follower's next block is not overdue. A follower also aw
 
 ## Cost
 
-While no blocks are made, an upstream that lies about its tip keeps a follower from being ready if all the honest ones are deeper.
-The follower cannot tell that from this bug.
+When a halt begins, an upstream that lies about its tip can keep a follower from being ready for several surveys, if all the honest ones are deeper.
 
 ## Failed tries
 
 None. Counting the upstreams on each side was not tried, since three followers would outvote their validator.
+
+## Review
+
+An independent review showed that such a liar kept a follower, and those below it, unready for the whole of a halt, which breaks the promise that a
+minority cannot. The two cases differ in whether the vouching upstream has a way of its own to a validator that agrees. So a follower in this
+position now counts the depth that it offers from those that vouch, and believes one whose depth has settled. In a ring none settles. The test is
+`followers_are_ready_during_a_halt_beside_a_nearer_upstream_that_makes_up_its_tip`.

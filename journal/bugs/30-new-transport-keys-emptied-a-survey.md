@@ -23,3 +23,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found no way round it.

@@ -24,3 +24,7 @@ Such a node ends the feeds that it had, so those followers move or repair too.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found no way round it.

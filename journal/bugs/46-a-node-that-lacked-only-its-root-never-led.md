@@ -25,3 +25,8 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found no way round it. The script's inverted test is stricter, since it relies on more leaders.
+`ready-without-root.patch` changed only in its context.

@@ -28,3 +28,8 @@ None was seen.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review checked the tests. That of seed 1 only lost its mark. The new one fails because the follower goes back to an upstream that
+still withholds, which is the half that is open. It does not measure the wait.

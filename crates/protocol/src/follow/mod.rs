@@ -42,6 +42,7 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
+use crate::readiness::Readiness;
 use crate::repair::search::Sought;
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::lease::{Follow, MAX_DEPTH};
@@ -141,13 +142,15 @@ impl Following {
         out: &mut Outputs,
         from: ValidatorIndex,
         (nonce, follow): (Nonce, Follow),
-        is_source: bool,
+        readiness: &Readiness,
     ) -> Result<(), DropReason> {
         // A node is a way to the validators only while it keeps up with them. A member that follows is
         // as far from them as any follower.
         let fed = if out.is_following() { self.upstreams.depth(env.now) } else { self.depth(env) };
         let by_repair = self.upstreams.depth_by_repair(env.now);
-        let depth = fed.or(by_repair).filter(|&depth| is_source && depth < MAX_DEPTH);
+        let through = |vouchers| self.upstreams.depth_through(env.now, vouchers);
+        let depth = readiness.vouchers().map_or(fed.or(by_repair), through);
+        let depth = depth.filter(|&depth| readiness.is_source() && depth < MAX_DEPTH);
         let may_feed = by_repair.is_none();
         let offer = self.leases.renew(env, &self.secrets, from, follow, (depth, may_feed));
         out.offer(env, from, nonce, offer.ok_or(DropReason::Unsolicited)?);

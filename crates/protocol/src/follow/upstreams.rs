@@ -100,6 +100,10 @@ impl Upstream {
         self.offer.filter(|_| self.awaited_since.is_none_or(is_in_time))
     }
 
+    fn settled_depth(&self, now: Time) -> Option<u8> {
+        self.live_offer(now)?.depth.filter(|_| now >= self.settles_at)
+    }
+
     /// A node asks its upstreams nothing while it is a member, and then does not know whether they are up.
     fn contact(&self, now: Time) -> Contact {
         let is_up = self.live_offer(now).is_some();
@@ -203,6 +207,12 @@ impl Upstreams {
         env.now - self.offered_at.max(env.started) > LONGEST_RUN_OF_LOSSES
     }
 
+    /// Whether some upstreams answer, and none of them has a way to the validators at present.
+    pub(crate) fn answer_without_depth(&self, now: Time) -> bool {
+        self.answering(now).next().is_some()
+            && self.named.iter().all(|it| it.settled_depth(now).is_none())
+    }
+
     /// This node's depth, if it has a live feed.
     pub(super) fn depth(&self, now: Time) -> Option<u8> {
         Some(self.named[self.feeder?].live_offer(now)?.depth? + 1)
@@ -211,8 +221,16 @@ impl Upstreams {
     /// This node's depth, if it has long had no feed, and gets its blocks by repair.
     pub(super) fn depth_by_repair(&self, now: Time) -> Option<u8> {
         let is_unfed = self.depth(now).is_none() && now >= self.fed_at + LONGEST_FAILOVER;
-        let settled = self.named.iter().filter(|it| is_unfed && now >= it.settles_at);
-        Some(settled.filter_map(|it| it.live_offer(now)?.depth).min()? + 1)
+        Some(
+            self.named.iter().filter(|_| is_unfed).filter_map(|it| it.settled_depth(now)).min()?
+                + 1,
+        )
+    }
+
+    /// This node's depth, if it is counted from these upstreams alone.
+    pub(crate) fn depth_through(&self, now: Time, peers: &[ValidatorIndex]) -> Option<u8> {
+        let named = self.named.iter().filter(|it| it.peer().is_some_and(|it| peers.contains(&it)));
+        Some(named.filter_map(|it| it.settled_depth(now)).min()? + 1)
     }
 
     /// The depth that `peer` offers, if it is an upstream.

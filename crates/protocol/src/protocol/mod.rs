@@ -224,11 +224,8 @@ impl Protocol {
         let me = self.env.me.filter(|_| self.env.is_member() || !self.out.is_following());
         let listed = me.map(|me| *self.env.cluster.transport_key(me));
         let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
-        let lacks_source =
-            self.out.is_following() && self.following.upstreams.offer_nothing(&self.env);
-        let forks = &self.forks;
-        let observed =
-            Observed { forks, tip, lacks_root, unanswered_at, has_wrong_key, lacks_source };
+        let (forks, upstreams) = (&self.forks, &self.following.upstreams);
+        let observed = Observed { forks, tip, lacks_root, unanswered_at, has_wrong_key, upstreams };
         self.readiness.update(&self.env, &mut self.out, observed);
     }
 

@@ -65,11 +65,11 @@ impl Protocol {
             }
             Message::Follow(nonce, follow) => {
                 self.server.admit_probe(env, from, nonce)?;
-                let is_source = self.readiness.is_source();
-                self.following.handle_follow(env, out, from, (nonce, follow), is_source)?;
+                self.following.handle_follow(env, out, from, (nonce, follow), &self.readiness)?;
             }
             Message::Offer(nonce, offer) => {
-                self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?
+                self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?;
+                self.update_readiness();
             }
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {

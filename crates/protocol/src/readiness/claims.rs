@@ -10,8 +10,10 @@
 //! | some blocks | for [`PATIENCE`], and for longer with each block |
 //! | blocks of leaders with over a third of the stake | for ever |
 //!
-//! A claim outlives its survey, so it stands although its peer falls silent.
+//! A claim outlives its survey, so it stands although its peer falls silent. A leader that is ready without
+//! the chain does not count for it, since it may know that the chain has lost.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -41,8 +43,9 @@ struct Claim {
     lacking: BlockRef,
     /// When the claim was made, or a shred of the slot of `lacking` last came.
     heard_at: Time,
-    /// Who led the blocks of it that the node holds, until the claim is proven.
-    leaders: BTreeSet<ValidatorIndex>,
+    /// Who led the blocks of it that the node holds, and their stakes.
+    leaders: BTreeMap<ValidatorIndex, u64>,
+    /// The sum of those stakes, without the leaders that vouch.
     leaders_stake: u128,
     /// The time that those blocks have earned.
     earned: Duration,
@@ -56,13 +59,20 @@ impl Claim {
 
     /// Moves on past the blocks that have come, and returns whether any is still lacking. Slots that
     /// start after `since` earn nothing, or a leader could prolong the wait with each new slot.
-    fn advance(&mut self, env: &Env, forks: &Forks, since: Time) -> bool {
+    fn advance(
+        &mut self,
+        env: &Env,
+        forks: &Forks,
+        since: Time,
+        vouching: &BTreeSet<ValidatorIndex>,
+    ) -> bool {
         let Some(lacking) = forks.first_lacking(self.lacking) else { return false };
         for info in forks.ancestry(self.lacking).filter_map(|block| forks.info(block)) {
             let leader = env.cluster.leader(info.block.slot);
-            if !self.is_proven(env) && self.leaders.insert(leader) {
-                let member = env.cluster.epoch_at(env.now).member(leader);
-                self.leaders_stake += member.map_or(0, |it| u128::from(it.stake));
+            let member = env.cluster.epoch_at(env.now).member(leader);
+            let stake = member.filter(|_| !vouching.contains(&leader)).map_or(0, |it| it.stake);
+            if let Entry::Vacant(entry) = self.leaders.entry(leader) {
+                self.leaders_stake += u128::from(*entry.insert(stake));
             }
             if env.schedule().start(info.block.slot) < since {
                 self.earned +=
@@ -78,15 +88,29 @@ impl Claim {
 pub(super) struct Claims {
     /// At most one for each member and upstream.
     open: BTreeMap<ValidatorIndex, Claim>,
+    /// The peers that have been ready with a tip that is connected.
+    vouching: BTreeSet<ValidatorIndex>,
     /// Since when only these claims have kept the node from being ready.
     since: Option<Time>,
 }
 
 impl Claims {
     /// Notes a peer's tip, if that is not connected. Any other answer withdraws the peer's claim.
-    pub(super) fn note(&mut self, now: Time, from: ValidatorIndex, tip: Option<BlockRef>) {
+    pub(super) fn note(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        tip: Option<BlockRef>,
+        is_ready: bool,
+    ) {
         let Some(lacking) = tip else {
             self.open.remove(&from);
+            if is_ready && self.vouching.insert(from) {
+                for claim in self.open.values_mut() {
+                    let stake = claim.leaders.get_mut(&from).map_or(0, std::mem::take);
+                    claim.leaders_stake -= u128::from(stake);
+                }
+            }
             return;
         };
         let (leaders, leaders_stake, earned) = Default::default();
@@ -109,7 +133,7 @@ impl Claims {
     /// Closes the claims whose chains have been connected, or have lost to the root.
     pub(super) fn advance(&mut self, env: &Env, forks: &Forks) {
         let since = self.since.unwrap_or(env.now);
-        self.open.retain(|_, claim| claim.advance(env, forks, since));
+        self.open.retain(|_, claim| claim.advance(env, forks, since, &self.vouching));
     }
 
     /// Has the wait begin anew, since the node could not have fetched the chains meanwhile.

@@ -18,7 +18,7 @@
 //! The evidence is a [`Survey`], which asks a sample of the validators for their tips and weighs
 //! the answers by stake. A peer counts as level only once the very block that it has named is
 //! connected here. A node that is not ready surveys continuously, and keeps the [`claims`] of those
-//! that are ahead. A ready node surveys only when its blocks stop coming, or an ordinary status poll
+//! that are ahead. A ready node surveys only while its blocks do not come, or an ordinary status poll
 //! gives it cause.
 //! Requirements D4 to D6 and D10 of `docs/protocol.md` state the rules.
 
@@ -32,6 +32,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::follow::upstreams::Upstreams;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::errors::NotReady;
@@ -67,6 +68,9 @@ const LAG_TIMEOUT: Duration = ms(1000);
 /// second.
 const REST_PER_PEER: Duration = ms(60);
 
+/// While its next block is overdue, a ready node surveys this often, so it finds within 5 s that it is cut off.
+const STALLED_PERIOD: Duration = ms(1400);
+
 /// What the rest of the protocol knows that bears on readiness.
 #[derive(Clone, Copy)]
 pub(crate) struct Observed<'a> {
@@ -79,8 +83,7 @@ pub(crate) struct Observed<'a> {
     pub(crate) unanswered_at: Option<Time>,
     /// Whether the node's entry lists another transport key than the one that it holds.
     pub(crate) has_wrong_key: bool,
-    /// Whether the node follows, and no upstream has lately offered it a way to the validators.
-    pub(crate) lacks_source: bool,
+    pub(crate) upstreams: &'a Upstreams,
 }
 
 pub(crate) struct Readiness {
@@ -111,6 +114,8 @@ pub(crate) struct Readiness {
     /// When the block after the tip is overdue.
     stalls_at: Time,
     claims: Claims,
+    /// The upstreams that vouch, while a nearer one is ahead and no new block comes.
+    vouchers: Option<Vec<ValidatorIndex>>,
 }
 
 impl Readiness {
@@ -139,6 +144,7 @@ impl Readiness {
             doubts_upstream: false,
             stalls_at: Time::NEVER,
             claims: Claims::default(),
+            vouchers: None,
         }
     }
 
@@ -168,10 +174,25 @@ impl Readiness {
     }
 
     /// Whether the node is one to take blocks from: it has not found that it is cut off or falls behind.
-    /// Without surveys it cannot tell.
+    /// Without surveys it cannot tell. A ready member stops being one before its survey has ended, so that
+    /// even its deepest followers find in time that they are cut off with it.
     pub(crate) fn is_source(&self) -> bool {
         use NotReady::{Behind, Isolated, NoEpoch};
-        !self.uses_surveys || !matches!(self.state, Err(Behind | Isolated | NoEpoch))
+        let is_unheard = |survey: &Survey| {
+            !survey.is_of_upstreams
+                && self.updated_at - survey.started >= SLOW_PEER_TIMEOUT
+                && !survey.tally().hears_majority()
+        };
+        match self.state {
+            Err(Behind | Isolated | NoEpoch) => !self.uses_surveys,
+            Ok(()) if self.resting_since.is_none() => !self.survey.as_ref().is_some_and(is_unheard),
+            _ => true,
+        }
+    }
+
+    /// The upstreams from which a follower must count its depth, if it has only their word against a nearer one's.
+    pub(crate) fn vouchers(&self) -> Option<&[ValidatorIndex]> {
+        self.vouchers.as_deref()
     }
 
     /// Whether the node started before genesis, or has at any time since it started been ready, or lacked
@@ -182,12 +203,18 @@ impl Readiness {
 
     /// When [`Self::update`] is next needed, besides the status poller's two ticks a second.
     pub(crate) fn wake_at(&self) -> Time {
+        let due = self.stall_survey_at();
         match (&self.survey, self.resting_since) {
-            (_, Some(_)) if self.uses_surveys && self.updated_at < self.stalls_at => self.stalls_at,
+            (_, Some(_)) if self.uses_surveys && self.updated_at < due => due,
             (_, Some(_)) => Time::NEVER,
-            (Some(survey), None) => survey.ask_at.min(survey.started + SURVEY_DURATION),
+            (Some(survey), None) => survey.ask_at.min(survey.ends_at(SURVEY_DURATION)),
             (None, None) => self.updated_at,
         }
+    }
+
+    /// When a survey is due unless a new block comes.
+    fn stall_survey_at(&self) -> Time {
+        self.survey.iter().fold(self.stalls_at, |at, last| at.max(last.started + STALLED_PERIOD))
     }
 
     /// Notes the answer to one of the status poller's requests.
@@ -234,7 +261,7 @@ impl Readiness {
     ) -> Option<bool> {
         let is_awaited = self.survey.as_mut()?.record(from, nonce, answer)?;
         if is_awaited && self.resting_since.is_none() {
-            self.claims.note(now, from, answer.lacking.and(tip));
+            self.claims.note(now, from, answer.lacking.and(tip), answer.is_ready);
         }
         Some(is_awaited)
     }
@@ -259,8 +286,11 @@ impl Readiness {
             self.unreached.and_then(|(block, at)| Some((own.forks.first_lacking(block)?, at)));
         let next = own.tip.map(Slot::next);
         self.stalls_at = next.map_or(Time::NEVER, |it| env.schedule().end(it) + PROMISED_WITHIN);
+        if self.is_current(now) || !out.is_following() {
+            self.vouchers = None;
+        }
 
-        match self.state_without_survey(env, own) {
+        match self.state_without_survey(env, out, own) {
             Some(state) => {
                 self.resting_since = Some(now);
                 self.claims.restart_wait();
@@ -270,8 +300,23 @@ impl Readiness {
         }
     }
 
+    /// Whether the node has a tip, and the block after it is not overdue.
+    fn is_current(&self, now: Time) -> bool {
+        self.stalls_at != Time::NEVER && now < self.stalls_at
+    }
+
+    /// Whether the block after the tip has been overdue for a whole survey.
+    fn is_halted(&self, now: Time) -> bool {
+        now >= self.stalls_at && now - self.stalls_at >= SURVEY_DURATION
+    }
+
     /// The node's state, if no survey could change it.
-    fn state_without_survey(&self, env: &Env, own: Observed) -> Option<Result<(), NotReady>> {
+    fn state_without_survey(
+        &self,
+        env: &Env,
+        out: &Outputs,
+        own: Observed,
+    ) -> Option<Result<(), NotReady>> {
         if env.schedule().running(env.now).is_some_and(|slot| !env.cluster.governs(slot)) {
             // The node refuses every new block.
             Some(Err(NotReady::NoEpoch))
@@ -281,21 +326,29 @@ impl Readiness {
         } else if !self.uses_surveys {
             Some(Ok(()))
         } else {
-            // Nodes that are cut off together would otherwise vouch for each other for ever.
-            own.lacks_source.then_some(Err(NotReady::Isolated))
+            // Nodes that are cut off together would otherwise vouch for each other for ever. A follower without
+            // new blocks waits for no failover, since its upstreams have had as long to find another way.
+            let lacks_source = own.upstreams.offer_nothing(env)
+                || (self.is_halted(env.now) && own.upstreams.answer_without_depth(env.now));
+            (out.is_following() && lacks_source).then_some(Err(NotReady::Isolated))
         }
     }
 
     fn go_by_survey(&mut self, env: &Env, out: &mut Outputs, own: Observed) {
         self.enter(out, self.state);
         if self.is_survey_due(env, out, own) {
-            self.survey = Some(Survey::draw(env, out, self.state.is_ok()));
+            self.survey = Some(Survey::draw(env, out));
             self.resting_since = None;
         }
         let (Some(survey), None) = (&mut self.survey, self.resting_since) else { return };
         survey.advance(own.forks);
         self.claims.advance(env, own.forks);
         let (tally, age) = (survey.tally(), env.now - survey.started);
+        if out.is_following() && age >= SLOW_PEER_TIMEOUT {
+            let is_disputed = tally.ahead > 0.0 && !tally.nearest_vouches;
+            let vouchers = is_disputed.then(|| survey.vouchers());
+            self.vouchers = vouchers.filter(|_| !self.is_current(env.now));
+        }
         let verdict = match self.state {
             _ if out.is_following() => self.judge_follower(env, own, &tally, age),
             Ok(()) => judge_ready_node(&tally, age),
@@ -307,9 +360,10 @@ impl Readiness {
         if verdict == Some(Ok(())) {
             (self.resting_since, self.unreached) = (Some(env.now), None);
             (self.doubts_upstream, self.claims) = Default::default();
+            self.vouchers.take_if(|_| tally.nearest_vouches);
         } else if let Some(survey) = &mut self.survey {
-            if age >= SURVEY_DURATION {
-                *survey = Survey::draw(env, out, false);
+            if env.now >= survey.ends_at(SURVEY_DURATION) {
+                *survey = Survey::draw(env, out);
             }
             survey.ask(env, out);
         }
@@ -333,11 +387,9 @@ impl Readiness {
         let is_suspicious =
             is_lagging || self.doubts_upstream || own.unanswered_at > Some(surveyed_at);
         let has_rested = env.now >= since + REST_PER_PEER * Survey::usual_size(env);
-        // This needs no rest, since it happens once for each gap in the chain.
-        let has_stalled = surveyed_at < self.stalls_at && self.stalls_at <= env.now;
         (self.state.is_err() && !self.awaits_first_poll)
             || (is_suspicious && has_rested)
-            || has_stalled
+            || env.now >= self.stall_survey_at()
     }
 
     /// The state that a survey puts an unready node in; `None` if it is too early to say.
@@ -363,7 +415,10 @@ impl Readiness {
         } else if tally.hears_two_thirds() {
             // Nobody who can be believed is ready, as when the whole cluster has restarted. Then the
             // node must hear nearly everyone, and fetch every chain that any of them has.
-            return Some(self.judge_claims(env, own));
+            let state = self.judge_claims(env, own);
+            let survey = self.survey.as_mut()?;
+            return (state.is_err() || survey.ask_everyone(env, SLOW_PEER_TIMEOUT))
+                .then_some(state);
         } else {
             has_ended.then_some(Err(NotReady::Isolated))
         };
@@ -376,7 +431,8 @@ impl Readiness {
     /// The state that a survey of its upstreams puts a follower in; `None` if it is too early to say.
     ///
     /// One upstream that vouches is enough, since the operator chose them all. But followers can fall behind
-    /// together, so it does not outweigh a nearer one that is ahead, unless new blocks keep connecting.
+    /// together, so it does not outweigh a nearer one that is ahead, unless new blocks keep connecting, or
+    /// its depth has settled. Followers that have only each other's word count their depths up without end.
     fn judge_follower(
         &mut self,
         env: &Env,
@@ -385,8 +441,9 @@ impl Readiness {
         age: Duration,
     ) -> Option<Result<(), NotReady>> {
         let has_ended = age >= SURVEY_DURATION;
-        let is_current = own.tip.is_some() && env.now < self.stalls_at;
-        let any_will_do = has_ended && is_current;
+        let has_other_way = (own.tip.is_none() || self.is_halted(env.now))
+            && self.vouchers().is_some_and(|it| own.upstreams.depth_through(env.now, it).is_some());
+        let any_will_do = has_ended && (self.is_current(env.now) || has_other_way);
         if !(tally.nearest_vouches || (any_will_do && tally.vouching > 0.0)) {
             let why = if tally.ahead > 0.0 { NotReady::Behind } else { NotReady::Isolated };
             return has_ended.then_some(Err(why));

@@ -5,8 +5,8 @@
 //! are still represented when all the large ones are down. A peer that was drawn with chance `p`
 //! stands for `1 / p` peers like it, so the sums estimate the whole cluster's stake and head count.
 //!
-//! A node that is not ready also asks some members without stake. They have no weight, but may hold the
-//! only copy of the chain. A follower asks its upstreams instead, and weighs them alike.
+//! When nobody can vouch, a node goes on to ask all the other members. They have no weight, but one may hold
+//! the only copy of the chain. A follower asks its upstreams instead, and weighs them alike.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -26,10 +26,11 @@ use crate::wire::nonce::Nonce;
 const DRAWN_BY_STAKE: u32 = 96;
 const DRAWN_BY_HEAD: u32 = 32;
 
-/// Silent peers are asked again after `RETRY_PER_PEER` for each of them, which bounds a survey to
-/// about 330 requests a second, and never sooner than `MIN_RETRY_PERIOD`.
+/// Silent peers are asked again after `RETRY_PER_PEER` for each of them, which bounds a sample to
+/// about 330 requests a second, but within the least and the greatest period.
 const RETRY_PER_PEER: Duration = ms(3);
 const MIN_RETRY_PERIOD: Duration = ms(100);
+const MAX_RETRY_PERIOD: Duration = ms(500);
 
 /// A page of proofs that starts after every slot asks for none, which marks a request as a survey's.
 pub(crate) const NO_PROOFS: Slot = Slot(u64::MAX);
@@ -70,7 +71,9 @@ pub(crate) struct Survey {
     /// Whether the node was following when it drew the sample.
     pub(crate) is_of_upstreams: bool,
     own_stake: f64,
-    /// About 160 peers at most.
+    /// Until when the members outside the sample are waited for, if they have been added.
+    widened_until: Option<Time>,
+    /// About 160 peers at most, until then.
     peers: BTreeMap<ValidatorIndex, Sampled>,
     /// The nonces of the first and the latest request. An answer to an earlier survey is ignored.
     nonces: RangeInclusive<Nonce>,
@@ -114,7 +117,7 @@ impl Survey {
     }
 
     /// Draws a sample from the running epoch. Nobody is asked until [`Self::ask`].
-    pub(crate) fn draw(env: &Env, out: &mut Outputs, is_ready: bool) -> Self {
+    pub(crate) fn draw(env: &Env, out: &mut Outputs) -> Self {
         let epoch = env.cluster.epoch_at(env.now);
         let staked = epoch.staked();
         let total: f64 = staked.iter().map(|member| member.stake as f64).sum();
@@ -130,15 +133,35 @@ impl Survey {
                 peers.insert(member.index, Sampled::new(stake / chance, 1.0 / chance));
             }
         }
-        let unstaked = epoch.members().len() - staked.len();
-        let members = if is_of_upstreams || is_ready { &[] } else { epoch.members() };
-        for member in members.iter().filter(|it| it.stake == 0 && Some(it.index) != env.me) {
-            if out.rng.usize(..unstaked) < DRAWN_BY_HEAD as usize {
-                peers.insert(member.index, Sampled::new(0.0, 0.0));
-            }
-        }
         let (now, first) = (env.now, out.nonce(env));
-        Self { started: now, ask_at: now, is_of_upstreams, own_stake, peers, nonces: first..=first }
+        Self {
+            started: now,
+            ask_at: now,
+            is_of_upstreams,
+            own_stake,
+            widened_until: None,
+            peers,
+            nonces: first..=first,
+        }
+    }
+
+    /// Adds the members that are not in the sample. Returns whether they have all answered, or have had
+    /// `patience` to do so.
+    pub(crate) fn ask_everyone(&mut self, env: &Env, patience: Duration) -> bool {
+        if self.widened_until.is_none() {
+            let members = env.cluster.epoch_at(env.now).members();
+            for member in members.iter().filter(|it| Some(it.index) != env.me) {
+                self.peers.entry(member.index).or_insert(Sampled::new(0.0, 0.0));
+            }
+            self.ask_at = env.now;
+        }
+        env.now >= *self.widened_until.get_or_insert(env.now + patience)
+            || self.peers.values().all(|it| it.answer.is_some() || it.stake > 0.0)
+    }
+
+    /// When a survey that usually lasts for `duration` ends.
+    pub(crate) fn ends_at(&self, duration: Duration) -> Time {
+        (self.started + duration).max(self.widened_until.unwrap_or_default())
     }
 
     /// Asks the peers that have not answered, if that is due.
@@ -157,7 +180,7 @@ impl Survey {
             out.send_message(env, index, &request);
             silent += 1;
         }
-        self.ask_at = env.now + (RETRY_PER_PEER * silent).max(MIN_RETRY_PERIOD);
+        self.ask_at = env.now + (RETRY_PER_PEER * silent).clamp(MIN_RETRY_PERIOD, MAX_RETRY_PERIOD);
     }
 
     /// Keeps an answer that was awaited. Returns whether it was, or `None` if it was not asked for.
@@ -215,6 +238,13 @@ impl Survey {
         let answering = heard + self.own_stake.min(heard / 2.0);
         let nearest_vouches = self.nearest_vouches();
         Tally { sampled, answering, ahead, vouching, nearest_vouches, is_complete, heard_share }
+    }
+
+    /// The peers that are ready, and are not ahead.
+    pub(crate) fn vouchers(&self) -> Vec<ValidatorIndex> {
+        let vouches = |it: Answer| it.is_ready && it.lacking.is_none();
+        let peers = self.peers.iter().filter(|(_, peer)| peer.answer.is_some_and(vouches));
+        peers.map(|(&index, _)| index).collect()
     }
 
     fn nearest_vouches(&self) -> bool {
