@@ -28,9 +28,22 @@ A former leader's blocks stay on disk until the root passes them, and are then r
 
 ## Failed tries
 
-None was built for the event. When the first epoch comes, the node holds exactly what it would hold if a former leader had forged those blocks and no other
-epoch followed, and then it must say `voided` before the call returns. Refusing the call would let that leader keep the true epoch out. So the
-client would have to say that an epoch is its latest, which needs a new field in `AddEpoch` that every client sets.
+**Refusing an epoch without `last_slot` that would void a held block** was built. The first call of this bug's test then gets an error and changes nothing. But so
+does every true epoch that comes late, once a former leader has sent one block. Of the 39 tests that were run, 16 failed, among them
+`a_node_that_is_behind_can_be_given_past_epochs_whatever_former_leaders_send_it` and `a_former_leader_cannot_leave_blocks_or_proofs_in_an_honest_leaders_slots`.
+The client cannot get round the error by adding a `last_slot`: it does not know the latest epoch's end, and the epoch would then differ from its peers' (D10). A node
+that a former leader can keep on the wrong schedule is worse than a false event, so this was undone.
+
+**No rule for the present call can do better.** Take a node that holds blocks by A in slots 10 to 19, is cut off, and is given an open epoch from slot 5 that B leads.
+
+1. If that is the latest epoch, A forged the blocks. `AddEpoch` promises to take the epoch, and to say `voided` before it returns.
+2. If A leads again from slot 10, the blocks are right, and the node must not say `voided`.
+
+The node's disk, packets and calls are the same in both until the call has returned, so it breaks one of the two. Peers cannot settle it, since it may reach none.
+
+Only a different call could tell the cases apart, and neither kind was built. A field for "more epochs follow", or a list of epochs, helps only a client that knows of the
+later epoch, which can already give it first. A field for "this is the latest" must be required to be of any use, so every present client gets the refusal above in case 1.
+The bytes are therefore kept, and the machinery for that stays.
 
 ## Review
 

@@ -41,7 +41,7 @@ An independent review had a true root refused in two more ways, and mended both.
 - The inquiry's request for a tip looked like that of a survey, whose answers leave out equivocated slots. Busy peers that held the root then seemed to lack
   it: `a_true_root_in_an_equivocated_slot_is_not_given_up_because_every_peer_is_busy`.
 - A node that had missed an epoch took the word of validators that had left by it. They now stay silent:
-  `a_true_root_is_not_given_up_on_the_word_of_validators_that_have_left`. That cannot help if two thirds of the stake have missed the epoch as well.
+  `a_true_root_is_not_given_up_on_the_word_of_validators_that_have_left`. That cannot help if two thirds of the stake have missed the epoch as well, which is bug 93.
 
 The first fix had replaced `a_mistyped_root_is_given_up_during_a_halt_once_the_true_root_is_named_again` with a weaker test. The old one was right, since the call
 only starts an inquiry. It is back unchanged, and passes.

@@ -108,20 +108,32 @@ fn a_true_root_in_an_equivocated_slot_is_not_given_up_because_every_peer_is_busy
     assert_outlasts_the_fault(&mut net, 6, blocks);
 }
 
-#[test]
-fn a_true_root_is_not_given_up_on_the_word_of_validators_that_have_left() {
+/// An epoch removes nodes 1 to 5, and only the first `told` nodes are given it. Node 6 cannot reach node 0,
+/// which goes on with the chain.
+fn assert_outlasts_a_missed_epoch(told: usize) {
     let mut net = launch(ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 7]) });
     (0..7).for_each(|node| open_at(&mut net, node, 1, 0));
     let first = publish(&mut net, 0, 1, None, 1000);
     net.run(500);
-    // Node 6 has missed the epoch by which nodes 1 to 5 leave, and cannot reach the one that stays.
     net.meddler = Box::new(|from, to, body| (from != 0 && to != 0).then_some(body));
     let epoch = EpochSpec::new(Slot(50), vec![validator(0, 100), validator(6, 1)]);
-    (0..6).for_each(|node| net.with(node, |it, now| it.add_epoch(now, epoch.clone())).unwrap());
+    (0..told).for_each(|node| net.with(node, |it, now| it.add_epoch(now, epoch.clone())).unwrap());
     open_at(&mut net, 0, 100, 0);
     let second = publish(&mut net, 0, 100, Some(first), 1000);
     net.run(5000);
     assert_outlasts_the_fault(&mut net, 6, [first, second]);
+}
+
+#[test]
+fn a_true_root_is_not_given_up_on_the_word_of_validators_that_have_left() {
+    assert_outlasts_a_missed_epoch(6);
+}
+
+// Bug 93.
+#[test]
+#[should_panic(expected = "saw(&Event::RootRefused(far))")]
+fn a_true_root_is_not_given_up_on_the_word_of_validators_that_do_not_know_that_they_have_left() {
+    assert_outlasts_a_missed_epoch(1);
 }
 
 #[test]
