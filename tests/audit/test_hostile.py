@@ -13,6 +13,7 @@ from nacl.signing import SigningKey
 
 from checker.record import name, payload, slot_of, unname
 from harness import CORES, sleep_until, wait_for
+from harness.api import pb
 from harness.flood import Flood
 from harness.ledger import Ledger
 from spec import maps, shreds, wire
@@ -395,3 +396,31 @@ def test_a_node_keeps_its_promise_under_a_flood_of_junk(make_cluster, benchmark)
     cluster.record.note("measure", nodes=[0], slots=ledger.slots, within=1, repair=False)
     counted = cluster.network.counters()
     assert counted["lost"] / counted["seen"] > 0.12, "the kernel did not drop enough"
+
+
+def test_a_quarter_of_the_stake_neither_makes_a_node_ready_nor_keeps_it_from_that(make_cluster):
+    """First it alone vouches for an empty chain. Then it names tips that it never serves."""
+    cluster = make_cluster([1000] * 4, rogue=True, leaders=range(3), coding="32:32").start()
+    rogue, node, chance = cluster.rogue, cluster.nodes[0], random.Random(7)
+    block = cluster.publish(node, None, BODY)
+    cluster.wait_complete(block)
+    cluster.finalize(block)
+    for other in cluster.nodes[1:]:
+        other.kill()
+    node.restart_on("empty")
+    wait_for(lambda: node.status().not_ready == pb.NOT_READY_ISOLATED, "its survey to end")
+    assert not node.told("ready") and node.read(block).code == "UNAVAILABLE"
+    honest_answer = rogue.answer
+
+    def lie(asker, request, nonce, rest):
+        if request != wire.ASK_STATUS:
+            return honest_answer(asker, request, nonce, rest)
+        tip = wire.u64(cluster.slot()) + shreds.id_in(cluster.slot(), chance.randbytes(32))
+        rogue.say(asker, wire.TIP, nonce, b"\x01" + cluster.rules.settings_digest() + tip)
+
+    rogue.answer = lie
+    for other in cluster.nodes[1:]:
+        other.start()
+    for honest in cluster.nodes:
+        honest.wait_ready()
+    assert node.read(block).code == "OK"
