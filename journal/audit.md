@@ -1,6 +1,6 @@
 # What the audit has measured
 
-These runs of [the audit](../docs/testing.md#the-audit) are from before wire format 3.
+These runs of [the audit](../docs/testing.md#the-audit) are from before wire format 3, but for [the last section](#the-promises-at-2430dbf).
 
 ## Figures
 
@@ -71,3 +71,37 @@ One change to the node followed, `fd8b14a`; with it `flood_of_junk` passed again
 | An engine that awaited each proposal filled the disk of a node that was catching up, and the node never recovered. | `awaits_each` |
 | A follower that had heard from nobody became ready as soon as the running epoch listed it, because its survey of no upstreams passed for a complete survey of the validators. | `a_node_that_is_behind_claims_nothing`, in `test_churn.py --churn 60` |
 | The protocol did not specify the Reed-Solomon code, `AskRelayMap`, or the order of headers and of a proof's halves. | `test_vectors.py`, `test_wire.py` |
+
+## The promises at `2430dbf`
+
+An independent review ran its fault trials once each against the release build, to check [the promises of `cfd07c8`](../docs/testing.md#the-promises-of-cfd07c8-one-by-one).
+Two checks were made stricter first: `StreamBytes` may no longer leave out a block that is pruned, and a proof that is told during a disk fault must be kept.
+The machine was not quiet. The trials' own 200 nodes, and some builds, took the load average of its 32 cores to 430.
+
+| trials | runs | held | raised an alarm | did not finish | what the records hold |
+| --- | --- | --- | --- | --- | --- |
+| storage and faults | 136 | 120 | 10 | 6 | 104,081 blocks, 1,146,506 reads, 3,585 kills, 528 wiped disks, 207 power cuts, 648 cuts, 295 pauses, 3,299 proofs |
+| syncing, followers and signers | 71 | 69 | 2 | 0 | 310,677 calls, 349,258 events, 10,265 heights |
+| the audit, with `--long` | 270 | 268 | 1, and bug 85 as expected | 0 | |
+
+No record shows a wrong byte, a lost block or a slot that an honest node signed twice. These are all the alarms. The 16 of the first row were run once more, a few at a time, to trace them.
+
+| trial | alarm | what its record shows | second run |
+| --- | --- | --- | --- |
+| `memory` | A node held 185 MB. | **Bug 48.** Its syncs took 8 s while it went on leading, so it held three unsent blocks of 8 MB beside a full queue for the disk. That queue has since been cut by 8 MiB. | 139 MB |
+| `slow_leaders` | 11 blocks needed repair. 4 were refused. | The repairs are **bug 65.** The refused calls left the client less than 0.1 s before their time ran out. | 8 needed repair, and none was refused |
+| `feeders_that_withhold_in_tiers`, seed 2 | Followers waited over 3 s. | **Bug 76.** | none |
+| `chaos_ports` | A final root was refused. | The check is wrong. The client had named another start before the first had come, and `root_refused` is then promised. | none |
+| `switch` | 12 slots had no verdict in 3 s. | The client was 8 s behind the events. It read each block's completion within 2 s after it had judged. | held |
+| `views_kills`, `everything` | 7 slots had no verdict in 3 s. | The client was 5 to 7 s behind a node that was catching up, and killed it before it had read that far. So the records cannot show the verdicts. | held |
+| `subscribers` | No subscriber was refused, and the events lacked forks. | The client was 36 s behind. That step alone, in a trial of its own, had exactly 46 of 300 refused, as it should. | held |
+| `broken_paths` | No `ready` event came. | The node's log has it in time. The client read it 0.2 s after it had judged. | held |
+| `codes` | A late block was refused. | The client made the call 1 s after the slot's end, and not 0.7 s. | held |
+| `odd_settings`, seed 1 | 3 blocks were not streamed in 10 s. | The stream ended with `RESOURCE_EXHAUSTED` for the first of them, as promised. The client read that after 12 s, behind pieces of 1 kB. | held |
+| `joiner_files` | Filling in took over 60 s, twice, and the trial ran out of time. | The slow client had let the chain grow for minutes. The node had gone back over 2,500 and 7,000 slots, and had 300 to 360 left. | held |
+| `files`, `archive_files`, `late_join`, `views_late_join`, `odd_starts` | They ran out of time, with no violation. | Each round reads the whole chain back while it grows, so a slow client never ends. | held |
+| `long_chain`, of storage | It ran out of time, with no violation. | It had 4,326 of its 4,600 blocks. | held |
+| the audit's `disk_smaller[clock]` | The chain did not grow. | At a load average of 55 to 95, three nodes could not take blocks of 8 MB: one's socket dropped two thirds of its datagrams. For 50 s hardly a block completed beyond its leader, as the README's limits say of overload. | none |
+
+`upstream_that_poses_as_another` held, although bug 55 is open. The audit's new tests of a hostile majority found bug 85, which the fix of bug 19 had made: that test passes at `cfd07c8`.
+Its other new tests have not been run against nodes that are broken on purpose.
