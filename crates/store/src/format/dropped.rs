@@ -49,7 +49,7 @@ impl DropLog {
             folder.check_drive()?;
             let mut reader = PageReader::new(&*file);
             let bytes = reader.read(0, pages * PAGE);
-            reader.allow_unreadable(1).map(|()| bytes).at(&path)
+            reader.allow_one_unreadable().map(|()| bytes).at(&path)
         })?;
         for (bytes, place) in bytes.chunks(CELL_BYTES).zip(0..) {
             Cell::decode(folder.salt.at(place), bytes).into_iter().for_each(|it| _ = log.put(it));

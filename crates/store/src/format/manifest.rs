@@ -8,13 +8,14 @@
 //! the folder's secret key.
 //!
 //! A page that cannot be read may hide a later manifest than the one that is found. That one is then
-//! *in doubt*: what it lists is there, and what it does not list may be there too.
+//! *in doubt*: what it lists is there, and what it does not list may be there too. A manifest that is
+//! written after it says where the hidden one ends, and takes in its blocks once it can be read.
 
 use std::collections::BTreeMap;
 
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, Header, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{BlockId, BlockRef, Header, Set, SetId, SignedHeader, Slot};
 
 use crate::error::{At, Result};
 use crate::format::folder::Folder;
@@ -25,6 +26,9 @@ use crate::io::page::{self, PAGE, PageReader, Pages};
 const ENTRY_BYTES: usize = Header::BYTES + 64 + 8 + 4;
 
 const MAC_BYTES: usize = blake3::OUT_LEN;
+
+/// The bit of the encoded commit number which says that a [`Hidden`] follows it.
+const HAS_HIDDEN: u64 = 1 << 63;
 
 fn mac(folder: &Folder, slot: Slot, bytes: &[u8]) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new_keyed(&folder.manifest_key.0);
@@ -69,6 +73,35 @@ impl Entry {
     }
 }
 
+/// An earlier manifest of the same file, which could not be read when a later one was written.
+#[derive(Clone, Debug, Default)]
+pub struct Hidden {
+    /// The offset in the file at or before which it ends.
+    end: u64,
+    /// The blocks that have been dropped since, and that it must not bring back.
+    gone: Vec<BlockId>,
+}
+
+impl Hidden {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        bytes.put_u64_le(self.end);
+        bytes.put_u32_le(self.gone.len() as u32);
+        self.gone.iter().for_each(|id| bytes.put_slice(&id.0));
+        bytes
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let mut hidden = Self { end: bytes.try_get_u64_le().ok()?, gone: Vec::new() };
+        for _ in 0..bytes.try_get_u32_le().ok()? {
+            let mut id = BlockId::default();
+            bytes.try_copy_to_slice(&mut id.0).ok()?;
+            hidden.gone.push(id);
+        }
+        Some(hidden)
+    }
+}
+
 /// The completed blocks of one slot. The default is a slot that has none.
 #[derive(Clone, Debug, Default)]
 pub struct Manifest {
@@ -80,9 +113,16 @@ pub struct Manifest {
     pub end: u64,
     /// Whether a later manifest may lie in a page that could not be read.
     pub is_in_doubt: bool,
+    /// Set for as long as the file may have blocks that `sets` lacks, and so whenever it is in doubt.
+    pub hidden: Option<Hidden>,
 }
 
 impl Manifest {
+    /// Whether a page that could not be read may list more blocks.
+    pub fn is_partial(&self) -> bool {
+        self.hidden.is_some()
+    }
+
     /// The last valid manifest in a slot's file, or an empty one if the file has none. `None` if
     /// there is no such file.
     pub fn load(folder: &Folder, slot: Slot) -> Result<Option<Self>> {
@@ -94,7 +134,7 @@ impl Manifest {
     /// The last valid manifest before `end` in a slot's file, or an empty one.
     pub fn last_before(end: u64, file: &dyn DiskFile, folder: &Folder, slot: Slot) -> Result<Self> {
         let found = Self::search(end, file, folder, slot);
-        if !found.is_in_doubt {
+        if !found.is_partial() {
             return Ok(found);
         }
         // A drive that is down for a while must not pass for a bad sector.
@@ -114,14 +154,26 @@ impl Manifest {
             // last page is skipped.
             range.end = record.extent.end - PAGE as u64;
         }
-        if reader.has_failed_from(found.end) {
+        let is_in_doubt = reader.has_failed_from(found.end);
+        if let Some(hidden) = found.hidden.take_if(|hidden| hidden.end < found.end) {
+            let earlier = Self::search(hidden.end, file, folder, slot);
+            let gone = Vec::from_iter(hidden.gone.iter().map(|&id| BlockRef { slot, id }));
+            for (id, entry) in earlier.without(&gone).sets {
+                found.sets.entry(id).or_insert(entry);
+            }
+            found.hidden = earlier.is_partial().then_some(hidden);
+        }
+        if is_in_doubt {
             (found.end, found.is_in_doubt) = (page::padded(end as usize), true);
+            // What the manifest that was found has dropped, the later one may have stored again.
+            found.hidden = Some(Hidden { end: found.end, gone: Vec::new() });
         }
         found
     }
 
     fn decode(mut bytes: &[u8], end: u64) -> Option<Self> {
-        let commit = bytes.try_get_u64_le().ok()?;
+        let word = bytes.try_get_u64_le().ok()?;
+        let hidden = if word & HAS_HIDDEN == 0 { None } else { Some(Hidden::decode(&mut bytes)?) };
         let sets = bytes.as_chunks::<ENTRY_BYTES>().0.iter().map(|entry| {
             let (header, rest) = entry.split_first_chunk()?;
             let (signature, mut rest) = rest.split_first_chunk()?;
@@ -129,13 +181,15 @@ impl Manifest {
             let entry = Entry { header, offset: rest.get_u64_le(), checksum: rest.get_u32_le() };
             Some((header.id(), entry))
         });
-        Some(Self { commit, sets: sets.collect::<Option<_>>()?, end, is_in_doubt: false })
+        let sets = sets.collect::<Option<_>>()?;
+        Some(Self { commit: word & !HAS_HIDDEN, sets, end, is_in_doubt: false, hidden })
     }
 
     /// Appends the manifest to `pages`, which will be written at `offset`.
     pub fn push(&mut self, pages: &mut Pages, offset: u64, folder: &Folder, slot: Slot) {
         let mut bytes = Vec::with_capacity(self.encoded_len());
-        bytes.put_u64_le(self.commit);
+        bytes.put_u64_le(self.commit | if self.is_partial() { HAS_HIDDEN } else { 0 });
+        bytes.extend(self.hidden.iter().flat_map(Hidden::encode));
         for entry in self.sets.values() {
             bytes.put_slice(&entry.header.to_bytes());
             bytes.put_slice(entry.header.signature());
@@ -148,7 +202,8 @@ impl Manifest {
     }
 
     fn encoded_len(&self) -> usize {
-        8 + self.sets.len() * ENTRY_BYTES + MAC_BYTES
+        let hidden = self.hidden.as_ref().map_or(0, |hidden| hidden.encode().len());
+        8 + hidden + self.sets.len() * ENTRY_BYTES + MAC_BYTES
     }
 
     /// The bytes that a file needs to hold the manifest and its sets.
@@ -182,6 +237,8 @@ impl Manifest {
     pub fn without(&self, gone: &[BlockRef]) -> Self {
         let kept = self.blocks().filter(|(info, _)| !gone.contains(&info.block));
         let sets = kept.flat_map(|(_, sets)| sets).map(|entry| (entry.header.id(), *entry));
-        Self { sets: sets.collect(), ..*self }
+        let mut hidden = self.hidden.clone();
+        hidden.iter_mut().for_each(|hidden| hidden.gone.extend(gone.iter().map(|block| block.id)));
+        Self { sets: sets.collect(), hidden, ..*self }
     }
 }

@@ -79,7 +79,7 @@ impl State {
         let records = reader.records(folder.salt, start as u64..end);
         let states = records.iter().filter_map(|record| Self::decode(record, 1 - index)).collect();
         // Two pages could be both copies of the latest save, which the next save would overwrite.
-        reader.allow_unreadable(1).at(&path)?;
+        reader.allow_one_unreadable().at(&path)?;
         Ok((states, copies.max_by_key(|signing| signing.sequence)))
     }
 

@@ -255,6 +255,12 @@ impl<'a> PageReader<'a> {
         self.unreadable.into_values().nth(pages).map_or(Ok(()), Err)
     }
 
+    /// Fails if two pages could not be read, of a file that an operator may remove at a price.
+    pub fn allow_one_unreadable(self) -> io::Result<()> {
+        let advice = "if that lasts, remove the file; docs/storage.md says what that costs";
+        self.allow_unreadable(1).map_err(|it| io::Error::new(it.kind(), format!("{it}; {advice}")))
+    }
+
     /// The last record within `range` that can be read and passes its checksum.
     pub fn last_record(&mut self, salt: Salt, range: Range<u64>) -> Option<Record> {
         let mut high = range.end - range.end % PAGE as u64;

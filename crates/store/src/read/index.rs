@@ -122,7 +122,7 @@ impl Tables {
 
     fn cache(&mut self, slot: Slot, manifest: Arc<Manifest>) {
         self.uncache(slot);
-        if !manifest.is_in_doubt {
+        if !manifest.is_partial() {
             self.cache.truncate(CACHED_MANIFESTS - 1);
             self.cache.push_front((slot, manifest));
         }

@@ -68,12 +68,12 @@ impl SlotWriter {
         }
     }
 
-    /// Opens a slot for writing, unless it is open already. A manifest in doubt is looked for again.
+    /// Opens a slot for writing, unless it is open already. A hidden manifest is looked for again.
     pub fn open(&self, slot: Slot) -> Result<()> {
         let (folder, mut tables) = (&self.index.folder, self.index.lock());
         if let Some(open) = tables.open.get_mut(&slot) {
-            if open.manifest.is_in_doubt && open.loose.is_empty() && !open.has_stray_manifest {
-                let found = Manifest::load(folder, slot)?.filter(|it| !it.is_in_doubt);
+            if open.manifest.is_partial() && open.loose.is_empty() && !open.has_stray_manifest {
+                let found = Manifest::load(folder, slot)?.filter(|it| !it.is_partial());
                 open.manifest = found.map_or_else(|| open.manifest.clone(), Arc::new);
             }
         } else {
@@ -169,7 +169,8 @@ impl SlotWriter {
     /// Writes the manifest that adds a block to an open slot, with any sets that were waiting.
     pub fn seal(&mut self, info: BlockInfo, ids: &[SetId], commit: u64) -> Result<Sealed> {
         let (slot, not_held) = (info.block.slot, Error::NotHeld(info.block));
-        if !self.slot(slot).manifest.sets.is_empty() {
+        let old = self.slot(slot).manifest.clone();
+        if !old.sets.is_empty() || old.is_partial() {
             // The new manifest takes over the blocks of the old one, so it must never be torn.
             let staged = self.stage(slot);
             let file = self.append(slot, staged)?;
@@ -203,9 +204,9 @@ impl SlotWriter {
         let slot = info.block.slot;
         self.sync_file(slot, &*file)?;
         let manifest = Arc::new(manifest);
-        let previous = std::mem::replace(&mut self.slot(slot).manifest, manifest.clone());
-        if previous.is_in_doubt {
-            // What it may have hidden is now hidden for good. If this fails, the scrub finds that.
+        self.slot(slot).manifest = manifest.clone();
+        if manifest.is_partial() {
+            // If this fails, the scrub finds those blocks.
             let _ = self.report_hidden(slot);
         }
         let is_fork = self.index.is_fork(info.block);
@@ -307,7 +308,7 @@ impl SlotWriter {
     /// That is so until the rooted chain has skipped the slot, or its rooted block is safe.
     fn may_hide_block(&self, slot: Slot) -> bool {
         let manifest = self.slot(slot).manifest.clone();
-        if !manifest.is_in_doubt {
+        if !manifest.is_partial() {
             return false;
         }
         let (chain, archived) = (self.index.chain(), self.index.archive_record());
@@ -337,12 +338,12 @@ impl SlotWriter {
     fn rewrite(&mut self, slot: Slot, gone: &[BlockRef]) -> Result<()> {
         let index = self.index.clone();
         let path = index.folder.slot_file(slot);
-        let mut manifest = self.slot(slot).manifest.without(gone);
         if self.may_hide_block(slot) {
-            // Even a new manifest would hide that block for good, so the others go only from memory.
-            self.drop_blocks(slot, gone, manifest);
+            // A copy would lose that block for good.
+            self.prune_in_place(slot, gone)?;
             return self.report_hidden(slot);
         }
+        let mut manifest = self.slot(slot).manifest.without(gone);
         let mut loose = self.slot(slot).loose.clone();
         let written = loose.values_mut().filter_map(|place| match place {
             SetLocation::Written(entry) => Some(entry),
@@ -351,7 +352,7 @@ impl SlotWriter {
         let written = Vec::from_iter(written);
         let is_empty = manifest.sets.is_empty() && written.is_empty();
         let old = index.folder.file(&path)?;
-        (manifest.end, manifest.is_in_doubt) = (0, false);
+        (manifest.end, manifest.is_in_doubt, manifest.hidden) = (0, false, None);
         if !is_empty {
             let (buffer, mut unreadable) = (&mut self.buffer, None);
             let prepared = self.files.prepare(&path, |new| {
@@ -362,7 +363,12 @@ impl SlotWriter {
                 new.write_at(buffer, end)
             });
             if let Some(set) = unreadable {
-                return self.prune_in_place(slot, gone, set);
+                for (info, entries) in manifest.blocks() {
+                    if entries.iter().any(|entry| entry.header.id() == set) {
+                        index.report(info.block);
+                    }
+                }
+                return self.prune_in_place(slot, gone);
             }
             prepared?;
         }
@@ -385,27 +391,18 @@ impl SlotWriter {
         Ok(())
     }
 
-    /// Drops the blocks in `gone` by appending a manifest, since the set `unreadable` cannot be copied.
-    fn prune_in_place(&mut self, slot: Slot, gone: &[BlockRef], unreadable: SetId) -> Result<()> {
-        let mut manifest = self.slot(slot).manifest.without(gone);
-        for (info, entries) in manifest.blocks() {
-            if entries.iter().any(|entry| entry.header.id() == unreadable) {
-                self.index.report(info.block);
-            }
-        }
+    /// Drops the blocks in `gone` by appending a manifest, since the file cannot be copied.
+    fn prune_in_place(&mut self, slot: Slot, gone: &[BlockRef]) -> Result<()> {
         if !gone.is_empty() {
+            let mut manifest = self.slot(slot).manifest.without(gone);
             let (staged, end) = (self.stage(slot), self.slot(slot).end);
             manifest.push(&mut self.buffer, end, &self.index.folder, slot);
             let file = self.append(slot, staged)?;
             self.sync_file(slot, &*file)?;
-            self.drop_blocks(slot, gone, manifest);
+            self.index.lock().forks.retain(|block, _| block.slot != slot || !gone.contains(block));
+            self.slot(slot).manifest = Arc::new(manifest);
         }
         Ok(())
-    }
-
-    fn drop_blocks(&self, slot: Slot, gone: &[BlockRef], rest: Manifest) {
-        self.index.lock().forks.retain(|block, _| block.slot != slot || !gone.contains(block));
-        self.slot(slot).manifest = Arc::new(rest);
     }
 
     /// The state of an open slot. The guard locks the index, so it must not be held during any I/O.
@@ -425,6 +422,8 @@ fn forget_unsynced(open: &mut OpenSlot) {
 
 fn is_wasteful(open: &OpenSlot) -> bool {
     open.manifest.sets.is_empty()
+        // Every reader of a manifest that was written over a bad sector would try that sector again.
+        || open.manifest.is_partial() && !open.manifest.is_in_doubt
         || open.has_stray_manifest
         || open.end.saturating_sub(open.manifest.space()) > open.end / WASTE_SHARE
 }

@@ -159,7 +159,9 @@ fn a_state_file_that_cannot_be_read_at_all_is_not_taken_for_a_lost_one() {
     for path in ["/data/state-a", "/data/state-b"].map(Path::new) {
         let mut image = disk.machine().image.clone();
         [2 * PAGE, 3 * PAGE].into_iter().for_each(|offset| image.spoil(path, offset));
-        assert!(matches!(try_open(&FrailDisk::new(image)), Err(Error::Io { .. })));
+        let error = try_open(&FrailDisk::new(image)).unwrap_err();
+        assert!(matches!(error, Error::Io { .. }));
+        assert!(error.to_string().contains("if that lasts, remove the file"), "{error}");
     }
 }
 
@@ -232,4 +234,88 @@ fn a_fork_whose_manifest_cannot_be_read_stays_on_disk_until_the_root_has_passed_
 
     store_rooted(&mut store, &[Block::new(1, None, 100)]);
     assert!(!disk.machine().image.files().contains_key(&slot_file()));
+}
+
+/// Stores blocks in slot 0 and makes the last manifest unreadable, with or without a restart.
+fn hide_last_manifest(blocks: &[&Block], restarts: bool) -> (FrailDisk, Store) {
+    let (disk, mut store, _) = open(Image::default());
+    blocks.iter().for_each(|block| apply(&mut store, &block.writes()));
+    let size = disk.machine().image.files()[&slot_file()];
+    disk.machine().image.spoil(&slot_file(), size - PAGE);
+    // The scrub has the manifest read from the disk again.
+    Scrubber::new(store.reader()).step();
+    if !restarts {
+        return (disk, store);
+    }
+    let (disk, store, _) = open(disk.machine().image.clone());
+    (disk, store)
+}
+
+fn healed(mut image: Image) -> Image {
+    image.heal();
+    image
+}
+
+#[test]
+fn a_version_that_is_stored_over_an_unreadable_manifest_does_not_hide_its_block_for_good() {
+    let [hidden, rival, third] = [100, 200, 300].map(|len| Block::new(0, None, len));
+    for restarts in [false, true] {
+        let (disk, mut store) = hide_last_manifest(&[&hidden], restarts);
+        disk.machine().history = Some(Vec::new());
+        apply(&mut store, &rival.writes());
+        for image in disk.machine().history.take().unwrap() {
+            (0..10).for_each(|seed| assert_holds(healed(image.after_power_cut(seed)), &[&hidden]));
+        }
+
+        // The manifest that was stored over it goes the same way.
+        let mut image = disk.machine().image.after_power_cut(0);
+        assert_holds(image.clone(), &[&rival]);
+        image.spoil(&slot_file(), image.files()[&slot_file()] - PAGE);
+        let (disk, mut store, _) = open(image);
+        apply(&mut store, &third.writes());
+        let image = healed(disk.machine().image.after_power_cut(0));
+        assert_holds(image, &[&hidden, &rival, &third]);
+    }
+}
+
+#[test]
+fn a_rooted_block_under_a_pruned_rival_is_read_again_once_its_manifest_can_be() {
+    let [winner, rival] = [100, 200].map(|len| Block::new(0, None, len));
+    let (disk, mut store) = hide_last_manifest(&[&winner], false);
+    apply(&mut store, &[rival.writes(), vec![root([&winner]), prune([&rival])]].concat());
+    disk.machine().image.heal();
+    apply(&mut store, &[Write::Lead(Slot(1))]);
+    assert!(store.reader().read_block(winner.info.block).unwrap() == winner.bytes);
+    assert_eq!(disk.machine().image.files()[&slot_file()], 2 * PAGE);
+}
+
+#[test]
+fn an_unreadable_manifest_leaves_the_disk_once_the_version_stored_over_it_is_rooted() {
+    let [hidden, rival] = [100, 200 * PAGE].map(|len| Block::new(0, None, len));
+    let (disk, mut store) = hide_last_manifest(&[&hidden], true);
+    apply(&mut store, &[rival.writes(), vec![root([&rival])]].concat());
+    assert_eq!(disk.machine().image.heal(), 0);
+    assert_holds(disk.machine().image.after_power_cut(0), &[&rival]);
+}
+
+#[test]
+fn a_version_that_was_pruned_beside_an_unreadable_manifest_does_not_come_back_with_a_restart() {
+    let [winner, loser] = [20 * PAGE, 21 * PAGE].map(|len| Block::new(0, None, len));
+    for order in [[&winner, &loser], [&loser, &winner]] {
+        let (disk, mut store) = hide_last_manifest(&order, false);
+        apply(&mut store, &[root([&winner]), prune([&loser])]);
+        let image = disk.machine().image.after_power_cut(0);
+        assert_eq!(open(image.clone()).2.blocks, []);
+        assert_eq!(open(healed(image.clone())).2.blocks, []);
+        assert_holds(healed(image), &[&winner]);
+    }
+}
+
+// Bug 91.
+#[test]
+#[should_panic(expected = "a completed fork is no longer listed")]
+fn a_fork_whose_manifest_cannot_be_read_at_a_start_is_still_held() {
+    let fork = Block::new(0, None, 100);
+    let (_, store) = hide_last_manifest(&[&fork], true);
+    assert!(store.reader().forks() == [fork.info], "a completed fork is no longer listed");
 }
