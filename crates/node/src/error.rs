@@ -31,6 +31,12 @@ pub enum StartError {
     )]
     OtherMount { data_dir: PathBuf, mount_file: PathBuf },
     #[error(
+        "the data folder is under {}, which /etc/fstab lists and which is not mounted: mount that \
+         disk; or, if it is no longer used, take it out of /etc/fstab",
+        .0.display()
+    )]
+    NotMounted(PathBuf),
+    #[error(
         "cannot note the data folder's mount in {}: {}; set mount_file to a path that this user \
          can write, and that is not on the data disk",
         .0.display(),

@@ -5,6 +5,9 @@
 //! the data folder keeps the folder's *place*: its path from the top of its own file system, and the
 //! directory at which the way to it enters that file system. Those are the same on a disk that was
 //! wiped or replaced, and in a sandbox that mounts the folder on itself, but not under the mount point.
+//!
+//! A first start has no such file, and a program that embeds the library may name none. `/etc/fstab`
+//! then still tells of the mounts that it lists.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Write};
@@ -34,6 +37,41 @@ pub(crate) fn record(file: &Path, data_dir: &Path) -> Result<(), StartError> {
         fs::rename(&scratch, file).and_then(|()| sync_name(file))
     };
     write().map_err(|cause| StartError::MountFile(file.into(), cause))
+}
+
+/// Fails if `/etc/fstab` lists a mount at or above `data_dir` that has yet to be made.
+pub(crate) fn check_fstab(data_dir: &Path) -> Result<(), StartError> {
+    let tables = fs::read("/etc/fstab").ok().zip(fs::read("/proc/self/mountinfo").ok());
+    let awaited = tables.and_then(|(fstab, mounts)| awaited_mount(&fstab, &mounts, data_dir));
+    awaited.map_or(Ok(()), |point| Err(StartError::NotMounted(point)))
+}
+
+/// A mount point above `data_dir` that `fstab` mounts by itself, and that `mountinfo` lacks.
+fn awaited_mount(fstab: &[u8], mountinfo: &[u8], data_dir: &Path) -> Option<PathBuf> {
+    let data_dir = resolved(&std::path::absolute(data_dir).ok()?)?;
+    let mounted = Vec::from_iter(rows(mountinfo).filter_map(|row| Some(unescaped(row.get(4)?))));
+    rows(fstab).find_map(|row| {
+        let [source, point, kind, options, ..] = row[..] else { return None };
+        let is_manual = options.split(|&byte| byte == b',').any(|option| option == b"noauto");
+        if source.starts_with(b"#") || kind == b"swap" || is_manual {
+            return None;
+        }
+        // In a chroot the top directory is not listed as mounted.
+        let point = resolved(&unescaped(point)).filter(|it| it.parent().is_some())?;
+        (data_dir.starts_with(&point) && !mounted.contains(&point)).then_some(point)
+    })
+}
+
+/// The fields of each line of a table.
+fn rows(table: &[u8]) -> impl Iterator<Item = Vec<&[u8]>> {
+    let lines = table.split(|&byte| byte == b'\n');
+    lines.map(|line| line.split(u8::is_ascii_whitespace).filter(|it| !it.is_empty()).collect())
+}
+
+/// The absolute `path`, which need not exist yet, without symbolic links.
+fn resolved(path: &Path) -> Option<PathBuf> {
+    let found = path.ancestors().find(|it| it.is_absolute() && it.exists())?;
+    Some(found.canonicalize().ok()?.iter().chain(path.iter().skip(found.iter().count())).collect())
 }
 
 /// What `file` should hold and does not: a line with the folder's path, and two with its place.
@@ -135,6 +173,30 @@ mod tests {
             assert!(matches!(record(&file, &path), Err(StartError::OtherMount { .. })));
         }
         record(&file, &other.join("data")).unwrap();
+    }
+
+    #[test]
+    fn a_first_start_is_refused_only_under_a_listed_mount_that_has_yet_to_be_made() {
+        let dir = tempfile::tempdir().unwrap();
+        let top = dir.path().canonicalize().unwrap();
+        let (disk, link) = (top.join("a disk"), top.join("link"));
+        let point = disk.to_str().unwrap().replace(' ', r"\040");
+        let awaited = |fstab: &str, mounts: &str, data_dir: &Path| {
+            let [fstab, mounts] = [fstab, mounts].map(|table| table.replace("POINT", &point));
+            awaited_mount(fstab.as_bytes(), mounts.as_bytes(), data_dir)
+        };
+        let listed = "/dev/a / ext4 defaults 0 1\n\n/dev/b\tPOINT/  xfs nofail 0 2\n";
+        assert_eq!(awaited(listed, "", &disk), Some(disk.clone()));
+        fs::create_dir(&disk).unwrap();
+        std::os::unix::fs::symlink(&disk, &link).unwrap();
+        assert_eq!(awaited(listed, "", &link.join("data")), Some(disk.clone()));
+
+        assert_eq!(awaited(listed, "30 1 8:16 / POINT rw - xfs /dev/b rw\n", &disk), None);
+        assert_eq!(awaited(listed, "", &top.join("a disk too")), None);
+        for unused in ["#/dev/b POINT xfs rw", "/dev/b POINT xfs rw,noauto", "/dev/b POINT swap sw"]
+        {
+            assert_eq!(awaited(unused, "", &disk), None);
+        }
     }
 
     #[test]

@@ -30,6 +30,9 @@ pub(crate) fn open(
     let disk = config.disk.clone().unwrap_or_else(|| Arc::new(OsDisk));
     let (data_dir, mount) = (&config.data_dir, config.mount_file.as_ref());
     mount.map_or(Ok(()), |file| mount_file::check(file, data_dir))?;
+    if config.disk.is_none() {
+        mount_file::check_fstab(data_dir)?;
+    }
     let (mut store, recovered) = Store::open_on(disk, data_dir, config.cluster.id())?;
     mount.map_or(Ok(()), |file| mount_file::record(file, data_dir))?;
     store.set_cache_bytes(config.cache_bytes);

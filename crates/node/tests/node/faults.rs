@@ -160,6 +160,26 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
     });
 }
 
+// Bug 92.
+#[test]
+#[should_panic(expected = "the node made a new folder under the mount point")]
+fn a_node_without_a_mount_file_does_not_start_before_a_disk_that_fstab_does_not_list() {
+    let rig = Rig::new(1);
+    let [disk, point] = ["disk", "point"].map(|name| rig.folder.path().join(name));
+    let start = || {
+        let mut config = rig.config(0);
+        (config.data_dir, config.bind) = (point.join("data"), Some(([127, 0, 0, 1], 0).into()));
+        Node::start(config)
+    };
+    // A link stands in for the mount.
+    std::fs::create_dir(&disk).unwrap();
+    std::os::unix::fs::symlink(&disk, &point).unwrap();
+    drop(start().unwrap());
+    std::fs::remove_file(&point).unwrap();
+    std::fs::create_dir(&point).unwrap();
+    assert!(start().is_err(), "the node made a new folder under the mount point");
+}
+
 #[test]
 fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
     let rig = Rig::new(1);
