@@ -41,3 +41,5 @@ An independent review found one way round. With `/mnt/ssd/data` bound to `/data`
 after the mount, and a real node started without its disk. The file now has the second line, and
 `test_a_node_does_not_start_before_a_directory_of_the_same_name_is_mounted` shows it. The review also added the explorer's fault. It checked
 that `FillingDisk` only passes the new calls on, and that the service in `deploy/` can write its `mount_file`.
+
+A first start, and a library node without `mount_file`, are [bug 92](92-a-start-with-nothing-to-compare-its-mount-with.md).

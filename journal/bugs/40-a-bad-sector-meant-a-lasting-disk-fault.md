@@ -37,3 +37,6 @@ None.
 
 In the random histories of bug 3, storing a version over an unreadable manifest hid the slot's other blocks for good, and nothing said so before a read or the scrub. They
 are now reported at once, and fetched (`a_rooted_block_is_reported_when_a_rival_is_stored_over_its_unreadable_manifest`). A fork whose only manifest is unreadable at a start is still not held, as if that page were damaged.
+
+What was left here became bugs [89](89-a-new-version-hid-a-block-for-good.md) and [90](90-a-restart-undid-a-prune.md), which are fixed, and
+[91](91-a-fork-with-an-unreadable-manifest-is-not-held.md), which is open.

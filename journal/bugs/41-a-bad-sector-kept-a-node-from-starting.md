@@ -36,3 +36,12 @@ count as damaged, and are fetched or made again.
 
 An independent review read the mending of single copies against a crash at each step, and had it run in the random histories of bug 3. It found bug 84. It checked that the
 explorer's model now excuses less: one bad sector must not keep a node from starting.
+
+## What is left, and why it breaks no promise
+
+- **One bad copy of a proof is not mended.** The promise is that the other copy is used, and it is. If that goes too, the scrub finds it, and the proof is fetched from
+  a peer ([bug 9](09-a-damaged-proof-was-never-fetched-again.md)). It is lost only if both copies fail at every node. A start does not mend it, since it would have
+  to read every proof, and must not grow with the history.
+- **Two unreadable pages in `dropped` or a state file refuse a start.** The promise is for one sector, or one copy. Two may be both copies of the latest root, or a
+  drive that is failing, and a node in doubt must refuse. Nothing is changed, and it starts once the pages can be read. The message named only the file, and now also says
+  what to do (`a_state_file_that_cannot_be_read_at_all_is_not_taken_for_a_lost_one`).

@@ -1,5 +1,6 @@
 """The data disk is really unmounted under a node, and is really mounted after the node's start."""
 
+import os
 import shutil
 import subprocess
 
@@ -25,8 +26,8 @@ class DataDisk:
         subprocess.run(["umount", "--lazy", self.point], check=True)
 
 
-def refusal(node):
-    command = [KESTREL, "node", "--config", "node.toml"]
+def refusal(node, wrapper=()):
+    command = [*wrapper, KESTREL, "node", "--config", "node.toml"]
     run = subprocess.run(command, cwd=node.folder, capture_output=True, text=True, timeout=PATIENCE)
     assert run.returncode == 2, run.stderr
     return run.stderr
@@ -79,6 +80,21 @@ def test_a_node_does_not_start_before_its_disk_is_mounted(make_cluster, mounted)
     for entry in disk.store.iterdir():
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
     node.start("empty")
+
+
+@pytest.mark.skipif(not os.path.isfile("/etc/fstab"), reason="there is no fstab to cover")
+def test_a_first_start_waits_for_a_disk_that_fstab_lists(make_cluster):
+    cluster = make_cluster([1000] * 4)
+    node = cluster.nodes[0]
+    disk = DataDisk(cluster, node.folder / "disk")
+    fstab = cluster.folder / "fstab"
+    fstab.write_text("/dev/data " + str(disk.point).replace(" ", r"\040") + " ext4 nofail 0 2\n")
+    # Only this start sees that table.
+    cover = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/fstab && exec "$@"', fstab]
+    assert "which /etc/fstab lists" in refusal(node, cover)
+    assert not list(disk.point.iterdir()), "the node wrote under the mount point"
+    disk.mount()
+    cluster.start()
 
 
 def test_a_node_does_not_start_before_a_directory_of_the_same_name_is_mounted(make_cluster):
