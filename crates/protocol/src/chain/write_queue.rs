@@ -1,6 +1,7 @@
 //! Tracks the writes that wait for the store: whether the store keeps up, whether its writes
 //! succeed, and how much room it has.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_shred::{Set, SetId};
@@ -15,6 +16,10 @@ use crate::time::{Time, ms};
 /// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
 /// later. If two of the largest blocks are more than this, those may wait.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
+
+/// A disk is stalled while a write has waited this long. The node's own blocks that wait for their
+/// slots' records then count as queued. Before that they do not, so a busy disk costs no early block.
+const STALLED_AFTER: Duration = ms(1500);
 
 /// Repair asks for no more while this many wait. The rest of the queue is for the sets that it has
 /// asked for already, and for the blocks that the trees bring.
@@ -74,6 +79,8 @@ pub(crate) struct WriteQueue {
     /// Whether the disk itself is nearly full, whatever its limit.
     pub(crate) is_disk_low: bool,
     queued_bytes: usize,
+    /// When each set and each record of a led slot that still waits was queued, the oldest first.
+    queued_at: VecDeque<Time>,
     /// When the latest write failed; `None` unless there is a disk fault.
     failed_at: Option<Time>,
     /// Whether a write that takes space has succeeded since then.
@@ -164,10 +171,38 @@ impl WriteQueue {
         self.patience.note_fetched(env);
     }
 
+    /// Notes that the store has been asked to record a slot that this node leads.
+    pub(crate) fn note_lead(&mut self, now: Time) {
+        self.queued_at.push_back(now);
+    }
+
+    fn is_stalled(&self, now: Time) -> bool {
+        self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
+    }
+
+    /// How many more bytes may wait for the disk, if this node's own blocks hold `unrecorded` bytes.
+    fn spare_bytes(&self, env: &Env, unrecorded: usize) -> usize {
+        let waiting = self.queued_bytes + if self.is_stalled(env.now) { unrecorded } else { 0 };
+        MAX_QUEUED_BYTES.max(2 * env.cluster.largest_block_bytes()).saturating_sub(waiting)
+    }
+
+    /// Whether this node may begin a block. Its bytes stay in memory until its slot is recorded.
+    pub(crate) fn has_room_to_lead(&self, env: &Env, unrecorded: usize) -> bool {
+        !self.is_stalled(env.now)
+            || self.spare_bytes(env, unrecorded) >= env.cluster.largest_block_bytes()
+    }
+
     /// Hands a set to the store, unless the store is too far behind. Returns whether it did.
-    pub(crate) fn offer(&mut self, env: &Env, out: &mut Outputs, set: Set) -> bool {
-        let taken = self.queued_bytes < MAX_QUEUED_BYTES.max(2 * env.cluster.largest_block_bytes());
+    pub(crate) fn offer(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        set: Set,
+        unrecorded: usize,
+    ) -> bool {
+        let taken = self.spare_bytes(env, unrecorded) > 0;
         if taken {
+            self.queued_at.push_back(env.now);
             self.queued_bytes += set.data().len();
             if let Some(room) = &mut self.room {
                 let overhead = if set.header().last { BLOCK_OVERHEAD_BYTES } else { 0 };
@@ -186,6 +221,9 @@ impl WriteQueue {
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
+        if matches!(write, Write::Set(_) | Write::Lead(_)) {
+            self.queued_at.pop_front();
+        }
         if let Write::Set(set) = write {
             debug_assert!(self.queued_bytes >= set.data().len(), "the set was never queued");
             self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len());

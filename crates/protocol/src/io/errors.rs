@@ -53,7 +53,7 @@ pub enum PublishError {
     )]
     DiskCrowded,
     #[error(
-        "this node has yet to send the blocks of earlier slots; its link or its signer is too slow"
+        "this node has yet to send or store the blocks of earlier slots; its link, its signer or its disk is too slow"
     )]
     Backlog,
     #[error("the block is larger than its epoch's limit of {0} bytes")]

@@ -148,6 +148,13 @@ impl Leader {
         sets * env.cluster.settings().coding.set_bytes()
     }
 
+    /// The bytes of the blocks that wait for the disk to record their slots.
+    pub(crate) fn unrecorded_bytes(&self) -> usize {
+        let waiting =
+            self.publications.values().filter(|it| !it.is_recorded && it.feed != Feed::Over);
+        waiting.map(|it| it.len).sum()
+    }
+
     fn open(&mut self, env: &Env, slot: Slot) -> Result<&mut Publication, PublishError> {
         self.send_at = env.now;
         let publication = self.publications.get_mut(&slot).filter(|it| it.feed == Feed::Open);

@@ -276,10 +276,13 @@ impl Protocol {
         } else if !self.forks.is_connected(parent) && !self.crowding(0).has_room(false) {
             // A node stores its own blocks whatever the limit, and no archive could free this one (D8).
             Err(PublishError::DiskCrowded)
+        } else if !self.write_queue.has_room_to_lead(&self.env, self.leader.unrecorded_bytes()) {
+            Err(PublishError::Backlog)
         } else {
             self.check_signing_floor(slot)?;
             self.note_block_begun(slot, true);
             self.leader.begin(&self.env, &mut self.out, slot, parent)?;
+            self.write_queue.note_lead(self.env.now);
             self.env.expect_blocks();
             self.feedback.probing.note_slot(&self.env, slot);
             Ok(())

@@ -17,9 +17,9 @@ use crate::time::Time;
 impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
-        let header = coded.header();
+        let (header, unrecorded) = (coded.header(), self.leader.unrecorded_bytes());
         if !self.has_room_for(header)
-            || !self.write_queue.offer(&self.env, &mut self.out, coded.set())
+            || !self.write_queue.offer(&self.env, &mut self.out, coded.set(), unrecorded)
         {
             self.out.count(Counter::UnstoredSets);
             return self.ingest.assembly.decline_set(header.slot, header.number, header.id());
