@@ -40,3 +40,26 @@ nodes with loss, an archive and readers at 148 MB. The queue also no longer had 
 
 The test of the queue fails with a larger queue, and if a dropped set collects the rest of its wave. By reading, the review found no leader within promise 3 that
 is refused: it takes more than a whole largest block that is unsent after its slot has ended.
+
+## A leader whose disk stalls
+
+An independent audit then saw 185 MB, with the queue of 40 MiB, at a node whose syncs took 8 s. It went on accepting blocks, and held up to three that waited for
+their slots' records, beside a full queue.
+
+Once a write has waited 1.5 s, such blocks now count against the queue's 32 MiB, and the node begins none unless a largest block still fits. What it accepted in
+the first 1.5 s stays until it is given up. The cost: such a node refuses `Publish` with `UNAVAILABLE`, even if its disk would have come back in time, and drops
+its peers' sets sooner. Tests:
+
+- `the_blocks_of_a_leader_whose_disk_stalls_share_the_32_mib_of_its_write_queue` fails without the fix.
+- `a_leader_whose_disk_is_merely_busy_may_hand_over_every_block_early` guards against refusing too much.
+
+On a fairly quiet machine, the audit's trial then held, in a debug build: the stalled node peaked at 144 MB, and the others at 110 to 114 MB.
+
+## Still open
+
+Before that, the trial ran three times with this fix on an overloaded machine, at the lowest priority, and the nodes fell far behind. One run was cut short. In
+the other two, the nodes peaked at 167 to 191 MB, and at 125 to 171 MB. Both had nodes at 170 MB before any disk had stalled, so there is another cause, which
+has not been traced. Left to try:
+
+- Profile the heap of a starved node, to tell live bytes from those that the allocator keeps.
+- A leader copies each block into one buffer that grows by doubling. It could keep the client's pieces instead.
