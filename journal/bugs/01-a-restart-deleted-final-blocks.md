@@ -36,3 +36,9 @@ An independent review found two ways for such a block not to be final, and the f
 operations guide advises; or the block's mark in `dropped` is pushed out. `a_corrected_validator_file_voids_the_blocks_of_the_wrong_leader` and
 `a_voided_block_does_not_count_again_when_its_mark_is_lost` failed, and led to the saved slot. The record is a slot and not a list of blocks, so either event
 would still spare a wrong block in the slots before a root by which the node is syncing, until that root prunes it. That is bug 94.
+
+A second review found two faults in the saved slot, and mended both.
+- A block whose shreds had waited for an epoch was stored before the node counted that epoch as unsaved, so nothing vouched for it, and a crash voided it:
+  `no_crash_voids_a_block_whose_shreds_had_waited_for_its_epoch`.
+- The vouching for each new block went ahead of the epoch. While a sync took as long as a slot, `AddEpoch` was never answered:
+  `an_epoch_is_saved_although_a_new_block_comes_during_every_sync`. They now take turns.

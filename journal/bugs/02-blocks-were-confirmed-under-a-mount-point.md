@@ -43,3 +43,5 @@ after the mount, and a real node started without its disk. The file now has the 
 that `FillingDisk` only passes the new calls on, and that the service in `deploy/` can write its `mount_file`.
 
 A first start, and a library node without `mount_file`, are [bug 92](92-a-start-with-nothing-to-compare-its-mount-with.md).
+
+A second review read the new line of the file against a container's volume and a sandbox, and found nothing.

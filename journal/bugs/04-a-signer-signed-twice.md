@@ -40,3 +40,5 @@ restored. The new key's empty directory vouched for it, and the signer started a
 lies beside another's is refused: `a_signer_refuses_a_key_that_has_been_put_in_the_place_of_a_new_one`.
 
 The existing tests changed only in their setting up: the guard's tests note a new key, and the audit writes `none` for the key that it makes.
+
+A second review read the named directory against a crash while it is made, and found nothing. The guard's tests assert what they did.

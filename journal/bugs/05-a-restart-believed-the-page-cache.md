@@ -40,3 +40,5 @@ without loss. It found three gaps, each now with a test in `double_faults`:
 - After a state file was lost, a save goes to both. If it failed at the second, the next save began with the first, and a power cut left no state.
 
 It checked that the explorer is stricter than before: a kill no longer has to be a power cut after a failed sync. The cost above leaves out `witnesses`, of up to 4 MiB.
+
+A second review read these three mends, and found nothing.

@@ -36,3 +36,5 @@ None.
 An independent review found a third way. If the manifest with the highest commit could not be read at a start, later commits got lower numbers. Once it could be
 read again, recovery did not check them, and a torn block counted as complete. Such a start now skips 2³² numbers
 (`a_torn_block_is_dropped_although_an_earlier_manifest_could_not_be_read_for_a_while`). It checked the changed test, which zeroes the same bytes wherever they exist.
+
+A second review read the skipping of numbers, and found nothing.

@@ -30,3 +30,5 @@ An independent review found that the check still passed a folder whose latest st
 that has filled in. The old record counted as a sound one. A save now writes zeros to the end of its file
 (`the_rest_of_a_longer_state_does_not_hide_that_both_copies_of_the_latest_are_damaged`), which is two more pages on such a node.
 It left the torn save as a flaw: the file has no sound state, and nothing in it shows that the save was never confirmed.
+
+A second review read the zeros against a torn save, and found nothing.

@@ -47,3 +47,5 @@ An independent review found four gaps in the rule for skipped slots. Each has a 
 - A follower whose upstreams have little stake never got such a proof: `a_follower_gets_the_proof_of_a_skipped_slot_…`.
 
 It checked `proofs_of_forgotten_slots_…`. The old test demanded that a true proof be refused, against promise 2. The new one keeps its false proof, and adds two.
+
+A second review found that voiding a proof whose signer has no stake also voided true ones: see [bug 95](95-an-old-true-proof-was-voided.md).

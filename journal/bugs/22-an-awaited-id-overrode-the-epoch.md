@@ -38,3 +38,5 @@ An independent review found that `await_proposal` also waited until the root pas
 It now answers as soon as the last header has come: `a_proposal_does_not_count_if_another_key_has_signed_it`. `AwaitBlock` has no such answer, and its
 description now says that a block over the limit never completes. The review read the changes to the fuzz target's judge: it allows a larger set only under
 a named root and up to 32 MiB, as I2 does.
+
+A second review read the early answer of `await_proposal` for a way to get `None` for a right block, and found none: the id commits to the header that is judged.

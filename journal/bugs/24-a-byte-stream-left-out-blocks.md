@@ -40,3 +40,5 @@ its block by then. That stays, since the other choice is to leave a block out in
 
 The explorer's new check was read. It accepts the error only for a real block that was not given, and that the model does not require the
 node to hold, or knows to be moved or damaged. It does not look for blocks that are left out silently, and never did.
+
+A second review read the making up of blocks against cancelled calls and versions that share sets, and found nothing.

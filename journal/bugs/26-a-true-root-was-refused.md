@@ -45,3 +45,5 @@ An independent review had a true root refused in two more ways, and mended both.
 
 The first fix had replaced `a_mistyped_root_is_given_up_during_a_halt_once_the_true_root_is_named_again` with a weaker test. The old one was right, since the call
 only starts an inquiry. It is back unchanged, and passes.
+
+A second review read both mends and the test that is back, and found nothing.

@@ -40,3 +40,5 @@ next finalized block. With a reserve of under a megabyte that block then never f
 `witnesses_do_not_take_the_space_that_the_reserve_has_lent`.
 
 The first two tests above fail if the protocol never names the next block, and the third fails if other blocks are not refused.
+
+A second review read this mend and those of bug 36, and found nothing. The changed tests of the limit and of the queue are stricter than they were.

@@ -36,3 +36,5 @@ Each kept a copy of the forks, and also made the events of all of them at once i
 the 16 MiB, and forks are replayed a page at a time. The same attack reached 62 MB. The cost is that under such a root only four replays
 without the token fit on a listener. The tests are `under_a_root_that_stands_still_the_forks_are_listed_and_unread_replays_are_bounded` and
 `forks_in_slots_that_were_never_judged_are_replayed_a_page_at_a_time`. The two earlier tests had only lost their marks.
+
+A second review read the counting of replays and their pages, and found nothing.

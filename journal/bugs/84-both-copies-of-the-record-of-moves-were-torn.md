@@ -23,3 +23,7 @@ Two reads of a page for each save of the record.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found nothing.

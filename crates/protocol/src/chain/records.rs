@@ -26,6 +26,11 @@ pub(crate) struct Records {
     restored: BTreeSet<BlockRef>,
     /// At most [`MAX_WAITING_EPOCHS`], in the order in which they were given.
     epochs: VecDeque<EpochSpec>,
+    /// Whether the instructions have been written since the first of those was given. It then goes ahead of
+    /// newer ones, or on a slow disk the vouching for each new block would keep it waiting for ever.
+    is_epochs_turn: bool,
+    /// How many queries about proofs are open. An epoch waits for them, since it may void those proofs.
+    pub(crate) open_queries: usize,
     /// The store is still to forget the epochs that begin before this slot.
     forget_before: Option<Slot>,
     /// Only one write is made at a time, which keeps the confirmations in order.
@@ -42,6 +47,8 @@ impl Records {
             voided,
             restored: BTreeSet::new(),
             epochs,
+            is_epochs_turn: false,
+            open_queries: 0,
             forget_before: None,
             is_writing: false,
         }
@@ -114,12 +121,16 @@ impl Records {
             return;
         } else if !self.voided.is_empty() {
             Write::Drop(self.voided.clone())
-        } else if !self.has_saved_instructions() {
-            self.saved = None;
+        } else if !self.has_saved_instructions() && !self.is_epochs_turn {
+            (self.saved, self.is_epochs_turn) = (None, !self.epochs.is_empty());
             Write::Instructions(self.instructions)
         } else if let Some(slot) = self.due_forgetting() {
             Write::ForgetEpochs(slot)
         } else if let Some(epoch) = self.epochs.front() {
+            if self.open_queries > 0 {
+                return;
+            }
+            self.is_epochs_turn = false;
             Write::Epoch(epoch.clone())
         } else if !self.restored.is_empty() {
             Write::Restore(self.restored.iter().copied().collect())
@@ -139,7 +150,10 @@ impl Records {
     ) {
         assert!(std::mem::take(&mut self.is_writing), "no record was being written");
         match write {
-            _ if result.is_err() => return,
+            _ if result.is_err() => {
+                self.is_epochs_turn = false;
+                return;
+            }
             Write::Drop(dropped) => {
                 self.voided.drain(..dropped.len()).for_each(|dropped| out.emit(dropped.into()));
             }

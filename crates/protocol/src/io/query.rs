@@ -51,6 +51,8 @@ pub(crate) enum Lookup {
     Conflict(Shred),
     /// Who signed the rooted block, if there is one, in the slot of this proof that peers vouch for (E2).
     Vouched(Box<EquivocationProof>),
+    /// Who signed the rooted blocks of these slots, whose proofs the epochs seem to rule out (I8).
+    Signers(Vec<Slot>),
     /// How the stored versions of a slot, and these verified shreds of it, compare with each other (E1).
     Versions(Slot, Vec<Shred>),
     /// A shred of any stored version of this block's slot, other than this block (E4).
@@ -89,6 +91,8 @@ pub(crate) enum Found {
     Conflict(Option<(EquivocationProof, Option<PublicKey>)>),
     /// The proof of a [`Lookup::Vouched`], and that signer.
     Vouched(EquivocationProof, Option<PublicKey>),
+    /// Each slot of a [`Lookup::Signers`], with that signer if it has a rooted block.
+    Signers(Vec<(Slot, Option<PublicKey>)>),
     Versions(Comparison),
     /// The sets for a slot's ancestor wave, the last one first, as far as they could be read.
     Ancestor(Slot, Vec<Arc<CodedSet>>),
@@ -112,6 +116,11 @@ impl Query {
         Self { peer: ValidatorIndex(u32::MAX), lookup: Lookup::Versions(slot, in_memory) }
     }
 
+    /// The same for a [`Lookup::Signers`].
+    pub(crate) fn signers(slots: Vec<Slot>) -> Self {
+        Self { peer: ValidatorIndex(u32::MAX), lookup: Lookup::Signers(slots) }
+    }
+
     /// The slot whose blocks the query reads first; `None` if it has no use for an archived block.
     pub fn block_slot(&self) -> Option<Slot> {
         match &self.lookup {
@@ -120,7 +129,9 @@ impl Query {
             | Lookup::Tail { slot, .. } => Some(*slot),
             Lookup::Conflict(shred) => Some(shred.signed_header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
-            Lookup::Proof(_) | Lookup::Vouched(_) | Lookup::Versions(..) => None,
+            Lookup::Proof(_) | Lookup::Vouched(_) | Lookup::Signers(_) | Lookup::Versions(..) => {
+                None
+            }
         }
     }
 
@@ -172,6 +183,9 @@ impl Query {
                 let rooted_signer = reader.store.rooted_signer(proof.slot());
                 Found::Vouched(*proof, rooted_signer)
             }
+            Lookup::Signers(slots) => Found::Signers(
+                slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),
+            ),
             Lookup::Versions(slot, in_memory) => Found::Versions(reader.compare(slot, in_memory)),
             Lookup::Rival(block) => {
                 let mut shreds = reader.compare(block.slot, Vec::new()).unrivalled.into_iter();

@@ -10,7 +10,7 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::versions::{SHOWN_TO, show};
 use crate::equivocation::{OLD_AFTER, Source};
 use crate::io::outcome::DropReason;
-use crate::io::query::Comparison;
+use crate::io::query::{Comparison, Query};
 use crate::io::storage::Dropped;
 use crate::protocol::Protocol;
 use crate::time::Time;
@@ -82,10 +82,35 @@ impl Protocol {
             Some(rooted) => rooted.signer != signer,
             // The store named the signer, and the epoch may be the wrong one.
             None if slot < self.env.first_known_slot && self.forks.is_long_final(slot) => false,
-            None => self.env.cluster.governs(slot) && !self.env.cluster.may_lead(slot, &signer),
+            None => self.cannot_have_led(slot, signer),
         };
-        let voided = self.equivocations.in_slots(slots).filter(is_false);
-        let voided = Vec::from_iter(voided.map(|(slot, _)| slot));
+        let suspects = self.equivocations.in_slots(slots).filter(is_false).map(|(slot, _)| slot);
+        // A rooted block says more than an epoch, even if it has left memory.
+        let (old, voided): (Vec<_>, _) = suspects.partition(|&it| self.forks.is_long_final(it));
+        if !old.is_empty() {
+            self.records.open_queries += 1;
+            self.out.query(Query::signers(old));
+        }
+        self.drop_proofs(voided);
+    }
+
+    fn cannot_have_led(&self, slot: Slot, signer: PublicKey) -> bool {
+        self.env.cluster.governs(slot) && !self.env.cluster.may_lead(slot, &signer)
+    }
+
+    /// Voids the proofs of these slots, unless they accuse the signers of the store's rooted blocks.
+    pub(super) fn handle_signers(&mut self, signers: Vec<(Slot, Option<PublicKey>)>) {
+        let is_false = |&(slot, rooted): &(Slot, Option<PublicKey>)| {
+            let mut accused = self.equivocations.in_slots(slot..=slot).map(|(_, signer)| signer);
+            accused.any(|signer| rooted != Some(signer) && self.cannot_have_led(slot, signer))
+        };
+        let voided = signers.into_iter().filter(is_false).map(|(slot, _)| slot).collect();
+        self.drop_proofs(voided);
+        self.records.open_queries -= 1;
+        self.records.write_next(&mut self.out);
+    }
+
+    fn drop_proofs(&mut self, voided: Vec<Slot>) {
         if !voided.is_empty() {
             self.equivocations.void(&voided);
             self.records.add_voided(voided.into_iter().map(Dropped::ProofVoided));

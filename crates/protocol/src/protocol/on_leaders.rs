@@ -62,9 +62,10 @@ impl Protocol {
             }
             let vouched = self.vouched_blocks();
             self.adopt_cluster(Arc::new(cluster));
-            self.enter_epoch(first, &vouched);
+            self.enter_epoch(spec, &vouched);
+        } else {
+            self.records.add_epoch(spec);
         }
-        self.records.add_epoch(spec);
         self.records.write_next(&mut self.out);
         Ok(())
     }
@@ -79,13 +80,16 @@ impl Protocol {
         self.forks.in_slots(first.slot..=first.slot).find(|info| info.block == first)
     }
 
-    /// Follows an epoch that has just been added, and that governs the slots from `first` on.
-    fn enter_epoch(&mut self, first: Slot, vouched: &[BlockRef]) {
+    /// Follows an epoch that has just been added, and has it saved.
+    fn enter_epoch(&mut self, spec: EpochSpec, vouched: &[BlockRef]) {
+        let first = spec.first_slot;
         // The trees of these slots have changed, even where their leaders have not.
         self.forget_waves(|slot| slot >= first);
         self.leader.reschedule(&self.env, &mut self.out, first);
         self.feedback.probing.reschedule(&self.env);
         self.void_usurpers(first..=Slot(u64::MAX), vouched, Dropped::SetAside);
+        // The shreds that have waited for the epoch may complete a block, which must see that it is unsaved.
+        self.records.add_epoch(spec);
         self.restore_allowed_blocks();
         self.repair.schedule_round(self.env.now);
         if self.env.now >= self.env.schedule().start(first) {

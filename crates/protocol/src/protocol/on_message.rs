@@ -143,7 +143,7 @@ impl Protocol {
     /// Handles the answer to an [`Action::Query`](crate::Action::Query).
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
         self.advance_to(now);
-        if !matches!(answer.found, Found::Ancestor(..) | Found::Versions(_)) {
+        if !matches!(answer.found, Found::Ancestor(..) | Found::Signers(_) | Found::Versions(_)) {
             self.server.handle_answer(&answer);
         }
         match answer.found {
@@ -159,6 +159,7 @@ impl Protocol {
             Found::Vouched(proof, rooted_signer) => {
                 _ = self.consider(Source::Vouched(answer.peer), proof, rooted_signer)
             }
+            Found::Signers(signers) => self.handle_signers(signers),
             Found::Versions(comparison) => self.handle_comparison(comparison),
         }
     }

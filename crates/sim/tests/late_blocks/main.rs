@@ -14,7 +14,7 @@ fn assert_on_time(file: &str, further: u64) {
         let report = check(&run.unwrap().record);
         assert!(
             report.passed() && report.worst_block_on_time >= 0.99,
-            "a block was late:\n{report}"
+            "a block was late on seed {seed}:\n{report}"
         );
     }
 }
