@@ -29,3 +29,7 @@ Such a manifest has a new field, which older code cannot read. All others are as
 
 At first every file with an unreadable manifest was copied as soon as its rooted block was safe. `a_store_opens_whichever_page_is_unreadable_and_deletes_nothing_for_it` showed
 that a start then dropped a loser before its prune. That copy is now forced only once a later manifest has been written.
+
+## Review
+
+An independent review read the fix and its tests, and found nothing.

@@ -24,3 +24,7 @@ One write and one sync, from the reserve if the disk is full. The loser's bytes 
 ## Failed tries
 
 None was built. Leaving out at a start whatever `dropped` names was rejected: a block that is stored again keeps its entry there, and would be lost.
+
+## Review
+
+An independent review read the fix and its tests, and found nothing.

@@ -35,3 +35,8 @@ A start reads two small tables. A stale line in `/etc/fstab` above the data fold
 
 None was built. A note in the folder's parent was rejected: the parent is often on the data disk, and is away with it. A note in the user's home was rejected too: a service
 may have none, and the notes of temporary folders would pile up there.
+
+## Review
+
+An independent review found that the check looked at every mount in `/etc/fstab`, so by reading, a share whose server was down would hang each start. It now passes over
+those that are mounted. `a_first_start_is_refused_only_under_a_listed_mount_that_has_yet_to_be_made` has a case for that, in which a link stands in for the share.

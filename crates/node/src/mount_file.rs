@@ -53,7 +53,9 @@ fn awaited_mount(fstab: &[u8], mountinfo: &[u8], data_dir: &Path) -> Option<Path
     rows(fstab).find_map(|row| {
         let [source, point, kind, options, ..] = row[..] else { return None };
         let is_manual = options.split(|&byte| byte == b',').any(|option| option == b"noauto");
-        if source.starts_with(b"#") || kind == b"swap" || is_manual {
+        // A mount that is there is not looked at: one whose server is down would hang the start.
+        let is_mounted = mounted.contains(&unescaped(point));
+        if source.starts_with(b"#") || kind == b"swap" || is_manual || is_mounted {
             return None;
         }
         // In a chroot the top directory is not listed as mounted.
@@ -193,6 +195,10 @@ mod tests {
 
         assert_eq!(awaited(listed, "30 1 8:16 / POINT rw - xfs /dev/b rw\n", &disk), None);
         assert_eq!(awaited(listed, "", &top.join("a disk too")), None);
+        // Only by looking at this mount could the node find that it leads to the disk.
+        let share = link.to_str().unwrap().replace(' ', r"\040");
+        let (fstab, mounts) = (format!("a:/b {share} nfs hard"), format!("3 1 0:9 / {share} rw"));
+        assert_eq!(awaited(&fstab, &mounts, &disk), None, "a mount that is there was looked at");
         for unused in ["#/dev/b POINT xfs rw", "/dev/b POINT xfs rw,noauto", "/dev/b POINT swap sw"]
         {
             assert_eq!(awaited(unused, "", &disk), None);
