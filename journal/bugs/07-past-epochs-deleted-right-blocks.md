@@ -59,3 +59,7 @@ Of the changed checks:
   through a restart, and now that the bytes go with the root.
 - The simulator's probe skips a usurper's block only if the store has marked it, and now only if the protocol hides it too.
 - The explorer's model takes a block that is set aside after a restart for a lost one, unless `voided` was reported. That excuses nothing.
+
+The simulator's stricter probe then failed on seeds 13 and 180 of `the_promises_hold_in_three_hundred_random_scenarios`. Between the root's passing a block that was
+set aside and its pruning, the protocol no longer named it as voided. Only the check of its signer still hid it from a read. It now stays void until it is gone.
+The probe and the seeds did not change. Nobody else has reviewed this mend.

@@ -47,6 +47,8 @@ pub(crate) struct Forks {
     pub(crate) set_aside: BTreeMap<BlockRef, BlockInfo>,
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
+    /// Those of them that had been set aside. They stay void while they wait to be pruned.
+    void_losers: BTreeSet<BlockRef>,
     /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
     rooted: VecDeque<BlockInfo>,
     /// The first block of the rooted chain, unless its parent is genesis.
@@ -70,6 +72,7 @@ impl Forks {
             blocks: recovered.blocks.iter().map(entry).collect(),
             set_aside: recovered.set_aside.iter().map(|&info| (info.block, info)).collect(),
             losers: recovered.dropped.iter().filter_map(loser).collect(),
+            void_losers: BTreeSet::new(),
             rooted: recovered.recently_rooted.iter().copied().collect(),
             start: recovered.start,
             before_start: BTreeMap::new(),
@@ -243,6 +246,14 @@ impl Forks {
         self.holds(block) || (self.is_final(block.slot) && !self.losers.contains(&block))
     }
 
+    /// The blocks of `slot` that have been set aside, whether or not the root has passed them since.
+    pub(crate) fn set_aside_in(&self, slot: Slot) -> impl Iterator<Item = BlockRef> {
+        let in_slot = move |block: &&BlockRef| block.slot == slot;
+        let waiting = self.set_aside.range(first_of(slot)..).map(|(block, _)| block);
+        let lost = self.void_losers.range(first_of(slot)..);
+        waiting.take_while(in_slot).chain(lost.take_while(in_slot)).copied()
+    }
+
     /// How many versions of `slot` are held.
     pub(crate) fn versions(&self, slot: Slot) -> usize {
         self.in_slots(slot..=slot).count()
@@ -357,6 +368,7 @@ impl Forks {
         let passed = self.set_aside.extract_if(.., |block, _| block.slot <= root.slot);
         let mut pruned = Vec::from_iter(passed.map(|(block, _)| block));
         self.losers.extend(&pruned);
+        self.void_losers.extend(&pruned);
         self.blocks.retain(|&block, entry| {
             let viable =
                 |parent: BlockRef| parent.slot > root.slot && !self.losers.contains(&parent);
@@ -369,6 +381,7 @@ impl Forks {
         });
         let passed = self.losers.range(..first_of(root.slot.next())).count();
         (REMEMBERED_LOSERS..passed).for_each(|_| _ = self.losers.pop_first());
+        self.void_losers.retain(|block| self.losers.contains(block));
         pruned
     }
 }

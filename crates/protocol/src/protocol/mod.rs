@@ -29,7 +29,7 @@ use kestrel_shred::{
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
-use crate::chain::forks::{Forks, Trace, first_of};
+use crate::chain::forks::{Forks, Trace};
 use crate::chain::records::Records;
 use crate::chain::write_queue::WriteQueue;
 use crate::cluster::Cluster;
@@ -426,9 +426,8 @@ impl Protocol {
 
     /// The blocks of `slot` that have been voided and no longer count, although the store still has them.
     pub fn voided_blocks(&self, slot: Slot) -> Vec<BlockRef> {
-        let set_aside = self.forks.set_aside.range(first_of(slot)..).map(|(&block, _)| block);
         let voiding = self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot);
-        set_aside.take_while(|block| block.slot == slot).chain(voiding).collect()
+        self.forks.set_aside_in(slot).chain(voiding).collect()
     }
 
     /// What has been voided and no longer counts, although the store has not confirmed that yet.
