@@ -33,3 +33,9 @@ that a start then dropped a loser before its prune. That copy is now forced only
 ## Review
 
 An independent review read the fix and its tests, and found nothing.
+
+A second review found a gap. If the hidden manifest listed the mended copy of a damaged set, the merge kept the damaged one. The later copy now wins:
+`a_mended_copy_outlives_a_version_that_is_stored_over_its_unreadable_manifest` failed before that.
+
+`writes_that_fail_beside_an_unreadable_manifest_lose_nothing_and_undo_no_prune` adds failed writes and syncs, a full disk and power cuts, and found nothing. Nor did 200 new
+seeds of the explorer, run before that change. `a_state_file_that_cannot_be_read_at_all_is_not_taken_for_a_lost_one` only gained an assertion.

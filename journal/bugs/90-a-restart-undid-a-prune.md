@@ -28,3 +28,6 @@ None was built. Leaving out at a start whatever `dropped` names was rejected: a 
 ## Review
 
 An independent review read the fix and its tests, and found nothing.
+
+A second review failed each step of such a prune, with and without a full disk, and cut the power afterwards. No confirmed prune was undone. One is undone if its own
+manifest cannot be read either, which is [bug 96](96-a-second-bad-sector-undid-a-prune.md).

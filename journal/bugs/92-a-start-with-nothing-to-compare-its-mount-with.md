@@ -40,3 +40,6 @@ may have none, and the notes of temporary folders would pile up there.
 
 An independent review found that the check looked at every mount in `/etc/fstab`, so by reading, a share whose server was down would hang each start. It now passes over
 those that are mounted. `a_first_start_is_refused_only_under_a_listed_mount_that_has_yet_to_be_made` has a case for that, in which a link stands in for the share.
+
+A second review read the check of `/etc/fstab`, and ran the audit's test. It passes, and fails once the line says `noauto`, since the node then starts. The audit's `refusal`
+only gained a wrapper. By reading, not tried: a sandbox that shows the host's `/etc/fstab`, and binds the data folder without the mount above it, is refused although its disk is there.

@@ -159,7 +159,10 @@ impl Manifest {
             let earlier = Self::search(hidden.end, file, folder, slot);
             let gone = Vec::from_iter(hidden.gone.iter().map(|&id| BlockRef { slot, id }));
             for (id, entry) in earlier.without(&gone).sets {
-                found.sets.entry(id).or_insert(entry);
+                // Of two copies of a set, the later was written to mend the other.
+                if found.sets.get(&id).is_none_or(|listed| listed.offset < entry.offset) {
+                    found.sets.insert(id, entry);
+                }
             }
             found.hidden = earlier.is_partial().then_some(hidden);
         }

@@ -311,6 +311,73 @@ fn a_version_that_was_pruned_beside_an_unreadable_manifest_does_not_come_back_wi
     }
 }
 
+#[test]
+fn writes_that_fail_beside_an_unreadable_manifest_lose_nothing_and_undo_no_prune() {
+    let [winner, loser, rival] = [20, 21, 22].map(|pages| Block::new(0, None, pages * PAGE));
+    let batches = [rival.writes(), vec![root([&winner])], vec![prune([&loser])]];
+    let faults = (0..24).flat_map(|at| [1, 2, 9999].map(|count| at..at + count));
+    for (fault, is_full) in faults.flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let (disk, mut store) = hide_last_manifest(&[&loser, &winner], false);
+        let steps = disk.machine().steps;
+        disk.machine().failing = steps + fault.start..steps + fault.end;
+        let [is_stored, _, is_pruned] = [0, 1, 2].map(|batch| {
+            disk.machine().is_full = is_full && batch == fault.start % 3;
+            store.apply(&batches[batch]).iter().all(Result::is_ok)
+        });
+        for seed in 0..3 {
+            let image = healed(disk.machine().image.after_power_cut(seed));
+            let (_, store, recovered) = open(image);
+            let holds = |it: &Block| {
+                store.reader().read_block(it.info.block).is_ok_and(|bytes| bytes == it.bytes)
+            };
+            assert!(holds(&winner), "{fault:?} {is_full}");
+            assert!(!is_stored || holds(&rival), "{fault:?} {is_full}");
+            assert!(!is_pruned || !recovered.blocks.contains(&loser.info), "{fault:?} {is_full}");
+        }
+    }
+}
+
+/// Damages a block in slot 0, stores it again, applies `writes` while the manifest that lists the new
+/// copy cannot be read, and says whether the block is intact once it can be.
+fn keeps_mended_copy(mended: &Block, writes: &[Write]) -> bool {
+    let (disk, mut store, _) = open(Image::default());
+    apply(&mut store, &[mended.writes(), Block::new(1, None, 100).writes()].concat());
+    disk.machine().image.edit(&slot_file(), |bytes| bytes[0] ^= 1);
+    apply(&mut store, &mended.writes());
+    let mut image = disk.machine().image.after_power_cut(0);
+    assert_holds(image.clone(), &[mended]);
+    image.spoil(&slot_file(), image.files()[&slot_file()] - PAGE);
+    let (disk, mut store, _) = open(image);
+    apply(&mut store, writes);
+    let reader = open(healed(disk.machine().image.after_power_cut(0))).1.reader();
+    reader.read_block(mended.info.block).is_ok_and(|bytes| bytes == mended.bytes)
+}
+
+#[test]
+fn a_mended_copy_outlives_a_version_that_is_stored_over_its_unreadable_manifest() {
+    let [mended, rival] = [100, 200].map(|len| Block::new(0, None, len));
+    assert!(keeps_mended_copy(&mended, &rival.writes()), "the damaged copy is back");
+}
+
+#[test]
+fn a_mended_copy_outlives_its_root_while_its_manifest_cannot_be_read() {
+    let mended = Block::new(0, None, 100);
+    assert!(keeps_mended_copy(&mended, &[root([&mended])]), "the damaged copy is back");
+}
+
+// Bug 96.
+#[test]
+#[should_panic(expected = "a pruned block is listed again")]
+fn a_prune_whose_own_manifest_cannot_be_read_is_not_undone_by_a_restart() {
+    let [winner, loser] = [20, 21].map(|pages| Block::new(0, None, pages * PAGE));
+    let (disk, mut store) = hide_last_manifest(&[&loser, &winner], false);
+    apply(&mut store, &[root([&winner]), prune([&loser])]);
+    let mut image = disk.machine().image.after_power_cut(0);
+    image.spoil(&slot_file(), image.files()[&slot_file()] - PAGE);
+    let (_, _, recovered) = open(image);
+    assert!(!recovered.blocks.contains(&loser.info), "a pruned block is listed again");
+}
+
 // Bug 91.
 #[test]
 #[should_panic(expected = "a completed fork is no longer listed")]
