@@ -105,3 +105,10 @@ No record shows a wrong byte, a lost block or a slot that an honest node signed 
 
 `upstream_that_poses_as_another` held, although bug 55 is open. The audit's new tests of a hostile majority found bug 85, which the fix of bug 19 had made: that test passes at `cfd07c8`.
 Its other new tests have not been run against nodes that are broken on purpose.
+
+### A test that passed only on a slow machine
+
+`test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder` was written on a busy machine, and failed on a quiet one: 38 MB after 400 epochs, against 22 after 100.
+A node keeps the epochs of the slots that are still live (D9). At 40 epochs a second that is up to 260 of them, and the first 100 heights were over before that level was reached.
+In 16 runs each, the node of `cfd07c8` and the present one gave the same curve, which flattens at 32 to 36 MB. So the test measured the machine's speed. It now waits every 40 heights
+until the old epochs are gone. Its heights, its members and both its limits are the same.

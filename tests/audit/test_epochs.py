@@ -96,6 +96,9 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
     keys = [bytes(SigningKey.generate().verify_key) for _ in range(500)]
     crowd = [pb.Validator(key=key, address=cluster.address(50)) for key in keys]
 
+    def wait_until_forgotten():
+        wait_for(lambda: len(list(peer.data.glob("epochs/[0-9]*"))) <= 65, "epochs to be removed")
+
     def advance(heights):
         for slot in heights:
             epoch = cluster.epoch(slot, [1000 + slot, 1000, 1000], leaders=[], last=slot)
@@ -103,7 +106,10 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
             each([leader, peer], lambda node: node.add_epoch(epoch, settled=True))
             if slot % 20 == 0:
                 cluster.finalize(publish(cluster, slot, leader, size=9))
-        wait_for(lambda: len(list(peer.data.glob("epochs/[0-9]*"))) <= 65, "epochs to be removed")
+            # The epoch of a slot that is still live is kept (D9), so a faster machine would hold more.
+            if slot % 40 == 0:
+                wait_until_forgotten()
+        wait_until_forgotten()
         status = Path(f"/proc/{peer.process.pid}/status").read_text()
         stored = bytes_in(peer.data.rglob("*"))
         return epoch, 1024 * int(re.search(r"RssAnon:\s*(\d+)", status)[1]), stored
