@@ -121,9 +121,57 @@ impl Monitor {
 
     async fn scrape(&self) -> Result<impl IntoResponse + use<>, ProbeFailure> {
         let node = &self.node;
+        // These come first, so that the figures which follow include every event that is counted.
+        let event_counts = self.event_counts.lock().await.clone();
         let (status, stats, peers) =
             tokio::try_join!(ask(node.status()), ask(node.stats()), ask(node.peers()))?;
-        let page = metrics::page(&status, &stats, &peers, &*self.event_counts.lock().await);
+        let page = metrics::page(&status, &stats, &peers, &event_counts);
         Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], page))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+    use std::time::UNIX_EPOCH;
+
+    use kestrel_node::{Cluster, ClusterId, Config, Validator, ValidatorFile};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_page_counts_no_block_that_its_other_figures_lack() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), kestrel_node::generate_key());
+        let me = Validator::new(key.public(), 1, "127.0.0.1:1".parse().unwrap());
+        let genesis_unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let file = ValidatorFile::new(ClusterId([7; 32]), genesis_unix_ms, vec![me]);
+        let mut config = Config::new(Cluster::new(file).unwrap(), key, folder.path());
+        config.bind = "127.0.0.1:0".parse().ok();
+        let node = Node::start(config).unwrap();
+        node.ready().await.unwrap();
+        let mut events = node.subscribe(None).await.unwrap();
+        let monitor = Monitor::new(node.clone(), HealthReporter::new()).await;
+
+        // A block completes while a scrape waits for the counts.
+        let mut counts = monitor.event_counts.lock().await;
+        let mut scrape = pin!(monitor.scrape());
+        assert!(scrape.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        let next_slot = async || node.status().await.unwrap().next_leader_slots[1];
+        while node.publish(next_slot().await, None, "a block").await.is_err() {}
+        loop {
+            let event = events.next().await.unwrap().event;
+            if matches!(event, Event::Complete { .. }) {
+                break counts.count(&event);
+            }
+        }
+        drop(counts);
+
+        let body = scrape.await.unwrap().into_response().into_body();
+        let page = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        let page = String::from_utf8_lossy(&page);
+        assert!(page.contains("\nkestrel_complete_blocks_total 1\n"), "{page}");
+        assert!(page.contains("\nkestrel_completion_delay_seconds_count 1\n"), "{page}");
+        node.shutdown().await;
     }
 }
