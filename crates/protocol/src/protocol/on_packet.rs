@@ -244,7 +244,8 @@ impl Protocol {
             // A head serves others even if it has no use for the block.
             Err(DropReason::ShredLate | DropReason::ShredOtherVersion) => {
                 self.relay_if_owed(from, route, packet, |Self { env, out, signatures, .. }| {
-                    signatures.verify_once(env, out, from, header).ok()?.admit(shred.clone())
+                    let (wave, _) = route.wave(header.slot)?;
+                    signatures.verify_once(env, out, (wave, from), header)?.admit(shred.clone())
                 })
             }
             Err(_) => {}

@@ -199,6 +199,7 @@ impl Protocol {
     pub(super) fn forget_waves(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.relay_maps.forget(&doomed);
         self.relay.forget(&doomed);
+        self.signatures.forget(&doomed);
         self.feedback.forget(&doomed);
         self.following.upstreams.reception.forget(&doomed);
     }
