@@ -95,6 +95,7 @@ def test_messages_match():
         "ask_tail": (wire.ASK_TAIL, NONCE, wire.u64(3)),
         "ask_status": (wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
         "nothing": (wire.NOTHING, NONCE),
+        "clock": (wire.CLOCK, NONCE, wire.u64(1 << 63 | 0x1112131415161718)),
         "headers_of_the_block_x": (wire.HEADERS, NONCE, bytes(header)),
         "tip": (wire.TIP, NONCE, b"\x01" + settings + block + epoch),
         "no_tip": (wire.TIP, NONCE, b"\x00" + settings),

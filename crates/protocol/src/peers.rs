@@ -21,7 +21,7 @@ use crate::policy::{
 };
 use crate::time::{Time, ms};
 use crate::wire::feedback::Report;
-use crate::wire::nonce::Nonce;
+use crate::wire::nonce::{Nonce, ProcessClock};
 use crate::wire::packet::Body;
 
 /// A member may list a stranger's address. So all the members together send an address about this many
@@ -227,6 +227,11 @@ impl Peers {
     /// The challenge of the probe to `peer` that has this nonce.
     pub(crate) fn challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
         self.mac((peer.0, self.addresses[peer.get()].generation, nonce.0))
+    }
+
+    /// The clock of this process, which `started` then.
+    pub(crate) fn process_clock(&self, started: Time) -> ProcessClock {
+        ProcessClock(self.mac(("process clock", started.0)))
     }
 
     fn mac(&self, value: impl Hash) -> u64 {

@@ -22,6 +22,8 @@ class Guest:
         self._node, self._echo, self._running = node, bytes(8), True
         self._link = wire.GuestLink(node.cluster.rules.id, self.key, node.cluster.key(node.index))
         self.hellos = 0
+        # How far the node's clock is ahead, once it has told that (T4).
+        self._ahead = 0
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.bind(("127.0.0.1", 0))
         self._socket.settimeout(0.05)
@@ -52,7 +54,8 @@ class Guest:
                 due = time.monotonic() + 0.1
                 self.hellos += 1
                 self._send(wire.greeting(wire.HELLO, self.public, challenge=os.urandom(8)))
-                follow = wire.message(wire.FOLLOW, time.time_ns(), self._echo + bytes([1, 100]))
+                nonce = time.time_ns() + self._ahead
+                follow = wire.message(wire.FOLLOW, nonce, self._echo + bytes([1, 100]))
                 self._send(self._link.seal(wire.MESSAGE, follow), outlet)
             with suppress(BlockingIOError):
                 self.heard.append(self._elsewhere.recv(65536))
@@ -66,5 +69,7 @@ class Guest:
         kind, body = self._link.open(datagram)
         if kind == wire.FEED:
             self.fed_slots.add(body.header.slot)
+        elif kind == wire.MESSAGE and body[0] == wire.CLOCK:
+            self._ahead = int.from_bytes(wire.split_message(body)[2], "little") - time.time_ns()
         elif kind == wire.MESSAGE and body[0] == wire.OFFER and self.echoes:
             self._echo = wire.split_message(body)[2][:8]

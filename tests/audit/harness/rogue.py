@@ -28,6 +28,8 @@ class Rogue:
         self.rank = self.rules.rank_of[cluster.key(index)]
         self.parts, self.report = set(), wire.Report([], None, ())
         self._nonces = itertools.count()
+        # What it has asked, by node and nonce; and the two nonces of what it has asked again (T4).
+        self._asked, self._second_nonces, self._first_nonces = {}, {}, {}
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
         self._socket.bind(("127.0.0.1", cluster.base_port + index))
@@ -67,9 +69,21 @@ class Rogue:
             except (KeyError, shreds.Malformed) as flaw:
                 self._flaws[f"not as specified: {flaw}"] += 1
                 continue
+            if kind == wire.MESSAGE:
+                body = self._follow_clock(sender, *wire.split_message(body))
             self.heard.append(Heard(sender, kind, body, datagram))
             if kind == wire.MESSAGE:
                 self.answer(sender, *wire.split_message(body))
+
+    def _follow_clock(self, sender, message, word, rest):
+        """Asks again when told the time. Returns the message under the nonce that was first used."""
+        if message == wire.CLOCK and (asked := self._asked.get((sender, word))):
+            # Several messages may be told one reading. The copies of one stay copies.
+            nonce = int.from_bytes(rest, "little") + next(self._nonces) % 100_000
+            nonce = self._second_nonces.setdefault((sender, word), nonce)
+            self._first_nonces[sender, nonce] = word
+            self.send(sender, [wire.message(asked[0], nonce, asked[1])], wire.MESSAGE)
+        return wire.message(message, self._first_nonces.get((sender, word), word), rest)
 
     def _is_hello(self, datagram):
         """A node that gets a block from nobody greets the addresses in its epochs (T5)."""
@@ -134,6 +148,8 @@ class Rogue:
         return time.time_ns() + next(self._nonces) % 1000
 
     def say(self, to, kind, word, rest=b""):
+        if kind in wire.ASKING:
+            self._asked[to, word] = kind, rest
         self.send(to, [wire.message(kind, word, rest)], wire.MESSAGE)
 
     def wait_until_read(self, node):

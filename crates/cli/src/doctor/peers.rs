@@ -120,17 +120,20 @@ impl Prober<'_> {
 
     async fn ask(&self) {
         for peer in self.silent() {
-            let probe = Message::Probe(Nonce::at(now()), Default::default());
-            let probe = self.auth.seal(peer.index, probe.encode());
-            let to = match (self.socket.local_addr(), peer.address) {
-                (Ok(SocketAddr::V6(_)), SocketAddr::V4(v4)) => {
-                    (v4.ip().to_ipv6_mapped(), v4.port()).into()
-                }
-                _ => peer.address,
-            };
-            // A failure to send is ignored, because that peer will be reported as silent.
-            let _ = self.socket.send_to(&probe.to_bytes(), to).await;
+            self.send(peer, Message::Probe(Nonce::at(now()), Default::default())).await;
         }
+    }
+
+    async fn send(&self, peer: &Member, message: Message) {
+        let packet = self.auth.seal(peer.index, message.encode());
+        let to = match (self.socket.local_addr(), peer.address) {
+            (Ok(SocketAddr::V6(_)), SocketAddr::V4(v4)) => {
+                (v4.ip().to_ipv6_mapped(), v4.port()).into()
+            }
+            _ => peer.address,
+        };
+        // A failure to send is ignored, because that peer will be reported as silent.
+        let _ = self.socket.send_to(&packet.to_bytes(), to).await;
     }
 
     async fn listen(&mut self) {
@@ -142,14 +145,22 @@ impl Prober<'_> {
                 && let Body::Message(message) = &packet.body
                 && let Ok(message) = Message::parse(message)
             {
-                self.note(from, message);
+                self.note(from, message).await;
             }
         }
     }
 
-    fn note(&mut self, from: ValidatorIndex, message: Message) {
+    async fn note(&mut self, from: ValidatorIndex, message: Message) {
         match message {
-            Message::Alive(asked, ..) => _ = self.round_trips.insert(from, now() - asked.time()),
+            Message::Alive(asked, ..) | Message::Clock(asked, _) => {
+                self.round_trips.insert(from, now() - asked.time());
+            }
+            // This peer still asks by the clock of the node that ran here. It is told to use its own.
+            Message::Probe(sent, _) | Message::Request(sent, _) if !sent.is_wall_time() => {
+                if let Some(peer) = self.peers.iter().find(|peer| peer.index == from) {
+                    self.send(peer, Message::Clock(sent, Nonce::at(now()))).await;
+                }
+            }
             // Peers send requests to every member now and then, and a request's nonce is the time
             // on its sender's clock.
             Message::Probe(sent, _) | Message::Request(sent, _) => {

@@ -44,7 +44,7 @@ pub enum Counter {
     PacketGreeting,
     /// A reply matched no open request, a relay map was of no use, or a proof was for a gap in the slots.
     PacketUnsolicited,
-    /// A request had been seen before, or was far from this node's clock.
+    /// A request had been seen before, or was not timely by this node's clock, which a peer has to learn after either has started.
     PacketReplayed,
     /// The sender had spent its budget.
     PacketOverBudget,

@@ -101,11 +101,6 @@ impl Env {
         self.schedule().awaits_opening(slot, self.now, || self.signer(slot).is_ok())
     }
 
-    /// What the wall clock shows.
-    pub(crate) fn wall_time(&self) -> Time {
-        self.cluster.clock().wall.to_wall(self.now)
-    }
-
     /// The key of the leader of `slot`, if that is known.
     pub(crate) fn signer(&self, slot: Slot) -> Result<PublicKey, DropReason> {
         self.cluster.signer(slot).copied().ok_or(DropReason::NoEpoch)

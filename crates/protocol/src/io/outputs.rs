@@ -25,12 +25,12 @@ use crate::time::Time;
 use crate::tree::WaveTrees;
 use crate::tree::summary::FirstWaveSummary;
 use crate::wire::feedback::Report;
-use crate::wire::freshness;
 use crate::wire::greeting::Greeting;
 use crate::wire::lease::Offer;
 use crate::wire::message::{Flow, Message, Probe};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, PairKey};
+use crate::wire::peer_clocks::PeerClocks;
 
 /// What IPv4 and UDP add to each datagram.
 pub(crate) const IP_UDP_BYTES: usize = 28;
@@ -76,6 +76,7 @@ pub(crate) struct Outputs {
     pub(crate) rng: fastrand::Rng,
     auth: Authenticator,
     pub(crate) peers: Peers,
+    pub(crate) clocks: PeerClocks,
     /// While this node is a follower, the peers that it asks in place of the members.
     pub(crate) upstreams: Option<Vec<ValidatorIndex>>,
     /// The followers that this node feeds.
@@ -99,6 +100,7 @@ impl Outputs {
     pub(crate) fn new(now: Time, auth: Authenticator, peers: Peers, seed: u64) -> Self {
         Self {
             peers,
+            clocks: PeerClocks::default(),
             rng: fastrand::Rng::with_seed(seed),
             auth,
             upstreams: None,
@@ -194,6 +196,28 @@ impl Outputs {
         );
     }
 
+    /// Sends an answer that is no longer than what drew it, whether or not the address is confirmed.
+    pub(crate) fn answer_at_any_address(
+        &mut self,
+        env: &Env,
+        to: ValidatorIndex,
+        answer: &Message,
+    ) {
+        self.seal(env, to, answer.encode(), false);
+    }
+
+    /// Takes a peer's `Clock`, and repeats the message that drew it. Returns whether there was one.
+    pub(crate) fn ask_again(
+        &mut self,
+        env: &Env,
+        to: ValidatorIndex,
+        refused: Nonce,
+        reading: Nonce,
+    ) -> bool {
+        let again = self.clocks.told(env, to, refused, reading);
+        again.map(|body| self.seal_as_it_is(env, to, body, false)).is_some()
+    }
+
     fn transmit(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
         if self.admit(env, to, &body) {
             self.seal(env, to, body, is_bulk);
@@ -215,7 +239,12 @@ impl Outputs {
     }
 
     fn seal(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
-        let packet = self.auth.seal(to, freshness::to_wire(body, env.cluster.clock().wall));
+        let body = self.clocks.leave(env, to, body);
+        self.seal_as_it_is(env, to, body, is_bulk);
+    }
+
+    fn seal_as_it_is(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
+        let packet = self.auth.seal(to, body);
         debug_assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES, "the datagram would be fragmented");
         self.charge(env, packet.wire_len());
         self.transmits.push_back(Transmit { to, packet, is_bulk });
@@ -330,6 +359,7 @@ impl Outputs {
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.auth.forget_peer(peer);
         self.peers.forget_peer(peer);
+        self.clocks.forget_peer(peer);
         self.relay_record.forget_peer(peer);
         self.transmits.retain(|transmit| transmit.to != peer);
     }

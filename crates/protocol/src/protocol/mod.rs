@@ -63,6 +63,7 @@ use crate::signature_budget::SignatureBudget;
 use crate::time::{SlotClock, Time};
 use crate::tree::pace;
 use crate::tree::summary::FirstWaveSummary;
+use crate::wire::freshness::Freshness;
 
 /// A node's keys, and the seed of its random choices.
 #[derive(Clone, Debug)]
@@ -114,6 +115,7 @@ pub struct Protocol {
     vouches: Vouches,
     repair: Repair,
     server: Server,
+    freshness: Freshness,
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
@@ -153,6 +155,7 @@ impl Protocol {
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
             server: Server::default(),
+            freshness: Freshness::new(&env, out.peers.process_clock(now), holds_blocks),
             following: Following::new(Secrets {
                 key: keys.transport_key.clone(),
                 mac_key: Secret::derive("kestrel turbine v4 greetings", &material),

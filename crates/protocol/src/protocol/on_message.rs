@@ -13,7 +13,6 @@ use crate::readiness::survey;
 use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
-use crate::wire::freshness;
 use crate::wire::message::{Digests, Message, Probe};
 use crate::wire::nonce::Nonce;
 
@@ -27,15 +26,16 @@ impl Protocol {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let (env, out) = (&self.env, &mut self.out);
-        let message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
-        let message = freshness::from_wire(message, env.cluster.clock().wall);
+        let mut message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
+        self.freshness.admit(env, out, from, &message)?;
+        out.clocks.come_back(env, from, &mut message);
         if self.finality.inquiry.as_mut().is_some_and(|it| it.note(&self.forks, from, &message)) {
             self.repair.schedule_round(env.now);
             return Ok(());
         }
         match message {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
-                self.server.admit_probe(env, from, nonce)?;
+                self.server.admit_probe(env, from)?;
                 self.following.upstreams.note_asked(env, from);
                 let report = report_for.map(|slot| self.feedback.report(env, &out.peers, slot));
                 out.answer_probe(env, from, nonce, challenge, report);
@@ -64,12 +64,16 @@ impl Protocol {
                 self.following.upstreams.note_asked(&self.env, from);
             }
             Message::Follow(nonce, follow) => {
-                self.server.admit_probe(env, from, nonce)?;
+                self.server.admit_probe(env, from)?;
                 self.following.handle_follow(env, out, from, (nonce, follow), &self.readiness)?;
             }
             Message::Offer(nonce, offer) => {
                 self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?;
                 self.update_readiness();
+            }
+            Message::Clock(refused, reading) => {
+                let is_asked = out.ask_again(env, from, refused, reading);
+                is_asked.then_some(()).ok_or(DropReason::Unsolicited)?
             }
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {

@@ -87,6 +87,7 @@ impl Protocol {
         self.repair.forget_peer(peer);
         self.finality.inquiry.iter_mut().for_each(|inquiry| inquiry.forget_peer(peer));
         self.server.forget_peer(peer);
+        self.freshness.forget_peer(self.env.now, peer);
         self.status_poller.forget_peer(peer);
         self.readiness.forget_peer(peer);
     }

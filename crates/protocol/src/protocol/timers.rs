@@ -228,6 +228,8 @@ impl Protocol {
         self.sweep_versions();
         self.pass_up_proof();
         self.server.sweep(&self.env);
+        self.freshness.sweep(now);
+        self.out.clocks.sweep(now);
         for guest in
             self.following.sweep(&self.env, &mut self.out, self.repair.search().sought(now))
         {

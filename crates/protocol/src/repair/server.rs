@@ -23,8 +23,7 @@ use crate::rate_limiter::{Rate, RateLimiter};
 use crate::readiness::survey;
 use crate::relay::maps::RelayMaps;
 use crate::repair::wants::Wants;
-use crate::time::{Time, ms};
-use crate::wire::freshness::{FRESHNESS, PeerClock, SeenNonces};
+use crate::time::ms;
 use crate::wire::message::{Message, Request};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
@@ -70,9 +69,6 @@ const HEADER_READ_COST: usize = 4 << 10;
 /// answer to `Request::Headers` covers fewer slots, so the asker is slowed down and never shut out.
 const MAX_EXTRA_READS: usize = 128;
 
-/// How many places out of order a peer's requests may arrive, once they are over a second old.
-const NONCES_PER_PEER: usize = 64;
-
 /// Each peer may have twenty of its late shreds a second compared with the store. The burst allows
 /// one for every set of the largest block.
 const COMPARISON_COST: Duration = ms(50);
@@ -90,13 +86,9 @@ const PROBE_BURST: Duration = ms(1000);
 const RELAY_MAP_COST: Duration = ms(10);
 const RELAY_MAP_BURST: Duration = ms(200);
 
-/// The budgets and the replay protection for one peer.
+/// The budgets for one peer.
 #[derive(Default)]
 struct Asker {
-    /// When the peer last sent a new nonce.
-    heard_at: Time,
-    clock: PeerClock,
-    probe_nonces: SeenNonces<0>,
     probes: RateLimiter,
     relay_maps: RateLimiter,
     /// Only a guest is held to this. It is apart from `spent`, or refused requests would keep a
@@ -106,24 +98,12 @@ struct Asker {
     /// What the peer has been served as a light user, which drains at an equal share of the common
     /// rate.
     favoured: RateLimiter,
-    nonces: SeenNonces<NONCES_PER_PEER>,
     comparisons: RateLimiter,
     /// The peer's queries that the store has not answered yet.
     open_queries: usize,
     /// The sets from this peer that were last compared with the store, by the first bytes of their
     /// ids. Further shreds of those sets are not compared again until the next sweep.
     compared: [u64; REMEMBERED_COMPARISONS],
-}
-
-impl Asker {
-    /// The wall time by which the peer's `nonce` is judged. Only a cluster that follows the wall
-    /// clock can expect the peer's clock to agree with this node's.
-    fn wall_time(&mut self, env: &Env, nonce: Nonce) -> Time {
-        match env.schedule().clocks_agree() {
-            true => env.wall_time(),
-            false => self.clock.read(env.now, nonce),
-        }
-    }
 }
 
 /// What the server looks at to answer a request without the store.
@@ -148,20 +128,13 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    /// Decides whether to answer a probe or a `Follow`. Old ones are not charged to the prober; otherwise anyone
-    /// could have this node taken for dead by replaying them.
+    /// Decides whether to answer a fresh probe or `Follow`.
     pub(crate) fn admit_probe(
         &mut self,
         env: &Env,
         peer: ValidatorIndex,
-        nonce: Nonce,
     ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
-        let wall = asker.wall_time(env, nonce);
-        if !asker.probe_nonces.admit(wall, nonce) {
-            return Err(DropReason::Replayed);
-        }
-        asker.heard_at = env.now;
         if !asker.probes.admit(env.now, PROBE_COST, PROBE_BURST) {
             return Err(DropReason::OverBudget);
         }
@@ -178,12 +151,6 @@ impl Server {
         request: Request,
     ) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
-        // An earlier process may have answered a request that was made before this one started.
-        let wall = asker.wall_time(env, nonce);
-        if nonce.time() < wall - (env.now - env.started) || !asker.nonces.admit(wall, nonce) {
-            return Err(DropReason::Replayed);
-        }
-        asker.heard_at = env.now;
         // Even refusals cost something to send, so a peer that is far over its budget gets no
         // answer. On a slow link a guest's short answers must also leave room for the feeds.
         let admit = |budget: &mut RateLimiter, rate: Rate| {
@@ -412,8 +379,7 @@ impl Server {
         }
     }
 
-    /// Forgets the peers that owe nothing to any budget, and whose requests are too old to be
-    /// replayed.
+    /// Forgets the peers that owe nothing to any budget.
     pub(crate) fn sweep(&mut self, env: &Env) {
         debug_assert_eq!(
             self.open_queries,
@@ -421,10 +387,10 @@ impl Server {
         );
         self.askers.retain(|_, asker| {
             asker.compared = Default::default();
-            let budgets = [asker.spent, asker.favoured, asker.comparisons];
-            // A nonce may be ahead of the clock by `FRESHNESS`, and stays fresh for as long again.
-            env.now <= asker.heard_at + 2 * FRESHNESS
-                || asker.open_queries > 0
+            let Asker { spent, favoured, comparisons, probes, relay_maps, short_answers, .. } =
+                *asker;
+            let budgets = [spent, favoured, comparisons, probes, relay_maps, short_answers];
+            asker.open_queries > 0
                 || budgets.iter().any(|budget| !budget.backlog(env.now).is_zero())
         });
     }

@@ -41,6 +41,8 @@ pub enum Message {
     Follow(Nonce, Follow),
     /// The upstream's answer.
     Offer(Nonce, Offer),
+    /// I cannot tell that the first nonce is fresh. Ask again by my clock, which now shows the second.
+    Clock(Nonce, Nonce),
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::Cluster::digests) gives them.
@@ -109,6 +111,7 @@ const HEADERS: u8 = 9;
 const TIP: u8 = 10;
 const ASK_RELAY_MAP: u8 = 11;
 const ACK: u8 = 12;
+const CLOCK: u8 = 13;
 const FOLLOW: u8 = 20;
 const OFFER: u8 = 21;
 
@@ -177,6 +180,11 @@ impl Message {
                 offer.write_to(&mut out);
                 out
             }
+            Self::Clock(nonce, reading) => {
+                let mut out = start(CLOCK, nonce.0);
+                out.put_u64_le(reading.0);
+                out
+            }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
             Self::RelayMap(part) => {
@@ -209,11 +217,25 @@ impl Message {
         slot(&mut bytes.strip_prefix(&[RELAY_MAP])?)
     }
 
+    /// The nonce of an encoded probe, request or `Follow`.
+    pub(crate) fn asking_nonce(bytes: &[u8]) -> Option<Nonce> {
+        let (&kind, mut rest) = bytes.split_first()?;
+        let asks = matches!(kind, PROBE | ASK_RELAY_MAP) || Self::flow(bytes) == Flow::Request;
+        rest.try_get_u64_le().ok().filter(|_| asks).map(Nonce)
+    }
+
+    /// A copy of an encoded message that has an [`asking_nonce`](Self::asking_nonce), with `nonce` in its place.
+    pub(crate) fn with_nonce(bytes: &[u8], nonce: Nonce) -> Body {
+        let mut out = start(bytes[0], nonce.0);
+        out.put_slice(&bytes[out.len()..]);
+        Body::Message(out.into())
+    }
+
     /// Between whom an encoded message may travel.
     fn flow(bytes: &[u8]) -> Flow {
         match bytes.first().copied() {
             Some(ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW) => Flow::Request,
-            Some(NOTHING | HEADERS | TIP | OFFER) => Flow::Answer,
+            Some(NOTHING | HEADERS | TIP | OFFER | CLOCK) => Flow::Answer,
             _ => Flow::AmongMembers,
         }
     }
@@ -239,6 +261,7 @@ impl Message {
             }
             ACK => Self::Ack(Slot(word), Ack::read(take(rest))?),
             NOTHING => Self::Nothing(nonce),
+            CLOCK => Self::Clock(nonce, Nonce(rest.try_get_u64_le().ok()?)),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
             OFFER => Self::Offer(nonce, Offer::read(rest)?),
             RELAY_MAP => Self::RelayMap(RelayMapPart::read(Slot(word), take(rest))?),

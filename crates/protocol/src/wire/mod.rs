@@ -7,5 +7,6 @@ pub(crate) mod lease;
 pub(crate) mod message;
 pub(crate) mod nonce;
 pub(crate) mod packet;
+pub(crate) mod peer_clocks;
 pub(crate) mod relay_map;
 pub(crate) mod shred_bitmap;

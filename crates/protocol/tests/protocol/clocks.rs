@@ -254,11 +254,16 @@ fn nonces_from_the_future_neither_shut_their_sender_out_nor_can_be_replayed() {
         net.run_to_slot(5);
         let is_refused = |net: &mut Net, nonce| {
             let before = net.nodes[0].count(Counter::PacketReplayed);
+            net.record();
             net.inject(1, 0, message(nonce).encode());
-            net.nodes[0].count(Counter::PacketReplayed) > before
+            net.recorded().is_empty() && net.nodes[0].count(Counter::PacketReplayed) > before
         };
         let early = Vec::from_iter((0..2000).map(|n| net.now + ms(20_000 + n)));
-        let served = Vec::from_iter(early.into_iter().filter(|&it| !is_refused(&mut net, it)));
+        let is_answered = |&nonce: &Time| {
+            net.run(1);
+            !is_refused(&mut net, nonce)
+        };
+        let served = Vec::from_iter(early.into_iter().filter(is_answered));
         assert!((1000..1100).contains(&served.len()));
         for _ in 0..30 {
             net.run(1000);

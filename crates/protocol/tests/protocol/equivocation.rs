@@ -323,11 +323,14 @@ fn a_listed_leader_cannot_fill_the_gaps_in_the_numbering_with_proofs() {
     (0..4).for_each(|node| open_at(&mut net, node, 1 << 16, 0));
     let block = publish(&mut net, 0, 1 << 16, None, 1000);
     (0..4).for_each(|node| net.set_root(node, block));
+    // Slot 0 is live at a node until its first root is in place.
+    net.run(100);
     for never_opened in 0..600 {
         deliver_proof(&mut net, 0, 1, never_opened);
         net.run(100);
     }
-    assert_eq!(proof_count(&net.nodes[2]), 0, "one slot has been opened in this minute");
+    let proofs: usize = net.nodes.iter().map(proof_count).sum();
+    assert_eq!(proofs, 0, "one slot has been opened in this minute");
 }
 
 #[test]

@@ -1044,3 +1044,24 @@ fn random_networks_of_followers_recover_from_random_faults() {
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
+
+// Bug 63.
+#[test]
+fn a_follower_that_was_dropped_and_has_come_back_is_not_answered_again() {
+    let mut net = open_net();
+    net.record();
+    let follower = follower(&mut net, &[1]);
+    net.run(2000);
+    let mut tape = net.recorded();
+    let asks = |it| matches!(it, Message::Request(..) | Message::Follow(..));
+    tape.retain(|it| it.from == follower && crate::traffic::message(&it.body).is_some_and(asks));
+    net.nodes[follower].paused = true;
+    net.run(12_000);
+    net.restart(follower, Disk::default());
+    name_upstreams(&mut net, follower, &[1]);
+    net.run(500);
+    let refused = net.nodes[1].count(Counter::PacketReplayed);
+    tape.iter().for_each(|it| send_upstream(&mut net, follower, 1, it.body.clone()));
+    assert!(!tape.is_empty());
+    assert_eq!(net.nodes[1].count(Counter::PacketReplayed) - refused, tape.len() as u64);
+}

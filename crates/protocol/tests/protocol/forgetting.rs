@@ -11,6 +11,7 @@ use kestrel_shred::{BlockRef, Shredder, Slot};
 
 use crate::consensus_slots::{launch, open_at, publish};
 use crate::net::*;
+use crate::replays::timely_nonce;
 
 /// Long enough for a validator that has left to be heard no more, and for its index to rest.
 const LONG_AFTER_LEAVING_MS: u64 = 70_000;
@@ -195,7 +196,7 @@ fn an_index_is_not_reused_while_the_store_has_a_query_for_it() {
     let mut net = four_validators();
     let chain = grow(&mut net, 1..ROOT + 1);
     net.nodes[0].unanswered = Some(VecDeque::new());
-    let (nonce, request) = (Nonce::at(net.now), Request::Tail(chain[0].slot));
+    let (nonce, request) = (timely_nonce(&mut net, 3, 0), Request::Tail(chain[0].slot));
     net.inject(3, 0, Message::Request(nonce, request).encode());
     net.run(LONG_AFTER_LEAVING_MS);
     add(&mut net, 0, epoch(ROOT + 1, &[0, 1, 2, 4]));

@@ -138,6 +138,7 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("ask_tail", ask(Request::Tail(slot))),
         ("ask_status", ask(Request::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] })),
         ("nothing", Message::Nothing(NONCE)),
+        ("clock", Message::Clock(NONCE, Nonce(1 << 63 | challenge))),
         ("headers_of_the_block_x", Message::Headers(NONCE, vec![header])),
         ("tip", Message::Tip(NONCE, Some(PARENT), true, cluster.digests(Some(PARENT)))),
         ("no_tip", Message::Tip(NONCE, None, false, cluster.digests(None))),
