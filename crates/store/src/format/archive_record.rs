@@ -41,6 +41,9 @@ impl ArchiveRecord {
             self.before = block.slot.next();
             self.last_moved.insert(0, block);
             self.last_moved.truncate(LAST_MOVED);
+        } else if self.last_moved.len() < LAST_MOVED && !self.last_moved.contains(&block) {
+            // Or an archive to which only such blocks have moved could be emptied unnoticed.
+            self.last_moved.push(block);
         }
     }
 

@@ -317,7 +317,8 @@ impl Archiver {
             return Ok(false);
         }
         let old = index.archive_record();
-        let mut has_moved = (record.before, &record.owed) != (old.before, &old.owed);
+        let mut has_moved = (record.before, &record.owed, &record.last_moved)
+            != (old.before, &old.owed, &old.last_moved);
         if has_moved {
             record.save(&index.folder, files)?;
             index.lock().archived = record;

@@ -11,7 +11,7 @@ use kestrel_store::{Archive, ArchiveId, Error, WrongArchive, archive_id, init_ar
 use kestrel_testkit::{FrailArchive, Image};
 
 use crate::archive::{archived, assert_readable, is_local, open_frail, read, serve, settle};
-use crate::blocks::{apply, chain, open, store_rooted};
+use crate::blocks::{apply, chain, open, root, store_rooted};
 
 type Objects = BTreeMap<String, Bytes>;
 
@@ -155,4 +155,25 @@ fn after_an_operator_adopts_a_new_archive_the_old_blocks_are_fetched_again_and_m
     settle(&archiver);
     assert_eq!(archiver.counts().moved_blocks, 5);
     assert_readable(&store, &blocks);
+}
+
+#[test]
+fn an_emptied_archive_is_refused_even_if_only_a_block_that_was_owed_has_moved_to_it() {
+    let (folder, blocks) = (tempfile::tempdir().unwrap(), chain(0..3, None, 5000));
+    store_rooted(&mut open(folder.path()).0, &blocks[..2]);
+    std::fs::remove_file(folder.path().join("blocks/0")).unwrap();
+    let (mut store, _) = open(folder.path());
+    let archiver = serve(&FrailArchive::new(1), &mut store, 0);
+    assert!(matches!(archiver.step(), Err(Error::Damaged(_))));
+    // The writer closes a mended file when the root is next set.
+    apply(&mut store, &[blocks[0].writes(), vec![root(&blocks[..2])]].concat());
+    settle(&archiver);
+    assert!(!is_local(&store.reader(), &blocks[0]));
+    drop((store, archiver));
+
+    let (mut store, _) = open(folder.path());
+    store_rooted(&mut store, &blocks[2..]);
+    let archiver = serve(&FrailArchive::new(1), &mut store, 0);
+    assert_eq!(refusal(archiver.step()), Some(WrongArchive::Incomplete(blocks[0].info.block)));
+    assert!(is_local(&store.reader(), &blocks[1]));
 }
