@@ -68,7 +68,12 @@ impl Protocol {
                 self.following.handle_follow(env, out, from, (nonce, follow), &self.readiness)?;
             }
             Message::Offer(nonce, offer) => {
+                let feeder = self.following.upstreams.feeder();
                 self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?;
+                if self.following.upstreams.feeder() != feeder {
+                    // What the old feed has not brought is due for repair now (F6).
+                    self.repair.schedule_round(env.now);
+                }
                 self.update_readiness();
             }
             Message::Clock(refused, reading) => {

@@ -116,7 +116,8 @@ fn a_feed_has_as_many_shreds_as_its_own_hop_needs() {
         net.loss = loss;
         follower(&mut net, &[0]);
         let set_bytes = net.cluster.settings().coding.set_bytes();
-        let earlier = net.chain(3..7, 4 * set_bytes);
+        // With fewer shreds, the loss that the follower sees can be several points off the true one.
+        let earlier = net.chain(3..7, 16 * set_bytes);
         net.run_to_slot(10);
         let before = net.nodes[0].count(Counter::FedShreds);
         net.publish(10, earlier.last().copied(), &bytes(set_bytes, 1));
@@ -355,6 +356,34 @@ fn a_subtree_recovers_as_soon_as_its_top_has_failed_over() {
     // Repair would not begin until 1,300 ms if it waited as it does for the trees.
     assert!(wait_ms(&net, top, second) < 1100, "{}", wait_ms(&net, top, second));
     assert_eq!(net.nodes[below].completed(second), Some(false));
+}
+
+#[test]
+fn a_follower_repairs_as_soon_as_its_feed_has_moved_whenever_its_polls_come() {
+    for started_after in [0, 100, 200, 300, 400] {
+        let mut net = open_net();
+        net.distance = |a, b| if a.min(b) == 2 { 30 } else { 20 };
+        net.run(started_after);
+        let node = follower(&mut net, &[1, 2]);
+        let first = net.publish(0, None, &bytes(1000, 0));
+        net.run(390);
+        net.nodes[1].linked = false;
+        net.publish(1, Some(first), &bytes(1000, 1));
+        let has_moved = (0..1000).any(|_| {
+            net.run(1);
+            feeder(&net, node) == Some(2)
+        });
+        assert!(has_moved);
+        net.record();
+        net.run(20);
+        let asks_for_block = |sent: &Sent| {
+            use Request::{Headers, Tail};
+            let request = crate::traffic::message(&sent.body);
+            sent.from == node
+                && matches!(request, Some(Message::Request(_, Tail(_) | Headers { .. })))
+        };
+        assert!(net.recorded().iter().any(asks_for_block), "{started_after}");
+    }
 }
 
 #[test]
