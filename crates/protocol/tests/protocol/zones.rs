@@ -209,6 +209,8 @@ fn blocks_that_come_whole_get_more_heads_than_blocks_that_are_streamed() {
     let heads_after = |chunk_len| {
         let mut net = Net::new(with_links(30, 1000));
         net.distance = |a, b| if a.min(b) == 0 && a.max(b) >= NEAR { 17 } else { 2 };
+        // The leader weighs the detour to the far heads to the millisecond, so jitter would decide.
+        net.jitter_micros = 1;
         net.stream(0, &bytes(4_000_000, 1), chunk_len);
         let map = first_wave_map(&mut net, 3);
         heads(&net, &map)
