@@ -50,7 +50,9 @@ pub async fn inflict(world: &World, node: usize) {
             for slot in (0..count).map(|_| tamper(world, node, home)) {
                 for member in users.iter().map(|&user| &world.nodes[user]) {
                     member.model.borrow_mut().note_damage(slot);
-                    member.backup.borrow_mut().iter_mut().for_each(|it| it.1.note_damage(slot));
+                    for (_, stored) in member.backup.borrow_mut().iter_mut() {
+                        stored.damaged_slots.extend(slot);
+                    }
                 }
             }
         }

@@ -89,7 +89,6 @@ fn lose_late_writes(world: &World, node: usize) {
             image.lose(&path);
         }
     }
-    stored.note_damage(None);
     stored.damaged_slots.extend(&lost);
     stored.is_index_damaged = true;
     let what = format!("lacks the chain's index, and the latest {} rooted blocks", lost.len());
@@ -131,7 +130,9 @@ pub fn damage(world: &World, node: usize) {
     let is_block = |path: &PathBuf| path.to_string_lossy().contains("blocks");
     let wants_block = world.chance(0.5);
     let files = image.files().into_iter().filter(|(path, size)| {
-        *size > 0 && is_block(path) == wants_block && !(model.stored.is_damaged && is_state(path))
+        *size > 0
+            && is_block(path) == wants_block
+            && !(model.stored.is_state_damaged && is_state(path))
     });
     let Some((path, size)) = world.pick(files).filter(|_| node != KEEPER) else { return };
     let at = world.draw(0..=size as u64 - 1) as usize;
@@ -159,22 +160,20 @@ pub fn damage(world: &World, node: usize) {
         }
     };
     let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
-    let was_damaged = model.stored.is_damaged;
     model.note_damage(slot.filter(|_| is_block(&path)));
     let stored = &mut model.stored;
-    stored.is_damage_one_sector = is_one_sector && !was_damaged;
-    if is_state(&path) && machine.process.is_none() {
+    let is_ruined = !(stored.damaged_files.insert(path.clone()) && is_one_sector);
+    stored.ruined_files.extend(is_ruined.then(|| path.clone()));
+    stored.may_lose_last_save |= is_ruined && is_state(&path);
+    if is_ruined && is_state(&path) {
         // The request to fill in may have been in the save that is lost.
         stored.fill_from = None;
     }
-    stored.is_state_damaged |= is_state(&path);
-    stored.is_epoch_damaged |= path.parent().is_some_and(|dir| dir.ends_with("epochs"));
+    stored.is_state_damaged |= is_ruined && is_state(&path);
+    stored.is_epoch_damaged |=
+        is_ruined && path.parent().is_some_and(|dir| dir.ends_with("epochs"));
     stored.is_index_damaged |= path.ends_with("chain") || path.ends_with("earlier-chain");
-    if let Some(slot) = slot_of_proof(&path)
-        && !(stored.scratched_proofs.insert(slot) && is_one_sector)
-    {
-        stored.damaged_proofs.insert(slot);
-    }
+    stored.damaged_proofs.extend(slot_of_proof(&path).filter(|_| is_ruined));
     // A block cannot be stored if a set that was written for it has gone bad, and that is a disk fault.
     let is_fork = stored.forks.iter().any(|fork| Some(fork.slot) == slot);
     if is_block(&path) && machine.process.is_some() && !is_fork && slot > model.root_slot() {
@@ -214,21 +213,31 @@ pub async fn boot(world: &Rc<World>, node: usize) {
         }
         let Err(error) = started else { return check_start(world, node, start) };
         world.note(node, Weight::Fault, format!("does not start: {error}"));
-        let (is_damaged, is_excused) = {
-            let model = member.model.borrow();
-            (
-                model.stored.is_damaged && !model.stored.is_damage_one_sector,
-                now < model.disk_excused_until.max(model.archive_excused_until),
-            )
-        };
-        if !is_excused && !is_damaged {
+        let is_disk_troubled = now < member.model.borrow().disk_excused_until;
+        if !clear_ruined_file(world, node, &error.to_string()) && !is_disk_troubled {
             world.judge(node, Err(Failure { kind: "does not start", detail: error.to_string() }));
         }
         world.tasks.sleep(ms(500)).await;
-        if (is_damaged || !is_excused) && node != KEEPER {
-            empty_disk(world, node);
-        }
     }
+}
+
+/// Does what `docs/storage.md` tells an operator to do if a node does not start, and its `error` names a file that
+/// may have lost both copies. Returns whether it does.
+fn clear_ruined_file(world: &World, node: usize, error: &str) -> bool {
+    let member = &world.nodes[node];
+    let ruined = member.model.borrow().stored.ruined_files.clone();
+    let is_named = |path: &&PathBuf| {
+        error.contains(&*path.to_string_lossy())
+            || (path.ends_with("identity") && error.contains("no identity file"))
+    };
+    let Some(path) = ruined.iter().find(is_named) else { return false };
+    if path.ends_with("identity") {
+        empty_disk(world, node);
+    } else {
+        world.note(node, Weight::Fault, format!("has {} removed", path.display()));
+        member.machine.borrow().disk.machine().image.lose(path);
+    }
+    true
 }
 
 /// Sometimes a node that is to join late has its start in its config.

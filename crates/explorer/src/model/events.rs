@@ -10,8 +10,8 @@ use crate::model::node::NodeModel;
 use crate::plan::ms;
 use crate::story::{Checked, require};
 
-/// How soon after a slot begins it must have a verdict, with a little room for the node's timers.
-const VERDICT_TIME: Duration = ms(3300);
+/// How soon after a slot begins it must have a verdict.
+const VERDICT_TIME: Duration = ms(3000);
 
 /// Checks that `info` describes a block that exists.
 pub fn check_info(ledger: &Ledger, info: BlockInfo) -> Checked {

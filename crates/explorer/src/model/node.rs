@@ -4,6 +4,7 @@
 //! what was *asked*, which excuses a node, and what was *confirmed*, which binds it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use kestrel_protocol::{Event, Time};
 use kestrel_shred::{BlockRef, Slot};
@@ -24,8 +25,6 @@ pub struct Stored {
     pub proofs: BTreeSet<Slot>,
     /// Every block that has been completed, whatever has become of it.
     pub completed: BTreeSet<BlockRef>,
-    /// The proofs whose files have been damaged. One bad sector leaves a copy, which must be served.
-    pub scratched_proofs: BTreeSet<Slot>,
     /// The proofs that may have lost both copies. They may be listed and not served.
     pub damaged_proofs: BTreeSet<Slot>,
     /// The later epochs, by their index in the plan.
@@ -46,15 +45,17 @@ pub struct Stored {
     pub fill_from: Option<Slot>,
     /// The blocks whose local copies have been removed in favour of the archive.
     pub moved: BTreeSet<BlockRef>,
-    /// Whether a file or an archived object has been damaged, so that anything may be lacking.
-    pub is_damaged: bool,
-    /// Whether all that damage is one sector, which must not keep the node from starting.
-    pub is_damage_one_sector: bool,
-    /// Whether a state file has been damaged. Only that can lose a signing floor, or a start.
+    /// The files of the data folder that have been damaged.
+    pub damaged_files: BTreeSet<PathBuf>,
+    /// Those of them with more damage than one sector, which may have lost both copies of a record.
+    pub ruined_files: BTreeSet<PathBuf>,
+    /// Whether a state file has been ruined since the last start. The next may find only the save before.
+    pub may_lose_last_save: bool,
+    /// Whether a state file has been ruined. Only that can lose a signing floor, or a start.
     pub is_state_damaged: bool,
     /// Whether a file that indexes the rooted chain has been damaged.
     pub is_index_damaged: bool,
-    /// Whether an epoch's file has been damaged.
+    /// Whether an epoch's file has been ruined.
     pub is_epoch_damaged: bool,
     /// The slots whose local files or archived objects have been damaged.
     pub damaged_slots: BTreeSet<Slot>,
@@ -104,10 +105,9 @@ pub struct NodeModel {
 }
 
 impl Stored {
-    /// Notes that a file or an archived object has been damaged, with its slot if it held blocks.
-    pub fn note_damage(&mut self, slot: Option<Slot>) {
-        (self.is_damaged, self.is_damage_one_sector) = (true, false);
-        self.damaged_slots.extend(slot);
+    /// Whether the file of the data folder that has this name has been damaged.
+    pub fn is_damaged(&self, name: &str) -> bool {
+        self.damaged_files.iter().any(|path| path.ends_with(name))
     }
 
     pub fn ask_start(&mut self, start: BlockRef) {
@@ -120,9 +120,9 @@ impl Stored {
 }
 
 impl NodeModel {
-    /// The same as [`Stored::note_damage`], for a node that may have mended the slot before.
+    /// Notes damage to a slot's file or archived object, which the node may have mended before.
     pub fn note_damage(&mut self, slot: Option<Slot>) {
-        self.stored.note_damage(slot);
+        self.stored.damaged_slots.extend(slot);
         self.running.mended_at.retain(|block, _| Some(block.slot) != slot);
     }
 
@@ -229,7 +229,8 @@ impl NodeModel {
                 && ledger.is_rightful(block)
                 && self.is_undeceived(&ledger.plan, block.slot)
                 && !ledger.loses_to(block, ledger.tip())
+                && !self.stored.damaged_slots.contains(&block.slot)
         };
-        self.has_rooted(ledger, block) || (!self.stored.is_damaged && is_safe_fork())
+        self.has_rooted(ledger, block) || is_safe_fork()
     }
 }

@@ -119,16 +119,32 @@ impl NodeModel {
             Error::ArchiveDown(_) => {
                 let is_down = asked_at < self.archive_excused_until;
                 require!(is_down, "calls a sound archive down", "{error}");
+                require!(
+                    self.needs_archive(slot),
+                    "asks its archive for a local block",
+                    "slot {slot}"
+                );
             }
             &Error::Damaged(block) if self.is_damage(asked_at, slot, block) => {
                 self.running.mended_at.entry(block).or_insert(Time::NEVER);
             }
             _ => {
-                let is_excused = asked_at < self.archive_excused_until;
+                let is_excused = matches!(error, Error::Damaged(_))
+                    && asked_at < self.archive_excused_until
+                    && self.needs_archive(slot);
                 require!(is_excused, "cannot read a block that is not damaged", "{error}");
             }
         }
         Ok(())
+    }
+
+    /// Whether a read of `slot` may go to the archive: for a rooted block that has no sound local copy, or to make
+    /// a damaged index again.
+    fn needs_archive(&self, slot: Slot) -> bool {
+        let stored = &self.stored;
+        let is_elsewhere = stored.moved.iter().any(|block| block.slot == slot)
+            || stored.damaged_slots.contains(&slot);
+        Some(slot) <= self.root_slot() && (is_elsewhere || stored.is_index_damaged)
     }
 
     /// Checks the error that a subscriber got at `now`, for the event that it asked for at `asked_at`. A

@@ -38,6 +38,7 @@ impl NodeModel {
         stored.epochs = on_disk.map_or_else(|_| epochs.clone(), Iterator::collect);
         stored.epochs_asked = epochs;
         stored.proofs = proofs;
+        stored.may_lose_last_save = false;
         // Losing the latest save of the state brings back the start of the save before.
         let awaited = node.start_slot();
         if stored.is_state_damaged && stored.root.is_none() {
@@ -60,12 +61,11 @@ impl NodeModel {
         require!(is_final, "roots a block that is not final", "{root:?}");
         let keeps_epochs = epochs.is_superset(&stored.epochs) || stored.is_epoch_damaged;
         require!(keeps_epochs, "loses an epoch in a restart", "{epochs:?}");
-        if stored.is_state_damaged {
-            return Ok(());
+        if !stored.may_lose_last_save {
+            require!(root >= stored.root, "loses its root in a restart", "{:?}", stored.root);
+            let keeps_first = stored.first.is_none() || first <= stored.first;
+            require!(keeps_first, "loses its earliest blocks in a restart", "{:?}", stored.first);
         }
-        require!(root >= stored.root, "loses its root in a restart", "{:?}", stored.root);
-        let keeps_first = stored.first.is_none() || first <= stored.first;
-        require!(keeps_first, "loses its earliest blocks in a restart", "{:?}", stored.first);
         for &block in &stored.forks {
             let is_rooted = ledger.is_final(block) && (first..=root).contains(&Some(block));
             let is_kept = forks.contains(&block) || is_rooted || !self.must_hold(ledger, block);
@@ -100,7 +100,8 @@ impl NodeModel {
         require!(stored.is_some(), "deletes a block that its archive lacks", "{block}");
         let is_same = ledger.is_copy_of(block, &stored.unwrap());
         require!(is_same, "deletes a block whose archived copy differs", "{block}");
-        let is_excused = has_rest || self.stored.is_damaged;
+        let is_excused =
+            has_rest || self.stored.ruined_files.iter().any(|it| it.ends_with("archive/before"));
         require!(is_excused, "moves a block to an archive that has lost the chain", "{block}");
         Ok(())
     }

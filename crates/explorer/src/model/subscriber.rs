@@ -132,14 +132,18 @@ impl Subscriber {
         let mut judged = node.running.judged.range(from..).copied().chain(by_clock);
         let untold = judged.find(|slot| *slot <= root.slot && !self.judged.contains(slot));
         require!(untold.is_none(), "a subscriber misses a verdict", "slot {}", untold.unwrap());
-        if stored.is_damaged {
+        if stored.is_damaged("dropped") {
             return Ok(());
         }
-        let is_gone =
-            |block: &&BlockRef| !ledger.is_final(**block) && !stored.forks.contains(block);
+        let is_gone = |block: &&BlockRef| {
+            !ledger.is_final(**block)
+                && !stored.forks.contains(block)
+                && !stored.damaged_slots.contains(&block.slot)
+        };
         let untold = self.held.iter().find(is_gone);
         require!(untold.is_none(), "a subscriber misses a dropped block", "{}", untold.unwrap());
-        let untold = self.proofs.difference(&stored.proofs).next();
+        let untold =
+            self.proofs.difference(&stored.proofs).find(|it| !stored.damaged_proofs.contains(it));
         require!(
             untold.is_none(),
             "a subscriber misses a voided proof",
