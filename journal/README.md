@@ -65,6 +65,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [fuzzing](fuzzing.md) | How long did the fuzz targets run, and what did they and a hostile reading find? |
 | [attackers](attackers.md) | Which lies and which jams do most harm, and so are the ones that scenarios act out? |
 | [checker](checker.md) | How does the checker read the promises, and why can an empty record not pass? |
+| [checks](checks.md) | Which excuses did the checks have, which bugs did those hide, and which are left? |
 | [built-in-world](built-in-world.md) | How close are the built-in stakes and latencies to measured ones? |
 | [planner](planner.md) | How does `kestrel plan` predict rare failures, and how well? |
 | [against-agave](against-agave.md) | How was Agave measured without overstating its cost? |

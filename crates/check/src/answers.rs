@@ -6,10 +6,12 @@
 use std::collections::BTreeSet;
 
 use kestrel_scenario::record::{Mode, RecordEvent};
+use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
-use kestrel_scenario::time::{self, Micros, NEVER, SECOND};
+use kestrel_scenario::time::{self, Micros, NEVER, SECOND, Span};
 use kestrel_shred::BlockRef;
 
+use crate::durability::completed_on_last_disk;
 use crate::findings::Findings;
 use crate::history::{History, Run};
 use crate::report::Concern::{self, Answers};
@@ -113,15 +115,12 @@ fn check_readiness_against_the_cluster(
 
 fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
     for node in run.script.must_end_ready() {
-        let last = run.nodes[node].since(-NEVER).iter().rev().find_map(|(_, event)| match event {
-            RecordEvent::Status { ready, tip } => Some((*ready, *tip)),
-            _ => None,
-        });
-        match last {
+        match last_status(&run.nodes[node]) {
             Some((true, _)) => {}
             // This node is right not to be ready, and the durability check reports that it has not
             // caught up.
             Some((false, tip)) if tip < run.script.chain.last().copied() => {}
+            Some((false, _)) if is_outweighed(run, node) => {}
             Some((false, _)) => {
                 let why = "was not ready at the end, though it had caught up and was not isolated";
                 findings.add(Answers, node, None, why);
@@ -129,4 +128,37 @@ fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
             None => findings.add(Concern::Run, node, None, "was never asked whether it was ready"),
         }
     }
+}
+
+/// Whether the node last said that it was ready, and its tip then.
+fn last_status(history: &History) -> Option<(bool, Option<BlockRef>)> {
+    history.entries.iter().rev().find_map(|(_, event)| match **event {
+        RecordEvent::Status { ready, tip } => Some((ready, tip)),
+        _ => None,
+    })
+}
+
+/// Whether `node` has to become ready anew after a fault, while over a third of the stake that answers it
+/// names tips that only nodes which withhold or garble have. Its own stake counts for at most a third of
+/// what answers (D4).
+fn is_outweighed(run: &Run, node: usize) -> bool {
+    let (epoch, end) = (run.script.epoch_at(NEVER), run.script.deadline());
+    let withholds = |history: &History| {
+        let serves_nothing =
+            |it| matches!(it, FaultKind::Withhold { .. } | FaultKind::Garble { .. });
+        history.touched_by(Span::new(end - 1, end), serves_nothing)
+    };
+    let is_served = |tip| {
+        run.histories().any(|(peer, history)| {
+            run.script.must_catch_up(peer) && completed_on_last_disk(history, tip)
+        })
+    };
+    let ahead = epoch.stake_share(|peer| {
+        let tip = last_status(&run.nodes[peer]).and_then(|(_, tip)| tip);
+        withholds(&run.nodes[peer]) && tip.is_some_and(|tip| !is_served(tip))
+    });
+    let own = epoch.stake_share(|it| it == node);
+    let answering = (1.0 - own) + own.min((1.0 - own) / 2.0);
+    let is_touched = !run.nodes[node].touches.is_empty();
+    run.script.scenario.consensus.is_none() && is_touched && ahead > answering / 3.0
 }

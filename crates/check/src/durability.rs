@@ -184,7 +184,7 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
 }
 
 /// Whether the node completed `block` after the last fault that took data from its disk.
-fn completed_on_last_disk(history: &History, block: BlockRef) -> bool {
+pub(crate) fn completed_on_last_disk(history: &History, block: BlockRef) -> bool {
     let losses = history.touches.iter().filter(|touch| touch.kind.loses_data());
     let disk_since = losses.map(|touch| touch.restarted.unwrap_or(NEVER)).max().unwrap_or(-NEVER);
     let mut completions = history.in_slot(block.slot).completions.iter();

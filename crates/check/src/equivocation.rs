@@ -40,15 +40,12 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
     for slot in run.script.slots.iter().filter(|slot| slot.equivocation().is_some()) {
         let leader = &run.nodes[slot.leader];
         let start = run.script.span_of(slot.slot).from;
-        // If a fault touched the leader itself, its versions may have reached nobody, so no proof
-        // is owed.
-        let sent = leader.in_slot(slot.slot).cheated;
-        if let Some(sent) = sent.filter(|&sent| leader.untouched(Span::new(start, sent + ON_TIME)))
-        {
-            counts.slots += 1;
-            let waiting = Span::new(start, sent + ANSWER_TIME);
-            counts.unreported_pairs += unreported(run, slot, waiting, &proved, findings);
-        }
+        let Some(sent) = leader.in_slot(slot.slot).cheated else { continue };
+        // If a fault hid the leader itself, its versions may have reached nobody, or reached them late.
+        let is_seen = !leader.touched_by(Span::new(start, sent + ON_TIME), may_hide);
+        counts.slots += usize::from(is_seen);
+        let waiting = Span::new(start, sent + ANSWER_TIME);
+        counts.unreported_pairs += unreported(run, slot, waiting, is_seen, &proved, findings);
     }
     counts
 }
@@ -84,19 +81,20 @@ pub(crate) fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
     })
 }
 
+/// Whether a fault of this kind can keep a leader's versions from meeting.
+fn may_hide(kind: FaultKind) -> bool {
+    !matches!(
+        kind,
+        FaultKind::DiskFull {} | FaultKind::Slow { link_mbit: 0, loss: 0.0, cpu_share: None, .. }
+    )
+}
+
 /// Whether some honest node that is up at the end has, or should have, a proof to pass on to
 /// others.
 ///
 /// The nodes' own reports cannot settle this, because then all nodes could escape by keeping quiet.
 /// So if no fault could have kept the versions from meeting, every honest node counts as a witness.
 fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -> bool {
-    let may_hide = |kind| {
-        !matches!(
-            kind,
-            FaultKind::DiskFull {}
-                | FaultKind::Slow { link_mbit: 0, loss: 0.0, cpu_share: None, .. }
-        )
-    };
     let in_plain_view = run.nodes.iter().all(|history| !history.touched_by(waiting, may_hide));
     run.histories().filter(|&(node, _)| run.script.must_catch_up(node)).any(|(node, history)| {
         let knew =
@@ -107,11 +105,12 @@ fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -
 
 /// Counts the nodes that did not prove the slot's equivocation in time. A node that a fault touched
 /// during `waiting` has until the end of the run, and is judged only if it is up by then and some
-/// other node can give it the proof.
+/// other node can give it the proof. So has every node, unless the leader `is_seen`.
 fn unreported(
     run: &Run,
     slot: &ScriptedSlot,
     waiting: Span,
+    is_seen: bool,
     proved: &Proved,
     findings: &mut Findings,
 ) -> usize {
@@ -123,7 +122,7 @@ fn unreported(
         if node == slot.leader || history.touched_by(waiting, FaultKind::is_dishonest) {
             continue;
         }
-        let why = match (proved.get(&(slot.slot, node)), history.untouched(waiting)) {
+        let why = match (proved.get(&(slot.slot, node)), is_seen && history.untouched(waiting)) {
             (Some(&at), true) if at > waiting.until => {
                 let ms = time::to_ms(at - waiting.until);
                 format!("proved the equivocation {ms:.0} ms after the 3 s deadline")

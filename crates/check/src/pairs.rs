@@ -142,7 +142,7 @@ fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
     // If slots follow consensus, a node leads whenever its client tells it to.
     if run.script.scenario.consensus.is_some()
         || leader.in_slot(slot.slot).sent.is_some()
-        || run.script.on_chain(slot.block())
+        || run.script.has_leader_recovered(slot)
     {
         return true;
     }

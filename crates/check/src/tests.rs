@@ -290,6 +290,20 @@ mod equivocation {
     }
 
     #[test]
+    fn a_fault_of_the_equivocator_excuses_no_node_once_another_has_the_proof() {
+        let leader = quiet().script.slots[2].leader;
+        let lossy =
+            format!("{{ kind = 'slow', loss = 0.5, pick = 'nodes:{leader}', until_slot = 4 }}");
+        let mut record = with_fault(&format!("{CHEAT}, {lossy}"));
+        entry(&mut record, proves).at = 9 * SECOND;
+        expect(&record, &[]);
+        erase(&mut record, proves);
+        expect(&record, &[Concern::Equivocation]);
+        record.parts[0].entries.retain(|entry| !proves(&entry.event));
+        expect(&record, &[]);
+    }
+
+    #[test]
     fn what_no_honest_node_was_there_to_see_is_not_owed() {
         let others = "{ kind = 'cut', from_slot = 2.001, until_slot = 20, share = 1.0 }";
         let mut record = with_fault(&format!("{CHEAT}, {others}"));
@@ -423,6 +437,35 @@ mod timeliness {
                 add(&mut record, at, RecordEvent::Missing { slot });
             }
             expect(&record, broken);
+        }
+    }
+
+    #[test]
+    fn a_pause_or_a_slow_clock_puts_an_answer_off_only_for_its_own_time() {
+        // The fault ends after 4 s. Slot 3 has left after 1.6 s, and slot 29 after 12 s.
+        let lagged = 12 * SECOND + SENDING + 5 * SECOND;
+        for (kind, slot, due) in [
+            ("kind = 'pause'", 3, 7 * SECOND),
+            ("kind = 'clock', step_ms = 2000", 3, 7 * SECOND),
+            ("kind = 'clock', step_ms = -2000", 29, lagged),
+        ] {
+            let mut record = bystander_suffers(&format!("{kind}, from_slot = 2, until_slot = 10"));
+            // No broadcast block confirms the clock.
+            let node = bystander(&record);
+            for entry in record.parts[0].entries.iter_mut().filter(|it| it.node == node) {
+                if let RecordEvent::Complete { repaired, .. } = &mut entry.event {
+                    *repaired = true;
+                }
+            }
+            let is_missing =
+                |event: &RecordEvent| *event == RecordEvent::Missing { slot: Slot(slot) };
+            record.parts[0].entries.retain(|it| {
+                it.node != node || !(completes(slot)(&it.event) || is_missing(&it.event))
+            });
+            add(&mut record, due, RecordEvent::Missing { slot: Slot(slot) });
+            assert_eq!(check(&record).silent, 0, "{kind}");
+            entry(&mut record, is_missing).at += 1;
+            assert_eq!(check(&record).silent, 1, "{kind}");
         }
     }
 
@@ -588,6 +631,28 @@ mod answers {
             let tip = record.script.chain.last().copied();
             entry(&mut record, is_status).event = RecordEvent::Status { ready: false, tip };
             expect(&record, &[Concern::Answers][..usize::from(wrong)]);
+        }
+    }
+
+    #[test]
+    fn withholders_excuse_a_node_that_is_not_ready_only_if_they_name_a_tip_that_nobody_serves() {
+        // Node 0 has 66% of the stake, and the others 17%, 7%, 4%, 3%, 2% and 1%.
+        let keys = QUIET.replace("count = 50, stake = 'equal'", "count = 7, stake = 'zipf:2'");
+        for (withholders, is_hidden, is_excused) in
+            [(1..=2, true, true), (1..=2, false, false), (2..=4, true, false)]
+        {
+            let pick = format!("nodes:{}-{}", withholders.start(), withholders.end());
+            let mut record = ideal::record(&format!(
+                "{keys}fault = [{{ pick = 'nodes:0', until_slot = 2 }}, {{ kind = 'withhold', pick = '{pick}' }}]"
+            ));
+            for entry in &mut record.parts[0].entries {
+                let RecordEvent::Status { ready, tip } = &mut entry.event else { continue };
+                *ready &= entry.node != 0;
+                if is_hidden && withholders.contains(&entry.node) {
+                    *tip = Some(BlockRef::made_up(Slot(30), 0));
+                }
+            }
+            assert_eq!(check(&record).finding_counts.contains_key(&Concern::Answers), !is_excused);
         }
     }
 

@@ -84,9 +84,10 @@ fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
         && (step.is_none() || run.script.chain.last().is_some_and(|root| slot <= root.slot))
 }
 
-/// Whether the node may still go by a slow clock at `deadline`, though the clock has been put right.
-/// T1 lets it until another leader's broadcast block confirms the new clock, for at most 60 s.
-fn may_go_by_slow_clock(run: &Run, node: usize, deadline: Micros) -> bool {
+/// By how much the clock that the node goes by may be slow while it is `waiting`. After a slow clock has been
+/// put right, T1 lets it go by the old one until another leader's broadcast block confirms the new one, for at
+/// most 60 s.
+fn clock_lag(run: &Run, node: usize, waiting: Span) -> Micros {
     let history = &run.nodes[node];
     let is_by_another = |slot| run.script.slot(slot).is_some_and(|it| it.leader != node);
     let is_confirmed_in = |span: Span| {
@@ -95,11 +96,41 @@ fn may_go_by_slow_clock(run: &Run, node: usize, deadline: Micros) -> bool {
                 if span.contains(at) && is_by_another(block.slot))
         })
     };
-    history.touches.iter().any(|touch| {
-        matches!(touch.kind, FaultKind::Clock { step_ms } if step_ms < 0)
-            && (deadline - 60 * time::SECOND..deadline).contains(&touch.span.until)
-            && !is_confirmed_in(Span::new(touch.span.until, deadline))
-    })
+    let may_go_by = |wrong: Span| {
+        wrong.overlaps(waiting)
+            || ((waiting.until - 60 * time::SECOND..waiting.until).contains(&wrong.until)
+                && !is_confirmed_in(Span::new(wrong.until, waiting.until)))
+    };
+    let lags = history.touches.iter().filter_map(|touch| match touch.kind {
+        FaultKind::Clock { step_ms } if may_go_by(touch.span) => {
+            Some((-step_ms).max(0) * time::MILLI)
+        }
+        _ => None,
+    });
+    lags.sum()
+}
+
+/// When the answer about `slot` is due that an untouched node would owe at the end of `waiting`. A slow clock
+/// puts it off by its error. After a pause, or a step of the clock, the node has its 3 s anew. A slot that a
+/// step may have skipped is owed only once the root has passed it (T1).
+fn due_at(run: &Run, node: usize, slot: Slot, mut waiting: Span) -> Micros {
+    let (history, deadline) = (&run.nodes[node], waiting.until);
+    let passed_at = || {
+        let passes = |event| matches!(event, &RecordEvent::Rooted { root } if root.slot > slot);
+        history.entries.iter().find(|it| passes(it.1)).map_or(NEVER, |it| it.0)
+    };
+    loop {
+        let touches = history.touches.iter().filter(|it| it.span.overlaps(waiting));
+        let resumed = touches.filter_map(|touch| match touch.kind {
+            FaultKind::Clock { .. } => Some(passed_at().max(touch.span.until + ANSWER_TIME)),
+            kind => kind.stops_node().then_some(touch.span.until + ANSWER_TIME),
+        });
+        let due = resumed.fold(deadline + clock_lag(run, node, waiting), Micros::max);
+        if due <= waiting.until {
+            return waiting.until;
+        }
+        waiting.until = due;
+    }
 }
 
 fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usize {
@@ -118,26 +149,30 @@ fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usiz
         let completed = in_slot.completions.first().map(|done| done.at);
         let answered = [completed, in_slot.missing, in_slot.invalid].into_iter().flatten().min();
         let waiting = Span::new(span.from, deadline);
-        let excused = history.touched_by(waiting, |kind| kind.stops_node() || kind.is_dishonest())
-            || history.touched_by(waiting, FaultKind::steps_clock)
+        let is_exempt = history.touched_by(waiting, |kind| kind.is_crash() || kind.is_dishonest())
             || (node == slot.leader && slot.cheat.is_some());
+        let is_delayed =
+            history.touched_by(waiting, |kind| kind.stops_node() || kind.steps_clock());
         // A fault, such as a full disk that cannot take an epoch, may keep a client from opening a slot.
         let is_unopened = run.script.scenario.consensus.is_some() && in_slot.opened.is_none();
         if is_unopened && !history.untouched(waiting) {
             continue;
         }
-        let in_time = answered.is_some_and(|at| at <= deadline);
-        if in_time
-            || (answered.is_some() && may_go_by_slow_clock(run, node, deadline))
-            || (excused && (answered.is_some() || !owes_late_answer(run, node, slot.slot, waiting)))
-        {
-            continue;
-        }
-        silent += 1;
-        let why = match answered.map(|at| time::to_ms(at - deadline)) {
-            Some(ms) => format!("first reported on the slot {ms:.0} ms after the 3 s deadline"),
+        let late_by = answered.map(|at| at - due_at(run, node, slot.slot, waiting));
+        let why = match late_by {
+            Some(late_by) if late_by <= 0 || is_exempt => continue,
+            Some(late_by) => {
+                let ms = time::to_ms(late_by);
+                format!("first reported on the slot {ms:.0} ms after the 3 s deadline")
+            }
+            None if (is_exempt || is_delayed)
+                && !owes_late_answer(run, node, slot.slot, waiting) =>
+            {
+                continue;
+            }
             None => "never completed the slot, nor reported it missing or invalid".into(),
         };
+        silent += 1;
         findings.add(Timeliness, node, slot.slot, why);
     }
     silent

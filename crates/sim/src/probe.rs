@@ -9,10 +9,7 @@ use kestrel_scenario::script::Script;
 use kestrel_scenario::time::Micros;
 use kestrel_testkit::ModelStore;
 
-/// How many of the latest rooted blocks are looked for, which bounds the cost of a long run.
-const RECENT_BLOCKS: usize = 64;
-
-/// The node's answers at `now`, which its own clock calls `clock`. Of the recently rooted blocks
+/// The node's answers at `now`, which its own clock calls `clock`. Of the rooted blocks
 /// that it lacks, it is asked for the oldest and the newest.
 pub(crate) fn ask(
     script: &Script,
@@ -23,8 +20,7 @@ pub(crate) fn ask(
 ) -> Vec<RecordEvent> {
     let root = script.root_at(now);
     let rooted = &script.chain[..script.chain.partition_point(|&block| Some(block) <= root)];
-    let recent = &rooted[rooted.len().saturating_sub(RECENT_BLOCKS)..];
-    let mut lacking = recent.iter().copied().filter(|&block| !store.holds(block));
+    let mut lacking = rooted.iter().copied().filter(|&block| !store.holds(block));
     let asked = [lacking.next(), lacking.next_back()].into_iter().flatten();
     let status =
         RecordEvent::Status { ready: protocol.readiness(clock).is_ok(), tip: protocol.tip() };

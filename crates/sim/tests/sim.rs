@@ -186,7 +186,7 @@ fn the_promises_hold_in_the_random_scenarios_that_once_failed() {
     let seeds = [
         93000815, 93008458, 93009362, 93011413, 93015607, 93016360, 93016427, 93016654, 93017026,
         93019289, 94008597, 94014940, 94015338, 95002302, 95013353, 96001319, 96011927, 96018363,
-        97015431, 97015633, 97016677, 97017751,
+        97015431, 97015633, 97016677, 97017751, 98002483, 99000279,
     ];
     let failures = seeds.iter().flat_map(|&it| explore(it..it + 1, NonZeroUsize::MIN, |_| {}));
     let first_findings = failures.map(|it| (it.scenario.seed, it.findings[0].to_string()));

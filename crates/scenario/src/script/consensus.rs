@@ -19,8 +19,8 @@ use crate::time::{Micros, NEVER, SECOND, Span};
 /// that the protocol allows it.
 const CATCH_UP_MBIT: u32 = 200;
 
-/// After most nodes have restarted together, few may hold any one block, and a node has to search for
-/// each. The script allows it this long for each block.
+/// Few may hold a block whose slot was equivocated, or any one block after most nodes have restarted together.
+/// A node has to search for such a block, and the script allows it this long for each.
 const SEARCH_TIME: Micros = SECOND;
 
 /// The link of a leader that jams, unless it has a larger one.
@@ -161,7 +161,7 @@ fn is_obtainable(script: &Script, slot: &ScriptedSlot) -> bool {
     slot.is_published()
         && (script.settings.repair || !needs_repair)
         && is_untouched(script, slot.leader, span)
-        && script.faults_of(slot.leader).all(|(_, fault)| has_recovered(script, slot, fault))
+        && script.has_leader_recovered(slot)
         && (0..script.world.validators()).any(keeps_it)
         // Others fetch a rival version only once a child or a root names it, which may be long after.
         && (slot.equivocation().is_none() || keeps_it(slot.leader))
@@ -180,6 +180,13 @@ fn is_inherited(script: &Script, slot: &ScriptedSlot, leaders: &[usize]) -> bool
         && fork_count(script, next).is_none()
         && script.faults_of(heir).next().is_none()
         && is_sound(script_slot(script, next, leaders, Some(slot.block())))
+}
+
+impl Script {
+    /// Whether the leader of `slot` has had the time to recover from all of its earlier faults.
+    pub fn has_leader_recovered(&self, slot: &ScriptedSlot) -> bool {
+        self.faults_of(slot.leader).all(|(_, fault)| has_recovered(self, slot, fault))
+    }
 }
 
 /// Whether the leader of `slot` has certainly fetched the blocks that `fault` made it miss, and will
@@ -209,18 +216,21 @@ fn recovery_time(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) ->
         fault.kind.loses_data() || script.span_of(block.slot).until + ANSWER_TIME > reach.from
     };
     let backlog = ancestry(script, slot.parent).take_while(missed);
-    let lengths = Vec::from_iter(backlog.filter_map(|block| Some(script.slot(block.slot)?.len)));
+    let backlog = Vec::from_iter(backlog.filter_map(|block| script.slot(block.slot)));
+    let bytes: usize = backlog.iter().map(|missed| missed.len).sum();
     let link_mbit = match script.world.nodes[slot.leader].link_mbit {
         0 => CATCH_UP_MBIT,
         link_mbit => CATCH_UP_MBIT.min(link_mbit.div_ceil(4)),
     };
     let mbit =
         f64::from(link_mbit) * (1.0 - script.worst_loss(Span::new(reach.until.min(now), now + 1)));
-    let fetching = (8.0 * lengths.iter().sum::<usize>() as f64 / mbit).min(NEVER as f64) as Micros;
+    let fetching = (8.0 * bytes as f64 / mbit).min(NEVER as f64) as Micros;
     // With no ready majority to vouch for it, a node also waits for any tip that a few report.
     let searching = match survivors_of_mass_restart(script, fault) {
-        Some(_) => ANSWER_TIME + lengths.len() as Micros * SEARCH_TIME,
-        None => 0,
+        Some(_) => ANSWER_TIME + backlog.len() as Micros * SEARCH_TIME,
+        None => {
+            backlog.iter().filter(|it| it.equivocation().is_some()).count() as Micros * SEARCH_TIME
+        }
     };
     ANSWER_TIME + fetching + searching
 }

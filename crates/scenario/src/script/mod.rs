@@ -27,7 +27,7 @@ pub use self::faults::ScriptedFault;
 pub use self::validators::{offline_address, offline_node};
 pub use self::weather::Weather;
 use crate::rng;
-use crate::scenario::{FaultKind, Scenario, ScenarioError};
+use crate::scenario::{Scenario, ScenarioError};
 use crate::time::{self, MILLI, Micros, NEVER, SECOND, Span};
 use crate::world::World;
 
@@ -204,9 +204,9 @@ impl Script {
 
     /// The nodes that must say at the end that they are ready: those that must catch up. On the
     /// clock, they must also hold more than two thirds of the last epoch's stake, and a node that is
-    /// left alone is right not to be ready, whatever its stake. So is one that withholders outweigh.
+    /// left alone is right not to be ready, whatever its stake.
     pub fn must_end_ready(&self) -> Vec<usize> {
-        let mut nodes =
+        let nodes =
             Vec::from_iter((0..self.world.nodes.len()).filter(|&it| self.must_catch_up(it)));
         if self.scenario.consensus.is_some() {
             return nodes;
@@ -214,24 +214,7 @@ impl Script {
         let share = self.epoch_at(NEVER).stake_share(|node| nodes.binary_search(&node).is_ok());
         let validators = nodes.iter().filter(|&&node| !self.world.is_follower(node)).count();
         let is_in_touch = validators > 1 && share > 2.0 / 3.0;
-        nodes.retain(|&node| is_in_touch && !self.is_outweighed(node));
-        nodes
-    }
-
-    /// Whether `node` has to become ready anew after a fault, while nodes that withhold or garble to the
-    /// end hold over a third of the stake that answers it. Its own stake counts for at most a third of
-    /// that (D4). Only such nodes can report a tip that nobody can fetch.
-    fn is_outweighed(&self, node: usize) -> bool {
-        let epoch = self.epoch_at(NEVER);
-        let own = epoch.stake_share(|it| it == node);
-        let serves_no_block = |fault: &ScriptedFault| {
-            matches!(fault.kind, FaultKind::Withhold { .. } | FaultKind::Garble { .. })
-                && self.outlasts_run(fault)
-        };
-        let withholding =
-            epoch.stake_share(|peer| self.faults_of(peer).any(|(_, it)| serves_no_block(it)));
-        let answering = (1.0 - own) + own.min((1.0 - own) / 2.0);
-        self.faults_of(node).next().is_some() && withholding > answering / 3.0
+        if is_in_touch { nodes } else { Vec::new() }
     }
 
     /// The faults that pick `node`, each with its index in [`faults`](Self::faults).

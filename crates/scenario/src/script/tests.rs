@@ -285,15 +285,11 @@ fn a_node_that_is_left_alone_need_not_end_ready_whatever_its_stake() {
 }
 
 #[test]
-fn a_restarted_node_need_not_end_ready_if_a_third_of_the_stake_that_answers_it_serves_no_block() {
+fn a_restarted_node_must_end_ready_even_if_a_third_of_the_stake_that_answers_it_serves_no_block() {
     // Node 0 has 66% of the stake, and the others 17%, 7%, 4%, 3%, 2% and 1%.
     let text = "validators = { count = 7, stake = 'zipf:2' }
         fault = [{ pick = 'nodes:0', until_slot = 2 }, { kind = 'withhold', pick = 'nodes:1-2' }]";
-    assert_eq!(script(text).must_end_ready(), [3, 4, 5, 6]);
-    assert_eq!(script(&text.replace("1-2", "2-4")).must_end_ready(), [0, 1, 5, 6]);
-    assert_eq!(script(&text.replace("nodes:0", "nodes:3")).must_end_ready(), [0, 3, 4, 5, 6]);
-    assert_eq!(script(&text.replace("withhold", "garble")).must_end_ready(), [3, 4, 5, 6]);
-    for kind in ["mute", "stall", "complain", "replay", "flood"] {
+    for kind in ["withhold", "garble", "mute", "stall", "complain", "replay", "flood"] {
         assert_eq!(script(&text.replace("withhold", kind)).must_end_ready(), [0, 3, 4, 5, 6]);
     }
 }

@@ -1,0 +1,58 @@
+# Mending the checks
+
+The checker, the script and the explorer's model had gained excuses, most of them when a seed had failed. Each is listed here with what became of it.
+An excuse may stay only as far as a promise allows. The stricter checks found bugs [100](bugs/100-an-emptied-archive-was-accepted.md),
+[104](bugs/104-repair-slept-after-a-failover.md) and [107](bugs/107-a-proof-waited-at-a-node-without-stake.md). Nobody but their author has reviewed these changes yet.
+
+## The checker and the script
+
+| excuse | now |
+| --- | --- |
+| `ff12595`: for 60 s after a slow clock was put right, a report could be any time late. | It may be late by the clock's error. |
+| A node that was paused, or had a wrong clock, had until the end of the run to answer. | It has 3 s from the fault's end. After a wrong clock it also has until its root passes the slot, since T1 lets a step skip slots. Seed 99000279 needs that: no block had confirmed either clock. |
+| `d5610f6`: consensus did not rely on a leader whose roots came before their blocks. | It went with the fix of bug 46. |
+| A restarted leader that was not ready was measured only if its block was on the chain. | It is measured once it has had the time to recover, even if its fork loses. |
+| `737809f`, `is_outweighed`: a touched node need not end ready if withholders had over a third of the answering stake. | Only those withholders count whose last tip no honest node has, so the rule has moved from the script to the checker. Without any such rule seed 93016360 fails: both honest nodes lose their disks, and only withholders have the blocks. The node is right not to be ready, and this is the bound that D4 and the threat model give. |
+| No proof was owed if any fault had touched the equivocator. | A full disk or a mere delay excuses nothing. After any other fault, every node owes the proof by the end if some honest node has it. |
+| The simulator asked only about the last 64 rooted blocks. | It asks about all. |
+| Seed 98002483 failed, since the script gave a leader no time to search for the rooted versions of equivocated slots. | It gives 1 s for each, as it does for each block after a restart of most nodes. **This one is an allowance more.** No promise gives a time for catching up, and the node was right not to lead. |
+
+The script's test of `is_outweighed` now asserts that such nodes must end ready, and a new test of the checker has the excuse's edges.
+Two more test the times of a late answer, and the proof that is owed after a fault of the equivocator.
+
+## The explorer's model
+
+| excuse | now |
+| --- | --- |
+| `4546caf`, `b0057b3`: a full disk was grown. A stale page cache was cleared. A proof whose write had failed could vanish. | They went with the fixes of the bugs that they hid. |
+| Any damage to a state file skipped every check of every later restart. | One bad sector excuses nothing. More lets the next start, and only that, lose the root and the chain's start. Forks must be kept all the same. |
+| Any damage to a state file or an epoch excused the loss of the signing floor, or of the epoch. | Only more than one sector does. |
+| A state file was damaged only on a disk that had no other damage. | It is damaged on any, until one has lost more than a sector. |
+| Damage beyond one sector, or trouble with the archive, excused a node that did not start, and its disk was wiped. | The error must name a file that has lost more than a sector. That file is removed, as the documents say. Only the loss of `identity` costs the disk. |
+| Any damage excused the loss of every fork. | Only damage to the fork's own slot does. |
+| Any damage excused a subscriber that was not told of a dropped block or a voided proof. | Only damage to `dropped`, or to that block or proof, does. |
+| Any damage excused a node that held two versions and proved nothing. | Only damage to that slot, or to `witnesses`, does. |
+| Any damage excused a move to an archive that had lost the chain. | Only the ruin of `archive/before` does. **It hid bug 100.** |
+| Any failed read was excused while the archive was in trouble. | Only `Damaged` and `ArchiveDown` are, and only for a rooted slot that has moved or is damaged, or if the index is. |
+| A verdict could take 3.3 s. | It has 3 s. |
+
+## Tests that passed on one random stream
+
+| test | what was wrong | change |
+| --- | --- | --- |
+| `a_subtree_recovers_as_soon…` | The node: bug 104. | None to the test. |
+| `nodes_that_were_signed_different_maps…` | The node: bug 72. | None to the test. |
+| `a_listed_leader_cannot_fill_the_gaps…` | It sent a proof for slot 0 before any root was durable. That slot is live until then (S1). | It waits for the roots, sends the same proofs, and then wants none at any node, where it looked at one. |
+| `blocks_that_come_whole_get_more_heads…` | Up to 10 ms of jitter in the round trips decided a choice between two layouts that are a few ms apart. | It has no jitter. Its distances and assertions are the same. |
+| `a_feed_has_as_many_shreds…` | The follower judged the loss from 3,000 shreds, and was at times three points off. | It sees four times as many first. The bounds are the same. |
+| `the_rate_rises_within_a_second…` | It wants 162 shreds or more. Random loss gave 160 to 165 on 15 streams, since the leader goes by a sample of its probes. | The same 15% is lost evenly, and the bounds are the same. The margin is under one shred, so a change to the estimate will show. Averaging 12 random runs was tried: it was slow, and still too noisy. |
+
+## What is left, and why
+
+- Promise 3 is not judged for a node or leader that a fault touches, for followers, or in a slot that over a tenth opened late. The promise leaves those out.
+  A node that crashed or cheats may answer at any time.
+- A run with no block within bounds says "not tested" and exits with 0, since scenarios beyond the bounds exist to test the other promises.
+- A node may say that it is ready until it is 5 s behind the cluster's root, unless that root has been named to it. A survey takes that long.
+- The explorer waits 40 s for each step of a recovery, for which no promise gives a time. Its keeper never loses data, only one state file is ever ruined, and no storm lasts over 22 s.
+- `assert_safe` in the command line's tests leaves out the verdicts on timeliness and equivocation. Both have deadlines, and those tests run on the wall clock.
+- The tests' helpers that publish again after `TooLate` are unchanged, for the same reason. The explorer judges every refusal to lead.
