@@ -1,4 +1,4 @@
-# 91. A fork with an unreadable manifest is not held
+# 91. A fork with an unreadable manifest was not held
 
 ## How it showed
 
@@ -6,23 +6,26 @@ A store opened while the last page of a fork's file could not be read. The fork 
 
 ## Cause
 
-Above the root, a slot's manifest is the only record of its blocks, and it has one copy.
+Above the root, a slot's manifest is the only record of its blocks, and it had one copy.
 
 ## Fix
 
-Open. The bytes are kept until the root passes the slot, and the first start that can read the page has the fork again ([bug 89](89-a-new-version-hid-a-block-for-good.md)).
+A manifest is written twice, in the same write. Each copy says on which side the other lies, so either one gives the extent of both: a bad second copy does not look like
+a later manifest, and opening steps back over both when it drops a torn block. A start copies the file of a fork whose manifest has one sound copy, which also upgrades an older folder.
 
-Left to try: finish the attempt below. Opening must then step back over both copies of a torn block's manifest, whatever their length, and over the one copy of an older folder.
+If both copies are lost, as with a whole file, the fork is not held. While they are only unreadable its bytes are kept ([bug 89](89-a-new-version-hid-a-block-for-good.md)).
 
 ## Tests
 
-`a_fork_whose_manifest_cannot_be_read_at_a_start_is_still_held`, in the store's `failed_reads.rs`, is expected to fail.
+- `a_fork_whose_manifest_cannot_be_read_at_a_start_is_still_held` spoils either copy, restarts, and spoils the other.
+- `a_store_holds_all_that_it_acknowledged_whichever_page_of_a_manifest_is_unreadable_or_wrong`.
+
+The tests that damage or hide a manifest now do that to both copies, and demand what they did before. Those that know the size of a file expect one more page for each.
 
 ## Cost
 
-None.
+4 kB more for a small block, and 16 kB for one of 8 MB. No more writes or syncs. The first start on an older folder copies the file of each fork.
 
 ## Failed tries
 
-Each manifest was written twice. That made the test pass, at 4 kB more for a small block and 25 kB for one of 8 MB. But nine other tests of the store then failed, which expect the
-sizes of files, or that one damaged manifest damages its block. There was no time to replace them with tests as strict, and to have those checked, so it was taken out again.
+A first try wrote two equal copies, and was taken out again for lack of time to adapt the tests that know the layout.

@@ -10,16 +10,17 @@ The search falls back on the last manifest that it can read, which still lists t
 
 ## Fix
 
-None yet.
+With [two copies of each manifest](91-a-fork-with-an-unreadable-manifest-is-not-held.md) this takes four bad pages. And even then the start does not list a block
+that `dropped` names as pruned, if a later manifest may be hidden. It makes the prune again.
 
 ## Tests
 
-`a_prune_whose_own_manifest_cannot_be_read_is_not_undone_by_a_restart`, in the store's `failed_reads`, is expected to fail.
+`a_prune_whose_own_manifest_cannot_be_read_is_not_undone_by_a_restart`, in the store's `failed_reads`, now with all four pages unreadable, and with a second restart.
 
 ## Cost
 
-None.
+None beyond that of bug 91.
 
 ## Failed tries
 
-None was made, for lack of time.
+None.

@@ -32,8 +32,8 @@ const FAILURE_BACKOFF: Duration = ms(500);
 /// A disk that has failed, and has had nothing to write for this long since, is tried again.
 const IDLE_AFTER_FAILURE: Duration = ms(2000);
 
-/// About what a block takes on disk beyond its bytes: its manifest, and padding to whole pages.
-pub const BLOCK_OVERHEAD_BYTES: u64 = 8192;
+/// About what a block takes on disk beyond its bytes: two copies of its manifest, and padding to whole pages.
+pub const BLOCK_OVERHEAD_BYTES: u64 = 3 * 4096;
 
 /// The room for blocks on a disk that has a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,11 +7,14 @@
 //! be at the end of the file, where it could imitate a manifest. So a manifest ends in a MAC under
 //! the folder's secret key.
 //!
-//! A page that cannot be read may hide a later manifest than the one that is found. That one is then
-//! *in doubt*: what it lists is there, and what it does not list may be there too. A manifest that is
-//! written after it says where the hidden one ends, and takes in its blocks once it can be read.
+//! Above the root nothing else records a block, so a manifest is written twice, and either copy will do.
+//!
+//! Pages that cannot be read may hide both copies of a later manifest than the one that is found. That one
+//! is then *in doubt*: what it lists is there, and what it does not list may be there too. A manifest that
+//! is written after it says where the hidden one ends, and takes in its blocks once it can be read.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_protocol::BlockInfo;
@@ -29,6 +32,9 @@ const MAC_BYTES: usize = blake3::OUT_LEN;
 
 /// The bit of the encoded commit number which says that a [`Hidden`] follows it.
 const HAS_HIDDEN: u64 = 1 << 63;
+/// The bits that say where the other copy lies. Older folders have manifests with one copy, and neither bit.
+const COPY_FOLLOWS: u64 = 1 << 62;
+const COPY_PRECEDES: u64 = 1 << 61;
 
 fn mac(folder: &Folder, slot: Slot, bytes: &[u8]) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new_keyed(&folder.manifest_key.0);
@@ -109,7 +115,9 @@ pub struct Manifest {
     /// torn.
     pub commit: u64,
     pub sets: BTreeMap<SetId, Entry>,
-    /// The offset in the file at which the manifest ends, or any that it may hide.
+    /// The offset in the file at which its first copy begins.
+    pub start: u64,
+    /// The offset at which its last copy ends, or that of any manifest that it may hide.
     pub end: u64,
     /// Whether a later manifest may lie in a page that could not be read.
     pub is_in_doubt: bool,
@@ -121,6 +129,11 @@ impl Manifest {
     /// Whether a page that could not be read may list more blocks.
     pub fn is_partial(&self) -> bool {
         self.hidden.is_some()
+    }
+
+    /// Whether both copies can be read, and are sound.
+    pub fn has_both_copies(&self, file: &dyn DiskFile, folder: &Folder, slot: Slot) -> bool {
+        PageReader::new(file).records(folder.salt.at(slot.0), self.start..self.end).len() == 2
     }
 
     /// The last valid manifest in a slot's file, or an empty one if the file has none. `None` if
@@ -147,7 +160,7 @@ impl Manifest {
             if let Some((bytes, tag)) = record.payload.split_last_chunk::<MAC_BYTES>()
                 && mac(folder, slot, bytes) == *tag
             {
-                found = Self::decode(bytes, record.extent.end).unwrap_or_default();
+                found = Self::decode(bytes, record.extent).unwrap_or_default();
                 break;
             }
             // A forged record may claim any length, and so could hide the real manifest. Only its
@@ -174,7 +187,7 @@ impl Manifest {
         found
     }
 
-    fn decode(mut bytes: &[u8], end: u64) -> Option<Self> {
+    fn decode(mut bytes: &[u8], copy: Range<u64>) -> Option<Self> {
         let word = bytes.try_get_u64_le().ok()?;
         let hidden = if word & HAS_HIDDEN == 0 { None } else { Some(Hidden::decode(&mut bytes)?) };
         let sets = bytes.as_chunks::<ENTRY_BYTES>().0.iter().map(|entry| {
@@ -185,13 +198,25 @@ impl Manifest {
             Some((header.id(), entry))
         });
         let sets = sets.collect::<Option<_>>()?;
-        Some(Self { commit: word & !HAS_HIDDEN, sets, end, is_in_doubt: false, hidden })
+        let other_copy = |bit| if word & bit == 0 { 0 } else { copy.end - copy.start };
+        let start = copy.start.saturating_sub(other_copy(COPY_PRECEDES));
+        let end = copy.end + other_copy(COPY_FOLLOWS);
+        let commit = word & !(HAS_HIDDEN | COPY_FOLLOWS | COPY_PRECEDES);
+        Some(Self { commit, sets, start, end, is_in_doubt: false, hidden })
     }
 
-    /// Appends the manifest to `pages`, which will be written at `offset`.
+    /// Appends both copies of the manifest to `pages`, which will be written at `offset`.
     pub fn push(&mut self, pages: &mut Pages, offset: u64, folder: &Folder, slot: Slot) {
+        self.start = offset + pages.len() as u64;
+        for copy in [COPY_FOLLOWS, COPY_PRECEDES] {
+            pages.push_record(folder.salt.at(slot.0), &self.encode(copy, folder, slot));
+        }
+        (self.end, self.is_in_doubt) = (offset + pages.len() as u64, false);
+    }
+
+    fn encode(&self, copy: u64, folder: &Folder, slot: Slot) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.encoded_len());
-        bytes.put_u64_le(self.commit | if self.is_partial() { HAS_HIDDEN } else { 0 });
+        bytes.put_u64_le(self.commit | copy | if self.is_partial() { HAS_HIDDEN } else { 0 });
         bytes.extend(self.hidden.iter().flat_map(Hidden::encode));
         for entry in self.sets.values() {
             bytes.put_slice(&entry.header.to_bytes());
@@ -200,8 +225,7 @@ impl Manifest {
             bytes.put_u32_le(entry.checksum);
         }
         bytes.extend(mac(folder, slot, &bytes).as_bytes());
-        pages.push_record(folder.salt.at(slot.0), &bytes);
-        (self.end, self.is_in_doubt) = (offset + pages.len() as u64, false);
+        bytes
     }
 
     fn encoded_len(&self) -> usize {
@@ -211,7 +235,8 @@ impl Manifest {
 
     /// The bytes that a file needs to hold the manifest and its sets.
     pub fn space(&self) -> u64 {
-        self.sets.values().map(Entry::space).sum::<u64>() + page::record_bytes(self.encoded_len())
+        let sets: u64 = self.sets.values().map(Entry::space).sum();
+        sets + 2 * page::record_bytes(self.encoded_len())
     }
 
     /// A block and its sets, in order, if they are all here.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Dropped, Recovered};
-use kestrel_shred::Slot;
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::archive_record::ArchiveRecord;
@@ -30,6 +30,8 @@ pub struct FolderScan {
     pub commit: u64,
     /// Each slot that was scanned, with the number of the commit that wrote its manifest.
     pub slots: Vec<(Slot, u64)>,
+    /// The blocks that were pruned, and are listed by a manifest that is in doubt.
+    pub pruned: Vec<BlockRef>,
     /// Whether a manifest may lie in a page that could not be read.
     is_in_doubt: bool,
     /// The buckets that an earlier process may have been changing.
@@ -50,10 +52,16 @@ impl FolderScan {
         index.lock().proofs = index.folder.proofs()?.into_iter().collect();
         *index.dropped.lock() = DropLog::load(&index.folder)?;
         *index.witnesses.lock() = Witnesses::load(&index.folder)?;
-        let (mut slots, mut is_in_doubt) = (Vec::new(), false);
+        let (mut slots, mut pruned, mut is_in_doubt) = (Vec::new(), Vec::new(), false);
+        let dropped = BTreeSet::from_iter(index.dropped.lock().since(Slot(0)));
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;
             for (info, _) in manifest.blocks() {
+                // The manifest that cannot be read may be the one that pruned it.
+                if manifest.is_in_doubt && dropped.contains(&Dropped::Pruned(info.block)) {
+                    pruned.push(info.block);
+                    continue;
+                }
                 match index.is_rooted(info.block) {
                     Ok(false) => _ = index.lock().forks.insert(info.block, info),
                     // A fault that may pass must not hide a fork.
@@ -65,7 +73,7 @@ impl FolderScan {
             is_in_doubt |= manifest.is_in_doubt;
         }
         let commit = slots.iter().map(|&(_, commit)| commit).fold(state.commit, u64::max);
-        Ok(Self { index, state, commit, slots, is_in_doubt, buckets })
+        Ok(Self { index, state, commit, slots, pruned, is_in_doubt, buckets })
     }
 
     /// The number after which new commits go on. Recovery checks only the highest commit, so they must

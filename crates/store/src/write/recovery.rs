@@ -83,8 +83,10 @@ impl FolderScan {
             if commit == self.commit {
                 self.drop_torn(slots, slot)?;
             }
+            let _ = slots.mend_manifest(slot);
             let _ = slots.tidy(slot);
         }
+        self.pruned.iter().for_each(|&block| _ = slots.prune(block.slot, &[block]));
         let _ = self.mend_copies(&mut slots.files);
         let _ = slots.files.sync_names();
         Ok(cached)
@@ -154,7 +156,7 @@ impl FolderScan {
         if torn.is_empty() || manifest.is_in_doubt {
             return Ok(());
         }
-        let previous = Manifest::last_before(manifest.end - PAGE as u64, &*file, folder, slot)?;
+        let previous = Manifest::last_before(manifest.start, &*file, folder, slot)?;
         let blocks = manifest.blocks().map(|(info, _)| info.block);
         let added = Vec::from_iter(blocks.filter(|&block| previous.block(block).is_none()));
         if !added.is_empty() && added.iter().all(|block| torn.contains(block)) {

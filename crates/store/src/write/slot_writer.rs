@@ -287,6 +287,16 @@ impl SlotWriter {
         was_open.map_or(Ok(()), |()| self.tidy(slot))
     }
 
+    /// Copies an open slot's file if its manifest has only one sound copy, before that is lost too.
+    pub fn mend_manifest(&mut self, slot: Slot) -> Result<()> {
+        let (folder, manifest) = (&self.index.folder, self.slot(slot).manifest.clone());
+        let Some(file) = folder.file(&folder.slot_file(slot))? else { return Ok(()) };
+        if manifest.is_partial() || manifest.has_both_copies(&*file, folder, slot) {
+            return Ok(());
+        }
+        self.rewrite(slot, &[])
+    }
+
     /// Closes an open slot, unless it has loose sets or may hide a block. If its file wastes space,
     /// the file is compacted first.
     pub fn tidy(&mut self, slot: Slot) -> Result<()> {

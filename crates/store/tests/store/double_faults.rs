@@ -106,7 +106,9 @@ fn a_torn_block_is_dropped_although_an_earlier_manifest_could_not_be_read_for_a_
     // Each of these has a commit's number, and leaves it nowhere on the disk.
     apply(&mut store, &vec![Write::Discard(Slot(9)); 50]);
     apply(&mut store, &hidden.writes());
-    disk.machine().image.spoil(Path::new("/data/blocks/0"), 3 * PAGE);
+    for page in [3, 4] {
+        disk.machine().image.spoil(Path::new("/data/blocks/0"), page * PAGE);
+    }
     let (disk, mut store) = open_frail(image(&disk));
     for mut image in history(&disk, || apply(&mut store, &torn.writes())) {
         image.heal();
@@ -122,7 +124,9 @@ fn a_rooted_block_is_reported_when_a_rival_is_stored_over_its_unreadable_manifes
     let [winner, rival] = [100, 200].map(|len| Block::new(0, None, len));
     let (disk, mut store) = open_frail(Image::default());
     store_rooted(&mut store, std::slice::from_ref(&winner));
-    disk.machine().image.spoil(Path::new("/data/blocks/0"), PAGE);
+    for page in [1, 2] {
+        disk.machine().image.spoil(Path::new("/data/blocks/0"), page * PAGE);
+    }
     let (_, mut store) = open_frail(image(&disk));
     apply(&mut store, &rival.writes());
     assert_eq!(store.reader().take_damaged(), [winner.info.block]);

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{Recovered, Write};
+use kestrel_protocol::{Dropped, Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Scrubber, Store};
 use kestrel_testkit::{FrailDisk, Image};
@@ -184,7 +184,7 @@ fn a_power_cut_while_a_set_that_could_not_be_read_is_replaced_loses_no_block() {
 fn prune_beside_each_unreadable_page(finish: impl Fn(&FrailDisk, &mut Store, &Block)) {
     let [short, long] = [5000, 9000].map(|len| Block::new(0, None, len));
     for (winner, loser) in [(&short, &long), (&long, &short)] {
-        for page in 0..7 {
+        for page in 0..9 {
             let (disk, mut store, _) = open(Image::default());
             apply(&mut store, &[short.writes(), long.writes(), vec![root([winner])]].concat());
             disk.machine().image.spoil(&slot_file(), page * PAGE);
@@ -214,7 +214,10 @@ fn an_unreadable_page_beside_a_pruned_version_is_reported_and_leaves_the_disk_on
         apply(store, &[Write::Lead(Slot(1))]);
         let mut image = disk.machine().image.clone();
         assert_eq!(image.heal(), 0);
-        assert_eq!(image.files()[&slot_file()], winner.bytes.len().next_multiple_of(PAGE) + PAGE);
+        assert_eq!(
+            image.files()[&slot_file()],
+            winner.bytes.len().next_multiple_of(PAGE) + 2 * PAGE
+        );
         assert_holds(image, &[winner]);
     });
 }
@@ -225,7 +228,7 @@ fn a_fork_whose_manifest_cannot_be_read_stays_on_disk_until_the_root_has_passed_
     let (fork, rival) = (Block::new(0, None, 100), Block::of(0, None, vec![1; 3 * SET]));
     apply(&mut store, &fork.writes());
     let mut image = disk.machine().image.clone();
-    image.spoil(&slot_file(), PAGE);
+    spoil_last_manifest(&mut image);
     let (disk, mut store, _) = open(image);
     apply(&mut store, &[&rival.set_writes()[..2], &[Write::Discard(Slot(0))]].concat());
     let mut image = disk.machine().image.clone();
@@ -236,12 +239,17 @@ fn a_fork_whose_manifest_cannot_be_read_stays_on_disk_until_the_root_has_passed_
     assert!(!disk.machine().image.files().contains_key(&slot_file()));
 }
 
+/// Makes both copies of slot 0's last manifest unreadable. Each has one page.
+fn spoil_last_manifest(image: &mut Image) {
+    let size = image.files()[&slot_file()];
+    [1, 2].into_iter().for_each(|pages| image.spoil(&slot_file(), size - pages * PAGE));
+}
+
 /// Stores blocks in slot 0 and makes the last manifest unreadable, with or without a restart.
 fn hide_last_manifest(blocks: &[&Block], restarts: bool) -> (FrailDisk, Store) {
     let (disk, mut store, _) = open(Image::default());
     blocks.iter().for_each(|block| apply(&mut store, &block.writes()));
-    let size = disk.machine().image.files()[&slot_file()];
-    disk.machine().image.spoil(&slot_file(), size - PAGE);
+    spoil_last_manifest(&mut disk.machine().image);
     // The scrub has the manifest read from the disk again.
     Scrubber::new(store.reader()).step();
     if !restarts {
@@ -270,7 +278,7 @@ fn a_version_that_is_stored_over_an_unreadable_manifest_does_not_hide_its_block_
         // The manifest that was stored over it goes the same way.
         let mut image = disk.machine().image.after_power_cut(0);
         assert_holds(image.clone(), &[&rival]);
-        image.spoil(&slot_file(), image.files()[&slot_file()] - PAGE);
+        spoil_last_manifest(&mut image);
         let (disk, mut store, _) = open(image);
         apply(&mut store, &third.writes());
         let image = healed(disk.machine().image.after_power_cut(0));
@@ -286,7 +294,7 @@ fn a_rooted_block_under_a_pruned_rival_is_read_again_once_its_manifest_can_be() 
     disk.machine().image.heal();
     apply(&mut store, &[Write::Lead(Slot(1))]);
     assert!(store.reader().read_block(winner.info.block).unwrap() == winner.bytes);
-    assert_eq!(disk.machine().image.files()[&slot_file()], 2 * PAGE);
+    assert_eq!(disk.machine().image.files()[&slot_file()], 3 * PAGE);
 }
 
 #[test]
@@ -346,7 +354,7 @@ fn keeps_mended_copy(mended: &Block, writes: &[Write]) -> bool {
     apply(&mut store, &mended.writes());
     let mut image = disk.machine().image.after_power_cut(0);
     assert_holds(image.clone(), &[mended]);
-    image.spoil(&slot_file(), image.files()[&slot_file()] - PAGE);
+    spoil_last_manifest(&mut image);
     let (disk, mut store, _) = open(image);
     apply(&mut store, writes);
     let reader = open(healed(disk.machine().image.after_power_cut(0))).1.reader();
@@ -365,24 +373,54 @@ fn a_mended_copy_outlives_its_root_while_its_manifest_cannot_be_read() {
     assert!(keeps_mended_copy(&mended, &[root([&mended])]), "the damaged copy is back");
 }
 
-// Bug 96.
 #[test]
-#[should_panic(expected = "a pruned block is listed again")]
 fn a_prune_whose_own_manifest_cannot_be_read_is_not_undone_by_a_restart() {
     let [winner, loser] = [20, 21].map(|pages| Block::new(0, None, pages * PAGE));
     let (disk, mut store) = hide_last_manifest(&[&loser, &winner], false);
     apply(&mut store, &[root([&winner]), prune([&loser])]);
     let mut image = disk.machine().image.after_power_cut(0);
-    image.spoil(&slot_file(), image.files()[&slot_file()] - PAGE);
-    let (_, _, recovered) = open(image);
-    assert!(!recovered.blocks.contains(&loser.info), "a pruned block is listed again");
+    spoil_last_manifest(&mut image);
+    for _ in 0..2 {
+        let (disk, mut store, recovered) = open(image);
+        assert!(!recovered.blocks.contains(&loser.info), "a pruned block is listed again");
+        assert!(recovered.dropped.contains(&Dropped::Pruned(loser.info.block)));
+        apply(&mut store, &winner.writes());
+        image = disk.machine().image.after_power_cut(0);
+    }
 }
 
-// Bug 91.
 #[test]
-#[should_panic(expected = "a completed fork is no longer listed")]
 fn a_fork_whose_manifest_cannot_be_read_at_a_start_is_still_held() {
-    let fork = Block::new(0, None, 100);
-    let (_, store) = hide_last_manifest(&[&fork], true);
-    assert!(store.reader().forks() == [fork.info], "a completed fork is no longer listed");
+    let [fork, rival] = [100, 200].map(|len| Block::new(0, None, len));
+    for blocks in [&[&fork][..], &[&rival, &fork]] {
+        let (disk, mut store, _) = open(Image::default());
+        blocks.iter().for_each(|block| apply(&mut store, &block.writes()));
+        for pages in [[1, 2], [2, 1]] {
+            // Each start mends the copy that is lost, before the other one goes.
+            let mut image = disk.machine().image.clone();
+            for pages in pages {
+                image.spoil(&slot_file(), image.files()[&slot_file()] - pages * PAGE);
+                let (disk, store, _) = open(image);
+                let forks = store.reader().forks();
+                assert!(forks.contains(&fork.info), "a completed fork is no longer listed");
+                image = disk.machine().image.after_power_cut(0);
+            }
+            assert_holds(image, blocks);
+        }
+    }
+}
+
+#[test]
+fn a_store_holds_all_that_it_acknowledged_whichever_page_of_a_manifest_is_unreadable_or_wrong() {
+    // Its manifest has two pages.
+    let fork = Block::new(0, None, 25 * SET);
+    let (disk, mut store, _) = open(Image::default());
+    apply(&mut store, &fork.writes());
+    let image = disk.machine().image.clone();
+    for at in (1..=4).map(|pages| image.files()[&slot_file()] - pages * PAGE) {
+        let (mut unreadable, mut wrong) = (image.clone(), image.clone());
+        unreadable.spoil(&slot_file(), at);
+        wrong.edit(&slot_file(), |bytes| bytes[at] ^= 1);
+        [unreadable, wrong].into_iter().for_each(|image| assert_holds(image, &[&fork]));
+    }
 }

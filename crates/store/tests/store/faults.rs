@@ -61,7 +61,8 @@ fn finish(script: &Script, disk: &FrailDisk, store: &mut Store, mut ledger: Ledg
     let mut files = image.files();
     files.retain(|path, _| path.starts_with("/data/blocks"));
     assert_eq!(files.len(), 37);
-    assert!(files.values().sum::<usize>() < 9 * SET + 8 * 4096, "{files:?}");
+    let second_manifests = 37 * 4096;
+    assert!(files.values().sum::<usize>() < 9 * SET + 8 * 4096 + second_manifests, "{files:?}");
 }
 
 #[test]

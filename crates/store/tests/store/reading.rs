@@ -71,7 +71,7 @@ fn a_pruned_version_gives_back_its_space_and_the_other_stays() {
     apply(&mut store, &[loser.writes(), winner.writes(), vec![root([&winner])]].concat());
     let mut stream = store.reader().block_sets(loser.info.block).unwrap();
     apply(&mut store, &[prune([&loser])]);
-    assert_eq!(fs::metadata(folder.path().join("blocks/5")).unwrap().len(), 3 * SET as u64 + 4096);
+    assert_eq!(fs::metadata(folder.path().join("blocks/5")).unwrap().len(), 3 * SET as u64 + 8192);
     assert_eq!(store.reader().read_block(winner.info.block).unwrap(), winner.bytes);
     assert!(matches!(stream.next(), Some(Err(Error::NotHeld(_)))));
     assert_eq!(store.reader().take_damaged(), []);
