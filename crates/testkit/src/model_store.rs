@@ -231,7 +231,7 @@ impl ModelStore {
             witnessed: Vec::from_iter(BTreeSet::from_iter(self.witnesses.keys().map(|it| it.0))),
             dropped: self.dropped_since(Slot(0)),
             led: self.led.clone(),
-            instructions: self.instructions,
+            instructions: self.instructions.clone(),
             epochs: self.epochs.clone(),
             lost_epochs: self.lost_epochs.clone(),
             epochs_kept_from: self.epochs_kept_from,

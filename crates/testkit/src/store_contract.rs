@@ -147,7 +147,7 @@ fn any_write_may_be_repeated(store: &mut dyn Subject) {
 
 fn the_latest_instructions_replace_the_earlier(store: &mut dyn Subject) {
     let latest = Instructions { signing_floor: Some(Slot(4)), ..Instructions::default() };
-    apply(store, [History::new().instructions(), latest].map(Write::Instructions));
+    apply(store, [History::new().instructions(), latest.clone()].map(Write::Instructions));
     apply(store, [Write::Lead(Slot(5))]);
     assert_eq!(store.reopen().instructions, latest);
 }
@@ -317,8 +317,14 @@ impl History {
 
     fn instructions(&self) -> Instructions {
         let start = Some(self.rooted[0].id());
-        let (fill_from, vouched_until) = (Some(Slot(0)), Some(Slot(77)));
-        Instructions { signing_floor: Some(Slot(u64::MAX)), start, fill_from, vouched_until }
+        let (fill_from, vouched) =
+            (Some(Slot(0)), [76, 77].map(|it| BlockRef::made_up(Slot(it), 0)));
+        Instructions {
+            signing_floor: Some(Slot(u64::MAX)),
+            start,
+            fill_from,
+            vouched: vouched.into(),
+        }
     }
 
     fn check(&self, store: &mut dyn Subject) {

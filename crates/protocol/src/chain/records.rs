@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_shred::{BlockRef, Slot};
 
+use crate::chain::forks::Forks;
 use crate::cluster::MAX_WAITING_EPOCHS;
 use crate::cluster::epoch::EpochSpec;
 use crate::io::action::Event;
@@ -18,8 +19,8 @@ pub(crate) struct Records {
     pub(crate) instructions: Instructions,
     /// The instructions that the store has; `None` if a failed write has left that in doubt.
     saved: Option<Instructions>,
-    /// The latest [`Instructions::vouched_until`] that the store has confirmed.
-    vouched_on_disk: Option<Slot>,
+    /// The latest [`Instructions::vouched`] that the store has confirmed.
+    vouched_on_disk: BTreeSet<BlockRef>,
     /// What has been voided and is still on disk. It is no more than the node held.
     voided: Vec<Dropped>,
     /// The blocks that the store is to stop marking as set aside. It is no more than the node held.
@@ -39,11 +40,11 @@ pub(crate) struct Records {
 
 impl Records {
     pub(crate) fn new(instructions: Instructions) -> Self {
-        let (saved, voided, epochs) = (Some(instructions), Vec::new(), VecDeque::new());
+        let (saved, voided, epochs) = (Some(instructions.clone()), Vec::new(), VecDeque::new());
         Self {
+            vouched_on_disk: instructions.vouched.clone(),
             instructions,
             saved,
-            vouched_on_disk: instructions.vouched_until,
             voided,
             restored: BTreeSet::new(),
             epochs,
@@ -55,7 +56,7 @@ impl Records {
     }
 
     pub(crate) fn has_saved_instructions(&self) -> bool {
-        self.saved == Some(self.instructions)
+        self.saved.as_ref() == Some(&self.instructions)
     }
 
     /// Has the instructions written once more, to find out whether the disk works.
@@ -63,13 +64,26 @@ impl Records {
         self.saved = None;
     }
 
-    /// Has the store record that no restart may void the blocks up to `slot`.
-    pub(crate) fn vouch_until(&mut self, slot: Slot) {
-        self.instructions.vouched_until = self.instructions.vouched_until.max(Some(slot));
+    /// Has the store record that a named root covers these blocks, so that no restart voids them.
+    pub(crate) fn vouch(&mut self, forks: &Forks, blocks: impl IntoIterator<Item = BlockRef>) {
+        self.instructions.vouched.retain(|block| !forks.is_final(block.slot));
+        self.instructions.vouched.extend(blocks);
     }
 
-    pub(crate) fn is_vouched_on_disk(&self, slot: Slot) -> bool {
-        Some(slot) <= self.vouched_on_disk
+    /// Has the store forget the vouched blocks, once the root has passed them all.
+    pub(crate) fn forget_vouched(&mut self, out: &mut Outputs, root: Slot) {
+        if self.instructions.vouched.last().is_some_and(|last| last.slot <= root) {
+            self.instructions.vouched.clear();
+            self.write_next(out);
+        }
+    }
+
+    pub(crate) fn is_vouched_on_disk(&self, block: BlockRef) -> bool {
+        self.vouched_on_disk.contains(&block)
+    }
+
+    pub(crate) fn is_saving_epochs(&self) -> bool {
+        !self.epochs.is_empty()
     }
 
     /// Whether the epoch that begins at `first` is in force, and may not be on disk yet.
@@ -123,7 +137,7 @@ impl Records {
             Write::Drop(self.voided.clone())
         } else if !self.has_saved_instructions() && !self.is_epochs_turn {
             (self.saved, self.is_epochs_turn) = (None, !self.epochs.is_empty());
-            Write::Instructions(self.instructions)
+            Write::Instructions(self.instructions.clone())
         } else if let Some(slot) = self.due_forgetting() {
             Write::ForgetEpochs(slot)
         } else if let Some(epoch) = self.epochs.front() {
@@ -159,8 +173,8 @@ impl Records {
             }
             Write::Restore(blocks) => blocks.iter().for_each(|it| _ = self.restored.remove(it)),
             Write::Instructions(instructions) => {
-                (self.saved, self.vouched_on_disk) =
-                    (Some(instructions), instructions.vouched_until)
+                self.vouched_on_disk.clone_from(&instructions.vouched);
+                self.saved = Some(instructions);
             }
             Write::Epoch(epoch) => {
                 self.epochs.pop_front();

@@ -97,11 +97,6 @@ impl Trail {
         self.blocks.contains_key(&block)
     }
 
-    /// The slot of the named root that `block` leads to, or else its own.
-    pub(crate) fn goal(&self, block: BlockRef) -> Slot {
-        self.blocks.get(&block).map_or(block, |entry| entry.leads_to.block).slot
-    }
-
     /// The oldest blocks, which are the ones being worked on.
     pub(crate) fn window(&self) -> impl Iterator<Item = BlockRef> {
         self.blocks().take(WINDOW_BLOCKS)

@@ -1,6 +1,8 @@
 //! The contract between the protocol and the store that keeps its blocks.
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
+use std::collections::BTreeSet;
+
 use kestrel_shred::{
     BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
 };
@@ -22,7 +24,7 @@ pub struct BlockInfo {
 }
 
 /// What the client has told the node, and a restart must not undo.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Instructions {
     /// The lowest slot that the node may sign.
     pub signing_floor: Option<Slot>,
@@ -30,9 +32,9 @@ pub struct Instructions {
     pub start: Option<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
     pub fill_from: Option<Slot>,
-    /// The last slot that may have a block which counts although the stored epochs rule it out, as one
-    /// that a named root covers does. A restart voids no block up to it (I8).
-    pub vouched_until: Option<Slot>,
+    /// Blocks that a named root covers, and that count although the stored epochs may rule them out. A
+    /// restart voids none of them (I8). They are no more than the node holds or is about to fetch.
+    pub vouched: BTreeSet<BlockRef>,
 }
 
 /// Something that is taken out of the store, and why.

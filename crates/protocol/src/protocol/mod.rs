@@ -171,7 +171,7 @@ impl Protocol {
             deadlines: Deadlines::new(&env, &recovered),
             forks: Forks::new(&recovered),
             finality: Finality::default(),
-            records: Records::new(recovered.instructions),
+            records: Records::new(recovered.instructions.clone()),
             is_extending: false,
             equivocations: Equivocations::new(recovered.proofs),
             versions: Versions::new(recovered.witnessed),

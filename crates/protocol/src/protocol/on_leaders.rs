@@ -162,10 +162,8 @@ impl Protocol {
     /// The blocks that a named root has let in or kept, although their epochs seem to rule them out. They
     /// are final even if a restart has forgotten that root.
     pub(super) fn vouched_blocks(&self) -> Vec<BlockRef> {
-        let held = self.forks.iter().map(|(info, _)| info);
-        let until = self.records.instructions.vouched_until;
-        let vouched = held.filter(|it| Some(it.block.slot) <= until && self.env.rules_out(it));
-        vouched.map(|info| info.block).collect()
+        let held = self.records.instructions.vouched.iter().filter_map(|&it| self.forks.info(it));
+        held.filter(|info| self.env.rules_out(info)).map(|info| info.block).collect()
     }
 
     /// Voids whatever the node has of these slots that is ruled out, except for the blocks that a named root
@@ -178,16 +176,15 @@ impl Protocol {
         fate: fn(BlockRef) -> Dropped,
     ) {
         let (env, assembly) = (&self.env, &self.ingest.assembly);
-        // A block on its way to the disk must be gone before the epoch is there, or it could pass as vouched for.
+        // A block on its way to the disk must be gone before the epoch is there, or a restart would find it.
         let coming = assembly
             .blocks_being_written(|block| slots.contains(&block.slot) && self.forks.lacks(block));
         let all = coming.chain(self.forks.in_slots(slots.clone()));
         let mut blocks = Vec::from_iter(all.filter(|info| env.rules_out(info)));
         if !blocks.is_empty() {
             let covered = self.finality.covered(&self.forks, vouched);
-            for kept in blocks.extract_if(.., |info| covered.contains(&info.block)) {
-                self.records.vouch_until(kept.block.slot);
-            }
+            let kept = blocks.extract_if(.., |info| covered.contains(&info.block));
+            self.records.vouch(&self.forks, kept.map(|info| info.block));
         }
         let is_usurped =
             |slot| assembly.sets(slot).any(|set| env.is_usurper(slot, set.header.signer));
@@ -227,8 +224,7 @@ impl Protocol {
 
     /// Whether a block that was set aside counts again, by its epoch or because a named root covers it.
     fn is_restorable(&self, info: &BlockInfo) -> bool {
-        (self.finality.trail.contains(info.block)
-            && self.records.is_vouched_on_disk(info.block.slot))
+        (self.finality.trail.contains(info.block) && self.records.is_vouched_on_disk(info.block))
             || (self.env.cluster.governs(info.block.slot) && !self.env.rules_out(info))
     }
 
@@ -243,7 +239,7 @@ impl Protocol {
         let is_aside = |block: &BlockRef| self.forks.set_aside.contains_key(block);
         let blocks = Vec::from_iter(self.finality.trail.window().filter(is_aside));
         if !blocks.is_empty() && !self.write_queue.has_fault() {
-            blocks.iter().for_each(|&it| self.records.vouch_until(self.finality.trail.goal(it)));
+            self.records.vouch(&self.forks, blocks.iter().copied());
             self.records.add_restored(blocks);
             self.records.write_next(&mut self.out);
         }

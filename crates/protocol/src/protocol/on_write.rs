@@ -9,7 +9,7 @@ use crate::chain::forks::Trace;
 use crate::equivocation::versions::SHOWN_TO;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
-use crate::io::storage::{BlockInfo, Dropped, Instructions, Write, WriteFailed};
+use crate::io::storage::{BlockInfo, Dropped, Write, WriteFailed};
 use crate::protocol::Protocol;
 use crate::repair::wants::Reason;
 use crate::time::Time;
@@ -28,26 +28,34 @@ impl Protocol {
     }
 
     /// Stores the blocks of `slot` that are whole. One that is being voided must wait, or the voiding
-    /// would remove its new copy. So must one that a restart would void, until it is vouched for on disk.
+    /// would remove its new copy. So must one that a restart might void: if a named root covers it, until
+    /// it is vouched for on disk, and otherwise until its epoch is there.
     fn store_blocks(&mut self, slot: Slot) {
-        let mut waits = false;
+        let mut unvouched = Vec::new();
         self.ingest.assembly.commit(&mut self.out, slot, |info| {
             let block = info.block;
             let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
                 || self.repair.wants().reason(block) >= Some(Reason::Fill);
             let epoch = self.env.cluster.epoch(slot).spec().first_slot;
+            let is_covered = self.finality.trail.contains(block);
             let is_exposed = self.forks.lacks(block)
-                && (self.env.rules_out(info) || self.records.is_saving_epoch(epoch))
-                && !self.records.is_vouched_on_disk(slot);
-            if is_exposed {
-                self.records.vouch_until(self.finality.trail.goal(block));
-                waits = true;
-            }
+                && ((is_covered && self.env.rules_out(info))
+                    || self.records.is_saving_epoch(epoch))
+                && !self.records.is_vouched_on_disk(block);
+            unvouched.extend(Some(block).filter(|_| is_exposed && is_covered));
             is_needed && !is_exposed && !self.records.is_voiding(block)
         });
-        if waits {
+        if !unvouched.is_empty() {
+            // One save serves for all the blocks that are being fetched.
+            self.records.vouch(&self.forks, self.finality.trail.window().chain(unvouched));
             self.records.write_next(&mut self.out);
         }
+    }
+
+    /// Stores the blocks that have waited for a record, and need not any longer.
+    pub(super) fn store_waiting_blocks(&mut self) {
+        let slots = Vec::from_iter(self.ingest.assembly.slots());
+        slots.into_iter().for_each(|slot| self.store_blocks(slot));
     }
 
     /// Whether the disk's limit allows a set to be stored. Blocks that may not connect to the root for a
@@ -125,7 +133,10 @@ impl Protocol {
             }
             (Write::Drop(dropped), Ok(())) => self.voiding_done(dropped),
             (Write::Restore(blocks), Ok(())) => self.restored(blocks),
-            (Write::Instructions(saved), Ok(())) => self.instructions_saved(saved),
+            (record @ (Write::Instructions(_) | Write::Epoch(_)), Ok(())) => {
+                self.records.handle_write_result(out, record, result);
+                self.store_waiting_blocks();
+            }
             (
                 record @ (Write::Drop(_)
                 | Write::Restore(_)
@@ -140,14 +151,6 @@ impl Protocol {
             (Write::Discard(_), _) => {}
             (Write::UseReserve(_), _) => {}
         }
-    }
-
-    /// Stores the blocks that had to wait until they were vouched for.
-    fn instructions_saved(&mut self, saved: Instructions) {
-        let vouched = saved.vouched_until.filter(|&it| !self.records.is_vouched_on_disk(it));
-        self.records.handle_write_result(&mut self.out, Write::Instructions(saved), Ok(()));
-        let slots = self.ingest.assembly.slots().filter(|&slot| Some(slot) <= vouched);
-        Vec::from_iter(slots).into_iter().for_each(|slot| self.store_blocks(slot));
     }
 
     /// Tells the client what the store has voided, and stores what had to wait for that.
@@ -196,9 +199,10 @@ impl Protocol {
             // The block lost to the root while a damaged copy of it was being fetched again.
             return self.finality.prune(env, out, &self.forks, vec![block]);
         }
-        if env.rules_out(&info) && !self.finality.trail.contains(block) {
-            // While the block was being written, the root that covered it was given up. Its sets must be
-            // forgotten too, or it could never be fetched again.
+        let is_vouched = self.records.instructions.vouched.contains(&block);
+        if env.rules_out(&info) && !(is_vouched && self.finality.trail.contains(block)) {
+            // The root that covered the block was given up. Its sets must be forgotten too, or it could
+            // never be fetched again.
             self.records.add_voided([Dropped::Voided(block)]);
             return self.void_usurpers(
                 block.slot..=block.slot,

@@ -5,6 +5,8 @@
 //! holds everything twice, so damage to one copy does not move the root back. A save overwrites
 //! pages that already exist, so it costs one small sync and needs no free space.
 
+use std::collections::BTreeSet;
+
 use bytes::{Buf, BufMut};
 use kestrel_protocol::Instructions;
 use kestrel_shred::{BlockId, BlockRef, Slot};
@@ -21,6 +23,9 @@ const SIGNING_PAGES: usize = 2;
 /// The length of the counts that follow the links of a node that joined late.
 const JOINER_COUNTS_BYTES: usize = 12;
 
+/// The bit of the count of unsettled slots which says that vouched blocks follow those.
+const HAS_VOUCHED: u32 = 1 << 31;
+
 pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
 
 #[derive(Clone, Debug, Default)]
@@ -35,7 +40,7 @@ pub struct State {
     /// The client's instructions, apart from the signing floor.
     start: Option<BlockRef>,
     fill_from: Option<Slot>,
-    vouched_until: Option<Slot>,
+    vouched: BTreeSet<BlockRef>,
     pub chain: Chain,
     /// The slots up to the root whose files may hold something besides a rooted block, such as a
     /// fork or loose sets. Opening a folder scans only these slots and those after the root.
@@ -84,14 +89,14 @@ impl State {
     }
 
     pub fn instructions(&self) -> Instructions {
-        let Self { start, fill_from, vouched_until, .. } = *self;
-        Instructions { signing_floor: self.signing.floor, start, fill_from, vouched_until }
+        let (start, fill_from, vouched) = (self.start, self.fill_from, self.vouched.clone());
+        Instructions { signing_floor: self.signing.floor, start, fill_from, vouched }
     }
 
     pub fn instruct(&mut self, instructions: Instructions) {
-        let Instructions { signing_floor, start, fill_from, vouched_until } = instructions;
+        let Instructions { signing_floor, start, fill_from, vouched } = instructions;
         (self.signing.floor, self.start) = (signing_floor, start);
-        (self.fill_from, self.vouched_until) = (fill_from, vouched_until);
+        (self.fill_from, self.vouched) = (fill_from, vouched);
     }
 
     /// Durably saves the state. If that fails, the next save goes to the same file.
@@ -126,8 +131,16 @@ impl State {
         bytes.put_slice(&self.start.map(|start| start.id).unwrap_or_default().0);
         put_optional_slot(&mut bytes, self.fill_from);
         bytes.put_u64_le(self.chain.pages);
-        bytes.put_u32_le(self.unsettled.len() as u32);
+        let has_vouched = if self.vouched.is_empty() { 0 } else { HAS_VOUCHED };
+        bytes.put_u32_le(self.unsettled.len() as u32 | has_vouched);
         self.unsettled.iter().for_each(|slot| bytes.put_u64_le(slot.0));
+        if has_vouched != 0 {
+            bytes.put_u32_le(self.vouched.len() as u32);
+            for block in &self.vouched {
+                bytes.put_u64_le(block.slot.0);
+                bytes.put_slice(&block.id.0);
+            }
+        }
         bytes.extend(chain::encode(&self.chain.recent));
         let Chain { start, earlier_pages, earliest, .. } = &self.chain;
         if start.is_some() || *earlier_pages > 0 || !earliest.is_empty() {
@@ -137,7 +150,6 @@ impl State {
             bytes.put_u16_le(earliest.len() as u16);
             bytes.put_u16_le(start.is_some().into());
         }
-        self.vouched_until.into_iter().for_each(|slot| bytes.put_u64_le(slot.0));
         bytes
     }
 
@@ -148,11 +160,13 @@ impl State {
         let start = start_slot.map(|slot| BlockRef { slot, id });
         let fill_from = get_optional_slot(&mut bytes)?;
         let pages = bytes.try_get_u64_le().ok()?;
-        let unsettled = (0..bytes.try_get_u32_le().ok()?)
+        let count = bytes.try_get_u32_le().ok()?;
+        let unsettled = (0..count & !HAS_VOUCHED)
             .map(|_| bytes.try_get_u64_le().ok().map(Slot))
             .collect::<Option<_>>()?;
+        let vouched = if count & HAS_VOUCHED == 0 { 0 } else { bytes.try_get_u32_le().ok()? };
+        let vouched = (0..vouched).map(|_| get_block(&mut bytes)).collect::<Option<_>>()?;
         let mut chain = Chain { pages, recent: chain::decode(bytes), ..Chain::default() };
-        // Both fields after the links are optional, and their lengths tell them apart.
         let mut rest = bytes.as_chunks::<{ chain::BLOCK_BYTES }>().1;
         if rest.len() >= JOINER_COUNTS_BYTES {
             chain.earlier_pages = rest.try_get_u64_le().ok()?;
@@ -162,16 +176,12 @@ impl State {
             chain.earliest = chain.recent.split_off(recent);
         }
         (pages == 0 || chain.root().is_some()).then_some(())?;
-        let vouched_until = rest.try_get_u64_le().ok().map(Slot);
-        Some(Self {
-            commit,
-            start,
-            fill_from,
-            vouched_until,
-            chain,
-            unsettled,
-            turn,
-            ..Self::default()
-        })
+        Some(Self { commit, start, fill_from, vouched, chain, unsettled, turn, ..Self::default() })
     }
+}
+
+fn get_block(bytes: &mut &[u8]) -> Option<BlockRef> {
+    let (slot, mut id) = (Slot(bytes.try_get_u64_le().ok()?), BlockId::default());
+    bytes.try_copy_to_slice(&mut id.0).ok()?;
+    Some(BlockRef { slot, id })
 }

@@ -308,7 +308,7 @@ impl Store {
             Write::Start(blocks) => Some(self.extend_chain(&mut state, blocks, true)),
             Write::Extend(block) => Some(self.adopt(&mut state, *block)),
             Write::Instructions(instructions) => {
-                state.instruct(*instructions);
+                state.instruct(instructions.clone());
                 Some(Ok(()))
             }
             Write::Lead(slot) => {

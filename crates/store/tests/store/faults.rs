@@ -93,7 +93,7 @@ fn however_a_root_is_torn_the_root_before_it_stands() {
 fn however_a_save_is_torn_the_slots_led_and_the_floor_stand() {
     let (disk, mut store, _) = open(Image::default());
     let floor = Instructions { signing_floor: Some(Slot(2)), ..Instructions::default() };
-    apply(&mut store, &[Write::Instructions(floor), Write::Lead(Slot(3))]);
+    apply(&mut store, &[Write::Instructions(floor.clone()), Write::Lead(Slot(3))]);
     for image in record(&disk, || apply(&mut store, &[Write::Lead(Slot(5))])) {
         for seed in 0..1000 {
             let recovered = open(image.after_power_cut(seed)).2;

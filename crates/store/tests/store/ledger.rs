@@ -60,7 +60,12 @@ impl Script {
 /// Instructions whose every field is in this slot.
 fn instructions(slot: u64) -> Instructions {
     let (slot, start) = (Some(Slot(slot)), Some(BlockRef::made_up(Slot(slot), 0)));
-    Instructions { signing_floor: slot, start, fill_from: slot, vouched_until: slot }
+    Instructions {
+        signing_floor: slot,
+        start,
+        fill_from: slot,
+        vouched: start.into_iter().collect(),
+    }
 }
 
 /// What some writes come to.
@@ -167,9 +172,9 @@ impl Ledger {
             assert_eq!(reader.read_proof(*slot).unwrap(), Some(proof(slot.0)));
         }
         self.check_dropped(recovered, &held, &proven);
-        let Instructions { signing_floor, start, fill_from, vouched_until } =
-            recovered.instructions;
-        for slot in [signing_floor, start.map(|start| start.slot), fill_from, vouched_until] {
+        let Instructions { signing_floor, start, fill_from, ref vouched } = recovered.instructions;
+        let vouched = vouched.last().map(|block| block.slot);
+        for slot in [signing_floor, start.map(|start| start.slot), fill_from, vouched] {
             assert!((acknowledged.instructed..=asked.instructed).contains(&slot), "{slot:?}");
         }
         let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
